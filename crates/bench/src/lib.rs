@@ -1,0 +1,1 @@
+//! Open-loop load, histories and the checker.

@@ -1,0 +1,1 @@
+//! Stateful functions with serializable transactions.

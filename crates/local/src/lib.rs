@@ -1,0 +1,1 @@
+//! A cluster on one machine, Kafka and Ceph included.

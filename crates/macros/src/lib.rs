@@ -1,0 +1,1 @@
+//! The attributes that turn a struct and its methods into an entity type.

@@ -1,0 +1,1 @@
+//! Segments, checkpoints and compaction on an object store.

@@ -1,0 +1,1 @@
+//! Larkspur Tickets, the example application.
