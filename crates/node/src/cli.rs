@@ -1,6 +1,7 @@
 //! The subcommands that every application's binary has.
 
 use std::io::IsTerminal;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -13,10 +14,15 @@ use tracing_subscriber::EnvFilter;
 struct Arguments {
     #[command(subcommand)]
     command: Command,
+    /// Append all output to this file
+    #[arg(long, global = true, value_name = "FILE")]
+    log_file: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a whole cluster on this machine
+    Up(epochwright_local::up::UpArgs),
     /// Print the application's version
     Version,
 }
@@ -24,6 +30,12 @@ enum Command {
 /// Runs the subcommand that the command line names.
 pub fn main(application: Arc<dyn Application>) -> ExitCode {
     let arguments = Arguments::parse();
+    if let Some(file) = &arguments.log_file
+        && let Err(error) = epochwright_local::redirect_output(file)
+    {
+        eprintln!("error: cannot write to {}: {error}", file.display());
+        return ExitCode::FAILURE;
+    }
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
         .with_ansi(std::io::stderr().is_terminal())
@@ -40,6 +52,7 @@ pub fn main(application: Arc<dyn Application>) -> ExitCode {
 
 fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()> {
     match command {
+        Command::Up(args) => epochwright_local::up::run(&args),
         Command::Version => {
             println!("{}", application.version());
             Ok(())
