@@ -23,6 +23,8 @@ struct Arguments {
 enum Command {
     /// Run a whole cluster on this machine
     Up(epochwright_local::up::UpArgs),
+    /// Run the embedded log's server
+    Log(epochwright_log::embedded::ServerArgs),
     /// Print the application's version
     Version,
 }
@@ -53,6 +55,7 @@ pub fn main(application: Arc<dyn Application>) -> ExitCode {
 fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()> {
     match command {
         Command::Up(args) => epochwright_local::up::run(&args),
+        Command::Log(args) => Ok(epochwright_log::embedded::serve(args)?),
         Command::Version => {
             println!("{}", application.version());
             Ok(())

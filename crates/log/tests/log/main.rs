@@ -1,0 +1,4 @@
+//! Both logs against the same promises, and each against its own faults.
+
+mod conformance;
+mod embedded;
