@@ -24,6 +24,13 @@ pub struct Call<'a> {
     pub arguments: &'a [u8],
 }
 
+impl Call<'_> {
+    /// Enough room to encode it.
+    pub(crate) fn size(&self) -> usize {
+        self.entity.len() + self.key.len() + self.function.len() + self.arguments.len() + 8
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {
     /// The gateway's own number for this attempt, which comes back with the reply.
