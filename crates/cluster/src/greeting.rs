@@ -12,6 +12,8 @@ pub enum Greeting {
     Peer(Member),
     /// The worker answers with frames of whole replies, and an empty frame after a silent second.
     Gateway(GatewayId),
+    /// The worker answers this frame, and each later one, with its incarnation.
+    Probe,
 }
 
 impl Greeting {
