@@ -255,7 +255,7 @@ impl Coordinator {
         let mut members: Vec<Member> =
             standing.members.iter().filter(|member| !is_evicted(member)).cloned().collect();
         let alive = faults.iter().filter(|(_, fault)| *fault != Fault::Dead).count();
-        let delay = if alive >= members.len() { MINORITY_DELAY } else { EVICTION_DELAY };
+        let delay = if alive > members.len() { MINORITY_DELAY } else { EVICTION_DELAY };
         // Other spares would make survivors give up partitions, and lengthen the recovery.
         let is_successor = |spare: &Member| {
             faults.iter().any(|(faulty, _)| faulty.name == spare.name)

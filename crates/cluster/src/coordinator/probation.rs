@@ -53,7 +53,11 @@ impl Probation {
     }
 
     /// Returns the spares that may join now.
-    pub(super) fn examine<'a>(&mut self, now: Duration, standing: &Standing<'a>) -> Vec<&'a Member> {
+    pub(super) fn examine<'a>(
+        &mut self,
+        now: Duration,
+        standing: &Standing<'a>,
+    ) -> Vec<&'a Member> {
         let before = std::mem::take(&mut self.well_since);
         if standing.spares.is_empty() {
             return Vec::new();

@@ -44,7 +44,8 @@ impl<'a> Pace<'a> {
     pub(super) fn slow_members(&self) -> impl Iterator<Item = (&'a Heartbeat, Fault)> {
         self.members.iter().filter_map(|&(member, lag)| {
             let share = member.vitals.sprint_share.filter(|_| member.vitals.starved);
-            let usual_share = median(self.others(member).filter_map(|(o, _)| o.vitals.sprint_share));
+            let usual_share =
+                median(self.others(member).filter_map(|(o, _)| o.vitals.sprint_share));
             if share.zip(usual_share).is_some_and(|(share, usual)| share * SHARE_FACTOR < usual) {
                 return Some((member, Fault::SlowProcessor));
             }
