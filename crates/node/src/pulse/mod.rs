@@ -75,7 +75,9 @@ impl Pulse {
         runtime.spawn(Arc::clone(&shared).sprint_when_asked());
         let (running, dropped) = oneshot::channel();
         let handle = runtime.handle().clone();
-        std::thread::Builder::new().name("pulse".into()).spawn(move || runtime.block_on(dropped))?;
+        std::thread::Builder::new()
+            .name("pulse".into())
+            .spawn(move || runtime.block_on(dropped))?;
         Ok(Self { shared, runtime: handle, _running: Arc::new(running) })
     }
 
