@@ -56,6 +56,7 @@ mod field;
 mod frame;
 mod integer;
 mod route;
+pub mod testing;
 
 pub use application::Application;
 pub use entity::{Entity, Functions};
