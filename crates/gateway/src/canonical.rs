@@ -306,3 +306,6 @@ fn write_decimal(digits: &str, exponent: i64, out: &mut String) {
         out.push_str(digits);
     }
 }
+
+#[cfg(test)]
+mod tests;
