@@ -70,7 +70,11 @@ impl Metrics {
         }
         for (name, help, histogram) in [
             ("append_duration_seconds", "Time to append a record", &self.append_seconds),
-            ("request_duration_seconds", "Time to a request's last reply", &self.submission_seconds),
+            (
+                "request_duration_seconds",
+                "Time to a request's last reply",
+                &self.submission_seconds,
+            ),
         ] {
             gateway.register(name, help, histogram.clone());
         }

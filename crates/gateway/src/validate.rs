@@ -52,7 +52,10 @@ impl Catalog {
         };
         let Some((_, id)) = found.functions.iter().find(|(name, _)| name == function) else {
             let choices = found.functions.iter().map(|(name, _)| &**name).collect();
-            return Err(unknown(format!("`{entity}` has no public function `{function}`"), choices));
+            return Err(unknown(
+                format!("`{entity}` has no public function `{function}`"),
+                choices,
+            ));
         };
         Ok(*id)
     }

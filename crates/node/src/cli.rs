@@ -25,6 +25,8 @@ enum Command {
     Up(epochwright_local::up::UpArgs),
     /// Run the embedded log's server
     Log(epochwright_log::embedded::ServerArgs),
+    /// Serve the HTTP API
+    Gateway(epochwright_gateway::Args),
     /// Print the application's version
     Version,
 }
@@ -56,6 +58,7 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
     match command {
         Command::Up(args) => epochwright_local::up::run(&args),
         Command::Log(args) => Ok(epochwright_log::embedded::serve(args)?),
+        Command::Gateway(args) => args.run(application),
         Command::Version => {
             println!("{}", application.version());
             Ok(())

@@ -19,7 +19,10 @@ fn the_form_is_fixed() {
         (r#"{ "b": [1, {"y": 1, "x": {}}], "a": [] }"#, r#"{"a":[],"b":[1,{"x":{},"y":1}]}"#),
         (r#""\u0041\/\u00e9\ud83d\ude00\u000A\u001F\u0022""#, r#""A/é😀\n\u001f\"""#),
         ("[-0, 0.0e9, 1.0, 1E+2, 100e-2, -12.50, 0.00120]", "[0,0,1,100,1,-12.5,0.0012]"),
-        ("123456789012345678901234567890123456789012", "123456789012345678901234567890123456789012"),
+        (
+            "123456789012345678901234567890123456789012",
+            "123456789012345678901234567890123456789012",
+        ),
         ("[1e30, 15e65, 1.50e-400]", "[1000000000000000000000000000000,15e65,15e-401]"),
     ] {
         let wrap = |value| format!(r#"{{"v":{value}}}"#);
@@ -35,7 +38,8 @@ fn what_is_not_json_or_is_ambiguous_is_refused() {
     for value in numbers.into_iter().chain(strings).chain(others) {
         assert!(canonical(&format!(r#"{{"v":{value}}}"#)).is_err(), "{value}");
     }
-    let nested = |depth| format!(r#"{{"v":{}{}}}"#, "[".repeat(depth - 1), "]".repeat(depth - 1));
+    let nested =
+        |depth: usize| format!(r#"{{"v":{}{}}}"#, "[".repeat(depth - 1), "]".repeat(depth - 1));
     assert!(canonical(&nested(100)).is_ok() && canonical(&nested(101)).is_err());
 }
 
@@ -47,7 +51,8 @@ fn objects() -> impl Strategy<Value = Value> {
         any::<bool>().prop_map(Value::from),
         any::<i64>().prop_map(Value::from),
         (-100..100, 0..6u32).prop_map(|(digits, zeros)| Value::from(digits * 10i32.pow(zeros))),
-        any::<f64>().prop_filter("whole floats read back as integers", |x| x.fract() != 0.0)
+        any::<f64>()
+            .prop_filter("whole floats read back as integers", |x| x.fract() != 0.0)
             .prop_map(Value::from),
         text().prop_map(Value::from),
     ];

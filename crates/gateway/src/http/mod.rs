@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use epochwright_cluster::ControlLog;
-use futures::FutureExt;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
@@ -69,7 +68,7 @@ async fn converse(socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, 
     let service = service_fn(|request| {
         active.store(true, Relaxed);
         let front = front.clone();
-        async move { front.respond(request).await }.map(Ok::<_, Infallible>)
+        async move { Ok::<_, Infallible>(front.respond(request).await) }
     });
     let mut builder = Builder::new(TokioExecutor::new());
     // A client may close its half as soon as it has sent its request.

@@ -27,7 +27,8 @@ pub(super) fn streamed(kind: &'static str, frames: Frames) -> Response {
 fn build(status: StatusCode, kind: &'static str, body: Body) -> Response {
     let mut response = Response::new(body);
     *response.status_mut() = status;
-    let mut set = |name, value| response.headers_mut().insert(name, HeaderValue::from_static(value));
+    let mut set =
+        |name, value| response.headers_mut().insert(name, HeaderValue::from_static(value));
     set(CONTENT_TYPE, kind);
     if status == StatusCode::SERVICE_UNAVAILABLE {
         set(RETRY_AFTER, "1");

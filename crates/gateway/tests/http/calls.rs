@@ -103,7 +103,10 @@ async fn bad_calls_are_rejected_and_never_reach_the_log() {
             assert!(response.text.contains(hint), "{}", response.text);
         }
         let unreadable = [("idempotency-key", &b"\xff"[..])];
-        assert_eq!(client.send("POST", "/v1/call/echo/k/say", &unreadable, "").await.summary(), bad);
+        assert_eq!(
+            client.send("POST", "/v1/call/echo/k/say", &unreadable, "").await.summary(),
+            bad
+        );
         assert_eq!(client.get(&format!("/v1/requests/{long_id}")).await.summary(), bad);
         assert_eq!(client.get("/v2").await.summary(), "404 rejected not_found");
         let wrong_method = client.get("/v1/batch").await;
@@ -138,7 +141,8 @@ async fn a_token_guards_all_but_the_health_checks() {
     cluster.replace_worker().await;
     for path in ["/v1/call/echo/k/say", "/v1/batch", "/v1/requests/a", "/v1/status", "/metrics"] {
         for value in ["", "sesame", "Bearer sesam", "Bearer sesame2", "Beaver sesame"] {
-            let response = client.send("POST", path, &[("authorization", value.as_ref())], "").await;
+            let response =
+                client.send("POST", path, &[("authorization", value.as_ref())], "").await;
             assert_eq!(response.summary(), "401 rejected unauthorized");
         }
         assert_eq!(client.get(path).await.headers["www-authenticate"], "Bearer");

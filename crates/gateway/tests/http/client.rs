@@ -74,7 +74,8 @@ impl Client {
         let request = request.body(Full::new(body.into())).unwrap();
         let socket = TokioIo::new(TcpStream::connect(self.gateway).await.unwrap());
         if self.http2 {
-            let (mut sender, driver) = http2::handshake(TokioExecutor::new(), socket).await.unwrap();
+            let (mut sender, driver) =
+                http2::handshake(TokioExecutor::new(), socket).await.unwrap();
             tokio::spawn(driver);
             sender.send_request(request).await.unwrap()
         } else {
@@ -112,7 +113,8 @@ impl Client {
 
     /// The value of one of the gateway's metrics, named without their prefix.
     pub(crate) async fn metric(self, name: &str) -> u64 {
-        let (text, name) = (self.get("/metrics").await.text, format!("epochwright_gateway_{name} "));
+        let (text, name) =
+            (self.get("/metrics").await.text, format!("epochwright_gateway_{name} "));
         text.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
     }
 }

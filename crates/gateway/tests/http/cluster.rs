@@ -121,7 +121,8 @@ impl State {
 
     /// The keys `never` and `shed` get no answer and `Shed`, and `large` gets a result of 1 MiB.
     fn answer(&mut self, request: &Request<'_>, replies: &mut Vec<u8>) {
-        let mut reply = |answer: Answer<'_>| Reply { ticket: request.ticket, answer }.write(replies);
+        let mut reply =
+            |answer: Answer<'_>| Reply { ticket: request.ticket, answer }.write(replies);
         let call = request.call.map(|call| {
             let arguments = str::from_utf8(call.arguments).unwrap();
             json!({"function": call.function, "key": call.key, "arguments": arguments})
