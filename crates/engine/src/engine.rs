@@ -75,6 +75,12 @@ impl Engine {
         self.state.join(me, placement)
     }
 
+    /// Abandons any running epoch, and gives up every partition.
+    pub fn leave(&mut self) -> Vec<Partition> {
+        self.running = None;
+        self.state.join(0, Placement::even(0, 1))
+    }
+
     /// Adds or replaces a partition.
     pub fn install(&mut self, mut partition: Partition) {
         partition.begin_undo(0);

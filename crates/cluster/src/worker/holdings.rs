@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use epochwright_engine::{Epoch, Partition, PartitionId, Placement};
+use epochwright_engine::{Epoch, Partition, PartitionId};
 
 use super::seat::Seat;
 use super::{Context, Effect, Observation};
@@ -86,12 +86,10 @@ impl Holdings {
     }
 
     pub(super) fn clear(&mut self, cx: &mut Context) {
-        let Some(base) = self.base.take() else { return };
+        self.base = None;
         self.lacking.clear();
         self.cancel_loads(cx);
-        cx.engine.roll_back(base);
-        let partitions = cx.engine.partitions().map(|p| p.id() + 1).max().unwrap_or(1);
-        let all = cx.engine.join(1, Placement { workers: 2, ..Placement::even(partitions, 1) });
+        let all = cx.engine.leave();
         discard(cx, all);
     }
 
