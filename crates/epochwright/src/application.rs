@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::frame::Frame;
-use crate::{Entity, Error, Functions, Result, abort, arguments};
+use crate::{Entity, Error, Functions, Result, SCRATCH_BYTES, abort, arguments};
 
 /// One function, as `#[functions]` describes it.
 pub struct Declaration {
@@ -129,11 +129,12 @@ pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize>(
     let mut entity = E::unread();
     let result = method(&mut entity, arguments)?;
     entity.save_fields();
-    let mut json = Json::new();
-    if invocation.result_used
-        && let Err(error) = serde_json::to_writer(&mut json, &result)
-    {
+    if !invocation.result_used {
+        return Ok(Json::new());
+    }
+    let mut json = Vec::with_capacity(SCRATCH_BYTES);
+    if let Err(error) = serde_json::to_writer(&mut json, &result) {
         panic!("the result cannot be written as JSON: {error}");
     }
-    Ok(json)
+    Ok(Json::from_slice(&json))
 }

@@ -1,11 +1,18 @@
 //! A function's arguments as a JSON object, on their way out and on their way in.
 
-use epochwright_engine::Json;
 use serde::{Deserialize, Serialize};
 
+use crate::SCRATCH_BYTES;
+
 /// Writes the object for a typed reference's call.
-#[derive(Default)]
-pub struct Arguments(Json);
+pub struct Arguments(Vec<u8>);
+
+impl Default for Arguments {
+    #[inline]
+    fn default() -> Self {
+        Self(Vec::with_capacity(SCRATCH_BYTES))
+    }
+}
 
 impl Arguments {
     /// `label` is the parameter's name, already quoted and followed by a colon.
@@ -31,18 +38,19 @@ impl Arguments {
 /// Reads the object, or says which argument is wrong and how.
 #[inline]
 pub fn parse<'json, A: Deserialize<'json>>(json: &'json [u8]) -> Result<A, String> {
-    serde_json::from_slice(json).map_err(|error| explain::<A>(json, &error))
+    // Checking the whole text once is quicker than checking each string in it.
+    let json = str::from_utf8(json).map_err(|error| error.to_string())?;
+    serde_json::from_str(json).map_err(|error| explain::<A>(json, &error))
 }
 
 /// Keeping track of the path costs allocations, so only a failed parse is made again with it.
 #[cold]
-fn explain<'json, A: Deserialize<'json>>(json: &'json [u8], error: &serde_json::Error) -> String {
+fn explain<'json, A: Deserialize<'json>>(json: &'json str, error: &serde_json::Error) -> String {
     // A line and a column would refer to the canonical text, which the client never saw.
     let place = format!(" at line {} column {}", error.line(), error.column());
     let text = error.to_string();
     let problem = text.strip_suffix(&place).unwrap_or(&text);
-    match serde_path_to_error::deserialize::<_, A>(&mut serde_json::Deserializer::from_slice(json))
-    {
+    match serde_path_to_error::deserialize::<_, A>(&mut serde_json::Deserializer::from_str(json)) {
         Err(traced) if traced.path().iter().len() > 0 => format!("`{}`: {problem}", traced.path()),
         _ => problem.replacen("missing field", "missing argument", 1),
     }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use epochwright_engine::{FieldId, Scope, Stop, Stored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use smallvec::SmallVec;
 
+use crate::SCRATCH_BYTES;
 use crate::frame::Frame;
 
 /// What a field's type must be able to do.
@@ -65,7 +65,7 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
     #[inline]
     pub fn save(this: &Self) {
         if this.changed.take() {
-            let mut bytes = SmallVec::<[u8; 128]>::new();
+            let mut bytes = Vec::with_capacity(SCRATCH_BYTES);
             if let Err(error) = rmp_serde::encode::write_named(&mut bytes, &**this) {
                 panic!("the field `{}` cannot be stored: {error}", this.name);
             }

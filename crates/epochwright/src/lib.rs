@@ -82,6 +82,14 @@ pub use epochwright_macros::functions;
 /// It derives `Clone`, `Debug`, `PartialEq` and serde's two traits, and takes serde's attributes.
 pub use epochwright_macros::value;
 
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/programming.md")]
+struct ExamplesInTheGuide;
+
+/// Room for a typical encoded value. Serializers make many tiny writes, and those are so much
+/// quicker into a `Vec` than into a `SmallVec` that the allocation pays for itself.
+const SCRATCH_BYTES: usize = 128;
+
 /// What the macros expand to. Not for use by hand.
 #[doc(hidden)]
 pub mod glue {

@@ -4,6 +4,7 @@ use std::any::TypeId;
 
 use epochwright_engine::{Invocation, Json};
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use crate::frame::Frame;
 use crate::{Entity, Error, Functions, Result};
@@ -56,7 +57,9 @@ impl<C: Entity> Route for Heard<'_, C> {
     ) -> Result<T> {
         let result_used = TypeId::of::<T>() != TypeId::of::<()>();
         let json = self.send::<E>(function, arguments, result_used)?;
-        serde_json::from_slice(if result_used { &json } else { b"null" }).map_err(|error| {
+        let result =
+            if result_used { serde_json::from_slice(&json) } else { T::deserialize(Value::Null) };
+        result.map_err(|error| {
             let (entity, function) = (E::NAME, E::DECLARATIONS[function].name);
             let message = format!("the result of {entity}.{function} cannot be read back: {error}");
             Error::new("unreadable_result", message)
