@@ -14,6 +14,7 @@
 //! coordinators, which do not know that a supervisor exists.
 
 mod census;
+pub mod ceph;
 mod cluster;
 mod folder;
 mod manifest;

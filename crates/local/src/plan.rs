@@ -128,8 +128,8 @@ impl Planner<'_> {
             self.add(&name, Role::Gateway, &words, None);
             let url = format!("http://{listen}");
             let count = shape.partitions.min(self.args.workers.into()) as usize;
-            self.checks.push(Check::Answers { node: name, url: format!("{url}/readyz") });
-            self.checks.push(Check::Workers { gateway: url.clone(), count });
+            self.checks.push(Check::answers(&name, format!("{url}/readyz")));
+            self.checks.push(Check::workers(&url, count));
             urls.push(url);
         }
         urls

@@ -6,11 +6,10 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 /// Something that must hold before a cluster is announced.
-pub(crate) enum Check {
-    /// A GET of the URL succeeds.
-    Answers { node: String, url: String },
-    /// The gateway at the URL sees this many workers owning partitions.
-    Workers { gateway: String, count: usize },
+pub(crate) struct Check {
+    /// What is being waited for while it does not.
+    pub subject: String,
+    probe: Box<dyn Fn() -> bool>,
 }
 
 #[derive(Deserialize)]
@@ -19,21 +18,26 @@ struct Status {
 }
 
 impl Check {
-    pub(crate) fn holds(&self) -> bool {
-        match self {
-            Self::Answers { url, .. } => get(url).is_some(),
-            Self::Workers { gateway, count } => get(&format!("{gateway}/v1/status"))
-                .and_then(|body| serde_json::from_str::<Status>(&body).ok())
-                .is_some_and(|status| status.workers.len() == *count),
-        }
+    pub(crate) fn new(subject: impl Into<String>, probe: impl Fn() -> bool + 'static) -> Self {
+        Self { subject: subject.into(), probe: Box::new(probe) }
     }
 
-    /// What is being waited for while this does not hold.
-    pub(crate) fn subject(&self) -> String {
-        match self {
-            Self::Answers { node, .. } => format!("{node} to be ready"),
-            Self::Workers { count, .. } => format!("{count} workers to own partitions"),
-        }
+    /// A GET of `url` succeeds.
+    pub(crate) fn answers(node: &str, url: String) -> Self {
+        Self::new(format!("{node} to be ready"), move || get(&url).is_some())
+    }
+
+    /// The gateway at `url` sees `count` workers owning partitions.
+    pub(crate) fn workers(url: &str, count: usize) -> Self {
+        let url = format!("{url}/v1/status");
+        Self::new(format!("{count} workers to own partitions"), move || {
+            let status = get(&url).and_then(|body| serde_json::from_str::<Status>(&body).ok());
+            status.is_some_and(|status| status.workers.len() == count)
+        })
+    }
+
+    pub(crate) fn holds(&self) -> bool {
+        (self.probe)()
     }
 }
 

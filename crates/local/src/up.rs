@@ -101,7 +101,7 @@ fn await_ready(
             bail!(report);
         }
         if reported.elapsed() >= PROGRESS_EVERY {
-            info!("waiting for {}", pending.subject());
+            info!("waiting for {}", pending.subject);
             reported = Instant::now();
         }
     }

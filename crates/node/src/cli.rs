@@ -27,6 +27,9 @@ enum Command {
     Log(epochwright_log::embedded::ServerArgs),
     /// Serve the HTTP API
     Gateway(epochwright_gateway::Args),
+    /// Run one node of a Ceph store for tests and benchmarks, installing Ceph if needed
+    #[command(subcommand)]
+    Ceph(epochwright_local::ceph::CephNode),
     /// Print the application's version
     Version,
 }
@@ -56,6 +59,7 @@ pub fn main(application: Arc<dyn Application>) -> ExitCode {
 
 fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()> {
     match command {
+        Command::Ceph(node) => epochwright_local::ceph::run(&node),
         Command::Up(args) => epochwright_local::up::run(&args),
         Command::Log(args) => Ok(epochwright_log::embedded::serve(args)?),
         Command::Gateway(args) => args.run(application),
