@@ -30,6 +30,8 @@ enum Command {
     /// Run one node of a Ceph store for tests and benchmarks, installing Ceph if needed
     #[command(subcommand)]
     Ceph(epochwright_local::ceph::CephNode),
+    /// Run a worker, which holds partitions and runs their functions
+    Worker(crate::worker::WorkerArgs),
     /// Print the application's version
     Version,
 }
@@ -63,6 +65,7 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
         Command::Up(args) => epochwright_local::up::run(&args),
         Command::Log(args) => Ok(epochwright_log::embedded::serve(args)?),
         Command::Gateway(args) => args.run(application),
+        Command::Worker(args) => crate::worker::run(args, application),
         Command::Version => {
             println!("{}", application.version());
             Ok(())

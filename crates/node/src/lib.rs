@@ -1,7 +1,7 @@
 //! The processes and their command line: sockets, threads and clocks.
 
 mod cli;
-#[allow(dead_code)]
 mod pulse;
+mod worker;
 
 pub use cli::main;
