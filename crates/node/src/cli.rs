@@ -32,6 +32,8 @@ enum Command {
     Ceph(epochwright_local::ceph::CephNode),
     /// Run a worker, which holds partitions and runs their functions
     Worker(crate::worker::WorkerArgs),
+    /// Watch the workers and decide who owns which partitions
+    Coordinator(crate::coordinator::Args),
     /// Print the application's version
     Version,
 }
@@ -66,6 +68,7 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
         Command::Log(args) => Ok(epochwright_log::embedded::serve(args)?),
         Command::Gateway(args) => args.run(application),
         Command::Worker(args) => crate::worker::run(args, application),
+        Command::Coordinator(args) => crate::coordinator::run(args),
         Command::Version => {
             println!("{}", application.version());
             Ok(())

@@ -38,9 +38,9 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let listener = TcpListener::bind(&args.listen)
-            .await
-            .with_context(|| format!("cannot listen on {}; choose another --listen", args.listen))?;
+        let listener = TcpListener::bind(&args.listen).await.with_context(|| {
+            format!("cannot listen on {}; choose another --listen", args.listen)
+        })?;
         let log = epochwright_log::connect(&args.log).await?;
         let settings =
             Settings { partitions: args.partitions, expected_workers: args.expect_workers };
@@ -88,7 +88,8 @@ async fn follow(shared: &Shared, log: &dyn Log, partitions: u32) -> anyhow::Resu
             let mut coordinator = shared.coordinator.lock();
             coordinator.record(shared.started.elapsed(), record.offset, &decoded);
             let is_caught_up = record.offset + 1 >= bounds.end;
-            if let Some(view) = coordinator.view().filter(|v| is_caught_up && v.number > announced) {
+            if let Some(view) = coordinator.view().filter(|v| is_caught_up && v.number > announced)
+            {
                 let existing = view.placement.owners.len();
                 if announced == 0 && existing != partitions as usize {
                     warn!("ignoring --partitions {partitions}: this cluster has {existing}");

@@ -5,6 +5,8 @@
 
 mod effort;
 mod line;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
