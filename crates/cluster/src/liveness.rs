@@ -7,10 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use epochwright_engine::WorkerIndex;
-
 use crate::awake::AwakeClock;
-use crate::{Condition, Heartbeat, Member, Testimony, View, Vitals};
+use crate::{Condition, Heartbeat, Member, Routes, Testimony, View, Vitals};
 
 /// One pause is forgotten after this long, well before a coordinator would call it slowness.
 const RECENT: Duration = Duration::from_millis(1500);
@@ -96,7 +94,9 @@ impl Liveness {
     pub fn set_view(&mut self, now: Duration, view: &View) {
         let now = self.clock.read(now);
         let peers: Vec<&Member> = match view.index_of(&self.me) {
-            Some(me) => neighbours(me, view.placement.workers)
+            Some(me) => Routes::new(view.placement.workers, me)
+                .neighbours()
+                .into_iter()
                 .map(|index| &view.members[usize::from(index)])
                 .collect(),
             None => view.members.iter().collect(),
@@ -173,11 +173,6 @@ impl Liveness {
         let (member, beat) = (self.me.clone(), self.beat);
         Heartbeat { member, beat, condition, vitals, peers: peers.collect() }
     }
-}
-
-fn neighbours(me: WorkerIndex, workers: u16) -> impl Iterator<Item = WorkerIndex> {
-    let width = if workers <= 24 { workers } else { (workers - 1).isqrt() + 1 };
-    (0..workers).filter(move |&i| i != me && (i / width == me / width || i % width == me % width))
 }
 
 /// The measurements of the last `span`.
