@@ -17,6 +17,7 @@ mod census;
 pub mod ceph;
 mod cluster;
 mod folder;
+pub mod kafka;
 mod manifest;
 mod plan;
 mod ports;

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::{Log, embedded};
+use crate::{Log, embedded, kafka};
 
 const DEFAULT_PREFIX: &str = "epochwright";
 
@@ -79,7 +79,7 @@ pub async fn connect(address: &LogAddress) -> Result<Arc<dyn Log>, ConnectError>
     loop {
         let attempt = match address {
             LogAddress::Embedded(server) => embedded::connect(server).await,
-            LogAddress::Kafka { .. } => Err(Setback::Never("Kafka is not supported yet".into())),
+            LogAddress::Kafka { brokers, prefix } => kafka::connect(brokers, prefix).await,
         };
         match attempt {
             Ok(log) => return Ok(log),

@@ -6,6 +6,7 @@
 mod address;
 pub mod embedded;
 mod feed;
+mod kafka;
 
 use std::fmt;
 use std::ops::Range;

@@ -34,6 +34,8 @@ enum Command {
     Worker(crate::worker::WorkerArgs),
     /// Watch the workers and decide who owns which partitions
     Coordinator(crate::coordinator::Args),
+    /// Run one node of a three-node Kafka cluster
+    Kafka(epochwright_local::kafka::KafkaArgs),
     /// Print the application's version
     Version,
 }
@@ -69,6 +71,7 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
         Command::Gateway(args) => args.run(application),
         Command::Worker(args) => crate::worker::run(args, application),
         Command::Coordinator(args) => crate::coordinator::run(args),
+        Command::Kafka(args) => match epochwright_local::kafka::run(args)? {},
         Command::Version => {
             println!("{}", application.version());
             Ok(())

@@ -10,6 +10,7 @@ use futures::StreamExt;
 use tempfile::{TempDir, tempdir};
 
 use crate::conformance::{self, numbered, read};
+use crate::free_address;
 
 const ANY_PORT: &str = "127.0.0.1:0";
 
@@ -130,11 +131,4 @@ async fn a_client_does_not_follow_a_log_that_began_again() {
     let _server = Server::start(&listen, empty.path(), 1).await.unwrap();
     assert!(log.append(Stream::Control, numbered(0)).await.is_err());
     assert!(matches!(log.read(Stream::Control, 0).next().await, Some(Err(LogError::Corrupt(_)))));
-}
-
-/// An address that stays free while a server restarts: other tests bind only 127.0.0.1.
-fn free_address() -> String {
-    let [a, b] = rand::random::<[u8; 2]>();
-    let listener = std::net::TcpListener::bind(format!("127.{a}.{b}.2:0")).unwrap();
-    listener.local_addr().unwrap().to_string()
 }
