@@ -1,5 +1,7 @@
 //! `cargo xtask test`: everything that must pass before a change is merged.
 
+mod mutants;
+
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Instant;
@@ -16,6 +18,8 @@ enum Task {
         #[arg(long)]
         quick: bool,
     },
+    /// Plant protocol bugs in a copy of the sources, and check that the simulator finds each
+    Mutants,
 }
 
 /// A slow test runs a cluster, often with Kafka and Ceph, and needs about this many cores to keep
@@ -23,9 +27,16 @@ enum Task {
 const CORES_PER_SLOW_TEST: usize = 8;
 
 fn main() -> anyhow::Result<()> {
-    let Task::Test { quick } = Task::parse();
+    let task = Task::parse();
     tracing_subscriber::fmt().with_target(false).without_time().init();
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
+    match task {
+        Task::Test { quick } => test(quick),
+        Task::Mutants => mutants::run(),
+    }
+}
+
+fn test(quick: bool) -> anyhow::Result<()> {
     let started = Instant::now();
 
     require_component("fmt", "rustfmt")?;
