@@ -36,6 +36,8 @@ enum Command {
     Coordinator(crate::coordinator::Args),
     /// Run one node of a three-node Kafka cluster
     Kafka(epochwright_local::kafka::KafkaArgs),
+    /// Send load to a Larkspur cluster, time it and check every reply
+    Bench(Box<epochwright_bench::BenchArgs>),
     /// Print the application's version
     Version,
 }
@@ -72,6 +74,7 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
         Command::Worker(args) => crate::worker::run(args, application),
         Command::Coordinator(args) => crate::coordinator::run(args),
         Command::Kafka(args) => match epochwright_local::kafka::run(args)? {},
+        Command::Bench(args) => args.run(),
         Command::Version => {
             println!("{}", application.version());
             Ok(())
