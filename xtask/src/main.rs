@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
+use epochwright_local::{ceph, kafka, tools};
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -46,6 +47,9 @@ fn test(quick: bool) -> anyhow::Result<()> {
     // Cargo runs one test program at a time, so only tests within a program compete.
     cargo("test --workspace --locked --no-fail-fast")?;
     if !quick {
+        let tools = tools::default_dir();
+        kafka::install(&tools)?;
+        ceph::install(&tools)?;
         let at_once = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SLOW_TEST);
         cargo(&format!(
             "test --workspace --locked --no-fail-fast --tests -- --ignored --test-threads {at_once}"

@@ -18,6 +18,7 @@ pub mod ceph;
 mod cluster;
 mod folder;
 pub mod kafka;
+mod interrupt;
 mod manifest;
 mod plan;
 mod ports;
@@ -28,4 +29,5 @@ pub mod up;
 
 pub use census::redirect_output;
 pub use cluster::Cluster;
+pub use interrupt::Interrupt;
 pub use manifest::{Manifest, Process, Role};

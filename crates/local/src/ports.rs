@@ -28,6 +28,10 @@ impl Ports {
         Self { unused: first..first.saturating_add(SPAN), reserved: BTreeSet::new() }
     }
 
+    pub(crate) fn spans(&self, port: u16) -> bool {
+        self.unused.contains(&port)
+    }
+
     /// Insists on one particular port. False if it is in use.
     pub(crate) fn reserve(&mut self, port: u16) -> bool {
         self.reserved.insert(port) && wait_until(RELEASE_PATIENCE, || is_free(port))

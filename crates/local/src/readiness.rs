@@ -2,8 +2,12 @@
 
 use std::time::{Duration, Instant};
 
+use rdkafka::config::{ClientConfig, RDKafkaLogLevel};
+use rdkafka::producer::{BaseProducer, Producer};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Something that must hold before a cluster is announced.
 pub(crate) struct Check {
@@ -36,6 +40,20 @@ impl Check {
         })
     }
 
+    /// Kafka has topics, and each of their partitions is complete on three brokers.
+    pub(crate) fn kafka_in_sync(brokers: &str) -> Self {
+        let mut config = ClientConfig::new();
+        config.set("bootstrap.servers", brokers).set_log_level(RDKafkaLogLevel::Emerg);
+        Self::new("all three log replicas", move || {
+            let client = config.create::<BaseProducer>();
+            let metadata = client.and_then(|kafka| kafka.client().fetch_metadata(None, TIMEOUT));
+            metadata.is_ok_and(|metadata| {
+                let mut partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
+                !metadata.topics().is_empty() && partitions.all(|part| part.isr().len() == 3)
+            })
+        })
+    }
+
     pub(crate) fn holds(&self) -> bool {
         (self.probe)()
     }
@@ -47,7 +65,7 @@ pub(crate) fn http_client(timeout: Duration) -> ureq::Agent {
 }
 
 fn get(url: &str) -> Option<String> {
-    http_client(Duration::from_secs(1)).get(url).call().ok()?.body_mut().read_to_string().ok()
+    http_client(TIMEOUT).get(url).call().ok()?.body_mut().read_to_string().ok()
 }
 
 /// Polls `condition` until it holds or `patience` runs out, and says whether it held.

@@ -2,17 +2,15 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use clap::value_parser;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tracing::{info, warn};
 
 use crate::folder::{self, Folder};
+use crate::interrupt::Interrupt;
 use crate::manifest::Manifest;
 use crate::plan::{Host, Plan};
 use crate::readiness::Check;
@@ -42,6 +40,9 @@ pub struct UpArgs {
     /// Use Kafka and Ceph, three replicas each, installing them if needed; fixed by the first run
     #[arg(long)]
     pub(crate) replicated: bool,
+    /// With --replicated, the size of each store replica's sparse file; keep it twice the live data
+    #[arg(long, default_value_t = crate::ceph::DEFAULT_GIB)]
+    pub(crate) store_gib: u32,
     /// Leave a dead node dead; running its `command` from cluster.json brings it back
     #[arg(long)]
     pub(crate) no_restart: bool,
@@ -61,14 +62,14 @@ pub fn run(args: &UpArgs) -> anyhow::Result<()> {
     let plan = Plan::new(args, dir, folder.recall(args.partitions, args.replicated)?)?;
     folder.remember(&plan.shape)?;
 
-    let stop = Stop::on_signals()?;
+    let interrupt = Interrupt::catch()?;
     raise_open_file_limit()?;
     let (count, started) = (plan.processes.len(), Instant::now());
     info!("starting {count} processes; their logs are in {}", folder::logs(dir).display());
     for process in plan.processes {
         supervisor.start(process)?;
     }
-    if await_ready(&mut supervisor, plan.checks, &stop)? {
+    if await_ready(&mut supervisor, plan.checks, &interrupt)? {
         let manifest = Manifest { gateways: plan.gateways, processes: supervisor.processes() };
         manifest.publish(dir)?;
         // Nobody may be reading, and that is no reason to stop a cluster.
@@ -78,7 +79,7 @@ pub fn run(args: &UpArgs) -> anyhow::Result<()> {
             started.elapsed(),
             manifest.gateways.join(" or ")
         );
-        keep_running(&mut supervisor, manifest, dir, !args.no_restart, &stop);
+        keep_running(&mut supervisor, manifest, dir, !args.no_restart, &interrupt);
     }
     info!("stopping");
     Ok(Manifest::withdraw(dir)?)
@@ -88,11 +89,15 @@ pub fn run(args: &UpArgs) -> anyhow::Result<()> {
 fn await_ready(
     supervisor: &mut Supervisor,
     checks: Vec<Check>,
-    stop: &Stop,
+    interrupt: &Interrupt,
 ) -> anyhow::Result<bool> {
-    let mut reported = Instant::now();
-    while let Some(pending) = checks.iter().find(|check| !check.holds()) {
-        if stop.asked_after_tick() {
+    let (mut reported, mut checks) = (Instant::now(), checks.iter().peekable());
+    while let Some(pending) = checks.peek() {
+        if pending.holds() {
+            checks.next();
+            continue;
+        }
+        if interrupt.comes_within(TICK) {
             return Ok(false);
         }
         // Even with `--no-restart`: nobody has been told a pid yet, so no death is deliberate.
@@ -113,10 +118,10 @@ fn keep_running(
     mut manifest: Manifest,
     dir: &Path,
     restart: bool,
-    stop: &Stop,
+    interrupt: &Interrupt,
 ) {
     let (mut was_failing, mut unpublished) = (false, false);
-    while !stop.asked_after_tick() {
+    while !interrupt.comes_within(TICK) {
         supervisor.tend(restart);
         let failing = supervisor.failing();
         if let Some(report) = failing.as_ref().filter(|_| !was_failing) {
@@ -141,21 +146,4 @@ fn keep_running(
 fn raise_open_file_limit() -> anyhow::Result<()> {
     let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most, most).context("cannot raise the limit on open files")
-}
-
-struct Stop(Arc<AtomicBool>);
-
-impl Stop {
-    fn on_signals() -> std::io::Result<Self> {
-        let asked = Arc::new(AtomicBool::new(false));
-        for signal in [SIGTERM, SIGINT, SIGHUP] {
-            signal_hook::flag::register(signal, asked.clone())?;
-        }
-        Ok(Self(asked))
-    }
-
-    fn asked_after_tick(&self) -> bool {
-        std::thread::sleep(TICK);
-        self.0.load(Ordering::Relaxed)
-    }
 }

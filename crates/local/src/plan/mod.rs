@@ -1,10 +1,12 @@
 //! Which nodes a cluster has, where they listen, and their command lines.
 
+mod replicated;
+
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::str::FromStr;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 
 use crate::folder::{self, Shape};
 use crate::manifest::{Process, Role};
@@ -60,16 +62,24 @@ impl Plan {
             "port {} is in use; stop what listens there, or choose another --port",
             args.port
         );
+        if let Some(ports) = known.as_ref().and_then(|shape| shape.replicated) {
+            planner.reserve_quorum_ports(ports)?;
+        }
         let mut gateway_ports = vec![args.port];
         for _ in 1..args.gateways {
             gateway_ports.push(planner.ports.take(1)?);
         }
-        let partitions = args.partitions.unwrap_or(DEFAULT_PARTITIONS);
-        let shape = known.unwrap_or(Shape { partitions, replicated: None });
-        if args.replicated {
-            bail!("--replicated is not available yet");
-        }
-        let storage = planner.embedded()?;
+        let shape = match known {
+            Some(shape) => shape,
+            None => Shape {
+                partitions: args.partitions.unwrap_or(DEFAULT_PARTITIONS),
+                replicated: args.replicated.then(|| planner.choose_quorum_ports()).transpose()?,
+            },
+        };
+        let storage = match shape.replicated {
+            Some(ports) => planner.replicated(ports)?,
+            None => planner.embedded()?,
+        };
         let coordinators = planner.coordinators(&shape, &storage)?;
         for index in 0..args.workers {
             planner.worker(index, &storage, &coordinators)?;
@@ -82,7 +92,7 @@ impl Plan {
 impl Planner<'_> {
     fn embedded(&mut self) -> anyhow::Result<Storage> {
         let name = "log-0";
-        let listen = self.free_address(name)?;
+        let listen = self.free_address(name, 1)?.to_string();
         self.add(name, Role::Log, &["log", "--listen", &listen], Some("--dir"));
         let store = self.dir.join("store");
         std::fs::create_dir_all(&store)?;
@@ -95,7 +105,7 @@ impl Planner<'_> {
         let mut addresses = Vec::new();
         for index in 0..count {
             let name = format!("coordinator-{index}");
-            let listen = self.free_address(&name)?;
+            let listen = self.free_address(&name, 1)?.to_string();
             #[rustfmt::skip]
             let words = [
                 "coordinator", "--listen", &listen, "--log", &storage.log,
@@ -109,7 +119,7 @@ impl Planner<'_> {
 
     fn worker(&mut self, index: u16, storage: &Storage, coordinators: &str) -> anyhow::Result<()> {
         let name = format!("worker-{index}");
-        let listen = self.free_address(&name)?;
+        let listen = self.free_address(&name, 1)?.to_string();
         #[rustfmt::skip]
         let words = [
             "worker", "--name", &name, "--listen", &listen, "--log", &storage.log,
@@ -123,7 +133,7 @@ impl Planner<'_> {
         let mut urls = Vec::new();
         for (index, &port) in ports.iter().enumerate() {
             let name = format!("gateway-{index}");
-            let listen = self.address(&name, port);
+            let listen = self.address(&name, port).to_string();
             let words = ["gateway", "--listen", &listen, "--log", &storage.log];
             self.add(&name, Role::Gateway, &words, None);
             let url = format!("http://{listen}");
@@ -151,14 +161,15 @@ impl Planner<'_> {
         self.processes.push(Process { name, role, pid: 0, command, data_dir, log_file, namespace });
     }
 
-    fn free_address(&mut self, node: &str) -> anyhow::Result<String> {
-        let port = self.ports.take(1)?;
+    /// An address for a node that needs `ports` ports in a row.
+    fn free_address(&mut self, node: &str, ports: u16) -> anyhow::Result<SocketAddr> {
+        let port = self.ports.take(ports)?;
         Ok(self.address(node, port))
     }
 
-    fn address(&self, node: &str, port: u16) -> String {
+    fn address(&self, node: &str, port: u16) -> SocketAddr {
         let ip = self.host(node).map_or(Ipv4Addr::LOCALHOST.into(), |host| host.ip);
-        SocketAddr::new(ip, port).to_string()
+        SocketAddr::new(ip, port)
     }
 
     fn host(&self, node: &str) -> Option<&Host> {
