@@ -66,6 +66,14 @@ impl TestStore {
         let toolbox = Toolbox::open(&tools.dir, dir.path(), &monitors)?;
         let mut store = Self { nodes, gateways, toolbox, dir, _ports: lease };
         store.revive()?;
+        for gateway in &store.gateways {
+            let check = Check::answers("s3", format!("http://{gateway}"));
+            ensure!(
+                wait_until(PATIENCE, || check.holds()),
+                "{gateway} is silent\n{}",
+                store.logs()
+            );
+        }
         Ok(store)
     }
 
@@ -90,7 +98,7 @@ impl TestStore {
         self.signal(name, Signal::SIGCONT)
     }
 
-    /// Starts every node that is dead, and waits until the gateways answer.
+    /// Starts every node that is dead. They take a moment more to be of use.
     pub fn revive(&mut self) -> anyhow::Result<()> {
         // Nodes wait for each other as they prepare, so each needs a thread.
         let (done, prepared) = mpsc::sync_channel(self.nodes.len());
@@ -104,10 +112,6 @@ impl TestStore {
             let log = self.log_file(&self.nodes[index]);
             let log = File::options().create(true).append(true).open(log)?;
             self.nodes[index].daemon = Some(command?.stdout(log.try_clone()?).stderr(log).spawn()?);
-        }
-        for gateway in &self.gateways {
-            let check = Check::answers("s3", format!("http://{gateway}"));
-            ensure!(wait_until(PATIENCE, || check.holds()), "{gateway} is silent\n{}", self.logs());
         }
         Ok(())
     }

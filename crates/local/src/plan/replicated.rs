@@ -33,7 +33,9 @@ impl Planner<'_> {
             );
         }
         if !self.ports.spans(first) {
-            info!("Kafka and Ceph's monitors stay on the ports of the first run, {first} to {last}");
+            info!(
+                "Kafka and Ceph's monitors stay on the ports of the first run, {first} to {last}"
+            );
         }
         Ok(())
     }
@@ -46,7 +48,10 @@ impl Planner<'_> {
             ceph.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })?;
         let tools = tools.display().to_string();
-        Ok(Storage { log: self.kafka(ports.kafka, &tools), store: self.ceph(ports.monitors, &tools)? })
+        Ok(Storage {
+            log: self.kafka(ports.kafka, &tools),
+            store: self.ceph(ports.monitors, &tools)?,
+        })
     }
 
     fn kafka(&mut self, ports: [u16; 3], tools: &str) -> String {
@@ -83,9 +88,8 @@ impl Planner<'_> {
             gateways.push(listen);
         }
         let toolbox = ceph::Toolbox::open(tools.as_ref(), self.dir, &monitors)?;
-        self.checks.push(Check::new("all three store replicas", move || {
-            toolbox.all_replicas().is_some()
-        }));
+        self.checks
+            .push(Check::new("all three store replicas", move || toolbox.all_replicas().is_some()));
         Ok(ceph::store_address(&gateways))
     }
 
