@@ -1,5 +1,7 @@
 //! What workers tell each other in an epoch's first step, beside the engine's own facts.
 
+use std::collections::BTreeSet;
+
 use epochwright_engine::Facts;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +22,8 @@ pub(super) struct Agenda {
     pub(super) ends: Vec<(u16, u64)>,
     /// From worker 0: take a checkpoint after this epoch.
     pub(super) checkpoint: bool,
-    /// From worker 0: the hash of its application's version.
-    pub(super) application: Option<u64>,
+    /// The hashes of the application's versions that the workers run. There should be one.
+    pub(super) applications: BTreeSet<u64>,
     /// How many workers have stored their part of the checkpoint in flight.
     pub(super) saved: u16,
     /// Some worker holds too much unsaved state, so the next epoch takes no input.
@@ -34,7 +36,7 @@ impl Merge for StepFacts {
         let (ours, theirs) = (&mut self.agenda, &other.agenda);
         ours.ends.extend(&theirs.ends);
         ours.checkpoint |= theirs.checkpoint;
-        ours.application = ours.application.or(theirs.application);
+        ours.applications.extend(&theirs.applications);
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
     }

@@ -21,10 +21,10 @@ pub enum Halt {
     ReplayOfOtherVersion { epoch: Epoch, version: String },
 
     #[error(
-        "worker {first} runs another version of the application than this one ({version}). All \
-         workers need the same build: to change it, stop the traffic and then every worker"
+        "other workers run another version of the application than this one ({version}). All \
+         need the same build: to change it, stop the traffic and then every worker"
     )]
-    MixedVersions { first: String, version: String },
+    MixedVersions { version: String },
 
     #[error(
         "the input log has {found} shards, but the cuts in its control log have {logged}. Give \

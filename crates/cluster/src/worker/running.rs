@@ -128,7 +128,7 @@ impl Running {
         let agenda = Agenda {
             ends,
             checkpoint: first && self.cadence.due(&cx.settings).is_some_and(|due| due <= now),
-            application: first.then_some(cx.application),
+            applications: [cx.application].into(),
             saved: self.cadence.tell().into(),
             full: self.said_full,
         };

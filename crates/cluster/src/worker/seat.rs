@@ -73,11 +73,7 @@ impl Seat {
         };
         let StepFacts { engine: facts, agenda } = delivery.facts;
         if self.step == 1 {
-            if agenda.application.is_some_and(|theirs| theirs != cx.application) {
-                let first = self.view.members[0].name.clone();
-                let version = cx.identity.application_version.clone();
-                return Err(Halt::MixedVersions { first, version });
-            }
+            check_versions(cx, &agenda)?;
             self.agenda = agenda;
         }
         Ok(match cx.engine.step(Inbox { parcels: delivery.parcels, facts }) {
@@ -105,4 +101,16 @@ impl Seat {
         let send = |frame| cx.effects.push_back(Effect::Send(frame));
         self.exchange.post(step, outbox.parcels, facts, send);
     }
+}
+
+/// Of workers with different versions, those that would change it stop. The epoch cannot finish
+/// without them, and the others carry on in the next view.
+fn check_versions(cx: &Context, agenda: &Agenda) -> Result<(), Halt> {
+    let established = cx.history.last_cut().map(|cut| &cut.application);
+    if agenda.applications.len() > 1
+        && established.or(agenda.applications.first()) != Some(&cx.application)
+    {
+        return Err(Halt::MixedVersions { version: cx.identity.application_version.clone() });
+    }
+    Ok(())
 }
