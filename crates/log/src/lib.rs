@@ -89,7 +89,8 @@ pub trait Log: Send + Sync {
     fn shards(&self) -> u16;
 
     /// Queues `record` at once; the future only reports the outcome, within a few seconds.
-    /// Appends to one stream that succeed are in the order of these calls.
+    /// Appends to one stream that succeed are in the order of these calls, and none is stored
+    /// twice. A record over [`MAX_RECORD_BYTES`] is the caller's bug, and panics.
     fn append(&self, stream: Stream, record: Bytes)
     -> BoxFuture<'static, Result<Offset, LogError>>;
 

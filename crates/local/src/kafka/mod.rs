@@ -1,15 +1,20 @@
 //! One node of a three-node Kafka cluster: broker and controller in one JVM.
 //!
-//! The launcher installs Kafka, formats the node's folder if it is empty, and becomes the JVM.
+//! The launcher installs Kafka, waits until its peers show that the node can safely start
+//! (`admission`), formats its folder if that is empty, and becomes the JVM.
 //!
-//! Invariant: a node never votes or leads on the strength of data that it has lost. An empty node
-//! founds a cluster only together with all the others. Otherwise it is formatted as a stranger,
-//! and Kafka makes it a voter, in place of its old self, once it has caught up.
+//! Invariants:
+//! - An empty node founds a cluster only together with both others. Otherwise it is formatted as a
+//!   stranger, and Kafka makes it a voter, in place of its old self, once it has caught up.
+//! - A node with an empty or old disk is not there when Kafka looks for a leader of last resort.
 //!
 //! Left out: changing the nodes' number or addresses, TLS and authentication.
 
+mod admission;
+mod broker;
 mod install;
 mod peer;
+mod replicas;
 mod roll_call;
 
 use std::convert::Infallible;
@@ -18,17 +23,21 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tracing::info;
 
 use crate::folder::{read_json, write_json};
 use crate::tools::Tools;
+use admission::Admission;
 pub use install::{Installation, install};
 pub use peer::Peer;
-use roll_call::Role;
+use replicas::Replicas;
+use roll_call::{Disk, RollCall};
 
 /// Sixteen bytes in base64. It is fixed because a node that lost its disk must still know it.
 const CLUSTER_ID: &str = "epochwright-kafka-logA";
+
+const ADMISSION: &str = "admission.json";
 
 const JVM_OPTIONS: [&str; 5] =
     ["-Xms512m", "-Xmx1g", "-XX:+UseZGC", "-XX:-UsePerfData", "-XX:+ExitOnOutOfMemoryError"];
@@ -63,20 +72,28 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Command> {
     let lock = File::open(&dir)?;
     lock.try_lock().with_context(|| format!("another node is using {}", dir.display()))?;
 
-    let draft = dir.join("draft");
-    if !dir.join("data").try_exists()? {
-        // Peers may count on a founder, so one that was interrupted carries on as the same founder.
-        match read_json(&draft.join("role.json"))? {
-            Some(role) => format(args, &kafka, &dir, role)?,
-            None => roll_call::hold(args, |role| format(args, &kafka, &dir, role))?,
-        }
+    let founded_with: Option<String> = read_json(&dir.join("peers.json"))?;
+    if let Some(peers) = founded_with.filter(|peers| *peers != args.controllers()) {
+        bail!("Kafka's controllers cannot move: {} needs them at {peers}", dir.display());
+    }
+
+    let (data, draft) = (dir.join("data"), dir.join("draft"));
+    let is_used = data.try_exists()?;
+    if !is_used && let Some(founder @ Admission::Found(_)) = read_json(&draft.join(ADMISSION))? {
+        // The peers count on this founder, so it carries on where it was interrupted.
+        format(args, &kafka, &dir, founder)?;
+    } else {
+        let replicas = Replicas::read(&data)?;
+        let disk =
+            if is_used { Disk::Used { progress: replicas.progress() } } else { Disk::empty() };
+        // Announcements go on during the format, for a founder that has yet to hear this one.
+        RollCall::hold(args, &disk, |roll_call| {
+            let admission = admission::wait(args, &disk, &replicas, roll_call);
+            if is_used { Ok(()) } else { format(args, &kafka, &dir, admission) }
+        })?;
     }
     if draft.try_exists()? {
         fs::remove_dir_all(draft)?;
-    }
-    let founded_with: Option<String> = read_json(&dir.join("peers.json"))?;
-    if let Some(peers) = founded_with.filter(|peers| *peers != args.controllers()) {
-        anyhow::bail!("Kafka's controllers cannot move: {} needs them at {peers}", dir.display());
     }
 
     let logging = dir.join("log4j2.properties");
@@ -88,10 +105,15 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Command> {
 }
 
 /// Creates `dir/data`, whole or not at all.
-fn format(args: &KafkaArgs, kafka: &Installation, dir: &Path, role: Role) -> anyhow::Result<()> {
+fn format(
+    args: &KafkaArgs,
+    kafka: &Installation,
+    dir: &Path,
+    admission: Admission,
+) -> anyhow::Result<()> {
     let draft = dir.join("draft");
     fs::create_dir_all(&draft)?;
-    write_json(&draft.join("role.json"), &role)?;
+    write_json(&draft.join(ADMISSION), &admission)?;
     write_json(&dir.join("peers.json"), &args.controllers())?;
     if draft.join("data").try_exists()? {
         fs::remove_dir_all(draft.join("data"))?;
@@ -100,14 +122,14 @@ fn format(args: &KafkaArgs, kafka: &Installation, dir: &Path, role: Role) -> any
     tool.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-UsePerfData"]);
     tool.args(["kafka.tools.StorageTool", "format", "--cluster-id", CLUSTER_ID, "--config"]);
     tool.arg(args.write_properties(&draft)?);
-    match role {
-        Role::Founder(directories) => {
+    match admission {
+        Admission::Found(directories) => {
             info!("all nodes are empty; founding a new cluster");
             let voters = (args.peers.iter().zip(directories).enumerate())
                 .map(|(id, (peer, directory))| format!("{id}@{}:{directory}", peer.controller()));
             tool.arg("--initial-controllers").arg(voters.collect::<Vec<_>>().join(","));
         }
-        Role::Newcomer => {
+        Admission::Join => {
             info!("the cluster exists; joining it with a new disk");
             tool.arg("--no-initial-controllers");
         }

@@ -24,8 +24,10 @@ impl Peer {
         self.to_string().to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound.into())
     }
 
-    pub(super) fn connect(&self) -> io::Result<TcpStream> {
-        TcpStream::connect_timeout(&self.resolve()?, Duration::from_millis(300))
+    /// Whether the node's process exists, be it starting, serving or frozen.
+    pub(super) fn is_listening(&self) -> bool {
+        let connect = |address| TcpStream::connect_timeout(&address, Duration::from_secs(1));
+        self.controller().resolve().and_then(connect).is_ok()
     }
 }
 

@@ -1,6 +1,14 @@
-//! Appends to one stream, through a producer that is made on first use and replaced if it fails.
+//! Appends to one stream, through a producer that is made on first use.
+//!
+//! When librdkafka gives up on one record, it renumbers the rest and sends them again, and Kafka
+//! then stores them twice. So a producer is never allowed to time a record out. If one is overdue,
+//! or the producer has failed, the whole producer is retired with all its appends, and the next
+//! append makes a new one.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -8,23 +16,27 @@ use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::error::KafkaError;
-use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer};
+use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, ProducerContext};
 use rdkafka::{ClientContext, Message};
 
 use super::Place;
 use super::settings::{self, Diagnostics};
-use crate::{LogError, MAX_RECORD_BYTES, Offset};
+use crate::{LogError, MAX_RECORD_BYTES, Offset, PATIENCE};
+
+/// How often a producer's health is checked. Outcomes are passed on as soon as they arrive.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 type Outcome = Result<Offset, LogError>;
+type Slot = Mutex<Option<Arc<BaseProducer<Deliveries>>>>;
 
 pub(super) struct Appender {
     place: Place,
-    producer: Mutex<Option<ThreadedProducer<Deliveries>>>,
+    slot: Arc<Slot>,
 }
 
 impl Appender {
     pub(super) fn new(place: Place) -> Appender {
-        Appender { place, producer: Mutex::new(None) }
+        Appender { place, slot: Arc::default() }
     }
 
     pub(super) fn append(&self, record: &[u8]) -> BoxFuture<'static, Outcome> {
@@ -36,41 +48,55 @@ impl Appender {
     }
 
     fn send(&self, record: &[u8]) -> Result<oneshot::Receiver<Outcome>, KafkaError> {
-        let Place { brokers, topic, partition } = &self.place;
-        let mut slot = self.producer.lock();
-        if let Some((_, reason)) = slot.as_ref().and_then(|p| p.client().fatal_error()) {
-            tracing::warn!(topic, partition, reason, "replacing a producer that gave up");
-            retire(&mut slot);
-        }
+        let mut slot = self.slot.lock();
         let producer = match &mut *slot {
             Some(producer) => producer,
-            None => {
-                slot.insert(settings::producer(brokers).create_with_context(Deliveries::default())?)
-            }
+            None => slot.insert(self.start_producer()?),
         };
         let (outcome, receiver) = oneshot::channel();
-        let message = BaseRecord::<(), [u8], _>::with_opaque_to(topic, Box::new(outcome));
-        producer.send(message.partition(*partition).payload(record)).map_err(|(error, _)| error)?;
+        let message =
+            BaseRecord::<(), [u8], _>::with_opaque_to(&self.place.topic, Box::new(outcome));
+        let mut pending = producer.context().pending.lock();
+        producer.send(message.partition(self.place.partition).payload(record)).map_err(|e| e.0)?;
+        pending.push_back(Instant::now());
         Ok(receiver)
     }
-}
 
-impl Drop for Appender {
-    fn drop(&mut self) {
-        retire(self.producer.get_mut());
+    fn start_producer(&self) -> Result<Arc<BaseProducer<Deliveries>>, KafkaError> {
+        let config = settings::producer(&self.place.brokers);
+        let producer: Arc<BaseProducer<_>> =
+            Arc::new(config.create_with_context(Deliveries::default())?);
+        let (tended, slot) = (producer.clone(), Arc::downgrade(&self.slot));
+        std::thread::spawn(move || tend(&tended, &slot));
+        Ok(producer)
     }
 }
 
-/// Fails the producer's pending appends. Closing it takes a while, so that gets its own thread.
-fn retire(slot: &mut Option<ThreadedProducer<Deliveries>>) {
-    if let Some(producer) = slot.take() {
-        producer.context().retired.store(true, Ordering::SeqCst);
-        std::thread::spawn(move || drop(producer));
+/// Passes on a producer's outcomes until it must be retired, or is no longer needed.
+fn tend(producer: &BaseProducer<Deliveries>, slot: &Weak<Slot>) {
+    let reason = loop {
+        producer.poll(CHECK_INTERVAL);
+        if let Some((_, reason)) = producer.client().fatal_error() {
+            break reason;
+        }
+        let abandoned = slot.strong_count() == 0;
+        match producer.context().pending.lock().front() {
+            Some(oldest) if oldest.elapsed() > PATIENCE => break "an append is overdue".into(),
+            None if abandoned => return,
+            _ => {}
+        }
+    };
+    tracing::warn!(reason, "giving up a Kafka producer and its pending appends");
+    producer.context().retired.store(true, Ordering::Relaxed);
+    if let Some(slot) = slot.upgrade() {
+        slot.lock().take();
     }
 }
 
 #[derive(Default)]
 struct Deliveries {
+    /// When each append without an outcome was made. Outcomes come in the same order.
+    pending: Mutex<VecDeque<Instant>>,
     /// A record still in flight may land behind its successor's, so it must not count as a success.
     retired: AtomicBool,
 }
@@ -89,11 +115,12 @@ impl ProducerContext for Deliveries {
     type DeliveryOpaque = Box<oneshot::Sender<Outcome>>;
 
     fn delivery(&self, delivery: &DeliveryResult<'_>, outcome: Self::DeliveryOpaque) {
+        self.pending.lock().pop_front();
         let _ = outcome.send(match delivery {
-            Err((error, _)) => Err(LogError::unavailable(error)),
-            Ok(_) if self.retired.load(Ordering::SeqCst) => {
-                Err(LogError::unavailable("the producer was closed"))
+            _ if self.retired.load(Ordering::Relaxed) => {
+                Err(LogError::unavailable("Kafka did not acknowledge the record in time"))
             }
+            Err((error, _)) => Err(LogError::unavailable(error)),
             Ok(message) => Offset::try_from(message.offset())
                 .map_err(|_| LogError::unavailable("Kafka no longer knows the record's offset")),
         });

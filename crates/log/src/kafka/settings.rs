@@ -53,7 +53,9 @@ pub(super) fn producer(brokers: &str) -> ClientConfig {
         // Held back here, the records that arrive meanwhile share one request and one sync.
         .set("max.in.flight.requests.per.connection", "1")
         .set("request.timeout.ms", millis(REQUEST_TIMEOUT))
-        .set("message.timeout.ms", millis(PATIENCE))
+        // The appender gives up on a whole producer instead of on single records.
+        .set("message.timeout.ms", "0")
+        .set("enable.gapless.guarantee", "true")
         .set("queue.buffering.max.kbytes", (MAX_PENDING_BYTES >> 10).to_string());
     config
 }
