@@ -129,5 +129,5 @@ fn call<R: Request>(
     socket.read_exact(&mut response)?;
     let mut response = Bytes::from(response);
     ResponseHeader::decode(&mut response, R::Response::header_version(version))?;
-    Ok(R::Response::decode(&mut response, version)?)
+    R::Response::decode(&mut response, version)
 }
