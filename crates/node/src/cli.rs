@@ -21,6 +21,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a short, checked ticket sale on a throwaway cluster
+    Demo(crate::demo::Args),
     /// Run a whole cluster on this machine
     Up(epochwright_local::up::UpArgs),
     /// Run the embedded log's server
@@ -67,6 +69,7 @@ pub fn main(application: Arc<dyn Application>) -> ExitCode {
 
 fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()> {
     match command {
+        Command::Demo(args) => crate::demo::run(&args, &*application),
         Command::Ceph(node) => epochwright_local::ceph::run(&node),
         Command::Up(args) => epochwright_local::up::run(&args),
         Command::Log(args) => Ok(epochwright_log::embedded::serve(args)?),

@@ -2,6 +2,7 @@
 
 mod cli;
 mod coordinator;
+mod demo;
 mod pulse;
 mod worker;
 
