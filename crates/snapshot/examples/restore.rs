@@ -6,9 +6,10 @@
 //!
 //! Compactions run to their end between checkpoints, and clean-up runs every fourth checkpoint. At
 //! each sample the partitions are also written afresh, and the two copies are loaded in turn.
-#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+//! `bare` is a load that builds nothing, `writes` is the bytes stored for each byte changed, and
+//! `space` is the most that the store has held since the last sample, over the live bytes now.
+#![allow(clippy::disallowed_methods)]
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,7 +20,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use epochwright_cluster::{Checkpoint, View};
-use epochwright_engine::{Changes, Malformed, PartitionId, Placement};
+use epochwright_engine::{Changes, Malformed, Partition, PartitionId, Placement};
 use epochwright_snapshot::{
     Error, Listed, ObjectStore, Part, Settings, Sink, Snapshots, StoreAddress, TokioSpawner,
 };
@@ -36,6 +37,9 @@ struct Args {
     workload: Workload,
     #[arg(long, default_value_t = 1)]
     partitions: u32,
+    /// Load only the share that one of this many workers would take over.
+    #[arg(long, default_value_t = 1)]
+    survivors: usize,
     #[arg(long, default_value_t = 5000)]
     checkpoints: u64,
     #[arg(long, default_value_t = 5)]
@@ -74,7 +78,8 @@ impl Args {
                 let number = if fill { n } else { random.random_range(0..among) };
                 let mut value = vec![0; bytes];
                 random.fill(&mut value[..]);
-                changes.put(format!("{prefix}{number:016x}").as_bytes(), &value);
+                let field = if prefix.starts_with('f') { "\0\0\0\0" } else { "" };
+                changes.put(format!("{prefix}{number:016x}{field}").as_bytes(), &value);
             }
         };
         match self.workload {
@@ -95,16 +100,29 @@ impl Args {
     }
 }
 
-/// Costs about what a real partition does: a hash table, and a copy of each key and value.
-struct Table(HashMap<Box<[u8]>, Box<[u8]>>);
+/// Keeps nothing, to show what the store and the merge cost by themselves.
+struct Discard;
 
-impl Sink for Table {
+impl Sink for Discard {
     fn empty(_: PartitionId) -> Self {
-        Self(HashMap::new())
+        Self
+    }
+
+    fn restore(&mut self, _: &[u8], _: &[u8]) -> Result<(), Malformed> {
+        Ok(())
+    }
+}
+
+/// Turns a partition back into one big change.
+struct Rewrite(PartitionId, Changes);
+
+impl Sink for Rewrite {
+    fn empty(id: PartitionId) -> Self {
+        Self(id, Changes::default())
     }
 
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
-        self.0.insert(key.into(), value.into());
+        self.1.put(key, value);
         Ok(())
     }
 }
@@ -140,29 +158,28 @@ struct Run {
     store: Arc<Counted>,
     snapshots: Snapshots,
     view: View,
-    partitions: Vec<PartitionId>,
+    loaded: Vec<PartitionId>,
 }
 
 impl Run {
-    async fn time_load(&self, checkpoint: &Checkpoint) -> Result<(Duration, u64)> {
-        self.store.gets.store(0, Relaxed);
-        let start = Instant::now();
-        let _tables: Vec<Table> = self.snapshots.load(checkpoint, &self.partitions).await?;
-        Ok((start.elapsed(), self.store.gets.load(Relaxed)))
+    /// The time and requests of the fastest of nine loads, which other programs disturb least.
+    async fn time<S: Sink>(&self, checkpoints: [&Checkpoint; 2]) -> Result<[(Duration, u64); 2]> {
+        let mut results = [Vec::new(), Vec::new()];
+        for turn in 0..18 {
+            self.store.gets.store(0, Relaxed);
+            let start = Instant::now();
+            let _sinks: Vec<S> = self.snapshots.load(checkpoints[turn % 2], &self.loaded).await?;
+            results[turn % 2].push((start.elapsed(), self.store.gets.load(Relaxed)));
+        }
+        Ok(results.map(|loads| loads.into_iter().min().unwrap_or_default()))
     }
 
     /// Writes `aged` again as one checkpoint of a later view. Returns that, and its live bytes.
     async fn rewrite(&self, aged: &Checkpoint) -> Result<(Checkpoint, usize)> {
-        let tables: Vec<Table> = self.snapshots.load(aged, &self.partitions).await?;
-        let (mut all, mut live) = (Vec::new(), 0);
-        for (id, table) in (0..).zip(tables) {
-            let mut changes = Changes::default();
-            for (key, value) in table.0 {
-                changes.put(&key, &value);
-                live += key.len() + value.len();
-            }
-            all.push((id, changes));
-        }
+        let partitions: Vec<_> = self.view.placement.owned_by(0).collect();
+        let all: Vec<Rewrite> = self.snapshots.load(aged, &partitions).await?;
+        let live = all.iter().map(|partition| partition.1.bytes()).sum();
+        let all = all.into_iter().map(|Rewrite(id, changes)| (id, changes)).collect();
         let view = View { number: 2, ..self.view.clone() };
         self.snapshots.resume(&view, 0, None).await?.stage(aged.epoch, all).await.store().await?;
         Ok((Checkpoint { epoch: aged.epoch, view }, live))
@@ -179,20 +196,16 @@ impl Run {
         let written = self.store.written.load(Relaxed);
         let (fresh, live) = self.rewrite(aged).await?;
         self.store.written.store(written, Relaxed);
-        let (mut aged_loads, mut fresh_loads) = (Vec::new(), Vec::new());
-        for _ in 0..9 {
-            aged_loads.push(self.time_load(aged).await?);
-            fresh_loads.push(self.time_load(&fresh).await?);
-        }
+        let [(time, gets), (fresh_time, fresh_gets)] =
+            self.time::<Partition>([aged, &fresh]).await?;
+        let [(bare, _), (fresh_bare, _)] = self.time::<Discard>([aged, &fresh]).await?;
         self.delete_all("v000002").await?;
-        let [(aged_time, aged_gets), (fresh_time, fresh_gets)] =
-            [aged_loads, fresh_loads].map(|mut loads| *loads.select_nth_unstable(4).1);
         println!(
-            "{:>10} {:>8.1} {aged_time:>9.1?} {fresh_time:>9.1?} {:>6.2} {aged_gets:>6} {fresh_gets:>6} \
-             {:>7.2} {:>7.2}",
+            "{:>10} {:>8.1} {time:>9.1?} {fresh_time:>9.1?} {:>6.2} {bare:>9.1?} {fresh_bare:>9.1?} \
+             {gets:>6} {fresh_gets:>6} {:>7.2} {:>6.2}",
             aged.epoch,
             live as f64 / 1e6,
-            aged_time.div_duration_f64(fresh_time),
+            time.div_duration_f64(fresh_time),
             written as f64 / changed as f64,
             most_stored as f64 / live as f64,
         );
@@ -212,7 +225,7 @@ async fn main() -> Result<()> {
         snapshots: Snapshots::new(store.clone(), Arc::new(TokioSpawner), settings),
         store,
         view: View { number: 1, members: vec![], placement: Placement::even(args.partitions, 1) },
-        partitions: (0..args.partitions).collect(),
+        loaded: (0..args.partitions).step_by(args.survivors).collect(),
     };
     let at = |epoch| Checkpoint { epoch, view: run.view.clone() };
     // A little off the round numbers, so as to land at different points between two sweeps.
@@ -224,7 +237,7 @@ async fn main() -> Result<()> {
     let (mut changed, mut most_stored) = (0, 0);
     let (mut staging, mut compacting) = (Duration::ZERO, Duration::ZERO);
     println!(
-        "checkpoint  live MB   restore     fresh  ratio   GETs  fresh  writes  most stored/live"
+        "checkpoint  live MB   restore     fresh  ratio      bare     fresh   GETs  fresh  writes  space"
     );
     for epoch in 1..=args.checkpoints + args.samples {
         let all: Vec<_> =

@@ -15,7 +15,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { block_bytes: 16 << 10, slice_bytes: 16 << 20, sweep_checkpoints: 8, fan_in: 4 }
+        Self { block_bytes: 16 << 10, slice_bytes: 16 << 20, sweep_checkpoints: 8, fan_in: 8 }
     }
 }
 

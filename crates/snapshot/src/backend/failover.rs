@@ -125,3 +125,76 @@ impl ObjectStore for Failover {
         self.ask(0, |store| store.delete(name)).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+
+    /// A gateway to a shared store, which answers after a delay, or refuses if it has none.
+    struct Fake(Arc<MemoryStore>, Option<Duration>);
+
+    const SOUND: Option<Duration> = Some(Duration::ZERO);
+    const FROZEN: Option<Duration> = Some(Duration::from_secs(1 << 20));
+    const DEAD: Option<Duration> = None;
+
+    impl Fake {
+        async fn reach(&self) -> Result<&MemoryStore, Error> {
+            tokio::time::sleep(self.1.ok_or(Error::unavailable("refused"))?).await;
+            Ok(&self.0)
+        }
+    }
+
+    #[async_trait]
+    impl ObjectStore for Fake {
+        async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+            self.reach().await?.put(name, bytes).await
+        }
+
+        async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+            self.reach().await?.get(name, part).await
+        }
+
+        async fn list(&self) -> Result<Vec<Listed>, Error> {
+            self.reach().await?.list().await
+        }
+
+        async fn delete(&self, name: &str) -> Result<(), Error> {
+            self.reach().await?.delete(name).await
+        }
+    }
+
+    fn failover(delays: &[Option<Duration>]) -> Failover {
+        let store = Arc::<MemoryStore>::default();
+        Failover::new(
+            delays.iter().map(|delay| Arc::new(Fake(store.clone(), *delay)) as _).collect(),
+        )
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frozen_gateway_delays_one_request_and_a_dead_one_none() {
+        let store = failover(&[FROZEN, DEAD, SOUND]);
+        let start = Instant::now();
+        for _ in 0..10 {
+            store.put("a", Bytes::new()).await.unwrap();
+        }
+        assert_eq!(start.elapsed(), PATIENCE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_answer_is_still_taken() {
+        let slow = PATIENCE * 10;
+        let store = failover(&[Some(slow), DEAD, FROZEN]);
+        let start = Instant::now();
+        let missing = Error::Missing { object: "a".to_owned() };
+        assert_eq!(store.get("a", Part::Last(1)).await, Err(missing));
+        assert_eq!(start.elapsed(), slow);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn with_no_gateway_left_the_store_is_unavailable() {
+        for delays in [&[DEAD][..], &[FROZEN], &[DEAD, FROZEN], &[FROZEN, DEAD, DEAD]] {
+            assert!(failover(delays).get("a", Part::Last(1)).await.unwrap_err().is_transient());
+        }
+    }
+}
