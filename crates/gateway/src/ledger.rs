@@ -293,3 +293,6 @@ fn has_room(result: &[u8], admission: &Admission) -> bool {
     result.len() <= limits::SMALL_RESULT_BYTES
         || admission.unread_bytes.used() < limits::UNREAD_BYTES / 2
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,8 +1,9 @@
 //! Checked calls on their way in, and reply lines on their way out.
 
+use bytes::Bytes;
 use epochwright_engine::{Call, Function, FunctionId, Request};
+use futures::channel::mpsc;
 use hyper::StatusCode;
-use tokio::sync::mpsc;
 
 use crate::admission::{Admission, Charge};
 use crate::limits;
@@ -128,11 +129,24 @@ impl Submission {
 
 /// Whole reply lines.
 pub(crate) struct Chunk {
-    pub(crate) text: Vec<u8>,
+    text: Vec<u8>,
     pub(crate) lines: usize,
     /// That of the last line.
     pub(crate) status: StatusCode,
     _memory: Charge,
+}
+
+impl AsRef<[u8]> for Chunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.text
+    }
+}
+
+/// The memory stays charged until the connection has written it.
+impl From<Chunk> for Bytes {
+    fn from(chunk: Chunk) -> Self {
+        Self::from_owner(chunk)
+    }
 }
 
 /// Chunks are bounded by [`Admission::unread_bytes`], so that nobody ever waits for a slow client.
@@ -185,7 +199,7 @@ impl Client {
             self.memory.set(text.capacity());
             let _memory = self.memory.split_off(text.capacity());
             // If the client has gone, so have its replies.
-            let _ = self.sender.send(Chunk { text, lines, status: self.status, _memory });
+            let _ = self.sender.unbounded_send(Chunk { text, lines, status: self.status, _memory });
         }
     }
 }

@@ -30,7 +30,7 @@ impl Front {
         }
         let mut admitted = self.admission.admit(count)?;
 
-        let (sender, mut chunks) = mpsc::unbounded_channel();
+        let (sender, mut chunks) = futures::channel::mpsc::unbounded();
         let mut validator = Validator::new(&self.catalog);
         let mut rest = &lines[..];
         while !rest.is_empty() {
@@ -44,10 +44,10 @@ impl Front {
         drop((sender, admitted, lines));
         drop(body);
 
-        Ok(match chunks.recv().await {
+        Ok(match chunks.next().await {
             None if count == 0 => whole(StatusCode::OK, NDJSON, ""),
             None => return Err(Refusal::UNAVAILABLE),
-            Some(all) if all.lines == count => whole(StatusCode::OK, NDJSON, all.text),
+            Some(all) if all.lines == count => whole(StatusCode::OK, NDJSON, all),
             Some(first) => streamed(NDJSON, relay(first, chunks, count)),
         })
     }
@@ -111,7 +111,7 @@ fn relay(first: Chunk, mut chunks: Chunks, count: usize) -> Frames {
             && let Ok(Ok(())) = timeout(limits::READING_A_CHUNK, sender.send(chunk)).await
         {
             next = tokio::select! {
-                chunk = chunks.recv() => chunk,
+                chunk = chunks.next() => chunk,
                 () = sender.closed() => None,
             };
         }
@@ -120,8 +120,9 @@ fn relay(first: Chunk, mut chunks: Chunks, count: usize) -> Frames {
         if missing == 0 {
             return Ok(None);
         }
-        let Chunk { text, lines, .. } = receiver.recv().await.ok_or(io::ErrorKind::TimedOut)?;
-        Ok(Some((Frame::data(text.into()), (receiver, missing - lines))))
+        let chunk: Chunk = receiver.recv().await.ok_or(io::ErrorKind::TimedOut)?;
+        let missing = missing - chunk.lines;
+        Ok(Some((Frame::data(chunk.into()), (receiver, missing))))
     });
     frames.boxed()
 }

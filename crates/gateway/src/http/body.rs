@@ -13,6 +13,8 @@ use crate::outcome::Refusal;
 
 /// How long a refusal waits for the body that it refuses.
 const COURTESY: Duration = Duration::from_millis(250);
+/// Room is made for at most this many times what a client has really sent.
+const TRUST: usize = 32;
 
 pub(super) struct Received {
     pub(super) bytes: Bytes,
@@ -45,6 +47,10 @@ pub(super) async fn receive(
             }
             if admission.arriving_bytes.used() >= limits::ARRIVING_BYTES {
                 return Err(Refusal::OVERLOADED);
+            }
+            if pieces.is_empty() {
+                let promised = piece.len() + body.size_hint().lower() as usize;
+                pieces.reserve(promised.min(piece.len() * TRUST));
             }
             pieces.extend_from_slice(&piece);
             memory.get_or_insert_with(|| admission.arriving_bytes.charge(0)).set(length);

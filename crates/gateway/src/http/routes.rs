@@ -2,12 +2,13 @@
 
 use std::borrow::Cow;
 
+use futures::StreamExt;
+use futures::channel::mpsc;
 use hyper::body::Incoming;
 use hyper::header::{ALLOW, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
-use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::response::{JSON, Response, whole};
@@ -55,6 +56,7 @@ impl<'a> Route<'a> {
     }
 }
 
+// Rare or long paths are boxed, because every single call pays for the size of this future.
 impl Front {
     pub(super) async fn respond(&self, request: Request<Incoming>) -> Response {
         let (head, mut body) = request.into_parts();
@@ -70,7 +72,7 @@ impl Front {
             Err(refusal) => refusal,
         };
 
-        body::discard(body).await;
+        Box::pin(body::discard(body)).await;
         let mut text = Vec::new();
         let status = refusal.write(id.as_deref(), &mut text);
         self.metrics.replied(status, 1);
@@ -99,11 +101,11 @@ impl Front {
             return Err(Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "bad_request", message));
         }
         let id = || id.ok_or_else(|| Refusal::bad_request(UNREADABLE_ID));
-        let reply = |chunk: Chunk| whole(chunk.status, JSON, chunk.text);
+        let reply = |chunk: Chunk| whole(chunk.status, JSON, chunk);
         let status = || Status::of(&self.control.borrow());
         Ok(match route {
             Route::Call(path) => reply(self.call(id()?, path, body).await?),
-            Route::Batch => self.batch(body).await?,
+            Route::Batch => Box::pin(self.batch(body)).await?,
             Route::Lookup(_) => reply(self.lookup(id()?).await?),
             Route::Status => {
                 let text = serde_json::to_vec(&status()).expect("a vector takes any write");
@@ -114,7 +116,7 @@ impl Front {
                 whole(StatusCode::OK, metrics::CONTENT_TYPE, text)
             }
             Route::Health => whole(StatusCode::OK, JSON, r#"{"healthy":true}"#),
-            Route::Readiness if self.is_ready().await => {
+            Route::Readiness if Box::pin(self.is_ready()).await => {
                 whole(StatusCode::OK, JSON, r#"{"ready":true}"#)
             }
             Route::Readiness => whole(StatusCode::SERVICE_UNAVAILABLE, JSON, r#"{"ready":false}"#),
@@ -158,11 +160,11 @@ impl Front {
     /// Submits one call, and waits for its reply.
     async fn ask(&self, call: Calls) -> Result<Chunk, Refusal> {
         let mut admitted = self.admission.admit(1)?;
-        let (sender, mut chunks) = mpsc::unbounded_channel();
+        let (sender, mut chunks) = mpsc::unbounded();
         let client = Client::new(sender, &self.admission);
         let submission = Submission::new(call, client, &mut admitted, &self.admission);
         self.submit.send(submission).await.map_err(|_| Refusal::UNAVAILABLE)?;
-        chunks.recv().await.ok_or(Refusal::UNAVAILABLE)
+        chunks.next().await.ok_or(Refusal::UNAVAILABLE)
     }
 }
 
