@@ -9,6 +9,7 @@ use anyhow::Context;
 use epochwright_engine::Application;
 use epochwright_log::LogAddress;
 use futures::FutureExt;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::sync::oneshot;
 
@@ -40,6 +41,10 @@ impl Args {
     /// Serves until the process is ended. A gateway holds nothing that must be saved first.
     pub fn run(self, application: Arc<dyn Application>) -> anyhow::Result<()> {
         let token = self.token()?;
+        let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files) {
+            tracing::warn!(%error, "cannot raise the limit on open files; see `ulimit -n`");
+        }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(MOST_DEFAULT_THREADS), usize::from);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();

@@ -15,8 +15,9 @@ use futures::stream::FusedStream;
 
 use super::Ledger;
 use crate::admission::Admission;
+use crate::limits;
 use crate::metrics::Metrics;
-use crate::submission::{Calls, Chunks, Client, Submission};
+use crate::submission::{Calls, Chunk, Chunks, Client, Submission};
 
 /// Times are in milliseconds, and rates in calls a millisecond.
 const APPEND: usize = 9;
@@ -44,6 +45,46 @@ impl Application for OneFunction {
     }
 }
 
+fn ledger(now: Instant) -> Ledger {
+    let function = Function { entity: "e".into(), name: "f".into(), internal: false };
+    let (application, metrics) = (Arc::new(OneFunction([function])), Arc::new(Metrics::new()));
+    Ledger::new(GatewayId(0), application, SHARDS, Arc::new(Admission::new()), metrics, now)
+}
+
+/// Says whether the calls were let in.
+fn submit(
+    ledger: &mut Ledger,
+    count: usize,
+    to: &mpsc::UnboundedSender<Chunk>,
+    now: Instant,
+) -> bool {
+    let Ok(mut admitted) = ledger.admission.admit(count) else { return false };
+    let mut calls = Calls::default();
+    (0..count).for_each(|_| calls.push("i", "k", FunctionId(0), |_| Ok(())).unwrap());
+    let client = Client::new(to.clone(), &ledger.admission);
+    ledger.submit(Submission::new(calls, client, &mut admitted, &ledger.admission), now);
+    true
+}
+
+fn tickets(record: Vec<u8>) -> Vec<u64> {
+    Batch::verify(record.into()).unwrap().requests().map(|request| request.ticket).collect()
+}
+
+fn cut(ends: [u64; SHARDS as usize]) -> Cut {
+    Cut {
+        view: 1,
+        epoch: 0,
+        previous: 0,
+        ends: ends.into(),
+        stamp: Default::default(),
+        plan: Default::default(),
+        digest: 0,
+        application: 0,
+        most_epochs: 1,
+        checkpoint: None,
+    }
+}
+
 /// Appends take a fixed time, and an epoch's time grows with the calls that it takes.
 #[derive(Default)]
 struct Cluster {
@@ -65,9 +106,7 @@ impl Cluster {
             self.logged.push_back((shard, tickets));
         }
         while let Some((shard, record)) = ledger.next_record(now) {
-            let batch = Batch::verify(record.into()).unwrap();
-            let tickets = batch.requests().map(|request| request.ticket).collect();
-            self.appending.push_back((time + APPEND, shard, tickets));
+            self.appending.push_back((time + APPEND, shard, tickets(record)));
         }
     }
 
@@ -75,18 +114,7 @@ impl Cluster {
         if time < self.epoch_ends_at {
             return;
         }
-        let cut = self.cut.get_or_insert_with(|| Cut {
-            view: 1,
-            epoch: 0,
-            previous: 0,
-            ends: vec![0; SHARDS.into()],
-            stamp: Default::default(),
-            plan: Default::default(),
-            digest: 0,
-            application: 0,
-            most_epochs: 1,
-            checkpoint: None,
-        });
+        let cut = self.cut.get_or_insert_with(|| cut(Default::default()));
         cut.epoch += 1;
         let answer = Answer::Committed { position: Position { epoch: 1, rank: 0 }, result: b"0" };
         for (shard, tickets) in self.running.drain(..) {
@@ -124,11 +152,8 @@ impl Run {
         pause: Range<usize>,
         load: impl Fn(usize) -> usize,
     ) -> Self {
-        let function = Function { entity: "e".into(), name: "f".into(), internal: false };
-        let (admission, start) = (Arc::new(Admission::new()), Instant::now());
-        let (application, metrics) = (Arc::new(OneFunction([function])), Arc::new(Metrics::new()));
-        let mut ledger =
-            Ledger::new(GatewayId(0), application, SHARDS, admission.clone(), metrics, start);
+        let start = Instant::now();
+        let mut ledger = ledger(start);
         let mut cluster = Cluster { capacity, ..Cluster::default() };
         let mut waiting = Vec::<(usize, Chunks)>::new();
         let mut run = vec![Seen::default(); length];
@@ -137,14 +162,9 @@ impl Run {
             let (sender, chunks) = mpsc::unbounded();
             for first in (0..load(time)).step_by(1000) {
                 let count = (load(time) - first).min(1000);
-                let Ok(mut admitted) = admission.admit(count) else {
+                if !submit(&mut ledger, count, &sender, now) {
                     seen.refused += count;
-                    continue;
-                };
-                let mut calls = Calls::default();
-                (0..count).for_each(|_| calls.push("i", "k", FunctionId(0), |_| Ok(())).unwrap());
-                let client = Client::new(sender.clone(), &admission);
-                ledger.submit(Submission::new(calls, client, &mut admitted, &admission), now);
+                }
             }
             waiting.push((time, chunks));
 
@@ -154,7 +174,7 @@ impl Run {
             }
             ledger.advance(cluster.cut.as_ref(), now);
 
-            seen.backlog = admission.backlog_calls.used();
+            seen.backlog = ledger.admission.backlog_calls.used();
             waiting.retain_mut(|(sent, chunks)| {
                 while let Ok(chunk) = chunks.try_recv() {
                     let committed = chunk.status.is_success();
@@ -205,4 +225,42 @@ fn a_burst_is_not_refused() {
 #[test]
 fn a_hiccup_is_not_refused() {
     assert_eq!(Run::new(400, 3000, 1000..1300, |_| 250).retries(0..3000), 0);
+}
+
+#[test]
+fn a_lone_call_leaves_at_once_and_those_behind_it_leave_together() {
+    let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut ledger = ledger(now);
+    ledger.advance(None, now);
+    submit(&mut ledger, 1, &client, now);
+    assert!(ledger.next_record(now).is_some());
+    for _ in 0..3 {
+        submit(&mut ledger, 1, &client, now);
+        assert!(ledger.next_record(now).is_none());
+    }
+    assert_eq!(ledger.wake_at(now), now + limits::APPEND_SPACING);
+    assert_eq!(tickets(ledger.next_record(ledger.wake_at(now)).unwrap().1).len(), 3);
+}
+
+#[test]
+fn only_unanswered_calls_are_sent_again_and_sooner_after_a_break() {
+    for (broke, wait) in [(false, limits::REPLY_OVERDUE), (true, limits::REPLY_OVERDUE_AFTER_BREAK)]
+    {
+        let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+        let (mut ledger, executed) = (ledger(now), cut([1; SHARDS as usize]));
+        submit(&mut ledger, 3, &client, now);
+        let (shard, record) = ledger.next_record(now).unwrap();
+        let sent = tickets(record);
+        ledger.appended(shard, Some(0), now);
+        ledger.replied([Reply { ticket: sent[1], answer: Answer::IdReused }].into_iter(), now);
+        ledger.advance(Some(&executed), now);
+        if broke {
+            ledger.links_changed(now + limits::SWEEP);
+        }
+
+        ledger.advance(Some(&executed), now + wait - limits::SWEEP);
+        assert!(ledger.next_record(now + wait - limits::SWEEP).is_none());
+        ledger.advance(Some(&executed), now + wait);
+        assert_eq!(tickets(ledger.next_record(now + wait).unwrap().1), [sent[0], sent[2]]);
+    }
 }

@@ -3,6 +3,10 @@
 use std::collections::HashSet;
 
 use http_body_util::BodyExt;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use crate::client::{Client, eventually, line, summary};
@@ -57,6 +61,29 @@ async fn a_bad_line_harms_no_other() {
 }
 
 #[tokio::test]
+async fn each_damaged_line_gets_one_reply_and_only_json_reaches_the_log() {
+    let (cluster, gateway) = Cluster::start().await;
+    let mut random = StdRng::seed_from_u64(1);
+    let mut damaged = |id: usize| {
+        let args = r#","args":{"b":[-1.5e3,"\ud83d\ude00é",{}],"a":null}}"#;
+        let mut line = line(id, "k").replace("}\n", args).into_bytes();
+        for _ in 0..random.random_range(1..4) {
+            let at = random.random_range(0..line.len());
+            let byte = b"{}[]\",:\\u0e-. \r\0\xff".choose(&mut random).filter(|_| random.random());
+            line.splice(at..at + random.random_range(0..2), byte.copied());
+        }
+        line
+    };
+    let lines: Vec<_> = (0..10_000).map(&mut damaged).collect();
+    let replies = Client::new(gateway).batch(lines.join(&b'\n')).await.lines();
+    assert_eq!(replies.len(), lines.len());
+    let results = replies.iter().filter_map(|reply| reply["result"]["arguments"].as_str());
+    let parsed =
+        results.inspect(|text| assert!(serde_json::from_str::<IgnoredAny>(text).is_ok())).count();
+    assert!((1000..9000).contains(&parsed) && cluster.state().appended >= parsed);
+}
+
+#[tokio::test]
 async fn a_batch_may_be_empty_and_its_lines_may_lack_ids() {
     let client = Client::new(Cluster::start().await.1);
     assert!(client.batch("").await.lines().is_empty());
@@ -87,6 +114,15 @@ async fn the_largest_batches_pass_and_larger_ones_have_no_effect() {
             assert_eq!((replies.len(), ids.len()), (lines, lines));
         }
     }
+}
+
+#[tokio::test]
+async fn a_batch_that_is_larger_than_any_record_is_split() {
+    let client = Client::new(Cluster::start().await.1);
+    let args = format!(r#""refuse","args":{{"a":"{}"}}"#, "x".repeat(1_000_000));
+    let body: String = (0..10).map(|id| line(id, "k").replace("\"say\"", &args)).collect();
+    let replies = client.batch(body).await.lines();
+    assert_eq!(replies.iter().map(summary).collect::<Vec<_>>(), ["aborted no"; 10]);
 }
 
 #[tokio::test]
