@@ -60,12 +60,8 @@ const MUTANTS: &[Mutant] = &[
         )],
     },
     Mutant {
-        bug: "survivors keep their partitions although they missed a checkpoint",
-        edits: &[(
-            "cluster/src/worker/holdings.rs",
-            "if self.is_at(base)",
-            "if self.base.is_some()",
-        )],
+        bug: "survivors do not roll back",
+        edits: &[("cluster/src/worker/holdings.rs", "cx.engine.roll_back(base);", "")],
     },
     Mutant {
         bug: "clean-up deletes the output of a running compaction",

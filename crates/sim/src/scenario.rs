@@ -11,7 +11,9 @@ use crate::judge::Question;
 use crate::nemesis;
 use crate::world::World;
 
-/// After the last fault, for every call to finish and every worker to rejoin.
+/// After the last fault, for every call to finish.
+const RESUMPTION: Duration = Duration::from_secs(30);
+/// After the last fault, for every worker to serve its probation and rejoin, and for the audit.
 const GRACE: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
@@ -89,10 +91,16 @@ pub(crate) async fn play(world: Rc<World>) {
         world.trace(format_args!("calm"));
         let late = Rc::clone(&world);
         world.scheduler.after(GRACE, move || late.fail("no progress after the faults".into()));
+        world.scheduler.now()
     };
-    join(clients, faults).await;
+    let (_, calm) = join(clients, faults).await;
+    if world.scheduler.now() - calm > RESUMPTION {
+        world.fail("calls resumed too late after the faults".into());
+    }
     settle(&world).await;
     audit(&world).await;
+    // Replies may still be on their way out.
+    world.linger(500..1000).await;
 
     let oracle = Oracle::new(world.application.clone());
     let verdict = world.judge.borrow().sum_up(oracle, &world.log.borrow().stamps);

@@ -36,6 +36,7 @@ fn two_thousand_seeds_keep_every_promise() {
     ] {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
     }
+    assert!(counts.contains_key("reads of what a newer view had retired"), "{counts:#?}");
 }
 
 #[test]

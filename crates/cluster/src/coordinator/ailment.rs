@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Fault;
 use super::roll::Standing;
 use super::slowness::Pace;
-use crate::{Activity, Heartbeat, Member};
+use crate::{Activity, Heartbeat, Member, ViewNumber};
 
 /// Workers find a new leader of the log, or another gateway of the store, at different times.
 const LOG_GRACE: Duration = Duration::from_millis(1500);
@@ -22,7 +22,7 @@ struct Symptom {
     incarnation: u64,
     fault: Fault,
     /// A new value makes it a new symptom.
-    progress: (u64, u64),
+    progress: Option<(ViewNumber, u64)>,
 }
 
 #[derive(Debug, Default)]
@@ -38,37 +38,35 @@ impl Ailments {
     ) -> Vec<(&'a Member, Fault)> {
         let before = std::mem::take(&mut self.since);
         let mut ailing: Vec<(&Member, Fault)> = Vec::new();
-        for (worker, fault, grace) in symptoms(standing) {
-            let progress = match fault {
-                Fault::StuckLoading => (worker.condition.view, worker.condition.loaded),
-                _ => (0, 0),
-            };
-            let symptom = Symptom { incarnation: worker.member.incarnation, fault, progress };
+        for (member, fault, grace) in symptoms(standing) {
+            let progress = standing.heard_from(member).filter(|_| fault == Fault::StuckLoading);
+            let progress = progress.map(|heard| (heard.condition.view, heard.condition.loaded));
+            let symptom = Symptom { incarnation: member.incarnation, fault, progress };
             let since = before.get(&symptom).copied().unwrap_or(now);
             self.since.insert(symptom, since);
-            if now - since >= grace && ailing.iter().all(|(other, _)| **other != worker.member) {
-                ailing.push((&worker.member, fault));
+            if now - since >= grace && ailing.iter().all(|(other, _)| *other != member) {
+                ailing.push((member, fault));
             }
         }
         ailing
     }
 }
 
-fn symptoms<'a>(standing: &Standing<'a>) -> Vec<(&'a Heartbeat, Fault, Duration)> {
+fn symptoms<'a>(standing: &Standing<'a>) -> Vec<(&'a Member, Fault, Duration)> {
     let has_log = |w: &Heartbeat| w.vitals.reaches_log && w.condition.view == standing.number;
     let has_store = |w: &Heartbeat| w.vitals.reaches_store;
     let is_not_loading = |w: &Heartbeat| w.condition.activity != Activity::Loading || !has_store(w);
     let mut symptoms = Vec::new();
     let mut check = |is_well: &dyn Fn(&Heartbeat) -> bool, fault, grace| {
-        if standing.heard.iter().chain(&standing.spares).any(|worker| is_well(worker)) {
-            let unwell = standing.heard.iter().filter(|member| !is_well(member));
-            symptoms.extend(unwell.map(|member| (*member, fault, grace)));
+        if standing.any_worker(is_well) {
+            let unwell = standing.heard.iter().filter(|heard| !is_well(heard));
+            symptoms.extend(unwell.map(|heard| (&heard.member, fault, grace)));
         }
     };
     check(&has_log, Fault::CutFromLog, LOG_GRACE);
     check(&has_store, Fault::CutFromStore, STORE_GRACE);
     check(&is_not_loading, Fault::StuckLoading, LOADING_GRACE);
     let pace = Pace::of(standing);
-    symptoms.extend(pace.slow_members().map(|(member, fault)| (member, fault, SLOWNESS_GRACE)));
+    symptoms.extend(pace.slow_members().map(|member| (member, Fault::Slow, SLOWNESS_GRACE)));
     symptoms
 }

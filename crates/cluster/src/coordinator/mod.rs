@@ -66,8 +66,7 @@ pub enum Fault {
     CutFromLog,
     CutFromStore,
     StuckLoading,
-    SlowNetwork,
-    SlowProcessor,
+    Slow,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -248,7 +247,8 @@ impl Coordinator {
     }
 
     fn eviction(&self, standing: &Standing<'_>, faults: Vec<(&Member, Fault)>) -> Option<Change> {
-        if faults.is_empty() {
+        // Without the store nobody could take over, whereas the member may yet come back.
+        if faults.is_empty() || !standing.any_worker(|worker| worker.vitals.reaches_store) {
             return None;
         }
         let is_evicted = |member: &Member| faults.iter().any(|(faulty, _)| *faulty == member);

@@ -80,8 +80,17 @@ pub(super) struct Standing<'a> {
 }
 
 impl Standing<'_> {
+    pub(super) fn heard_from(&self, member: &Member) -> Option<&Heartbeat> {
+        self.heard.iter().copied().find(|heard| heard.member.incarnation == member.incarnation)
+    }
+
     pub(super) fn is_heard(&self, member: &Member) -> bool {
-        self.heard.iter().any(|heard| heard.member.incarnation == member.incarnation)
+        self.heard_from(member).is_some()
+    }
+
+    /// Among the members and the spares.
+    pub(super) fn any_worker(&self, test: impl Fn(&Heartbeat) -> bool) -> bool {
+        self.heard.iter().chain(&self.spares).any(|worker| test(worker))
     }
 
     pub(super) fn any_is(&self, activity: Activity) -> bool {

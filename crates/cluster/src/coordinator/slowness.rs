@@ -12,10 +12,9 @@
 
 use std::time::Duration;
 
-use super::Fault;
 use super::roll::Standing;
-use crate::Heartbeat;
 use crate::liveness::LOW_SHARE;
+use crate::{Heartbeat, Member, Vitals};
 
 /// Lag counts if it is this much more than four times the others'.
 const LAG_MARGIN: Duration = Duration::from_millis(20);
@@ -29,55 +28,64 @@ pub(super) fn may_be_starved(worker: &Heartbeat) -> bool {
 
 /// The members' measures, to compare a worker with.
 pub(super) struct Pace<'a> {
-    members: Vec<(&'a Heartbeat, Option<Duration>)>,
+    members: Vec<Measures<'a>>,
+}
+
+struct Measures<'a> {
+    member: &'a Member,
+    lag: Option<Duration>,
+    /// Empty if it cannot be heard, as one that is stopped for long stretches often cannot.
+    vitals: Vitals,
 }
 
 impl<'a> Pace<'a> {
     pub(super) fn of(standing: &Standing<'a>) -> Self {
-        let members = standing.heard.iter().map(|member| {
-            let testimony = standing.heard.iter().filter_map(|w| w.testimony_on(&member.member));
-            (*member, median(testimony.filter_map(|testimony| testimony.round_trip)))
+        let members = standing.members.iter().map(|member| {
+            let testimony =
+                standing.heard.iter().filter_map(|witness| witness.testimony_on(member));
+            let lag = median(testimony.filter_map(|testimony| testimony.round_trip));
+            let vitals = standing.heard_from(member).map(|heartbeat| heartbeat.vitals);
+            Measures { member, lag, vitals: vitals.unwrap_or_default() }
         });
         Self { members: members.collect() }
     }
 
-    pub(super) fn slow_members(&self) -> impl Iterator<Item = (&'a Heartbeat, Fault)> {
-        self.members.iter().filter_map(|&(member, lag)| {
-            let share = member.vitals.sprint_share.filter(|_| member.vitals.starved);
-            let usual_share =
-                median(self.others(member).filter_map(|(o, _)| o.vitals.sprint_share));
-            if share.zip(usual_share).is_some_and(|(share, usual)| share * SHARE_FACTOR < usual) {
-                return Some((member, Fault::SlowProcessor));
-            }
-            let lag = lag.filter(|lag| *lag > LAG_MARGIN)?;
-            // Two members see the same round trip. The way to the coordinators shows whose it is.
-            let is_slow = is_far_above(Some(lag), self.usual_lag(member))
-                || is_far_above(member.vitals.round_trip, self.usual_round_trip(member));
-            is_slow.then_some((member, Fault::SlowNetwork))
-        })
+    pub(super) fn slow_members(&self) -> impl Iterator<Item = &'a Member> {
+        let slow = self.members.iter().filter(|own| self.lags(own) || self.is_starved(own));
+        slow.map(|own| own.member)
     }
 
     /// A spare must do clearly better than what gets a member evicted, or it would come and go.
     pub(super) fn keeps_up(&self, spare: &Heartbeat) -> bool {
         let lag = median(spare.peers.iter().filter_map(|testimony| testimony.round_trip));
-        let usual_lag = self.usual_lag(spare).max(self.usual_round_trip(spare));
-        let usual_share = median(self.others(spare).filter_map(|(o, _)| o.vitals.sprint_share));
+        let usual_lag = self.usual(&spare.member, |other| other.lag.max(other.vitals.round_trip));
+        let usual_share = self.usual(&spare.member, |other| other.vitals.sprint_share);
         let enough = usual_share.map_or(LOW_SHARE, |usual| LOW_SHARE.min(usual / 2.0));
         !is_far_above(lag.map(|lag| 2 * lag), usual_lag)
             && spare.vitals.sprint_share.is_some_and(|share| share >= enough)
     }
 
-    fn others(&self, worker: &Heartbeat) -> impl Iterator<Item = (&Heartbeat, Option<Duration>)> {
-        let incarnation = worker.member.incarnation;
-        self.members.iter().copied().filter(move |(o, _)| o.member.incarnation != incarnation)
+    fn lags(&self, own: &Measures<'_>) -> bool {
+        let stands_out = |measure: fn(&Measures<'_>) -> Option<Duration>| {
+            is_far_above(measure(own), self.usual(own.member, measure))
+        };
+        // Two members see the same round trip. The way to the coordinators shows whose it is.
+        own.lag > Some(LAG_MARGIN) && (stands_out(|m| m.lag) || stands_out(|m| m.vitals.round_trip))
     }
 
-    fn usual_lag(&self, worker: &Heartbeat) -> Option<Duration> {
-        median(self.others(worker).filter_map(|(_, lag)| lag))
+    fn is_starved(&self, own: &Measures<'_>) -> bool {
+        own.vitals.sprint_share.filter(|_| own.vitals.starved).is_some_and(|share| {
+            self.usual(own.member, |other| other.vitals.sprint_share) > Some(share * SHARE_FACTOR)
+        })
     }
 
-    fn usual_round_trip(&self, worker: &Heartbeat) -> Option<Duration> {
-        median(self.others(worker).filter_map(|(other, _)| other.vitals.round_trip))
+    /// Among the members other than `worker`.
+    fn usual<T: Copy + PartialOrd>(
+        &self,
+        worker: &Member,
+        measure: fn(&Measures<'_>) -> Option<T>,
+    ) -> Option<T> {
+        median(self.members.iter().filter(|other| other.member != worker).filter_map(measure))
     }
 }
 

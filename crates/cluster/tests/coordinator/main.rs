@@ -193,6 +193,30 @@ fn a_slow_worker_is_relieved_until_it_is_well() {
 }
 
 #[test]
+fn a_worker_that_is_stopped_for_longer_than_a_heartbeat_stays_fresh_is_still_slow() {
+    let mut rig = Rig::running(4);
+    rig.workers[0].delay = Duration::from_millis(250);
+    for _ in 0..10 {
+        rig.frozen = vec![Worker(0)];
+        rig.run(500);
+        rig.frozen.clear();
+        rig.run(100);
+    }
+    assert_eq!((rig.view().number, rig.members()), (2, vec![1, 2, 3]));
+}
+
+#[test]
+fn nobody_is_evicted_while_nobody_could_load_its_partitions() {
+    let mut rig = Rig::running(3);
+    rig.frozen = vec![Store];
+    rig.run(5000);
+    rig.frozen.push(Worker(1));
+    assert_eq!(rig.run(20_000), 0);
+    rig.frozen = vec![Worker(1)];
+    assert_eq!(rig.run(200), 1);
+}
+
+#[test]
 fn a_hot_key_on_a_crowded_machine_with_a_slow_network_evicts_nobody() {
     let mut rig = Rig::running(4);
     for worker in &mut rig.workers {

@@ -1,6 +1,7 @@
 //! A worker's process: it carries out the state machine's effects, as the real one does.
 
 mod links;
+mod monitor;
 mod pulse;
 mod snapshots;
 
@@ -11,11 +12,13 @@ use std::time::Duration;
 
 use epochwright_cluster::worker::{Effect, Event, Identity, Now, Observation, Worker};
 use epochwright_cluster::{Condition, Liveness, Member, ViewNumber};
-use epochwright_engine::{Application, Engine, Unmonitored};
+use epochwright_engine::testing::Dice;
+use epochwright_engine::{Application, Engine};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
 use self::links::Links;
+use self::monitor::Erratic;
 use self::snapshots::Errands;
 use crate::log::{Stream, Trimmed};
 use crate::network::Node;
@@ -48,6 +51,11 @@ struct Host {
 
 impl Host {
     fn tell(&self, event: Event) {
+        if let Event::InputLost { .. } | Event::LoadFailed { .. } | Event::SnapshotsDamaged { .. } =
+            event
+        {
+            self.world.count("reads of what a newer view had retired");
+        }
         self.process.inbox.unbounded_send(event).ok();
     }
 
@@ -132,7 +140,8 @@ impl Driver {
             shards: world.shape.shards,
             seed: world.dice.borrow_mut().roll(),
         };
-        let engine = Engine::new(world.application.clone(), Box::new(Unmonitored));
+        let monitor = Erratic::new(Dice(identity.seed));
+        let engine = Engine::new(world.application.clone(), Box::new(monitor));
         Self {
             worker: Worker::new(identity, world.shape.settings.clone(), engine),
             links: Links::default(),
