@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::engine::Context;
 use crate::post::{Post, append, messages};
-use crate::run::Catalog;
 use crate::state::State;
-use crate::transaction::{Handle, Identity, Order, PackedTransaction};
+use crate::transaction::{Handle, Identity, Order, PackedTransaction, Route};
 use crate::{Answer, Batch, Call, Epoch, GatewayId, Request, RequestHash, Tally};
 
 /// Attempts beyond this many are not answered while their call is carried. Their gateways ask again.
@@ -56,6 +56,9 @@ pub(crate) struct Admitted {
     /// Not part of the state: a gateway that gets no answer asks again.
     #[serde(skip)]
     waiters: SmallVec<[Waiter; 1]>,
+    /// Only a hint, from the epoch that carried it over.
+    #[serde(skip)]
+    route: Route,
 }
 
 impl Admitted {
@@ -81,7 +84,8 @@ impl Admitted {
 pub(crate) enum Fate<'a> {
     /// An encoded [`Answer`].
     Finished(#[serde(with = "serde_bytes")] &'a [u8]),
-    Carried,
+    Carried(Route),
+    Shed,
 }
 
 /// Sends the requests of one shard to the owners of their IDs.
@@ -158,7 +162,14 @@ impl Requests {
             let (first_epoch, slot, id_length) = (self.epoch, arrival.slot, id.len() as u32);
             self.push(
                 hash,
-                Admitted { first_epoch, slot, id_length, bytes, waiters: [waiter].into() },
+                Admitted {
+                    first_epoch,
+                    slot,
+                    id_length,
+                    bytes,
+                    waiters: [waiter].into(),
+                    route: Route::Ordinary,
+                },
             );
             return true;
         }
@@ -171,31 +182,38 @@ impl Requests {
         self.by_id.insert_unique(hash, index, |&at| self.admitted[at as usize].0);
     }
 
-    /// Sends each admitted call to the owner of its entity.
-    pub(crate) fn dispatch(&self, catalog: &Catalog, state: &State, post: &mut Post) {
+    /// Sends each admitted call to the owner of its entity, unless its fate is already decided.
+    pub(crate) fn dispatch(&self, context: &mut Context) {
+        let Context { state, runner, post, directions, endings, .. } = context;
         for (index, (hash, admitted)) in (0..).zip(&self.admitted) {
-            let call = admitted.call();
-            let function = catalog.find(call.entity, call.function);
-            let root = catalog.entity(function, call.key);
             let identity = Identity {
                 order: admitted.order(self.epoch),
                 request: RequestHash(*hash),
                 home: Handle { worker: state.me, index },
             };
-            let arguments = call.arguments;
-            let transaction =
-                PackedTransaction { identity, root: root.bytes(), function, arguments };
-            post.send(state.owner(root.hash()), &transaction);
+            let (route, rank) = match directions.direct(&identity, admitted.route) {
+                Ok(direction) => direction,
+                Err(ending) => {
+                    endings.push((identity, ending));
+                    continue;
+                }
+            };
+            let Call { entity, key, function, arguments } = admitted.call();
+            let function = runner.catalog.find(entity, function);
+            let key = runner.catalog.entity(function, key);
+            let (root, suspect) = (key.bytes(), directions.suspects(identity.request));
+            let packed =
+                PackedTransaction { identity, route, suspect, rank, root, function, arguments };
+            post.send(state.owner(key.hash()), &packed);
         }
     }
 
     /// Records the final replies, keeps the carried calls, and returns what to tell each gateway.
-    pub(crate) fn close<'a>(
+    pub(crate) fn close(
         mut self,
-        fates: impl Iterator<Item = (u32, Fate<'a>)>,
+        mut fates: Vec<(u32, Fate)>,
         state: &mut State,
     ) -> Vec<(GatewayId, Bytes)> {
-        let mut fates: Vec<_> = fates.collect();
         fates.sort_unstable_by_key(|(index, _)| *index);
         assert!(fates.iter().map(|(index, _)| *index).eq(0..self.admitted.len() as u32));
 
@@ -210,7 +228,14 @@ impl Requests {
                     partition.record_reply(hash, admitted.id(), &reply);
                     admitted.waiters.iter().for_each(|waiter| self.replies.repeat(*waiter, &reply));
                 }
-                Fate::Carried => {
+                Fate::Shed => {
+                    admitted
+                        .waiters
+                        .iter()
+                        .for_each(|waiter| self.replies.send(*waiter, &Answer::Shed));
+                }
+                Fate::Carried(route) => {
+                    admitted.route = route;
                     for lookup in admitted.waiters.iter().filter(|w| w.fingerprint.is_none()) {
                         self.replies.send(*lookup, &Answer::Unfinished);
                     }

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use crate::admission::{self, Fate, Requests};
-use crate::aria::Aria;
-use crate::post::{Post, append, messages};
-use crate::run::{Outcome, Runner};
+use crate::admission::{self, Requests};
+use crate::closing::{self, Ending};
+use crate::commit::{Commit, Footprints};
+use crate::plan::Directions;
+use crate::post::Post;
+use crate::run::{Rations, Runner};
 use crate::state::State;
-use crate::transaction::{AFTER_ALL, Identity};
+use crate::transaction::Identity;
 use crate::{
-    Answer, Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
-    PartitionId, Placement, Plan, Position, Progress, Tally, WorkerIndex,
+    Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
+    PartitionId, Placement, Progress, Tally, WorkerIndex,
 };
 
 /// One worker's partitions, and the epoch that is running on them. It is `Send`, and its thread
@@ -20,12 +20,14 @@ use crate::{
 pub struct Engine {
     state: State,
     runner: Runner,
-    running: Option<RunningEpoch>,
+    footprints: Footprints,
+    running: Option<(Phase, RunningEpoch)>,
 }
 
 struct RunningEpoch {
     epoch: Epoch,
-    phase: Phase,
+    directions: Directions,
+    endings: Vec<(Identity, Ending)>,
     tally: Tally,
 }
 
@@ -35,7 +37,7 @@ enum Phase {
     Distributing,
     /// New calls are going to the owners of their entities.
     Dispatching(Requests),
-    Committing(Requests, Box<Aria>),
+    Committing(Requests, Box<Commit>),
     /// Outcomes are going back to the owners of their IDs.
     Closing(Requests),
 }
@@ -45,28 +47,19 @@ pub(crate) struct Context<'a> {
     pub(crate) state: &'a mut State,
     pub(crate) runner: &'a mut Runner,
     pub(crate) post: &'a mut Post,
+    pub(crate) footprints: &'a mut Footprints,
+    pub(crate) directions: &'a Directions,
+    /// The transactions whose fate this worker has decided.
+    pub(crate) endings: &'a mut Vec<(Identity, Ending)>,
     pub(crate) tally: &'a mut Tally,
-}
-
-/// What became of a transaction in this epoch.
-pub(crate) struct Ending {
-    identity: Identity,
-    rank: i64,
-    /// `None` if it is carried to the next epoch.
-    outcome: Option<Outcome>,
-}
-
-impl Ending {
-    pub(crate) fn new(identity: Identity, rank: i64, outcome: Option<Outcome>) -> Self {
-        Self { identity, rank, outcome }
-    }
 }
 
 impl Engine {
     pub const STACK_BYTES: usize = 64 << 20;
 
     pub fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
-        Self { state: State::new(), runner: Runner::new(application, monitor), running: None }
+        let runner = Runner::new(application, monitor);
+        Self { state: State::new(), runner, footprints: Footprints::new(), running: None }
     }
 
     /// Takes a place in a view, between epochs. Returns the partitions that it no longer owns.
@@ -99,51 +92,58 @@ impl Engine {
         for (shard, batches) in &opening.shards {
             admission::distribute(*shard, batches, &self.state, &mut post);
         }
-        let (epoch, tally) = (opening.epoch, Tally::default());
-        self.running = Some(RunningEpoch { epoch, phase: Phase::Distributing, tally });
+        self.runner.rations = Rations::default();
+        let running = RunningEpoch {
+            epoch: opening.epoch,
+            directions: Directions::new(opening, self.state.placement.workers),
+            endings: Vec::new(),
+            tally: Tally::default(),
+        };
+        self.running = Some((Phase::Distributing, running));
         post.finish()
     }
 
     pub fn step(&mut self, inbox: Inbox) -> Progress {
-        let RunningEpoch { epoch, phase, mut tally } =
-            self.running.take().expect("a running epoch");
+        let (phase, mut running) = self.running.take().expect("a running epoch");
+        let RunningEpoch { epoch, directions, endings, tally } = &mut running;
+        let Self { state, runner, footprints, .. } = self;
         let Inbox { parcels, facts } = inbox;
-        let Self { state, runner, .. } = self;
-        let (mut post, runs) = (Post::new(state.placement.workers), runner.runs);
+        let mut post = Post::new(state.placement.workers);
         tally.steps += 1;
-        let context = &mut Context { state, runner, post: &mut post, tally: &mut tally };
+        let context =
+            &mut Context { state, runner, post: &mut post, footprints, directions, endings, tally };
         let phase = match phase {
             Phase::Distributing => {
                 context.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
-                let requests = Requests::admit(epoch, &parcels, context.state, context.tally);
-                requests.dispatch(&context.runner.catalog, context.state, context.post);
+                let requests = Requests::admit(*epoch, &parcels, context.state, context.tally);
+                requests.dispatch(context);
                 Phase::Dispatching(requests)
             }
             Phase::Dispatching(requests) => {
-                Phase::Committing(requests, Box::new(Aria::start(&parcels, context)))
+                Phase::Committing(requests, Box::new(Commit::start(&parcels, context)))
             }
-            Phase::Committing(requests, mut aria) => {
-                if aria.step(&parcels, facts.messages == 0, context) {
-                    close(epoch, &aria, context);
+            Phase::Committing(requests, mut commit) => {
+                if commit.step(&parcels, &facts, context) {
+                    closing::close(*epoch, commit.entities(), context);
                     Phase::Closing(requests)
                 } else {
-                    Phase::Committing(requests, aria)
+                    Phase::Committing(requests, commit)
                 }
             }
             Phase::Closing(requests) => {
+                let (fates, plan) = closing::receive(&parcels);
                 return Progress::Finished(EpochReport {
                     stamp: runner.stamp,
                     digest: facts.digest,
-                    plan: Plan::default(),
+                    plan,
                     carried: facts.carried,
                     most_epochs: facts.most_epochs,
-                    replies: requests.close(messages(&parcels).map(|(_, fate)| fate), state),
-                    tally,
+                    replies: requests.close(fates, state),
+                    tally: running.tally,
                 });
             }
         };
-        tally.runs += runner.runs - runs;
-        self.running = Some(RunningEpoch { epoch, phase, tally });
+        self.running = Some((phase, running));
         Progress::Continue(post.finish())
     }
 
@@ -170,40 +170,5 @@ impl Engine {
     /// The memory held for rollback and for the next checkpoint.
     pub fn unsaved_bytes(&self) -> usize {
         self.partitions().map(Partition::unsaved_bytes).sum()
-    }
-}
-
-/// Writes the epoch's entities, and sends each transaction's fate to the owner of its ID.
-fn close(epoch: Epoch, aria: &Aria, context: &mut Context) {
-    let Context { state, post, tally, .. } = context;
-    for (key, old, new) in aria.writes() {
-        post.facts.digest = post.facts.digest.wrapping_add(state.write(key, old, new));
-    }
-    let mut encoded = Vec::new();
-    for Ending { identity, rank, outcome } in &aria.endings {
-        let position = Position { epoch, rank: *rank };
-        let answer = match outcome {
-            Some(Ok(result)) => {
-                tally.committed += 1;
-                Answer::Committed { position, result }
-            }
-            Some(Err(abort)) => {
-                tally.aborted += 1;
-                Answer::Aborted { position, code: &abort.code, message: &abort.message }
-            }
-            None => {
-                post.facts.carried += 1;
-                post.send(identity.home.worker, &(identity.home.index, Fate::Carried));
-                continue;
-            }
-        };
-        let epochs = 1 - identity.order.div_euclid(AFTER_ALL);
-        tally.epochs_to_finish[(epochs as usize).min(tally.epochs_to_finish.len()) - 1] += 1;
-        post.facts.most_epochs = post.facts.most_epochs.max(epochs as u32);
-        encoded.clear();
-        append(&mut encoded, &answer);
-        let digest = xxh3_64_with_seed(&encoded, identity.request.0);
-        post.facts.digest = post.facts.digest.wrapping_add(digest);
-        post.send(identity.home.worker, &(identity.home.index, Fate::Finished(&encoded)));
     }
 }

@@ -8,10 +8,17 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) type TypeTag = [u8; 4];
 
 /// An entity's type and key, with their hash.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) struct EntityKey {
     hash: u64,
     bytes: SmallVec<[u8; 48]>,
+}
+
+impl Clone for EntityKey {
+    fn clone(&self) -> Self {
+        // The derived clone would copy the bytes one at a time.
+        Self { hash: self.hash, bytes: SmallVec::from_slice(&self.bytes) }
+    }
 }
 
 impl EntityKey {
@@ -95,6 +102,19 @@ impl<V> KeyMap<V> {
         &self.entries[at].0
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(crate) fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.entries.iter_mut().map(|(_, value)| value)
+    }
+
+    pub(crate) fn map<W>(self, mut change: impl FnMut(V) -> W) -> KeyMap<W> {
+        let entries = self.entries.into_iter().map(|(key, value)| (key, change(value)));
+        KeyMap { entries: entries.collect(), index: self.index }
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = &(EntityKey, V)> {
         self.entries.iter()
     }
@@ -103,15 +123,6 @@ impl<V> KeyMap<V> {
 impl<V: PartialEq> PartialEq for KeyMap<V> {
     fn eq(&self, other: &Self) -> bool {
         self.entries == other.entries
-    }
-}
-
-impl<V> IntoIterator for KeyMap<V> {
-    type Item = (EntityKey, V);
-    type IntoIter = std::vec::IntoIter<Self::Item>;
-
-    fn into_iter(self) -> Self::IntoIter {
-        self.entries.into_iter()
     }
 }
 

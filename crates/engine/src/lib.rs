@@ -2,13 +2,15 @@
 
 mod admission;
 mod application;
-mod aria;
 mod changes;
+mod closing;
+mod commit;
 mod engine;
 mod key;
 mod lockstep;
 mod monitor;
 mod placement;
+mod plan;
 mod post;
 mod reply;
 mod request;
@@ -28,11 +30,12 @@ pub use engine::Engine;
 pub use lockstep::{Input, Lockstep};
 pub use monitor::{Monitor, RequestHash, Ruling, Running, Unmonitored};
 pub use placement::{PartitionId, Placement, WorkerIndex};
+pub use plan::Plan;
 pub use reply::{Answer, Position, Reply};
 pub use request::{Batch, BatchWriter, Call, GatewayId, Request};
 pub use run::limits;
 pub use state::Partition;
-pub use step::{Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Plan, Progress, Stamp, Tally};
+pub use step::{Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
 
 /// Bytes that are not what their format says they should be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

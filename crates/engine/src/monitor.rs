@@ -8,7 +8,7 @@ use crate::{Function, WorkerIndex};
 
 /// A request ID, hashed: small enough for a signal handler to pass on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RequestHash(pub u64);
+pub struct RequestHash(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl RequestHash {
     pub fn of(id: &str) -> Self {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::transaction::Order;
 use crate::{Facts, Outbox, WorkerIndex};
 
 /// An outbox that is being filled. What a parcel holds depends on the phase, which all workers share.
@@ -17,8 +18,12 @@ impl Post {
     }
 
     pub(crate) fn send(&mut self, to: WorkerIndex, message: &impl Serialize) {
-        self.facts.messages += 1;
         append(&mut self.parcels[usize::from(to)], message);
+    }
+
+    /// Tells every worker that this transaction's outcome is still open after this step.
+    pub(crate) fn unsettled(&mut self, order: Order) {
+        self.facts.unsettled = Some(self.facts.unsettled.map_or(order, |first| first.min(order)));
     }
 
     pub(crate) fn finish(self) -> Outbox {

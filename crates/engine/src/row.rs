@@ -114,11 +114,23 @@ impl Row {
         })
     }
 
-    pub(crate) fn pack(&self, with_large: bool) -> PackedRow<'_> {
+    /// Leaves out the large values that it shares with `known`.
+    pub(crate) fn pack(&self, known: &Self) -> PackedRow<'_> {
         let large = self.large_fields().iter().map(|(field, value)| {
-            (*field, value.as_deref().filter(|_| with_large).map(serde_bytes::Bytes::new))
+            let is_new = |value: &&Arc<[u8]>| !matches!(known.get(*field), Value::Large(old) if Arc::ptr_eq(old, value));
+            (*field, value.as_ref().filter(is_new).map(|value| serde_bytes::Bytes::new(value)))
         });
         PackedRow { small: &self.small, large: large.collect() }
+    }
+
+    /// Takes the large values that were left out from `known`, where it has them.
+    pub(crate) fn filled_from(mut self, known: &Self) -> Self {
+        for (field, value) in known.large_fields().iter().filter(|(_, value)| value.is_some()) {
+            if let Value::Elsewhere = self.get(*field) {
+                self.set_large(*field, value.clone());
+            }
+        }
+        self
     }
 
     /// Where a small field is, or the empty range where it would go.
@@ -146,13 +158,9 @@ pub(crate) struct PackedRow<'a> {
 }
 
 impl PackedRow<'_> {
-    /// Large values that were left behind are taken from `original`, where it has them.
-    pub(crate) fn unpack(&self, original: &Row) -> Row {
-        let large = self.large.iter().map(|&(field, value)| match (value, original.get(field)) {
-            (Some(value), _) => (field, Some(value[..].into())),
-            (None, Value::Large(value)) => (field, Some(value.clone())),
-            (None, _) => (field, None),
-        });
+    pub(crate) fn unpack(&self) -> Row {
+        let large =
+            self.large.iter().map(|&(field, value)| (field, value.map(|value| value[..].into())));
         let large = (!self.large.is_empty()).then(|| Arc::new(large.collect()));
         Row { small: SmallVec::from_slice(self.small), large }
     }

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, GatewayId, RequestHash, Ruling};
+use crate::transaction::Order;
+use crate::{Batch, GatewayId, Plan, RequestHash, Ruling};
 
 /// Epochs count from 1. Epoch 0 is the empty state before the first.
 pub type Epoch = u64;
@@ -16,11 +17,6 @@ pub struct Stamp {
     pub seed: u64,
 }
 
-/// The choices made in an epoch's first run that its input does not dictate. It is logged with the
-/// cut, and a replay follows it. Only the engine can read it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Plan(pub Bytes);
-
 /// One worker's share of an epoch's input.
 #[derive(Debug, Default)]
 pub struct Opening {
@@ -32,7 +28,7 @@ pub struct Opening {
     pub shards: Vec<(u16, Vec<Batch>)>,
     /// The logged plan, on every worker, if this is a replay.
     pub replay: Option<Plan>,
-    /// The same on every worker, and ignored in a replay.
+    /// The same on every worker. In a replay they only keep requests from running on guessed state.
     pub rulings: Vec<(RequestHash, Ruling)>,
 }
 
@@ -40,7 +36,10 @@ pub struct Opening {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts {
     pub(crate) stamp: Option<Stamp>,
-    pub(crate) messages: u64,
+    /// The first transaction whose outcome is still open.
+    pub(crate) unsettled: Option<Order>,
+    /// Some transaction is waiting for the serial phase.
+    pub(crate) serial: bool,
     pub(crate) digest: u64,
     pub(crate) carried: u64,
     pub(crate) most_epochs: u32,
@@ -50,7 +49,8 @@ impl Facts {
     /// Order and grouping do not matter, but each worker's facts must be merged exactly once.
     pub fn merge(&mut self, other: &Self) {
         self.stamp = self.stamp.or(other.stamp);
-        self.messages += other.messages;
+        self.unsettled = self.unsettled.into_iter().chain(other.unsettled).min();
+        self.serial |= other.serial;
         self.digest = self.digest.wrapping_add(other.digest);
         self.carried += other.carried;
         self.most_epochs = self.most_epochs.max(other.most_epochs);
@@ -107,7 +107,9 @@ pub struct Tally {
     pub shed: u64,
     /// Runs of whole transactions, the discarded ones included.
     pub runs: u64,
-    /// Transactions that took the fallback.
+    /// Runs of one entity's part of a transaction, by its owner.
+    pub checks: u64,
+    /// Transactions that finished in the serial phase.
     pub serial: u64,
     /// How many transactions took 1, 2, ... epochs. The last entry also counts all longer ones.
     pub epochs_to_finish: [u64; 8],

@@ -27,9 +27,31 @@ pub(crate) struct Identity {
     pub(crate) home: Handle,
 }
 
+impl Identity {
+    /// How many earlier epochs have carried it over.
+    pub(crate) fn age(&self) -> u32 {
+        -self.order.div_euclid(AFTER_ALL) as u32
+    }
+}
+
+/// How an epoch is to treat a transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Route {
+    /// Repair first, and the serial phase if that does not settle it.
+    #[default]
+    Ordinary,
+    /// Straight to the serial phase.
+    Serial,
+}
+
 #[derive(Debug)]
 pub(crate) struct Transaction {
     pub(crate) identity: Identity,
+    pub(crate) route: Route,
+    /// It may have hung or killed a worker, so it must not run on guessed state.
+    pub(crate) suspect: bool,
+    /// Its place in the serial order, if a replay dictates one.
+    pub(crate) rank: Option<i64>,
     pub(crate) root: EntityKey,
     function: FunctionId,
     arguments: Json,
@@ -40,12 +62,21 @@ impl Transaction {
         let Self { function, root, arguments, .. } = self;
         Invocation { function: *function, key: root.name(), arguments, result_used: true }
     }
+
+    pub(crate) fn pack(&self) -> PackedTransaction<'_> {
+        let Self { identity, route, suspect, rank, function, .. } = *self;
+        let (root, arguments) = (self.root.bytes(), &self.arguments[..]);
+        PackedTransaction { identity, route, suspect, rank, root, function, arguments }
+    }
 }
 
 /// A transaction on its way to the worker that will run it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct PackedTransaction<'a> {
     pub(crate) identity: Identity,
+    pub(crate) route: Route,
+    pub(crate) suspect: bool,
+    pub(crate) rank: Option<i64>,
     #[serde(with = "serde_bytes")]
     pub(crate) root: &'a [u8],
     pub(crate) function: FunctionId,
@@ -57,6 +88,9 @@ impl PackedTransaction<'_> {
     pub(crate) fn unpack(&self) -> Transaction {
         Transaction {
             identity: self.identity,
+            route: self.route,
+            suspect: self.suspect,
+            rank: self.rank,
             root: EntityKey::from_bytes(self.root),
             function: self.function,
             arguments: Json::from_slice(self.arguments),

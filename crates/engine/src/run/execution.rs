@@ -1,54 +1,115 @@
 //! One run of a whole transaction.
 
+use std::time::Duration;
+
 use super::decoded::Decoded;
-use super::{Outcome, Runner, limits, too_large};
+use super::entity::WorkingCopy;
+use super::trace::{Event, Trace};
+use super::{Outcome, Rations, Runner, limits, too_large};
 use crate::key::{EntityKey, KeyMap};
-use crate::row::{Row, Value};
+use crate::row::Row;
 use crate::transaction::Transaction;
-use crate::{Application, FieldId, Invocation, Json, RequestHash, Scope, Stop, Stored};
+use crate::{Application, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop, Stored};
+
+/// A scout may guess this many answers for each call that it really made.
+const GUESSES_PER_CALL: u32 = 7;
 
 /// Where a run finds its entities.
-pub(crate) trait Source {
-    fn row(&mut self, key: &EntityKey) -> Option<Row>;
+type Source<'a> = dyn FnMut(&EntityKey, &mut Rations) -> Option<Row> + 'a;
+
+/// What a run does about an entity that its source lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Manner {
+    /// Assumes that a call whose result is not used returns without calling anything, and leaves a
+    /// trace for the entity's owner to check. Stops at any other.
+    Optimistic,
+    /// Goes past a call whose result is not used, only to learn what else the run will need.
+    Scouting,
+    /// Also goes past the others, guessing that a function returns what it last returned. A loop
+    /// over many entities then needs a logarithmic number of runs.
+    Guessing,
+    /// Stops, so that no code ever sees a state that a serial run would not show it.
+    Careful,
 }
 
-impl<F: FnMut(&EntityKey) -> Option<Row>> Source for F {
-    fn row(&mut self, key: &EntityKey) -> Option<Row> {
-        self(key)
-    }
+/// What a run lacked of an entity.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub(crate) enum Need {
+    Row,
+    LargeFields,
 }
 
 /// What a run did to one entity.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Touch {
     /// As the run left it, or `None` if the source lacked it.
-    pub(crate) row: Option<Row>,
-    /// Counts the writes.
-    pub(crate) revision: u32,
-    draws: u64,
+    pub(crate) copy: Option<WorkingCopy>,
+    need: Option<Need>,
+    read_large: bool,
+    /// Kept by an optimistic run, except for its root, which is cheaper to check by running again.
+    pub(crate) trace: Trace,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 pub(crate) struct Run {
-    /// `None` if it needs an entity that its source lacks.
+    /// `None` if it needs something that its source lacks.
     pub(crate) outcome: Option<Outcome>,
+    /// The root comes first.
     pub(crate) touches: KeyMap<Touch>,
 }
 
-pub(super) fn run(runner: &mut Runner, transaction: &Transaction, source: &mut dyn Source) -> Run {
+impl Run {
+    pub(crate) fn aborted(&self) -> bool {
+        matches!(self.outcome, Some(Err(_)))
+    }
+
+    pub(crate) fn needs(&self) -> impl Iterator<Item = (&EntityKey, Need)> {
+        self.touches.iter().filter_map(|(key, touch)| Some((key, touch.need?)))
+    }
+
+    /// What another run will probably need.
+    pub(crate) fn footprint(&self) -> impl Iterator<Item = (&EntityKey, Need)> {
+        self.touches
+            .iter()
+            .map(|(key, touch)| (key, if touch.read_large { Need::LargeFields } else { Need::Row }))
+    }
+
+    /// The rows that it changed, as far as it got. None if it aborted.
+    pub(crate) fn writes(&self) -> impl Iterator<Item = (&EntityKey, &Row)> {
+        let copies =
+            self.touches.iter().filter_map(|(key, touch)| Some((key, touch.copy.as_ref()?)));
+        copies
+            .filter(|(_, copy)| copy.revision > 0 && !self.aborted())
+            .map(|(key, copy)| (key, &copy.row))
+    }
+}
+
+pub(super) fn run(
+    runner: &mut Runner,
+    transaction: &Transaction,
+    manner: Manner,
+    source: &mut Source,
+) -> Run {
     let application = runner.application.clone();
     let mut execution = Execution {
         application: &*application,
+        since: runner.monitor.elapsed(),
         runner,
         source,
+        manner,
         request: transaction.identity.request,
         touches: KeyMap::default(),
         current: 0,
         depth: 0,
         calls: 0,
+        guesses: 0,
+        last_results: Vec::new(),
         stop: None,
     };
-    let outcome = match execution.call(transaction.invocation()) {
+    let returned = execution.enter(&transaction.root, transaction.invocation());
+    let outcome = match execution.stop.map_or(returned, Err) {
         Ok(result) => Some(Ok(result)),
         Err(Stop::Abort(abort)) => Some(Err(abort)),
         Err(Stop::Pending) => None,
@@ -56,23 +117,40 @@ pub(super) fn run(runner: &mut Runner, transaction: &Transaction, source: &mut d
     Run { outcome, touches: execution.touches }
 }
 
-struct Execution<'a> {
+struct Execution<'a, 'b> {
     application: &'a dyn Application,
     runner: &'a mut Runner,
-    source: &'a mut dyn Source,
+    source: &'a mut Source<'b>,
+    manner: Manner,
     request: RequestHash,
     touches: KeyMap<Touch>,
-    /// The entity whose function is running.
+    /// The entity whose function is running, and since when.
     current: usize,
+    since: Duration,
     depth: u32,
     calls: u32,
+    guesses: u32,
+    last_results: Vec<(FunctionId, Json)>,
     /// The first in program order, which is the one that counts.
     stop: Option<Stop>,
 }
 
-impl Execution<'_> {
-    fn stop(&mut self, stop: Stop) -> Stop {
-        self.stop.get_or_insert(stop).clone()
+impl Execution<'_, '_> {
+    fn record(&mut self, entity: usize, event: &Event) {
+        if self.manner == Manner::Optimistic && entity > 0 && self.stop.is_none() {
+            event.record(&mut self.touches[entity].trace);
+        }
+    }
+
+    /// Ends the running function. An abort that it swallowed comes back out here.
+    fn exit(&mut self, returned: Result<Json, Stop>) -> Result<Json, Stop> {
+        match (Event::exit(&returned), &self.stop) {
+            (_, Some(abort @ Stop::Abort(_))) => return Err(abort.clone()),
+            (Some(event), _) => self.record(self.current, &event),
+            (None, Some(Stop::Pending)) => {}
+            (None, None) => return self.exit(Err(super::stray_pending())),
+        }
+        returned.map_err(|stop| self.stop.get_or_insert(stop).clone())
     }
 
     fn check(&self, invocation: &Invocation) -> Result<(), Stop> {
@@ -89,66 +167,105 @@ impl Execution<'_> {
         }
     }
 
-    fn enter(&mut self, invocation: Invocation) -> Result<Json, Stop> {
-        self.check(&invocation)?;
+    fn enter(&mut self, key: &EntityKey, invocation: Invocation) -> Result<Json, Stop> {
         self.calls += 1;
-        let key = self.runner.catalog.entity(invocation.function, invocation.key);
-        let callee = self.touches.find_or_push(&key, || Touch {
-            row: self.source.row(&key),
-            revision: 0,
-            draws: 0,
+        let callee = self.touches.find_or_push(key, || Touch {
+            copy: (self.source)(key, &mut self.runner.rations).map(WorkingCopy::of),
+            need: None,
+            read_large: false,
+            trace: Trace::new(),
         });
-        if self.touches[callee].row.is_none() {
-            return Err(Stop::Pending);
+        let Invocation { function, arguments, result_used, .. } = invocation;
+        let entry = Event::Enter { function, arguments, result_used };
+        if self.touches[callee].copy.is_none() {
+            return self.go_without(callee, invocation, &entry);
         }
-        let caller = std::mem::replace(&mut self.current, callee);
+        self.record(callee, &entry);
+        let caller = self.switch_to(callee);
         self.depth += 1;
         let returned = super::invoke(self.application, invocation, self);
+        let returned = self.exit(returned);
         self.depth -= 1;
-        self.current = caller;
-        self.stop.clone().map_or(returned, Err)
+        self.switch_to(caller);
+        if let (Manner::Guessing, Ok(result), true) = (self.manner, &returned, result_used) {
+            self.last_results.retain(|(other, _)| *other != function);
+            self.last_results.push((function, result.clone()));
+        }
+        returned
+    }
+
+    fn go_without(
+        &mut self,
+        callee: usize,
+        invocation: Invocation,
+        entry: &Event,
+    ) -> Result<Json, Stop> {
+        if self.manner == Manner::Optimistic && !invocation.result_used {
+            self.record(callee, entry);
+            self.record(callee, &Event::Return(&[]));
+            return Ok(Json::new());
+        }
+        self.touches[callee].need = Some(Need::Row);
+        self.stop = Some(Stop::Pending);
+        if self.manner != Manner::Careful && !invocation.result_used {
+            return Ok(Json::new());
+        }
+        self.guesses += 1;
+        let may_guess = self.guesses <= (self.calls - self.guesses) * GUESSES_PER_CALL;
+        let last = self.last_results.iter().find(|(function, _)| *function == invocation.function);
+        last.filter(|_| may_guess).map(|(_, result)| result.clone()).ok_or(Stop::Pending)
+    }
+
+    /// Charges the time so far to the running entity, and returns that entity.
+    fn switch_to(&mut self, entity: usize) -> usize {
+        let since = std::mem::replace(&mut self.since, self.runner.monitor.elapsed());
+        self.runner.rations.charge(self.touches.key(self.current), self.since - since);
+        std::mem::replace(&mut self.current, entity)
+    }
+
+    fn copy(&mut self) -> &mut WorkingCopy {
+        self.touches[self.current].copy.as_mut().expect("a running entity")
     }
 }
 
-impl Scope for Execution<'_> {
+impl Scope for Execution<'_, '_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
-        match self.touches[self.current].row.as_ref().expect("a running entity").get(field) {
-            Value::Unwritten => Ok(None),
-            Value::Small(bytes) => Ok(Some(Stored::Small(bytes))),
-            Value::Large(bytes) => {
-                Ok(Some(Stored::Large { bytes, decoded: self.runner.decoded.get(bytes) }))
-            }
-            Value::Elsewhere => Err(self.stop.get_or_insert(Stop::Pending).clone()),
-        }
+        let Touch { copy, need, read_large, .. } = &mut self.touches[self.current];
+        let read = copy.as_ref().expect("a running entity").read(field, &mut self.runner.decoded);
+        *read_large |= matches!(read, Ok(Some(Stored::Large { .. })) | Err(_));
+        read.map_err(|stop| {
+            *need = Some(Need::LargeFields);
+            self.stop.get_or_insert(stop).clone()
+        })
     }
 
     fn remember(&mut self, field: FieldId, decoded: Decoded) {
-        if let Some(Value::Large(bytes)) =
-            self.touches[self.current].row.as_ref().map(|row| row.get(field))
-        {
-            self.runner.decoded.insert(bytes, decoded);
+        if let Some(copy) = &self.touches[self.current].copy {
+            copy.remember(field, decoded, &mut self.runner.decoded);
         }
     }
 
     fn write(&mut self, field: FieldId, value: &[u8]) {
-        if value.len() > limits::FIELD_BYTES {
-            self.stop(too_large("state", value.len()));
-            return;
+        if let Err(stop) = self.copy().write(field, value) {
+            self.exit(Err(stop)).ok();
         }
-        let touch = &mut self.touches[self.current];
-        touch.row.as_mut().expect("a running entity").set(field, value);
-        touch.revision += 1;
     }
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
-        if let Some(abort @ Stop::Abort(_)) = &self.stop {
-            return Err(abort.clone());
+        match &self.stop {
+            Some(Stop::Pending) if self.manner != Manner::Careful => {}
+            Some(stop) => return Err(stop.clone()),
+            None => self.record(self.current, &Event::Call(invocation)),
         }
-        self.enter(invocation).map_err(|stop| self.stop(stop))
+        self.check(&invocation).map_err(|stop| self.stop.get_or_insert(stop).clone())?;
+        let key = self.runner.catalog.entity(invocation.function, invocation.key);
+        let result = self.enter(&key, invocation)?;
+        self.record(self.current, &Event::Answer(&result));
+        Ok(result)
     }
 
     fn revision(&self) -> u32 {
-        self.touches[self.current].revision
+        self.touches[self.current].copy.as_ref().map_or(0, |copy| copy.revision)
     }
 
     fn now(&self) -> u64 {
@@ -156,8 +273,7 @@ impl Scope for Execution<'_> {
     }
 
     fn random(&mut self) -> u64 {
-        self.touches[self.current].draws += 1;
-        let entity = self.touches.key(self.current).hash();
-        super::random(self.runner.stamp, self.request, entity, self.touches[self.current].draws)
+        let (entity, draw) = (self.touches.key(self.current).hash(), self.copy().draw());
+        super::random(self.runner.stamp, self.request, entity, draw)
     }
 }

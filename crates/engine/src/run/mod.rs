@@ -3,22 +3,33 @@
 //! A transaction runs on one worker from its first line to its last, on copies of the entities that
 //! it touches, so its calls happen in program order and re-entry needs no special care. Where it
 //! needs an entity that the worker has no copy of, it stops, and runs again once one has come.
+//! A run can leave a trace for each entity, which that entity's owner can check without the rest.
 
 mod catalog;
+mod check;
 mod decoded;
+mod entity;
 mod execution;
+mod rations;
+mod trace;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 pub(crate) use catalog::Catalog;
+pub(crate) use check::Verdict;
 use decoded::DecodedFields;
-pub(crate) use execution::{Run, Source};
+pub(crate) use execution::{Manner, Need, Run};
+pub(crate) use rations::{Rations, Refusal};
+pub(crate) use trace::Trace;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::key::{EntityKey, KeyMap};
+use crate::row::Row;
 use crate::transaction::Transaction;
 use crate::{
-    Abort, Application, Invocation, Json, Monitor, RequestHash, Running, Scope, Stamp, Stop,
+    Abort, Application, FunctionId, Invocation, Json, Monitor, RequestHash, Running, Scope, Stamp,
+    Stop,
 };
 
 /// The limits on a transaction. Passing one is a final abort, with the code given here.
@@ -46,30 +57,75 @@ pub(crate) struct Runner {
     pub(crate) catalog: Catalog,
     pub(crate) monitor: Box<dyn Monitor>,
     decoded: DecodedFields,
+    pub(crate) rations: Rations,
     pub(crate) stamp: Stamp,
-    /// Of whole transactions, ever.
-    pub(crate) runs: u64,
+    /// Counts runs and checks, to choose those that are made twice.
+    turns: u64,
 }
 
 impl Runner {
     pub(crate) fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
         let catalog = Catalog::new(application.functions());
-        let (decoded, stamp) = Default::default();
-        Self { application, catalog, monitor, decoded, stamp, runs: 0 }
+        let (decoded, rations, stamp) = Default::default();
+        Self { application, catalog, monitor, decoded, rations, stamp, turns: 0 }
     }
 
-    pub(crate) fn run(&mut self, transaction: &Transaction, source: &mut impl Source) -> Run {
-        self.runs += 1;
-        self.monitor.enter(Running { request: transaction.identity.request, on_trial: false });
-        let run = execution::run(self, transaction, source);
-        if self.runs.is_multiple_of(self.monitor.repeat_one_in().into())
-            && run != execution::run(self, transaction, source)
-            && let Some(function) = self.catalog.get(transaction.invocation().function)
+    /// Runs a whole transaction. `source` is also lent the rations, to consult.
+    pub(crate) fn run(
+        &mut self,
+        transaction: &Transaction,
+        manner: Manner,
+        on_trial: bool,
+        mut source: impl FnMut(&EntityKey, &mut Rations) -> Option<Row>,
+    ) -> Run {
+        let running = Running { request: transaction.identity.request, on_trial };
+        // A second run must find exactly what the first one found.
+        let mut found = self.repeats().then(KeyMap::default);
+        self.monitor.enter(running);
+        let run = execution::run(self, transaction, manner, &mut |key, rations| {
+            let row = source(key, rations);
+            found.iter_mut().for_each(|found| found.set(key, row.clone()));
+            row
+        });
+        if let Some(found) = found
+            && run
+                != execution::run(self, transaction, manner, &mut |key, _| found.get(key)?.clone())
         {
-            self.monitor.diverged(function);
+            self.diverged(transaction.invocation().function);
         }
         self.monitor.leave();
         run
+    }
+
+    /// Asks whether an entity, starting from `row`, would say what `trace` says.
+    pub(crate) fn check(
+        &mut self,
+        key: &EntityKey,
+        request: RequestHash,
+        trace: &[u8],
+        row: &Row,
+    ) -> (Verdict, Row) {
+        self.monitor.enter(Running { request, on_trial: false });
+        let start = self.monitor.elapsed();
+        let checked = check::check(self, key, request, trace, row.clone());
+        self.rations.charge(key, self.monitor.elapsed() - start);
+        if self.repeats()
+            && checked != check::check(self, key, request, trace, row.clone())
+            && let Ok(trace::Event::Enter { function, .. }) = postcard::from_bytes(trace)
+        {
+            self.diverged(function);
+        }
+        self.monitor.leave();
+        checked
+    }
+
+    fn repeats(&mut self) -> bool {
+        self.turns += 1;
+        self.turns.is_multiple_of(self.monitor.repeat_one_in().into())
+    }
+
+    fn diverged(&self, function: FunctionId) {
+        self.catalog.get(function).inspect(|function| self.monitor.diverged(function));
     }
 }
 
@@ -105,6 +161,11 @@ pub(crate) fn invoke(
 pub(crate) fn random(stamp: Stamp, request: RequestHash, entity: u64, draw: u64) -> u64 {
     let words = [request.0, entity, draw].map(u64::to_le_bytes);
     xxh3_64_with_seed(words.as_flattened(), stamp.seed)
+}
+
+/// For a function that returns `Pending` although nothing was, having kept one from another run.
+fn stray_pending() -> Stop {
+    Stop::abort("panic", "the function returned an error that came from another call")
 }
 
 fn too_large(what: &str, bytes: usize) -> Stop {

@@ -1,0 +1,119 @@
+//! An epoch's last step: owners write their entities, and every transaction's fate goes home.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::admission::Fate;
+use crate::engine::Context;
+use crate::key::EntityKey;
+use crate::plan::Exception;
+use crate::post::{append, messages};
+use crate::row::Row;
+use crate::run::Outcome;
+use crate::transaction::{AFTER_ALL, Identity, Order, Route};
+use crate::{Answer, Epoch, Plan, Position};
+
+const SET_ASIDE: &str =
+    "this call hung or killed a worker, and did so again when run alone on another";
+
+/// What became of a transaction in this epoch.
+pub(crate) enum Ending {
+    Finished { rank: i64, outcome: Outcome },
+    Carried(Route),
+    Shed,
+    SetAside,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Message<'a> {
+    /// To the owner of the request's ID.
+    Fate(u32, #[serde(borrow)] Fate<'a>),
+    /// To worker 0, which logs the plan.
+    Exception(Exception, Order),
+}
+
+/// `entities` gives each one that may have changed, as it was and as it is.
+pub(crate) fn close<'a>(
+    epoch: Epoch,
+    entities: impl Iterator<Item = (&'a EntityKey, &'a Row, &'a Row)>,
+    context: &mut Context,
+) {
+    let Context { state, post, endings, tally, .. } = context;
+    let mut digest =
+        entities.map(|(key, old, new)| state.write(key, old, new)).fold(0, u64::wrapping_add);
+    let mut encoded = Vec::new();
+    for (identity, ending) in endings.iter() {
+        let fate = match answer(epoch, identity, ending) {
+            Ok(answer) => {
+                let committed = matches!(answer, Answer::Committed { .. });
+                *if committed { &mut tally.committed } else { &mut tally.aborted } += 1;
+                let last = tally.epochs_to_finish.len() - 1;
+                tally.epochs_to_finish[last.min(identity.age() as usize)] += 1;
+                post.facts.most_epochs = post.facts.most_epochs.max(identity.age() + 1);
+                encoded.clear();
+                append(&mut encoded, &answer);
+                digest = digest.wrapping_add(xxh3_64_with_seed(&encoded, identity.request.0));
+                Fate::Finished(&encoded)
+            }
+            Err(fate) => {
+                *if matches!(fate, Fate::Shed) {
+                    &mut tally.shed
+                } else {
+                    &mut post.facts.carried
+                } += 1;
+                fate
+            }
+        };
+        post.send(identity.home.worker, &Message::Fate(identity.home.index, fate));
+        if let Some(exception) = exception(ending) {
+            post.send(0, &Message::Exception(exception, identity.order));
+        }
+    }
+    post.facts.digest = digest;
+}
+
+/// The fates of this worker's admitted calls, by their index, and the plan as far as it knows it.
+pub(crate) fn receive(parcels: &[Bytes]) -> (Vec<(u32, Fate<'_>)>, Plan) {
+    let (mut fates, mut exceptions) = (Vec::new(), Vec::new());
+    for (_, message) in messages(parcels) {
+        match message {
+            Message::Fate(index, fate) => fates.push((index, fate)),
+            Message::Exception(exception, order) => exceptions.push((exception, order)),
+        }
+    }
+    (fates, Plan::encode(exceptions))
+}
+
+/// The final answer, or the fate of a transaction that has none.
+fn answer<'a>(
+    epoch: Epoch,
+    identity: &Identity,
+    ending: &'a Ending,
+) -> Result<Answer<'a>, Fate<'a>> {
+    let at = |rank| Position { epoch, rank };
+    match ending {
+        Ending::Finished { rank, outcome: Ok(result) } => {
+            Ok(Answer::Committed { position: at(*rank), result })
+        }
+        Ending::Finished { rank, outcome: Err(abort) } => {
+            Ok(Answer::Aborted { position: at(*rank), code: &abort.code, message: &abort.message })
+        }
+        Ending::SetAside => Ok(Answer::Aborted {
+            position: at(identity.order),
+            code: "set_aside",
+            message: SET_ASIDE,
+        }),
+        Ending::Carried(route) => Err(Fate::Carried(*route)),
+        Ending::Shed => Err(Fate::Shed),
+    }
+}
+
+fn exception(ending: &Ending) -> Option<Exception> {
+    match ending {
+        Ending::Finished { rank, .. } => (*rank >= AFTER_ALL).then_some(Exception::Serial(*rank)),
+        Ending::Carried(_) => Some(Exception::Carried),
+        Ending::Shed => Some(Exception::Shed),
+        Ending::SetAside => Some(Exception::SetAside),
+    }
+}

@@ -1,0 +1,143 @@
+//! The commit rule: repair, and a serial phase for what repair leaves.
+//!
+//! The goal is the outcome of running the epoch's transactions one at a time, in order.
+//!
+//! **Repair.** Each transaction runs at the owner of its root, optimistically, and sends every other
+//! entity's owner a trace of its visit there. An owner keeps a timeline of each entity's visits, in
+//! order, and runs each again on the state that the one before left. It does not ask whether the
+//! state differs from what the transaction saw, only whether the entity would have *said* anything
+//! different. If not, the visit stands, with its new state: a thousand credits to one account pass
+//! in one local loop. If so, the transaction is sent the right state and runs again.
+//!
+//! When a step sends nothing, every visit stands, and by induction over the order the outcome is the
+//! serial one. More generally, it is so for all transactions before the first unsettled one.
+//!
+//! **Draining.** A truly serial chain advances only one transaction a round. So after a few rounds,
+//! a transaction that would need another one withdraws instead, and after a few more, everything
+//! from the first unsettled transaction on is withdrawn at once. That bounds repair's steps.
+//!
+//! **The serial phase.** One worker gets the withdrawn transactions and copies of their entities,
+//! runs them after all the others at the speed of memory, and sends the entities back. Only a
+//! transaction that keeps needing more entities is carried to the next epoch.
+//!
+//! Everything here but the order is a heuristic, and may depend on placement and clocks: who was
+//! moved in the order goes into the [`Plan`](crate::Plan).
+
+mod copies;
+mod repair;
+mod serial;
+mod timelines;
+
+use bytes::Bytes;
+use copies::Copies;
+use repair::{Repair, Stage};
+use serde::{Deserialize, Serialize};
+pub(crate) use serial::Footprints;
+use serial::Serial;
+
+use crate::Facts;
+use crate::engine::Context;
+use crate::key::{EntityKey, KeyMap};
+use crate::row::{PackedRow, Row};
+use crate::run::{Need, Refusal};
+use crate::transaction::{Order, PackedTransaction};
+
+/// A round is two steps: visits out, corrections back.
+fn knob(name: &str, default: u32) -> u32 {
+    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+}
+static REPAIR_STEPS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("REPAIR", 10));
+static DRAIN_STEPS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("DRAIN", 6));
+pub(crate) static STRICT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("STRICT", 0));
+
+/// The most epochs that a transaction waits behind others before it is shed.
+const MOST_EPOCHS_WAITING: u32 = 128;
+
+#[derive(Serialize, Deserialize)]
+enum Message<'a> {
+    /// To an entity's owner. It replaces the transaction's earlier visit there.
+    Visit(#[serde(borrow)] Key<'a>, #[serde(borrow)] timelines::PackedVisit<'a>),
+    Retract(Key<'a>, Order),
+    /// To a transaction whose visit does not stand: the row that it should have found.
+    Correction(Key<'a>, u32, PackedRow<'a>),
+    /// To a transaction whose visit was turned away.
+    Refused(u32, Refusal),
+    /// To an entity's owner: asks for a copy of it, as the phase found it.
+    Fetch(Key<'a>, Need),
+    Copy(Key<'a>, Need, PackedRow<'a>),
+    /// To the serial worker.
+    Withdrawn(PackedTransaction<'a>),
+    /// From the serial worker: an entity as it leaves it.
+    Return(Key<'a>, PackedRow<'a>),
+}
+
+type Key<'a> = &'a serde_bytes::Bytes;
+
+fn wire(key: &EntityKey) -> Key<'_> {
+    serde_bytes::Bytes::new(key.bytes())
+}
+
+/// An entity that this worker owns and the epoch has touched.
+struct Settled {
+    /// As the epoch found it.
+    base: Row,
+    row: Row,
+}
+
+pub(crate) struct Commit {
+    phase: Phase,
+    /// Empty until repair has ended.
+    entities: KeyMap<Settled>,
+}
+
+enum Phase {
+    Repair { repair: Repair, steps: u32 },
+    Serial(Serial),
+}
+
+impl Commit {
+    /// Takes the transactions whose roots this worker owns, and runs them for the first time.
+    pub(crate) fn start(parcels: &[Bytes], context: &mut Context) -> Self {
+        let mut repair = Repair::new(parcels);
+        repair.step(&[], Self::stage(0, context), context);
+        Self { phase: Phase::Repair { repair, steps: 1 }, entities: KeyMap::default() }
+    }
+
+    /// Returns whether the epoch's outcome is known.
+    pub(crate) fn step(&mut self, parcels: &[Bytes], facts: &Facts, context: &mut Context) -> bool {
+        match &mut self.phase {
+            Phase::Repair { repair, steps } => {
+                if facts.unsettled.is_some() && *steps < *REPAIR_STEPS + *DRAIN_STEPS {
+                    repair.step(parcels, Self::stage(*steps, context), context);
+                    *steps += 1;
+                    return false;
+                }
+                let withdrawn;
+                (self.entities, withdrawn) =
+                    std::mem::take(repair).settle(facts.unsettled, context);
+                if facts.unsettled.is_none() && !facts.serial {
+                    return true;
+                }
+                self.phase = Phase::Serial(Serial::start(withdrawn, context));
+                false
+            }
+            Phase::Serial(serial) => {
+                serial.step(parcels, &mut self.entities, context);
+                facts.unsettled.is_none()
+            }
+        }
+    }
+
+    /// Each entity that may have changed, as it was and as it is.
+    pub(crate) fn entities(&self) -> impl Iterator<Item = (&EntityKey, &Row, &Row)> {
+        self.entities.iter().map(|(key, entity)| (key, &entity.base, &entity.row))
+    }
+
+    fn stage(steps: u32, context: &Context) -> Stage {
+        match steps {
+            _ if context.directions.is_replay() => Stage::Replaying,
+            _ if steps < *REPAIR_STEPS => Stage::Repairing,
+            _ => Stage::Draining,
+        }
+    }
+}

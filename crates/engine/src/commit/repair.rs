@@ -1,0 +1,357 @@
+//! One worker's two roles in repair: it runs the transactions whose roots it owns, and it checks the
+//! visits to its entities.
+//!
+//! Each step does both in one pass, in order of transaction. So whatever needs only this worker is
+//! right at once, and on a single worker repair is just a serial run.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use bytes::Bytes;
+
+use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
+use super::{Copies, MOST_EPOCHS_WAITING, Message, Settled, copies, wire};
+use crate::closing::Ending;
+use crate::engine::Context;
+use crate::key::{EntityKey, KeyMap};
+use crate::post::messages;
+use crate::row::Row;
+use crate::run::{Manner, Refusal, Run, Trace, Verdict};
+use crate::transaction::{Handle, Order, PackedTransaction, Route, Transaction};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Repairing,
+    /// A transaction that would need another round withdraws.
+    Draining,
+    /// The order is fixed, so nobody withdraws and nobody is turned away.
+    Replaying,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Status {
+    Running,
+    /// For the serial phase.
+    Withdrawn,
+    Refused(Refusal),
+}
+
+/// A transaction that runs here.
+struct Attempt {
+    transaction: Transaction,
+    status: Status,
+    /// The latest. While it is `Running`, the owners have a visit for each of these traces.
+    run: Run,
+    corrections: KeyMap<Correction>,
+    queued: bool,
+}
+
+struct Correction {
+    row: Row,
+    /// The owner is waiting for a new visit, even one that is the same as the last.
+    unanswered: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Repair {
+    /// In order, so that an index is also a priority.
+    attempts: Vec<Attempt>,
+    /// Those that must run again.
+    agenda: BinaryHeap<Reverse<u32>>,
+    /// Those that wait for copies.
+    waiting: Vec<u32>,
+    /// The first that only the serial phase may run, in a replay, where the order cannot change.
+    obstacle: Option<Order>,
+    any_withdrawn: bool,
+    timelines: Timelines,
+    copies: Copies,
+}
+
+impl Repair {
+    pub(super) fn new(parcels: &[Bytes]) -> Self {
+        let mut arrivals: Vec<PackedTransaction> =
+            messages(parcels).map(|(_, packed)| packed).collect();
+        arrivals.sort_unstable_by_key(|packed| packed.identity.order);
+        let mut repair = Self { attempts: Vec::with_capacity(arrivals.len()), ..Self::default() };
+        for (index, packed) in (0..).zip(arrivals) {
+            let runs = packed.route == Route::Ordinary && !packed.suspect;
+            repair.attempts.push(Attempt {
+                transaction: packed.unpack(),
+                status: if runs { Status::Running } else { Status::Withdrawn },
+                run: Run::default(),
+                corrections: KeyMap::default(),
+                queued: false,
+            });
+            repair.enqueue(index);
+            repair.any_withdrawn |= !runs;
+            if packed.route == Route::Ordinary && packed.suspect {
+                repair.obstacle.get_or_insert(packed.identity.order);
+            }
+        }
+        repair
+    }
+
+    pub(super) fn step(&mut self, parcels: &[Bytes], stage: Stage, context: &mut Context) {
+        self.receive(parcels, context);
+        for index in std::mem::take(&mut self.waiting) {
+            let mut needs = self.attempts[index as usize].run.needs();
+            if stage == Stage::Draining || needs.all(|(key, need)| self.copies.has(key, need)) {
+                drop(needs);
+                self.enqueue(index);
+            } else {
+                self.waiting.push(index);
+            }
+        }
+        loop {
+            let next = self.agenda.peek().map(|&Reverse(index)| index);
+            let order = next.map_or(Order::MAX, |index| self.order(index));
+            match (self.timelines.next_stale(order), next) {
+                (Some(visit), _) => self.check(visit, stage, context),
+                (None, Some(index)) => {
+                    self.agenda.pop();
+                    self.run(index, stage, context);
+                }
+                (None, None) => break,
+            }
+        }
+
+        self.waiting.sort_unstable();
+        self.waiting.dedup();
+        self.waiting.retain(|&index| {
+            let attempt = &self.attempts[index as usize];
+            attempt.status == Status::Running && attempt.run.outcome.is_none()
+        });
+        let first_waiting = self.waiting.first().map(|&index| self.order(index));
+        first_waiting
+            .into_iter()
+            .chain(self.obstacle)
+            .for_each(|order| context.post.unsettled(order));
+        context.post.facts.serial = self.any_withdrawn;
+    }
+
+    /// Ends repair. Returns this worker's entities as the settled transactions leave them, and its
+    /// other transactions, each with its last run.
+    pub(super) fn settle(
+        self,
+        unsettled: Option<Order>,
+        context: &mut Context,
+    ) -> (KeyMap<Settled>, Vec<(Transaction, Run)>) {
+        let (end, mut withdrawn) = (unsettled.unwrap_or(Order::MAX), Vec::new());
+        context.endings.reserve(self.attempts.len());
+        for Attempt { transaction, status, run, .. } in self.attempts {
+            let identity = transaction.identity;
+            let ending = match status {
+                Status::Running if identity.order < end => {
+                    let outcome = run.outcome.expect("a settled transaction has run to its end");
+                    Ending::Finished { rank: identity.order, outcome }
+                }
+                Status::Running | Status::Withdrawn => {
+                    withdrawn.push((transaction, run));
+                    continue;
+                }
+                Status::Refused(Refusal::Wait) if identity.age() < MOST_EPOCHS_WAITING => {
+                    Ending::Carried(Route::Ordinary)
+                }
+                Status::Refused(_) => Ending::Shed,
+            };
+            context.endings.push((identity, ending));
+        }
+        (self.timelines.settle(end), withdrawn)
+    }
+
+    fn receive(&mut self, parcels: &[Bytes], context: &mut Context) {
+        let mut visits = Vec::new();
+        for (from, message) in messages(parcels) {
+            match message {
+                Message::Visit(key, visit) => visits.push((visit.visitor.order, key, Some(visit))),
+                Message::Retract(key, order) => visits.push((order, key, None)),
+                Message::Correction(key, index, row) => {
+                    let correction = Correction { row: row.unpack(), unanswered: true };
+                    self.attempts[index as usize]
+                        .corrections
+                        .set(&EntityKey::from_bytes(key), correction);
+                    self.enqueue(index);
+                }
+                Message::Refused(index, refusal) => {
+                    self.withdraw(index, Status::Refused(refusal), context)
+                }
+                Message::Fetch(key, need) => {
+                    let key = EntityKey::from_bytes(key);
+                    let base = self.timelines.base(&key, context.state);
+                    context.post.send(from, &copies::copy(&key, need, base));
+                }
+                Message::Copy(key, need, row) => self.copies.receive(key, need, &row),
+                Message::Withdrawn(_) | Message::Return(..) => {
+                    unreachable!("not a message of repair")
+                }
+            }
+        }
+        // The sort is stable, because a transaction may have run twice in one step.
+        visits.sort_by_key(|(order, ..)| *order);
+        for (order, key, visit) in visits {
+            let key = EntityKey::from_bytes(key);
+            match visit {
+                Some(PackedVisit { visitor, trace }) => {
+                    self.timelines.put(
+                        &key,
+                        visitor,
+                        Trace::from_slice(trace),
+                        None,
+                        context.state,
+                    );
+                }
+                None => self.timelines.retract(&key, order, context.state),
+            }
+        }
+    }
+
+    /// As an owner: does this visit stand, on the row that it now finds?
+    fn check(&mut self, id: VisitId, stage: Stage, context: &mut Context) {
+        let (visit, key, before) = self.timelines.visit(id);
+        let Visitor { order, request, attempt: Handle { worker, index }, aborted } = visit.visitor;
+        let is_local = worker == context.state.me;
+        if is_local && visit.trace.is_empty() {
+            return self.enqueue(index);
+        }
+        if visit.new
+            && stage != Stage::Replaying
+            && let Some(refusal) = context.runner.rations.refuse(key)
+        {
+            context.post.send(worker, &Message::Refused(index, refusal));
+            context.post.unsettled(order);
+            return self.timelines.remove(id);
+        }
+
+        context.tally.checks += 1;
+        let (verdict, after) = context.runner.check(key, request, &visit.trace, before);
+        if verdict != Verdict::Same {
+            if is_local {
+                return self.enqueue(index);
+            }
+            let row = before.pack(self.timelines.base_of(id));
+            context.post.send(worker, &Message::Correction(wire(key), index, row));
+            context.post.unsettled(order);
+        }
+        let keeps_effects = match verdict {
+            Verdict::Same => !aborted,
+            Verdict::Different => stage != Stage::Draining,
+            Verdict::Aborted => false,
+        };
+        self.timelines.leave(id, keeps_effects.then_some(after));
+    }
+
+    /// Runs a transaction on the best guesses that this worker has, and tells the owners what changed.
+    fn run(&mut self, index: u32, stage: Stage, context: &mut Context) {
+        let attempt = &mut self.attempts[index as usize];
+        attempt.queued = false;
+        if attempt.status != Status::Running {
+            return;
+        }
+        let (order, state, mut refused) =
+            (attempt.transaction.identity.order, &*context.state, None);
+        if stage == Stage::Draining && *super::STRICT == 1 && attempt.run.touches.len() > 0 {
+            return self.withdraw(index, Status::Withdrawn, context);
+        }
+        context.tally.runs += 1;
+        let run =
+            context.runner.run(&attempt.transaction, Manner::Optimistic, false, |key, rations| {
+                let is_newcomer =
+                    || attempt.run.touches.get(key).is_none_or(|touch| touch.copy.is_none());
+                if stage != Stage::Replaying && rations.is_exhausted(key) && is_newcomer() {
+                    refused = refused.or_else(|| rations.refuse(key));
+                    None
+                } else if state.owns(key) {
+                    Some(self.timelines.read(key, order, state).clone())
+                } else {
+                    self.copies
+                        .read(key, attempt.corrections.get(key).map(|correction| &correction.row))
+                }
+            });
+
+        let must_visit = |key: &EntityKey, trace: &Trace| {
+            let same_as_before = attempt.run.aborted() == run.aborted()
+                && attempt.run.touches.get(key).is_some_and(|old| old.trace == *trace)
+                && attempt.corrections.get(key).is_none_or(|correction| !correction.unanswered);
+            !state.owns(key) && !trace.is_empty() && !same_as_before
+        };
+        if let Some(refusal) = refused {
+            return self.withdraw(index, Status::Refused(refusal), context);
+        }
+        if stage == Stage::Draining
+            && (run.outcome.is_none()
+                || run.touches.iter().any(|(key, touch)| must_visit(key, &touch.trace)))
+        {
+            self.withdraw(index, Status::Withdrawn, context);
+            self.attempts[index as usize].run = run;
+            return;
+        }
+
+        let request = attempt.transaction.identity.request;
+        let visitor = Visitor {
+            order,
+            request,
+            attempt: Handle { worker: state.me, index },
+            aborted: run.aborted(),
+        };
+        for (key, touch) in run.touches.iter() {
+            if let Some(copy) = touch.copy.as_ref().filter(|_| state.owns(key)) {
+                self.timelines.put(
+                    key,
+                    visitor,
+                    Trace::from_slice(&touch.trace),
+                    Some(copy.row.clone()),
+                    state,
+                );
+            } else if must_visit(key, &touch.trace) {
+                let visit = PackedVisit { visitor, trace: &touch.trace };
+                context.post.send(state.owner(key.hash()), &Message::Visit(wire(key), visit));
+                context.post.unsettled(order);
+            }
+        }
+        attempt.corrections.values_mut().for_each(|correction| correction.unanswered = false);
+        for (key, need) in run.needs() {
+            self.copies.fetch(key, need, context);
+        }
+        if run.outcome.is_none() {
+            self.waiting.push(index);
+        }
+        let old = std::mem::replace(&mut attempt.run, run);
+        retract(&old, &attempt.run, order, &mut self.timelines, context);
+    }
+
+    fn withdraw(&mut self, index: u32, status: Status, context: &mut Context) {
+        let order = self.order(index);
+        let attempt = &mut self.attempts[index as usize];
+        if attempt.status == Status::Running {
+            attempt.status = status;
+            self.any_withdrawn |= status == Status::Withdrawn;
+            retract(&attempt.run, &Run::default(), order, &mut self.timelines, context);
+        }
+    }
+
+    fn enqueue(&mut self, index: u32) {
+        if !std::mem::replace(&mut self.attempts[index as usize].queued, true) {
+            self.agenda.push(Reverse(index));
+        }
+    }
+
+    fn order(&self, index: u32) -> Order {
+        self.attempts[index as usize].transaction.identity.order
+    }
+}
+
+/// Takes back the visits that the `old` run made and the `new` one does not.
+fn retract(old: &Run, new: &Run, order: Order, timelines: &mut Timelines, context: &mut Context) {
+    let Context { state, post, .. } = context;
+    for (key, touch) in old.touches.iter() {
+        let again = new.touches.get(key);
+        if state.owns(key) {
+            if again.is_none() {
+                timelines.retract(key, order, state);
+            }
+        } else if !touch.trace.is_empty() && again.is_none_or(|touch| touch.trace.is_empty()) {
+            post.send(state.owner(key.hash()), &Message::Retract(wire(key), order));
+            post.unsettled(order);
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! For each entity that a worker owns, the visits of this epoch's transactions, in order.
+//!
+//! Invariant: a visit that is not stale was run on the row that the visit before it leaves. Whatever
+//! would break that marks the visit stale and puts it on the agenda.
+//!
+//! A timeline is a linked list with a cursor. Each step works through it in ascending order, so even
+//! a hot entity's costs constant time for each visit.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Settled;
+use crate::RequestHash;
+use crate::key::{EntityKey, KeyMap};
+use crate::row::Row;
+use crate::run::Trace;
+use crate::state::State;
+use crate::transaction::{Handle, Order};
+
+pub(super) type VisitId = u32;
+
+/// Who visits.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Visitor {
+    pub(super) order: Order,
+    pub(super) request: RequestHash,
+    /// Its entry at the worker that runs it.
+    pub(super) attempt: Handle,
+    /// If so, it leaves the entity as it found it.
+    pub(super) aborted: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PackedVisit<'a> {
+    pub(super) visitor: Visitor,
+    #[serde(with = "serde_bytes")]
+    pub(super) trace: &'a [u8],
+}
+
+pub(super) struct Visit {
+    pub(super) visitor: Visitor,
+    pub(super) trace: Trace,
+    /// It has never been run here.
+    pub(super) new: bool,
+    /// The row that it leaves: a guess, while the transaction is unsettled.
+    after: Row,
+    stale: bool,
+    timeline: u32,
+    previous: Option<VisitId>,
+    next: Option<VisitId>,
+}
+
+struct Timeline {
+    base: Row,
+    /// Any of its visits, near where the last search ended.
+    cursor: Option<VisitId>,
+}
+
+#[derive(Default)]
+pub(super) struct Timelines {
+    timelines: KeyMap<Timeline>,
+    visits: Vec<Visit>,
+    /// The visits that have been stale.
+    agenda: BinaryHeap<Reverse<(Order, VisitId)>>,
+}
+
+/// Where a transaction stands in one timeline.
+struct Place {
+    timeline: usize,
+    previous: Option<VisitId>,
+    /// The first visit that is not before it, which may be its own.
+    next: Option<VisitId>,
+}
+
+impl Timelines {
+    pub(super) fn base(&mut self, key: &EntityKey, state: &State) -> &Row {
+        let timeline = self.open(key, state);
+        &self.timelines[timeline].base
+    }
+
+    /// The row that a transaction finds.
+    pub(super) fn read(&mut self, key: &EntityKey, order: Order, state: &State) -> &Row {
+        let place = self.seek(key, order, state);
+        self.left_by(place.previous, place.timeline)
+    }
+
+    /// Adds or replaces a visit. `after` is the row that it leaves, if it has just been run here.
+    pub(super) fn put(
+        &mut self,
+        key: &EntityKey,
+        visitor: Visitor,
+        trace: Trace,
+        after: Option<Row>,
+        state: &State,
+    ) {
+        let place = self.seek(key, visitor.order, state);
+        let id = match self.own_visit(&place, visitor.order) {
+            Some(id) => id,
+            None => self.link(&place, visitor),
+        };
+        let visit = &mut self.visits[id as usize];
+        (visit.visitor, visit.trace) = (visitor, trace);
+        match after {
+            Some(after) => self.leave(id, (!visitor.aborted).then_some(after)),
+            None => self.mark(Some(id)),
+        }
+    }
+
+    pub(super) fn retract(&mut self, key: &EntityKey, order: Order, state: &State) {
+        let place = self.seek(key, order, state);
+        if let Some(id) = self.own_visit(&place, order) {
+            self.remove(id);
+        }
+    }
+
+    pub(super) fn remove(&mut self, id: VisitId) {
+        self.leave(id, None);
+        let Visit { previous, next, timeline, .. } = self.visits[id as usize];
+        self.join(previous, next);
+        self.timelines[timeline as usize].cursor = previous.or(next);
+    }
+
+    /// Records the row that a visit leaves, or `None` for the row that it finds.
+    pub(super) fn leave(&mut self, id: VisitId, after: Option<Row>) {
+        let after = after.unwrap_or_else(|| self.visit(id).2.clone());
+        let visit = &mut self.visits[id as usize];
+        (visit.stale, visit.new) = (false, false);
+        if visit.after != after {
+            visit.after = after;
+            let next = visit.next;
+            self.mark(next);
+        }
+    }
+
+    /// Takes the first stale visit off the agenda, if it comes before `order`.
+    pub(super) fn next_stale(&mut self, order: Order) -> Option<VisitId> {
+        loop {
+            let &Reverse((_, id)) = self.agenda.peek().filter(|first| first.0.0 < order)?;
+            self.agenda.pop();
+            if self.visits[id as usize].stale {
+                return Some(id);
+            }
+        }
+    }
+
+    /// A visit, with its entity and the row that it finds.
+    pub(super) fn visit(&self, id: VisitId) -> (&Visit, &EntityKey, &Row) {
+        let visit = &self.visits[id as usize];
+        let timeline = visit.timeline as usize;
+        (visit, self.timelines.key(timeline), self.left_by(visit.previous, timeline))
+    }
+
+    pub(super) fn base_of(&self, id: VisitId) -> &Row {
+        &self.timelines[self.visits[id as usize].timeline as usize].base
+    }
+
+    /// Each entity as the transactions before `end` leave it.
+    pub(super) fn settle(self, end: Order) -> KeyMap<Settled> {
+        let mut visits = self.visits;
+        self.timelines.map(|Timeline { base, cursor }| {
+            let row = match walk(&visits, cursor, end).0 {
+                Some(last) => std::mem::take(&mut visits[last as usize].after),
+                None => base.clone(),
+            };
+            Settled { base, row }
+        })
+    }
+
+    fn open(&mut self, key: &EntityKey, state: &State) -> usize {
+        self.timelines.find_or_push(key, || Timeline { base: state.read(key), cursor: None })
+    }
+
+    fn seek(&mut self, key: &EntityKey, order: Order, state: &State) -> Place {
+        let timeline = self.open(key, state);
+        let cursor = &mut self.timelines[timeline].cursor;
+        let (previous, next) = walk(&self.visits, *cursor, order);
+        *cursor = previous.or(next);
+        Place { timeline, previous, next }
+    }
+
+    fn own_visit(&self, place: &Place, order: Order) -> Option<VisitId> {
+        place.next.filter(|&id| self.visits[id as usize].visitor.order == order)
+    }
+
+    fn left_by(&self, visit: Option<VisitId>, timeline: usize) -> &Row {
+        visit.map_or(&self.timelines[timeline].base, |id| &self.visits[id as usize].after)
+    }
+
+    /// Inserts a visit that changes nothing yet.
+    fn link(&mut self, place: &Place, visitor: Visitor) -> VisitId {
+        let id = self.visits.len() as VisitId;
+        self.visits.push(Visit {
+            visitor,
+            trace: Trace::new(),
+            new: true,
+            after: self.left_by(place.previous, place.timeline).clone(),
+            stale: false,
+            timeline: place.timeline as u32,
+            previous: None,
+            next: None,
+        });
+        self.join(place.previous, Some(id));
+        self.join(Some(id), place.next);
+        self.timelines[place.timeline].cursor = Some(id);
+        id
+    }
+
+    fn join(&mut self, previous: Option<VisitId>, next: Option<VisitId>) {
+        if let Some(id) = previous {
+            self.visits[id as usize].next = next;
+        }
+        if let Some(id) = next {
+            self.visits[id as usize].previous = previous;
+        }
+    }
+
+    fn mark(&mut self, visit: Option<VisitId>) {
+        if let Some(id) = visit
+            && !std::mem::replace(&mut self.visits[id as usize].stale, true)
+        {
+            self.agenda.push(Reverse((self.visits[id as usize].visitor.order, id)));
+        }
+    }
+}
+
+/// From any visit of a timeline, finds the last one before `order` and the one after that.
+fn walk(
+    visits: &[Visit],
+    from: Option<VisitId>,
+    order: Order,
+) -> (Option<VisitId>, Option<VisitId>) {
+    let is_before = |id: &VisitId| visits[*id as usize].visitor.order < order;
+    let (mut previous, mut next) = (from, from.and_then(|id| visits[id as usize].next));
+    while let Some(id) = previous.filter(|id| !is_before(id)) {
+        (previous, next) = (visits[id as usize].previous, previous);
+    }
+    while let Some(id) = next.filter(is_before) {
+        (previous, next) = (next, visits[id as usize].next);
+    }
+    (previous, next)
+}

@@ -1,0 +1,118 @@
+//! The exceptions to an epoch's natural order.
+//!
+//! An epoch's outcome is a serial run of its transactions in their [`Order`], with these exceptions.
+//! Making one may depend on clocks and on placement, so each is logged, and a replay is told them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::closing::Ending;
+use crate::post::{append, read_all};
+use crate::transaction::{AFTER_ALL, Identity, Order, Route};
+use crate::{Opening, RequestHash, Ruling, WorkerIndex};
+
+/// The choices made in an epoch's first run that its input does not dictate. It is logged with the
+/// cut, and a replay follows it. Only the engine can read it. Most are empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan(pub Bytes);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Exception {
+    /// It ran after all the ordinary ones, with this rank.
+    Serial(i64),
+    Carried,
+    Shed,
+    SetAside,
+}
+
+impl Plan {
+    /// Each entry is a kind in the two lowest bits, and above them the distance from the entry before.
+    pub(crate) fn encode(mut exceptions: Vec<(Exception, Order)>) -> Self {
+        exceptions.sort_unstable();
+        let (mut bytes, mut previous) = (Vec::new(), 0);
+        for (index, (exception, order)) in (0..).zip(exceptions) {
+            let kind = match exception {
+                Exception::Serial(rank) => {
+                    assert_eq!(rank, AFTER_ALL + index, "serial ranks have no gaps");
+                    0
+                }
+                Exception::Carried => 1,
+                Exception::Shed => 2,
+                Exception::SetAside => 3,
+            };
+            append(&mut bytes, &((order - previous) << 2 | kind));
+            previous = order;
+        }
+        Self(bytes.into())
+    }
+
+    fn decode(&self) -> BTreeMap<Order, Exception> {
+        let mut order = 0;
+        let entries = (AFTER_ALL..).zip(read_all::<i64>(&self.0)).map(|(rank, entry)| {
+            order += entry >> 2;
+            let kinds =
+                [Exception::Serial(rank), Exception::Carried, Exception::Shed, Exception::SetAside];
+            (order, kinds[(entry & 3) as usize])
+        });
+        entries.collect()
+    }
+}
+
+/// What the log has already decided about the running epoch. It is the same on every worker.
+pub(crate) struct Directions {
+    replay: Option<BTreeMap<Order, Exception>>,
+    rulings: BTreeMap<RequestHash, Ruling>,
+    /// The worker that runs the serial phase.
+    pub(crate) serial_worker: WorkerIndex,
+}
+
+impl Directions {
+    pub(crate) fn new(opening: Opening, workers: u16) -> Self {
+        let trials = opening.rulings.iter().filter_map(|(_, ruling)| match ruling {
+            Ruling::Trial(worker) => Some(*worker),
+            Ruling::SetAside => None,
+        });
+        // Trials on different workers take turns.
+        let turn = opening.epoch as usize % trials.clone().count().max(1);
+        Self {
+            serial_worker: trials.clone().nth(turn).unwrap_or(workers - 1),
+            replay: opening.replay.as_ref().map(Plan::decode),
+            rulings: opening.rulings.into_iter().collect(),
+        }
+    }
+
+    pub(crate) fn is_replay(&self) -> bool {
+        self.replay.is_some()
+    }
+
+    pub(crate) fn suspects(&self, request: RequestHash) -> bool {
+        self.rulings.contains_key(&request)
+    }
+
+    /// A transaction's route, with its rank if that is fixed; or its ending, if it is not to run.
+    pub(crate) fn direct(
+        &self,
+        identity: &Identity,
+        hint: Route,
+    ) -> Result<(Route, Option<i64>), Ending> {
+        match &self.replay {
+            Some(plan) => match plan.get(&identity.order) {
+                None => Ok((Route::Ordinary, Some(identity.order))),
+                Some(Exception::Serial(rank)) => Ok((Route::Serial, Some(*rank))),
+                Some(Exception::Carried) => Err(Ending::Carried(hint)),
+                Some(Exception::Shed) => Err(Ending::Shed),
+                Some(Exception::SetAside) => Err(Ending::SetAside),
+            },
+            None => match self.rulings.get(&identity.request) {
+                None => Ok((hint, None)),
+                Some(Ruling::Trial(worker)) if *worker == self.serial_worker => {
+                    Ok((Route::Serial, None))
+                }
+                Some(Ruling::Trial(_)) => Err(Ending::Carried(hint)),
+                Some(Ruling::SetAside) => Err(Ending::SetAside),
+            },
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Running one entity's part of a transaction again, with its calls answered from the trace.
+
+use super::Runner;
+use super::decoded::Decoded;
+use super::entity::WorkingCopy;
+use super::trace::Event;
+use crate::key::EntityKey;
+use crate::row::Row;
+use crate::{Application, FieldId, Invocation, Json, RequestHash, Scope, Stop, Stored};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// It made the same calls and ended the same way, as far as the trace goes.
+    Same,
+    Different,
+    /// It aborted, where the trace has something else.
+    Aborted,
+}
+
+/// Returns the verdict, and the row as it was when that became clear.
+pub(super) fn check(
+    runner: &mut Runner,
+    key: &EntityKey,
+    request: RequestHash,
+    trace: &[u8],
+    row: Row,
+) -> (Verdict, Row) {
+    let application = runner.application.clone();
+    let copy = WorkingCopy::of(row);
+    let mut check =
+        Check { application: &*application, runner, key, request, trace, copy, verdict: None };
+    check.until_answer();
+    (check.verdict.expect("no call is waiting at the end of a trace"), check.copy.row)
+}
+
+struct Check<'a> {
+    application: &'a dyn Application,
+    runner: &'a mut Runner,
+    key: &'a EntityKey,
+    request: RequestHash,
+    /// What is left of it.
+    trace: &'a [u8],
+    copy: WorkingCopy,
+    /// Once there is one, the functions that are still running are only unwound.
+    verdict: Option<Verdict>,
+}
+
+impl<'a> Check<'a> {
+    fn next(&mut self) -> Option<Event<'a>> {
+        if self.trace.is_empty() {
+            self.verdict.get_or_insert(Verdict::Same);
+        }
+        self.verdict.is_none().then(|| {
+            let event;
+            (event, self.trace) = postcard::take_from_bytes(self.trace).expect("a trace");
+            event
+        })
+    }
+
+    fn expect(&mut self, event: &Event) {
+        if self.next().is_some_and(|traced| traced != *event) {
+            let aborted = matches!(event, Event::Abort { .. });
+            self.verdict = Some(if aborted { Verdict::Aborted } else { Verdict::Different });
+        }
+    }
+
+    fn exit(&mut self, returned: &Result<Json, Stop>) {
+        match Event::exit(returned) {
+            Some(event) => self.expect(&event),
+            None if self.verdict.is_none() => self.exit(&Err(super::stray_pending())),
+            None => {}
+        }
+    }
+
+    /// Runs the functions that the trace enters, up to the answer to the running function's call.
+    fn until_answer(&mut self) -> Option<Json> {
+        loop {
+            match self.next()? {
+                Event::Enter { function, arguments, result_used } => {
+                    let invocation =
+                        Invocation { function, key: self.key.name(), arguments, result_used };
+                    let returned = super::invoke(self.application, invocation, self);
+                    self.exit(&returned);
+                }
+                Event::Answer(result) => return Some(Json::from_slice(result)),
+                event => unreachable!("{event:?} outside a function"),
+            }
+        }
+    }
+}
+
+impl Scope for Check<'_> {
+    fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
+        self.copy.read(field, &mut self.runner.decoded)
+    }
+
+    fn remember(&mut self, field: FieldId, decoded: Decoded) {
+        self.copy.remember(field, decoded, &mut self.runner.decoded);
+    }
+
+    fn write(&mut self, field: FieldId, value: &[u8]) {
+        if self.verdict.is_none()
+            && let Err(stop) = self.copy.write(field, value)
+        {
+            self.exit(&Err(stop));
+        }
+    }
+
+    fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
+        self.expect(&Event::Call(invocation));
+        self.until_answer().ok_or(Stop::Pending)
+    }
+
+    fn revision(&self) -> u32 {
+        self.copy.revision
+    }
+
+    fn now(&self) -> u64 {
+        self.runner.stamp.time
+    }
+
+    fn random(&mut self) -> u64 {
+        super::random(self.runner.stamp, self.request, self.key.hash(), self.copy.draw())
+    }
+}

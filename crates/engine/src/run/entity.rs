@@ -1,0 +1,55 @@
+//! The part of a [`Scope`](crate::Scope) that concerns only the running entity.
+
+use super::decoded::{Decoded, DecodedFields};
+use super::{limits, too_large};
+use crate::row::{Row, Value};
+use crate::{FieldId, Stop, Stored};
+
+/// One transaction's working copy of one entity.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct WorkingCopy {
+    pub(crate) row: Row,
+    /// Counts the writes.
+    pub(crate) revision: u32,
+    /// Counts the random numbers.
+    pub(super) draws: u32,
+}
+
+impl WorkingCopy {
+    pub(super) fn of(row: Row) -> Self {
+        Self { row, revision: 0, draws: 0 }
+    }
+
+    pub(super) fn read(
+        &self,
+        field: FieldId,
+        cache: &mut DecodedFields,
+    ) -> Result<Option<Stored<'_>>, Stop> {
+        match self.row.get(field) {
+            Value::Unwritten => Ok(None),
+            Value::Small(bytes) => Ok(Some(Stored::Small(bytes))),
+            Value::Large(bytes) => Ok(Some(Stored::Large { bytes, decoded: cache.get(bytes) })),
+            Value::Elsewhere => Err(Stop::Pending),
+        }
+    }
+
+    pub(super) fn remember(&self, field: FieldId, decoded: Decoded, cache: &mut DecodedFields) {
+        if let Value::Large(bytes) = self.row.get(field) {
+            cache.insert(bytes, decoded);
+        }
+    }
+
+    pub(super) fn write(&mut self, field: FieldId, value: &[u8]) -> Result<(), Stop> {
+        if value.len() > limits::FIELD_BYTES {
+            return Err(too_large("state", value.len()));
+        }
+        self.row.set(field, value);
+        self.revision += 1;
+        Ok(())
+    }
+
+    pub(super) fn draw(&mut self) -> u64 {
+        self.draws += 1;
+        self.draws.into()
+    }
+}

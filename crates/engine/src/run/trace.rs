@@ -1,0 +1,46 @@
+//! What one transaction asked of one entity, and all that the entity said.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::post::append;
+use crate::{FunctionId, Json, Stop};
+
+/// Encoded [`Event`]s in program order. It breaks off where the run first stopped.
+pub(crate) type Trace = SmallVec<[u8; 64]>;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Event<'a> {
+    /// One of its functions begins. After a `Call`, this is re-entry.
+    Enter {
+        function: FunctionId,
+        #[serde(with = "serde_bytes")]
+        arguments: &'a [u8],
+        result_used: bool,
+    },
+    Call(#[serde(borrow)] crate::Invocation<'a>),
+    /// What the last call returned.
+    Answer(#[serde(with = "serde_bytes")] &'a [u8]),
+    Return(#[serde(with = "serde_bytes")] &'a [u8]),
+    Abort {
+        code: &'a str,
+        message: &'a str,
+    },
+}
+
+impl<'a> Event<'a> {
+    /// How a function ended, unless it is still waiting.
+    pub(super) fn exit(returned: &'a Result<Json, Stop>) -> Option<Self> {
+        match returned {
+            Ok(result) => Some(Self::Return(result)),
+            Err(Stop::Abort(abort)) => {
+                Some(Self::Abort { code: &abort.code, message: &abort.message })
+            }
+            Err(Stop::Pending) => None,
+        }
+    }
+
+    pub(super) fn record(&self, trace: &mut Trace) {
+        append(trace, self);
+    }
+}
