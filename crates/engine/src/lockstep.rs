@@ -41,6 +41,11 @@ impl Lockstep {
 
     /// Runs the next epoch, and returns each worker's report.
     pub fn run(&mut self, input: &Input) -> Vec<EpochReport> {
+        self.run_watched(input, |_| {})
+    }
+
+    /// Also calls `watch` with a worker's index each time that it has taken a step.
+    pub fn run_watched(&mut self, input: &Input, mut watch: impl FnMut(usize)) -> Vec<EpochReport> {
         self.epoch += 1;
         let workers = self.engines.len();
         let mut outboxes: Vec<Outbox> = Vec::new();
@@ -52,6 +57,7 @@ impl Lockstep {
                 replay: input.replay.clone(),
                 rulings: input.rulings.clone(),
             }));
+            watch(me);
         }
         loop {
             let (sent, mut reports) = (std::mem::take(&mut outboxes), Vec::new());
@@ -63,6 +69,7 @@ impl Lockstep {
                     Progress::Continue(outbox) => outboxes.push(outbox),
                     Progress::Finished(report) => reports.push(report),
                 }
+                watch(me);
             }
             if !reports.is_empty() {
                 assert!(outboxes.is_empty(), "the workers disagree on when the epoch ends");

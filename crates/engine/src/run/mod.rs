@@ -34,8 +34,9 @@ use crate::{
 
 /// The limits on a transaction. Passing one is a final abort, with the code given here.
 pub mod limits {
-    /// `bad_key`, which an empty key gets too.
-    pub const KEY_BYTES: usize = 1024;
+    /// `bad_key`, which an empty key gets too. A client may use 1 KiB; this leaves room for keys
+    /// that functions derive from those.
+    pub const KEY_BYTES: usize = 8 << 10;
     /// Calls within calls: `too_deep`.
     pub const DEPTH: u32 = 256;
     /// `too_many_calls`.

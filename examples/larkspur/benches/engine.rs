@@ -1,0 +1,168 @@
+//! The commit rule alone: Larkspur's hot spots on a cluster of engines in one thread.
+//!
+//!     cargo bench --bench engine -- [WORKERS] [CALLS_PER_EPOCH] [WORKLOAD]
+//!
+//! The critical path is the sum, over an epoch's steps, of the slowest worker's time in that step:
+//! what the epoch would take with a core for each worker and a network that costs nothing.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use epochwright_engine::testing::Dice;
+use epochwright_engine::{
+    Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Monitor, Placement, Request,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EPOCHS: u64 = 40;
+const FANS: u64 = 200_000;
+const TRADERS: u64 = 10_000;
+
+/// Entity, key, function and arguments.
+type Line = (&'static str, String, &'static str, String);
+
+struct Workload {
+    name: &'static str,
+    setup: Vec<Line>,
+    /// Makes the n-th call.
+    call: Box<dyn Fn(u64, &mut Dice) -> Line>,
+}
+
+fn workloads(calls: u64) -> Vec<Workload> {
+    let fund = |n, amount: u64| ("wallet", format!("fan-{n}"), "deposit", format!(r#"{{"amount":{amount}}}"#));
+    // One fan in fifty has no money.
+    let fans = move || (0..FANS).filter(|n| n % 50 > 0).map(move |n| fund(n, 1_000_000));
+    let fan = |dice: &mut Dice| format!(r#"{{"fan":"fan-{}"}}"#, dice.below(FANS));
+    let buy = move |seat, dice: &mut Dice| ("seat", format!("seat-{seat}"), "purchase", fan(dice));
+    let seats = |count, promoters| {
+        (0..count).map(move |n: u64| {
+            let offer = format!(r#"{{"price":100,"promoter":"promoter-{}"}}"#, n % promoters);
+            ("seat", format!("seat-{n}"), "list", offer)
+        })
+    };
+    let sections = |count: u64| {
+        let length = calls * 2 / count;
+        let open = (0..count).map(move |n| {
+            let keys: Vec<_> = (0..length).map(|i| format!("seat-{}", n * length + i)).collect();
+            ("section", n.to_string(), "open", format!(r#"{{"seats":{keys:?}}}"#))
+        });
+        let dice = &mut Dice(0);
+        let presold: Vec<_> = (0..calls / 5).map(|_| buy(dice.below(calls * 2), dice)).collect();
+        Workload {
+            name: if count == 1 { "best-available-1" } else { "best-available" },
+            setup: fans().chain(seats(calls * 2, 1)).chain(open).chain(presold).collect(),
+            call: Box::new(move |_, dice| ("section", dice.below(count).to_string(), "best_available", fan(dice))),
+        }
+    };
+    let transfers = |name, funds, exponent: f64| {
+        let weights = (1..=TRADERS).scan(0.0, |sum, rank| Some(*sum + (rank as f64).powf(-exponent)).inspect(|next| *sum = *next));
+        let weights: Vec<f64> = weights.collect();
+        let trader = move |dice: &mut Dice| {
+            let point = dice.roll() as f64 / u64::MAX as f64 * weights[weights.len() - 1];
+            format!("fan-{}", weights.partition_point(|weight| *weight < point))
+        };
+        let call = move |_, dice: &mut Dice| {
+            let arguments = format!(r#"{{"amount":{},"to":"{}"}}"#, 1 + dice.below(99), trader(dice));
+            ("wallet", trader(dice), "transfer", arguments)
+        };
+        Workload { name, setup: (0..TRADERS).map(|n| fund(n, funds)).collect(), call: Box::new(call) }
+    };
+    let all_buy = |name, promoters| Workload {
+        name,
+        setup: fans().chain(seats(calls, promoters)).collect(),
+        call: Box::new(buy),
+    };
+    let floor = r#"{"capacity":1000000000,"price":100,"promoter":"promoter-0"}"#;
+    vec![
+        Workload {
+            name: "sale",
+            setup: fans().chain(seats(calls + 5_000, 1)).collect(),
+            call: Box::new(move |n, dice| buy(n + dice.below(5_000), dice)),
+        },
+        all_buy("all-buy", 1),
+        all_buy("all-buy-1000", 1000),
+        Workload {
+            name: "floor",
+            setup: fans().chain([("floor", "pit".into(), "open", floor.into())]).collect(),
+            call: Box::new(move |_, dice| ("floor", "pit".into(), "purchase", fan(dice))),
+        },
+        sections(50),
+        sections(1),
+        transfers("transfer-uniform", 200, 0.0),
+        transfers("transfer-zipf-ample", 1_000_000_000, 0.99),
+        transfers("transfer-zipf-tight", 200, 0.99),
+    ]
+}
+
+struct Clock(Instant);
+
+impl Monitor for Clock {
+    fn elapsed(&self) -> Duration {
+        self.0.elapsed()
+    }
+}
+
+fn input(lines: &[Line], ids: &mut impl Iterator<Item = u64>) -> Input {
+    let mut writers: Vec<_> = (0..8).map(|_| BatchWriter::new(GatewayId(0))).collect();
+    for ((entity, key, function, arguments), ticket) in lines.iter().zip(ids) {
+        let call = Some(Call { entity, key, function, arguments: arguments.as_bytes() });
+        writers[ticket as usize % 8].push(&Request { ticket, id: &format!("request-{ticket}"), call });
+    }
+    let batch = |writer: BatchWriter| vec![Batch::verify(writer.finish().into()).unwrap()];
+    Input { shards: writers.into_iter().map(batch).collect(), ..Input::default() }
+}
+
+fn measure(workload: &Workload, workers: u16, size: u64) {
+    let application: Arc<dyn Application> = Arc::new(larkspur::application());
+    let placement = Placement::even(1024, workers);
+    let mut cluster = Lockstep::new(&application, &placement, || Box::new(Clock(Instant::now())));
+    let (ids, dice) = (&mut (0..), &mut Dice(1));
+    for lines in workload.setup.chunk_by(|a, b| a.2 == b.2).flat_map(|lines| lines.chunks(2_000)) {
+        let mut carried = cluster.run(&input(lines, ids))[0].carried;
+        while carried > 0 {
+            carried = cluster.run(&input(&[], ids))[0].carried;
+        }
+    }
+
+    let (mut total, mut critical, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
+    let mut reports = Vec::new();
+    for epoch in 0..EPOCHS {
+        let lines: Vec<_> = (0..size).map(|n| (workload.call)(epoch * size + n, dice)).collect();
+        let (input, mut since) = (input(&lines, ids), Instant::now());
+        reports.push(cluster.run_watched(&input, |worker| {
+            let took = std::mem::replace(&mut since, Instant::now()).elapsed();
+            (total, slowest) = (total + took, slowest.max(took));
+            if worker + 1 == usize::from(workers) {
+                critical += std::mem::take(&mut slowest);
+            }
+        }));
+    }
+    let tallies = || reports.iter().flatten().map(|report| &report.tally);
+    let finished = tallies().map(|tally| tally.committed + tally.aborted).sum::<u64>() as f64;
+    println!(
+        "{:20} {:8.1}% {:6.1} {:6.2} {:7.2} {:6.1}% {:7} {:8.2} {:12.2}",
+        workload.name,
+        100.0 * finished / (EPOCHS * size) as f64,
+        reports.iter().map(|epoch| f64::from(epoch[0].tally.steps)).sum::<f64>() / EPOCHS as f64,
+        tallies().map(|tally| tally.runs).sum::<u64>() as f64 / finished,
+        tallies().map(|tally| tally.checks).sum::<u64>() as f64 / finished,
+        100.0 * tallies().map(|tally| tally.serial).sum::<u64>() as f64 / finished,
+        reports.iter().map(|epoch| epoch[0].most_epochs).max().unwrap_or(0),
+        total.as_secs_f64() * 1e6 / finished,
+        critical.as_secs_f64() * 1e6 / finished,
+    );
+}
+
+fn main() {
+    let arguments: Vec<_> = std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
+    let workers = arguments.first().map_or(8, |n| n.parse().expect("a number of workers"));
+    let size = arguments.get(1).map_or(2_500, |n| n.parse().expect("a number of calls"));
+    println!("workload              finished  steps   runs  checks  serial  epochs   CPU µs  critical µs");
+    for workload in workloads(EPOCHS * size) {
+        if arguments.get(2).is_none_or(|name| workload.name.starts_with(name.as_str())) {
+            measure(&workload, workers, size);
+        }
+    }
+}
