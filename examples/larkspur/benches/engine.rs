@@ -31,7 +31,9 @@ struct Workload {
 }
 
 fn workloads(calls: u64) -> Vec<Workload> {
-    let fund = |n, amount: u64| ("wallet", format!("fan-{n}"), "deposit", format!(r#"{{"amount":{amount}}}"#));
+    let fund = |n, amount: u64| {
+        ("wallet", format!("fan-{n}"), "deposit", format!(r#"{{"amount":{amount}}}"#))
+    };
     // One fan in fifty has no money.
     let fans = move || (0..FANS).filter(|n| n % 50 > 0).map(move |n| fund(n, 1_000_000));
     let fan = |dice: &mut Dice| format!(r#"{{"fan":"fan-{}"}}"#, dice.below(FANS));
@@ -53,21 +55,30 @@ fn workloads(calls: u64) -> Vec<Workload> {
         Workload {
             name: if count == 1 { "best-available-1" } else { "best-available" },
             setup: fans().chain(seats(calls * 2, 1)).chain(open).chain(presold).collect(),
-            call: Box::new(move |_, dice| ("section", dice.below(count).to_string(), "best_available", fan(dice))),
+            call: Box::new(move |_, dice| {
+                ("section", dice.below(count).to_string(), "best_available", fan(dice))
+            }),
         }
     };
     let transfers = |name, funds, exponent: f64| {
-        let weights = (1..=TRADERS).scan(0.0, |sum, rank| Some(*sum + (rank as f64).powf(-exponent)).inspect(|next| *sum = *next));
+        let weights = (1..=TRADERS).scan(0.0, |sum, rank| {
+            Some(*sum + (rank as f64).powf(-exponent)).inspect(|next| *sum = *next)
+        });
         let weights: Vec<f64> = weights.collect();
         let trader = move |dice: &mut Dice| {
             let point = dice.roll() as f64 / u64::MAX as f64 * weights[weights.len() - 1];
             format!("fan-{}", weights.partition_point(|weight| *weight < point))
         };
         let call = move |_, dice: &mut Dice| {
-            let arguments = format!(r#"{{"amount":{},"to":"{}"}}"#, 1 + dice.below(99), trader(dice));
+            let arguments =
+                format!(r#"{{"amount":{},"to":"{}"}}"#, 1 + dice.below(99), trader(dice));
             ("wallet", trader(dice), "transfer", arguments)
         };
-        Workload { name, setup: (0..TRADERS).map(|n| fund(n, funds)).collect(), call: Box::new(call) }
+        Workload {
+            name,
+            setup: (0..TRADERS).map(|n| fund(n, funds)).collect(),
+            call: Box::new(call),
+        }
     };
     let all_buy = |name, promoters| Workload {
         name,
@@ -93,6 +104,18 @@ fn workloads(calls: u64) -> Vec<Workload> {
         transfers("transfer-uniform", 200, 0.0),
         transfers("transfer-zipf-ample", 1_000_000_000, 0.99),
         transfers("transfer-zipf-tight", 200, 0.99),
+        // A truly serial chain beside ordinary purchases: one cent, passed from hand to hand.
+        Workload {
+            name: "relay",
+            setup: fans().chain(seats(calls, 1)).chain([fund(FANS, 1)]).collect(),
+            call: Box::new(move |n, dice| match (n % 8, FANS + n / 8) {
+                (0, from) => {
+                    let arguments = format!(r#"{{"amount":1,"to":"fan-{}"}}"#, from + 1);
+                    ("wallet", format!("fan-{from}"), "transfer", arguments)
+                }
+                _ => buy(n, dice),
+            }),
+        },
     ]
 }
 
@@ -106,9 +129,9 @@ impl Monitor for Clock {
 
 fn input(lines: &[Line], ids: &mut impl Iterator<Item = u64>) -> Input {
     let mut writers: Vec<_> = (0..8).map(|_| BatchWriter::new(GatewayId(0))).collect();
-    for ((entity, key, function, arguments), ticket) in lines.iter().zip(ids) {
+    for (n, ((entity, key, function, arguments), ticket)) in lines.iter().zip(ids).enumerate() {
         let call = Some(Call { entity, key, function, arguments: arguments.as_bytes() });
-        writers[ticket as usize % 8].push(&Request { ticket, id: &format!("request-{ticket}"), call });
+        writers[n % 8].push(&Request { ticket, id: &format!("request-{ticket}"), call });
     }
     let batch = |writer: BatchWriter| vec![Batch::verify(writer.finish().into()).unwrap()];
     Input { shards: writers.into_iter().map(batch).collect(), ..Input::default() }
@@ -156,10 +179,13 @@ fn measure(workload: &Workload, workers: u16, size: u64) {
 }
 
 fn main() {
-    let arguments: Vec<_> = std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
+    let arguments: Vec<_> =
+        std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
     let workers = arguments.first().map_or(8, |n| n.parse().expect("a number of workers"));
     let size = arguments.get(1).map_or(2_500, |n| n.parse().expect("a number of calls"));
-    println!("workload              finished  steps   runs  checks  serial  epochs   CPU µs  critical µs");
+    println!(
+        "workload              finished  steps   runs  checks  serial  epochs   CPU µs  critical µs"
+    );
     for workload in workloads(EPOCHS * size) {
         if arguments.get(2).is_none_or(|name| workload.name.starts_with(name.as_str())) {
             measure(&workload, workers, size);
