@@ -77,7 +77,7 @@ impl Directions {
         // Trials on different workers take turns.
         let turn = opening.epoch as usize % trials.clone().count().max(1);
         Self {
-            serial_worker: trials.clone().nth(turn).unwrap_or(workers - 1),
+            serial_worker: trials.clone().nth(turn).unwrap_or(WorkerIndex::MAX).min(workers - 1),
             replay: opening.replay.as_ref().map(Plan::decode),
             rulings: opening.rulings.into_iter().collect(),
         }

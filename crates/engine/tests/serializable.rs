@@ -1,12 +1,14 @@
 //! Random applications on whole clusters of engines, against the serial oracle.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwright_engine::testing::{Dice, Oracle, OwnedCall, RandomApplication};
 use epochwright_engine::{
-    Answer, Application, Batch, BatchWriter, EpochReport, GatewayId, Input, Lockstep, Partition,
-    Placement, Reply, Request, Stamp, Unmonitored,
+    Answer, Application, Batch, BatchWriter, EpochReport, GatewayId, Input, Lockstep, Monitor,
+    Partition, Placement, Reply, Request, RequestHash, Ruling, Stamp, Unmonitored,
 };
 
 const PARTITIONS: u32 = 32;
@@ -40,14 +42,28 @@ impl Outcome {
     }
 }
 
-fn cluster(application: &Arc<dyn Application>, workers: u16) -> Lockstep {
-    Lockstep::new(application, &Placement::even(PARTITIONS, workers), || Box::new(Unmonitored))
+/// A clock that now and then leaps, so that entities seem expensive and calls are carried or shed.
+struct Erratic(RefCell<(Dice, Duration)>);
+
+impl Monitor for Erratic {
+    fn elapsed(&self) -> Duration {
+        let (dice, now) = &mut *self.0.borrow_mut();
+        *now += Duration::from_millis(if dice.below(16) == 0 { dice.below(100) } else { 0 });
+        *now
+    }
+}
+
+fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Lockstep {
+    Lockstep::new(application, &Placement::even(PARTITIONS, workers), || match seed % 5 {
+        0 | 1 => Box::new(Erratic(RefCell::new((Dice(seed), Duration::ZERO)))),
+        _ => Box::new(Unmonitored),
+    })
 }
 
 fn record(seed: u64, workers: u16) -> History {
     let random = Arc::new(RandomApplication::new(seed));
     let application: Arc<dyn Application> = random.clone();
-    let (mut cluster, dice) = (cluster(&application, workers), &mut Dice(seed));
+    let (mut cluster, dice) = (cluster(&application, workers, seed), &mut Dice(seed));
     let mut history = History { application, requests: vec![], epochs: vec![], fingerprint: 0 };
     let (mut carried, mut audited) = (0, false);
     while carried > 0 || !audited {
@@ -75,7 +91,9 @@ fn record(seed: u64, workers: u16) -> History {
         }
         let batches = writers.into_iter().map(|w| vec![Batch::verify(w.finish().into()).unwrap()]);
         let stamp = Stamp { time: cluster.epoch, seed: dice.roll() };
-        let mut input = Input { stamp, shards: batches.collect(), ..Input::default() };
+        let suspects = (0..3).map(|_| RequestHash::of(&format!("r{}", dice.below(200))));
+        let rulings = suspects.map(|request| (request, Ruling::Trial(workers / 2))).collect();
+        let mut input = Input { stamp, shards: batches.collect(), rulings, replay: None };
         let reports = cluster.run(&input);
         (carried, input.replay) = (reports[0].carried, Some(reports[0].plan.clone()));
         history.epochs.push((input, Outcome::of(&reports)));
@@ -87,7 +105,7 @@ fn record(seed: u64, workers: u16) -> History {
 
 #[test]
 fn replies_are_those_of_a_serial_run_in_position_order() {
-    for seed in 0..400 {
+    for seed in 0..1000 {
         let history = record(seed, 1 + seed as u16 % 8);
         let replies: BTreeMap<_, _> = (history.epochs.iter())
             .flat_map(|(_, outcome)| outcome.replies.values())
@@ -118,10 +136,10 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
 
 #[test]
 fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
-    for seed in 1000..1150 {
+    for seed in 1000..1300 {
         let history = record(seed, [1, 3, 8][seed as usize % 3]);
         for workers in [1, 3, 8] {
-            let mut cluster = cluster(&history.application, workers);
+            let mut cluster = cluster(&history.application, workers, seed + 1);
             for (input, outcome) in &history.epochs {
                 assert_eq!(Outcome::of(&cluster.run(input)), *outcome, "seed {seed} on {workers}");
             }
@@ -134,7 +152,7 @@ fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
 fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
     for seed in 2000..2100 {
         let history = record(seed, 3);
-        let mut survivors = cluster(&history.application, 3);
+        let mut survivors = cluster(&history.application, 3, seed);
         let mut snapshots = vec![BTreeMap::new(); PARTITIONS as usize];
         for (epoch, (input, _)) in (1..).zip(&history.epochs[..5]) {
             survivors.run(input);
@@ -149,7 +167,7 @@ fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
             engine.roll_back(3);
         }
 
-        let mut newcomers = cluster(&history.application, 2);
+        let mut newcomers = cluster(&history.application, 2, seed);
         for (id, snapshot) in (0..).zip(&snapshots) {
             let mut partition = Partition::empty(id);
             for (key, value) in snapshot.iter().filter_map(|(k, v)| Some((k, v.as_ref()?))) {

@@ -43,12 +43,8 @@ use crate::run::{Need, Refusal};
 use crate::transaction::{Order, PackedTransaction};
 
 /// A round is two steps: visits out, corrections back.
-fn knob(name: &str, default: u32) -> u32 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
-}
-static REPAIR_STEPS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("REPAIR", 10));
-static DRAIN_STEPS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("DRAIN", 6));
-pub(crate) static STRICT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("STRICT", 0));
+const REPAIR_STEPS: u32 = 12;
+const DRAIN_STEPS: u32 = 6;
 
 /// The most epochs that a transaction waits behind others before it is shed.
 const MOST_EPOCHS_WAITING: u32 = 128;
@@ -107,7 +103,7 @@ impl Commit {
     pub(crate) fn step(&mut self, parcels: &[Bytes], facts: &Facts, context: &mut Context) -> bool {
         match &mut self.phase {
             Phase::Repair { repair, steps } => {
-                if facts.unsettled.is_some() && *steps < *REPAIR_STEPS + *DRAIN_STEPS {
+                if facts.unsettled.is_some() && *steps < REPAIR_STEPS + DRAIN_STEPS {
                     repair.step(parcels, Self::stage(*steps, context), context);
                     *steps += 1;
                     return false;
@@ -136,7 +132,7 @@ impl Commit {
     fn stage(steps: u32, context: &Context) -> Stage {
         match steps {
             _ if context.directions.is_replay() => Stage::Replaying,
-            _ if steps < *REPAIR_STEPS => Stage::Repairing,
+            _ if steps < REPAIR_STEPS => Stage::Repairing,
             _ => Stage::Draining,
         }
     }

@@ -249,9 +249,6 @@ impl Repair {
         }
         let (order, state, mut refused) =
             (attempt.transaction.identity.order, &*context.state, None);
-        if stage == Stage::Draining && *super::STRICT == 1 && attempt.run.touches.len() > 0 {
-            return self.withdraw(index, Status::Withdrawn, context);
-        }
         context.tally.runs += 1;
         let run =
             context.runner.run(&attempt.transaction, Manner::Optimistic, false, |key, rations| {

@@ -1,0 +1,296 @@
+//! Hostile workloads on eight engines: how many steps and epochs they take, and who pays for them.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwright::{Result, abort, all, entity, functions};
+use epochwright_engine::{
+    Answer, Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Monitor, Placement,
+    Reply, Request, RequestHash, Ruling, Running,
+};
+
+thread_local! {
+    /// Time passes only where a function says so.
+    static CLOCK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static ON_TRIAL: Cell<bool> = const { Cell::new(false) };
+}
+
+struct Watch;
+
+impl Monitor for Watch {
+    fn elapsed(&self) -> Duration {
+        CLOCK.get()
+    }
+
+    fn enter(&self, running: Running) {
+        ON_TRIAL.set(running.on_trial);
+    }
+}
+
+#[entity]
+pub struct Node {
+    value: u64,
+}
+
+#[functions]
+impl Node {
+    pub fn add(&mut self, amount: u64) {
+        self.value += amount;
+    }
+
+    pub fn get(&self) -> u64 {
+        self.value
+    }
+
+    pub fn mix(&mut self, with: u64) -> u64 {
+        self.value = (self.value * 31 + with + 1) % 1_000_003;
+        self.value
+    }
+
+    pub fn pay(&mut self, to: &str) -> Result<()> {
+        self.value += 1;
+        self.entity::<Node>(to).add(1)
+    }
+
+    /// Each call needs the whole of the one before.
+    pub fn entangle(&mut self, other: &str) -> Result<u64> {
+        self.value = self.entity::<Node>(other).mix(self.value)?;
+        Ok(self.value)
+    }
+
+    pub fn gather(&self, count: u64) -> Result<u64> {
+        Ok(all((0..count).map(|n| self.entity::<Node>(&n.to_string()).get()))?.iter().sum())
+    }
+
+    pub fn scan(&self, count: u64) -> Result<u64> {
+        (0..count).map(|n| self.entity::<Node>(&n.to_string()).get()).sum()
+    }
+
+    /// Follows a linked list, whose next key cannot be guessed.
+    pub fn chase(&self, hops: u64) -> Result<u64> {
+        (0..hops).try_fold(0, |at: u64, _| self.entity::<Node>(&at.to_string()).get())
+    }
+
+    /// Takes a millisecond.
+    pub fn toil(&mut self) -> u64 {
+        CLOCK.set(CLOCK.get() + Duration::from_millis(1));
+        self.mix(0)
+    }
+
+    pub fn delegate(&self, to: &str) -> Result<u64> {
+        self.entity::<Node>(to).toil()
+    }
+
+    pub fn refuse(&self) -> Result<()> {
+        abort("refused", "always")
+    }
+
+    pub fn guarded(&self) -> Result<()> {
+        assert!(ON_TRIAL.get());
+        self.entity::<Node>("guard").refuse()?;
+        std::process::abort()
+    }
+
+    pub fn recurse(&self) -> Result<()> {
+        self.entity::<Node>(&format!("{}", self.random())).recurse()
+    }
+}
+
+/// The result or the abort's code, and the epoch that gave it.
+type Final = (std::result::Result<String, String>, u64);
+
+struct Cluster {
+    application: Arc<dyn Application>,
+    engines: Lockstep,
+    writer: BatchWriter,
+    rulings: Vec<(RequestHash, Ruling)>,
+    tickets: u64,
+    replies: BTreeMap<u64, Final>,
+    log: Vec<(Input, u64)>,
+    carried: u64,
+    /// The last epoch's time, had the workers run side by side.
+    took: Duration,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let application: Arc<dyn Application> = Arc::new(epochwright::application!(Node));
+        let engines = Lockstep::new(&application, &Placement::even(64, 8), || Box::new(Watch));
+        let (writer, (rulings, replies, log, took)) =
+            (BatchWriter::new(GatewayId(0)), Default::default());
+        Self { application, engines, writer, rulings, tickets: 0, replies, log, carried: 0, took }
+    }
+
+    fn send(&mut self, key: impl ToString, function: &str, arguments: &str) -> u64 {
+        let (ticket, key) = (self.tickets, &key.to_string());
+        let call = Some(Call { entity: "node", key, function, arguments: arguments.as_bytes() });
+        self.writer.push(&Request { ticket, id: &ticket.to_string(), call });
+        self.tickets += 1;
+        ticket
+    }
+
+    /// Returns the number of steps.
+    fn epoch(&mut self) -> u32 {
+        let batch = std::mem::replace(&mut self.writer, BatchWriter::new(GatewayId(0))).finish();
+        let shards = vec![vec![Batch::verify(batch.into()).unwrap()]];
+        let mut input = Input { shards, rulings: self.rulings.clone(), ..Input::default() };
+        let (mut since, mut slowest) = (CLOCK.get(), Duration::ZERO);
+        self.took = Duration::ZERO;
+        let reports = self.engines.run_watched(&input, |worker| {
+            slowest = slowest.max(CLOCK.get() - std::mem::replace(&mut since, CLOCK.get()));
+            if worker == 7 {
+                self.took += std::mem::take(&mut slowest);
+            }
+        });
+        for reply in
+            reports.iter().flat_map(|r| &r.replies).flat_map(|(_, bytes)| Reply::read_all(bytes))
+        {
+            let Reply { ticket, answer } = reply.unwrap();
+            let outcome = match answer {
+                Answer::Committed { result, .. } => Ok(String::from_utf8_lossy(result).into()),
+                Answer::Aborted { code, .. } => Err(code.into()),
+                other => Err(format!("{other:?}")),
+            };
+            self.replies.insert(ticket, (outcome, self.engines.epoch));
+        }
+        (input.replay, self.carried) = (Some(reports[0].plan.clone()), reports[0].carried);
+        self.log.push((input, reports[0].digest));
+        reports[0].tally.steps
+    }
+
+    /// Runs until nothing is carried, and checks that three workers replay it all alike.
+    fn finish(&mut self) {
+        self.epoch();
+        while self.carried > 0 {
+            self.epoch();
+        }
+        assert_eq!(self.replies.len() as u64, self.tickets);
+        let mut others =
+            Lockstep::new(&self.application, &Placement::even(64, 3), || Box::new(Watch));
+        for (input, digest) in &self.log {
+            assert_eq!(others.run(input)[0].digest, *digest);
+        }
+        assert_eq!(others.fingerprint(), self.engines.fingerprint());
+    }
+
+    fn committed(&self, ticket: u64, result: impl ToString, epoch: u64) {
+        assert_eq!(self.replies[&ticket], (Ok(result.to_string()), epoch));
+    }
+}
+
+#[test]
+fn any_number_of_credits_to_one_account_take_five_steps() {
+    let mut cluster = Cluster::new();
+    for payer in 0..5_000 {
+        cluster.send(payer, "pay", r#"{"to":"promoter"}"#);
+    }
+    let total = cluster.send("promoter", "get", "{}");
+    assert_eq!(cluster.epoch(), 5);
+    cluster.committed(total, 5_000, 1);
+}
+
+#[test]
+fn a_truly_serial_chain_finishes_in_its_first_epoch() {
+    let mut cluster = Cluster::new();
+    for n in 0..2_000 {
+        cluster.send(n % 7, "entangle", &format!(r#"{{"other":"{}"}}"#, 7 + n % 5));
+    }
+    assert!(cluster.epoch() <= 25);
+    assert_eq!(cluster.carried, 0);
+    cluster.finish();
+}
+
+#[test]
+fn many_calls_at_once_take_a_constant_number_of_steps() {
+    let steps = [100, 10_000].map(|count| {
+        let mut cluster = Cluster::new();
+        let total = cluster.send("report", "gather", &format!(r#"{{"count":{count}}}"#));
+        let steps = cluster.epoch();
+        cluster.committed(total, 0, 1);
+        steps
+    });
+    assert_eq!(steps, [7, 7]);
+}
+
+#[test]
+fn a_plain_loop_over_many_entities_finishes_in_its_first_epoch() {
+    let mut cluster = Cluster::new();
+    cluster.send(9_999, "add", r#"{"amount":3}"#);
+    let total = cluster.send("report", "scan", r#"{"count":10000}"#);
+    cluster.finish();
+    cluster.committed(total, 3, 1);
+}
+
+#[test]
+fn a_long_transaction_finishes_and_holds_nobody_up() {
+    let mut cluster = Cluster::new();
+    for node in 0..600 {
+        cluster.send(node, "add", &format!(r#"{{"amount":{}}}"#, node + 1));
+    }
+    cluster.epoch();
+    let long = cluster.send("walker", "chase", r#"{"hops":600}"#);
+    while !cluster.replies.contains_key(&long) {
+        // These write to an entity that the long transaction has read.
+        let others: Vec<_> = (0..50).map(|_| cluster.send(3, "add", r#"{"amount":0}"#)).collect();
+        assert!(cluster.epoch() <= 90);
+        others
+            .into_iter()
+            .for_each(|other| cluster.committed(other, "null", cluster.engines.epoch));
+    }
+    assert_eq!(cluster.replies[&long].0, Ok("600".into()));
+    assert!((5..30).contains(&cluster.engines.epoch));
+    cluster.finish();
+}
+
+#[test]
+fn an_overloaded_entity_gets_its_ration_and_sheds_the_rest() {
+    for (function, arguments) in [("toil", "{}"), ("delegate", r#"{"to":"slow"}"#)] {
+        let mut cluster = Cluster::new();
+        for _ in 0..40 {
+            for n in 0..100 {
+                cluster.send(
+                    if function == "toil" { "slow".into() } else { n.to_string() },
+                    function,
+                    arguments,
+                );
+            }
+            let other = cluster.send("payer", "pay", r#"{"to":"payee"}"#);
+            cluster.epoch();
+            cluster.committed(other, "null", cluster.engines.epoch);
+            // Unrationed, it would take 100 ms at the very least.
+            let limit = Duration::from_millis(if function == "toil" { 8 } else { 50 });
+            assert!(cluster.took <= limit, "{function}: {:?}", cluster.took);
+        }
+        cluster.finish();
+        let shed =
+            cluster.replies.values().filter(|(outcome, _)| *outcome == Err("Shed".into())).count();
+        assert!((2_000..3_900).contains(&shed), "{function}: {shed}");
+        assert!(cluster.engines.epoch <= 40 + 129);
+    }
+}
+
+#[test]
+fn a_suspect_runs_only_on_real_state_and_one_set_aside_not_at_all() {
+    let mut cluster = Cluster::new();
+    let (tried, condemned) =
+        (cluster.send("a", "guarded", "{}"), cluster.send("b", "guarded", "{}"));
+    cluster.rulings =
+        vec![(RequestHash::of("0"), Ruling::Trial(2)), (RequestHash::of("1"), Ruling::SetAside)];
+    cluster.epoch();
+    assert_eq!(cluster.replies[&tried].0, Err("refused".into()));
+    assert_eq!(cluster.replies[&condemned].0, Err("set_aside".into()));
+}
+
+#[test]
+fn runaway_recursion_is_a_final_abort() {
+    let body = || {
+        let mut cluster = Cluster::new();
+        let runaway = cluster.send("a", "recurse", "{}");
+        cluster.finish();
+        assert_eq!(cluster.replies[&runaway].0, Err("too_deep".into()));
+    };
+    let thread = std::thread::Builder::new().stack_size(epochwright_engine::Engine::STACK_BYTES);
+    thread.spawn(body).unwrap().join().unwrap();
+}
