@@ -1,0 +1,26 @@
+# Rations: others don't pay for an expensive entity
+
+## The problem
+
+Workers move in lockstep, so whatever makes one step long makes every call slow. An entity whose
+function takes a millisecond, offered 100 calls an epoch, turns 5 ms epochs into 100 ms ones.
+
+## Choice
+
+Each worker times the functions that it runs, by entity. Once an entity has had 6 ms in an epoch,
+transactions that come to it for the first time are carried over, oldest first, and beyond 250 ms of
+waiting work they get `retry`. In `crates/epochwright/tests/hot_spots.rs` that keeps the epoch under
+8 ms when the entity is the root of its calls, and under 50 ms when it is called from everywhere and
+its result is used, since every worker then spends a ration on it and its owner checks the same again.
+
+Three details came from asking what would happen to the promoter, which must never be rationed:
+
+- The first 5 µs of each turn are free. A credit takes a tenth of that, so no number of them counts.
+- The clock is wall time, because reading CPU time is a system call. A preempted worker would blame
+  whichever entity was running, so no turn counts for more than half a ration.
+- Time goes to the entity whose code was running, not to the transaction. Otherwise a slow floor would
+  use up the ration of the promoter that it credits.
+
+## What it leaves
+
+A function is never interrupted. One that takes 100 ms makes its epoch take at least that.
