@@ -4,6 +4,7 @@ mod calls;
 mod client;
 mod sale;
 mod up;
+mod workers;
 
 use epochwright_local::Cluster;
 use tempfile::TempDir;
