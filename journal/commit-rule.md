@@ -42,8 +42,8 @@ runs of the whole transaction for each call. These counts do not depend on the m
 | `all-buy`, one promoter | 7.0, 2.00 | 7.0, 1.02 | 7.0, 1.02 |
 | `floor` | 9.0, 2.99 | 7.0, 1.97 | 7.0, 1.99 |
 | `best-available` | 11.0, 4.20 | 12.2, 2.33 | 12.4, 2.33 |
-| `transfer`, Zipf 0.99, tight funds | | 9.4, 2.17 | 9.4, 2.17 |
-| `relay`: one cent passed through 312 wallets | | **278.2**, 1.14 | 7.2, 1.02 |
+| `transfer`, Zipf 0.99, tight funds | 7.0, 1.80 | 9.4, 2.17 | 9.4, 2.17 |
+| `relay`: one cent passed through 312 wallets | 7.0, 1.87 | **278.2**, 1.14 | 7.2, 1.02 |
 
 The serial phase alone has few steps, but one worker does nearly everything. Its critical path was
 two to six times as long (4.8 against 2.5 µs a call on `all-buy`, 7.6 against 1.2 with 1,000
