@@ -46,14 +46,8 @@ impl Dispatcher {
             }
 
             tokio::select! {
-                1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {
-                    let now = Instant::now();
-                    arrivals.drain(..).for_each(|submission| ledger.submit(submission, now));
-                }
-                Some(event) = links.recv() => match event {
-                    LinkEvent::Changed => ledger.links_changed(Instant::now()),
-                    LinkEvent::Replies(frame) => ledger.replied(decode(&frame), Instant::now()),
-                },
+                // Outcomes come before the timer, lest it take a finished append for a stalled one.
+                biased;
                 Some((shard, began, outcome)) = appends.next() => {
                     let failed = outcome.is_err();
                     let was_failing = std::mem::replace(&mut failing[usize::from(shard)], failed);
@@ -65,6 +59,14 @@ impl Dispatcher {
                     ledger.appended(shard, outcome.ok(), Instant::now());
                 }
                 () = &mut timer => ledger.advance(control.borrow().last_cut(), Instant::now()),
+                1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {
+                    let now = Instant::now();
+                    arrivals.drain(..).for_each(|submission| ledger.submit(submission, now));
+                }
+                Some(event) = links.recv() => match event {
+                    LinkEvent::Changed => ledger.links_changed(Instant::now()),
+                    LinkEvent::Replies(frame) => ledger.replied(decode(&frame), Instant::now()),
+                },
             }
         }
     }

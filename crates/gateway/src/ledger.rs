@@ -156,7 +156,7 @@ impl Ledger {
     /// Takes the outcome of an append: its offset, or `None` if that is unknown.
     pub(crate) fn appended(&mut self, shard: u16, offset: Option<Offset>, now: Instant) {
         let (numbers, place) = self.shards.finish(shard, offset, now);
-        let Some(place) = place else { return self.send_again(numbers) };
+        let Some(place) = place else { return self.send_again(numbers, "append_failed") };
         for number in numbers {
             if let Some(pending) = self.pending.get_mut(&number)
                 && matches!(pending.stage, Stage::Queued | Stage::Appending)
@@ -167,12 +167,12 @@ impl Ledger {
         }
     }
 
-    fn send_again(&mut self, numbers: Vec<u64>) {
+    fn send_again(&mut self, numbers: Vec<u64>, reason: &'static str) {
         for number in numbers {
             if let Some(pending) = self.pending.get_mut(&number)
                 && matches!(pending.stage, Stage::Appending)
             {
-                self.metrics.resent_calls.inc_by(pending.unanswered as u64);
+                self.metrics.resent(reason, pending.unanswered);
                 self.queue.push(number, pending);
             }
         }
@@ -241,7 +241,7 @@ impl Ledger {
                 self.shards.observe(cut, now);
             }
             let stalled = self.shards.newly_stalled(now);
-            self.send_again(stalled);
+            self.send_again(stalled, "append_stalled");
             let longest_wait = self.sweep(now);
             self.governor.adjust(longest_wait, &self.admission, now);
         }
@@ -251,23 +251,23 @@ impl Ledger {
     fn sweep(&mut self, now: Instant) -> Duration {
         let mut longest_wait = Duration::ZERO;
         self.pending.retain(|number, pending| {
-            let lost = match pending.stage {
-                Stage::Queued | Stage::Appending => false,
+            let doubt = match pending.stage {
+                Stage::Queued | Stage::Appending => None,
                 Stage::Logged(place) => match self.shards.fate(place, now) {
-                    Fate::Waiting => false,
-                    Fate::PassedOver => true,
+                    Fate::Waiting => None,
+                    Fate::PassedOver => Some("shard_unread"),
                     Fate::Executed => {
                         pending.stage = Stage::Executed(now);
-                        false
+                        None
                     }
                 },
                 Stage::Executed(at) if pending.sent < self.last_break => {
-                    now - at >= limits::REPLY_OVERDUE_AFTER_BREAK
+                    (now - at >= limits::REPLY_OVERDUE_AFTER_BREAK).then_some("link_changed")
                 }
-                Stage::Executed(at) => now - at >= limits::REPLY_OVERDUE,
+                Stage::Executed(at) => (now - at >= limits::REPLY_OVERDUE).then_some("overdue"),
             };
-            if lost {
-                self.metrics.resent_calls.inc_by(pending.unanswered as u64);
+            if let Some(reason) = doubt {
+                self.metrics.resent(reason, pending.unanswered);
                 self.queue.push(*number, pending);
             }
             if !matches!(pending.stage, Stage::Executed(_)) {

@@ -14,13 +14,15 @@ use crate::outcome::Outcome;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
+
 pub(crate) struct Metrics {
-    replies: Family<[(&'static str, &'static str); 1], Counter>,
+    replies: Labelled,
     /// The members of `replies`, so that counting one takes no lookup.
     by_outcome: [Counter; 4],
     pub(crate) appended_calls: Counter,
     pub(crate) appended_bytes: Counter,
-    pub(crate) resent_calls: Counter,
+    resent_calls: Labelled,
     pub(crate) failed_appends: Counter,
     pub(crate) append_seconds: Histogram,
     pub(crate) submission_seconds: Histogram,
@@ -28,7 +30,7 @@ pub(crate) struct Metrics {
 
 impl Metrics {
     pub(crate) fn new() -> Self {
-        let replies = Family::<_, Counter>::default();
+        let replies = Labelled::default();
         let member = |outcome: Outcome| replies.get_or_create_owned(&[("outcome", outcome.name())]);
         let seconds = || Histogram::new(exponential_buckets(0.0005, 2.0, 15));
         Self {
@@ -36,7 +38,7 @@ impl Metrics {
             replies,
             appended_calls: Counter::default(),
             appended_bytes: Counter::default(),
-            resent_calls: Counter::default(),
+            resent_calls: Labelled::default(),
             failed_appends: Counter::default(),
             append_seconds: seconds(),
             submission_seconds: seconds(),
@@ -45,6 +47,10 @@ impl Metrics {
 
     pub(crate) fn replied(&self, status: StatusCode, replies: u64) {
         self.by_outcome[Outcome::of(status) as usize].inc_by(replies);
+    }
+
+    pub(crate) fn resent(&self, reason: &'static str, calls: usize) {
+        self.resent_calls.get_or_create(&[("reason", reason)]).inc_by(calls as u64);
     }
 
     pub(crate) fn render(&self, admission: &Admission, status: &Status) -> String {
@@ -60,10 +66,10 @@ impl Metrics {
 
         let gateway = registry.sub_registry_with_prefix("gateway");
         gateway.register("replies", "Replies; a batch refused whole is one", self.replies.clone());
+        gateway.register("resent_calls", "Calls queued again", self.resent_calls.clone());
         for (name, help, counter) in [
             ("appended_calls", "Calls sent to the log, repeats included", &self.appended_calls),
             ("appended_bytes", "Bytes sent to the log", &self.appended_bytes),
-            ("resent_calls", "Calls queued for the log again", &self.resent_calls),
             ("append_failures", "Appends whose outcome is unknown", &self.failed_appends),
         ] {
             gateway.register(name, help, counter.clone());
