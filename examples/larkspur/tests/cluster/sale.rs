@@ -81,10 +81,17 @@ fn on_the_embedded_log_and_store_through_a_crash_of_everything() {
 #[test]
 #[ignore = "slow: runs Kafka and Ceph"]
 fn on_kafka_and_ceph_and_then_through_a_crash_of_everything() {
-    let (_dir, mut cluster) = start(&["--replicated", "--workers", "8"]);
+    let (_dir, mut cluster) = start(&["--replicated", "--workers", "8", "--no-restart"]);
     let replicas = [Role::Log, Role::Store].map(|role| cluster.manifest().with_role(role).count());
     assert_eq!(replicas, [3, 3]);
     sell(&mut cluster, |_| {});
+
+    // These may still be catching up at the crash, and `up` is not ready without all replicas.
+    for name in ["log-0", "store-0", "store-monitor-0", "store-gateway-0"] {
+        cluster.kill(name).unwrap();
+        cluster.wipe(name).unwrap();
+        cluster.revive(name).unwrap();
+    }
     sell_through_a_crash(&mut cluster, 5);
     cluster.stop().unwrap();
 }
