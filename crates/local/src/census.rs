@@ -40,6 +40,10 @@ pub(crate) fn writers(logs: &Path) -> Vec<u32> {
         .collect()
 }
 
+pub(crate) fn writes_to(pid: u32, log_file: &Path) -> bool {
+    output_of(pid).is_some_and(|file| file == log_file)
+}
+
 /// The process of the node with this log file, as opposed to a tool that it is running.
 pub(crate) fn node_process(log_file: &Path) -> Option<u32> {
     let all = writers(log_file);

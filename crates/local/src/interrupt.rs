@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
-/// Records SIGTERM, SIGINT or SIGHUP, which then no longer end the process.
+/// Records SIGTERM or SIGINT, which then no longer end the process.
 pub struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
     pub fn catch() -> std::io::Result<Self> {
         let received = Arc::new(AtomicBool::new(false));
-        for signal in [SIGTERM, SIGINT, SIGHUP] {
+        for signal in [SIGTERM, SIGINT] {
             signal_hook::flag::register(signal, received.clone())?;
         }
         Ok(Self(received))

@@ -12,6 +12,9 @@ use crate::{census, folder};
 const FIRST_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_secs(3);
 
+/// How often all of `/proc` is searched for a node that was left dead.
+const SEARCH_EVERY: Duration = Duration::from_millis(250);
+
 /// A node that ran this long before it died is not failing to start.
 const STEADY: Duration = Duration::from_secs(10);
 
@@ -42,7 +45,7 @@ enum State {
     /// Running, but started by someone else.
     Adopted,
     Dead {
-        restart_at: Instant,
+        until: Instant,
     },
 }
 
@@ -108,29 +111,29 @@ impl Node {
                     self.bury(early);
                 }
             }
-            State::Adopted => match census::node_process(log_file) {
-                Some(pid) => self.process.pid = pid,
-                None => {
+            State::Adopted => {
+                if !census::writes_to(self.process.pid, log_file) {
                     warn!("{name} died; its log is {}", log_file.display());
                     self.bury(false);
                 }
-            },
-            State::Dead { restart_at } => {
-                if let Some(pid) = census::node_process(log_file) {
+            }
+            State::Dead { until } if Instant::now() < *until => {}
+            State::Dead { until } => match census::node_process(log_file) {
+                Some(pid) => {
                     info!("{name} is back, as process {pid}");
                     self.process.pid = pid;
                     self.state = State::Adopted;
-                } else if restart && Instant::now() >= *restart_at {
-                    self.restart();
                 }
-            }
+                None if restart => self.restart(),
+                None => *until = Instant::now() + SEARCH_EVERY,
+            },
         }
     }
 
     fn bury(&mut self, early: bool) {
         self.early_deaths = if early { self.early_deaths + 1 } else { 0 };
         let delay = FIRST_DELAY.saturating_mul(2u32.saturating_pow(self.early_deaths));
-        self.state = State::Dead { restart_at: Instant::now() + delay.min(LONGEST_DELAY) };
+        self.state = State::Dead { until: Instant::now() + delay.min(LONGEST_DELAY) };
     }
 
     fn restart(&mut self) {

@@ -53,7 +53,7 @@ pub struct UpArgs {
     pub(crate) hosts: Vec<Host>,
 }
 
-/// Runs a cluster until SIGTERM, SIGINT or SIGHUP.
+/// Runs a cluster until SIGTERM or SIGINT.
 pub fn run(args: &UpArgs) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let dir = folder.path();

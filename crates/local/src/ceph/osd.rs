@@ -6,7 +6,7 @@
 //! other two before relying on it.
 //!
 //! A copy taken since the last start has the right count. Ceph itself finds its log behind, and
-//! brings it up to date, as long as an OSD that saw the later writes is up.
+//! brings it up to date, but only if an OSD that saw the later writes is up at the time.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

@@ -41,6 +41,7 @@ fn every_node_is_a_process_and_a_dead_one_is_restarted() {
     let roles = [Role::Worker, Role::Coordinator, Role::Gateway, Role::Log];
     assert_eq!(roles.map(|role| manifest.with_role(role).count()), [3, 2, 2, 1]);
     assert!(manifest.processes.iter().all(is_running));
+    assert!(manifest.processes.iter().flat_map(|node| &node.data_dir).all(|dir| dir.is_dir()));
 
     for (deposits, name) in (1..).zip(["worker-1", "log-0", "gateway-0", "coordinator-0"]) {
         let old = published(dir.path(), name);
@@ -68,7 +69,7 @@ fn a_node_left_dead_returns_by_its_command_alone_and_is_stopped_with_the_rest() 
         Command::new(program).args(arguments).env_clear().current_dir("/").spawn().unwrap();
     eventually("the worker to rejoin", || (client.shares() == [512, 512]).then_some(()));
     assert_eq!(client.call("first", DEPOSIT, FIVE), first);
-    assert_eq!(published(dir.path(), "worker-0").pid, worker.id());
+    eventually("its pid", || (published(dir.path(), "worker-0").pid == worker.id()).then_some(()));
 
     cluster.freeze("worker-0").unwrap();
     cluster.freeze("log-0").unwrap();
