@@ -61,7 +61,7 @@ fn create_bucket(toolbox: &Toolbox, listen: SocketAddr) -> anyhow::Result<()> {
     let credentials = Credentials::new(ACCESS_KEY, SECRET_KEY);
     let url = bucket.create_bucket(&credentials).sign(2 * BUCKET_PATIENCE);
 
-    let mut gateway = daemon(toolbox, listen).spawn()?;
+    let mut gateway = daemon(toolbox, listen).arg("--log-to-stderr=false").spawn()?;
     wait_until(BUCKET_PATIENCE, || {
         TcpStream::connect(listen).is_ok() || !matches!(gateway.try_wait(), Ok(None))
     });
