@@ -1,5 +1,8 @@
-//! `cargo xtask test`: everything that must pass before a change is merged.
+//! `cargo xtask test`: everything that must pass before a change is merged. Also the comparisons
+//! and charts of docs/benchmarks.md.
 
+mod chart;
+mod compare;
 mod mutants;
 
 use std::path::Path;
@@ -19,6 +22,10 @@ enum Task {
         #[arg(long)]
         quick: bool,
     },
+    /// Time this checkout and a rival in turns, and print a table
+    Compare(compare::Comparison),
+    /// Draw an SVG from the JSON that `bench` prints
+    Chart(chart::Chart),
     /// Plant protocol bugs in a copy of the sources, and check that the simulator finds each
     Mutants,
 }
@@ -34,6 +41,8 @@ fn main() -> anyhow::Result<()> {
     match task {
         Task::Test { quick } => test(quick),
         Task::Mutants => mutants::run(),
+        Task::Compare(comparison) => comparison.run(),
+        Task::Chart(chart) => chart.draw(),
     }
 }
 
@@ -74,9 +83,13 @@ fn require_component(subcommand: &str, component: &str) -> anyhow::Result<()> {
 }
 
 fn cargo(arguments: &str) -> anyhow::Result<()> {
+    cargo_in(Path::new("."), arguments)
+}
+
+fn cargo_in(folder: &Path, arguments: &str) -> anyhow::Result<()> {
     println!("\n$ cargo {arguments}");
     let mut command = Command::new("cargo");
-    command.args(arguments.split(' '));
+    command.current_dir(folder).args(arguments.split(' '));
     // Cargo describes this package to us in these variables. Build scripts that watch them would
     // rebuild their crates whenever someone alternates between this task and plain cargo.
     for (name, _) in std::env::vars_os() {

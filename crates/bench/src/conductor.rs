@@ -21,6 +21,8 @@ use crate::workload::{Calls, Script};
 const OPEN_CHORES: usize = 32_000;
 /// Beyond this, new calls wait. Their clocks run all the same.
 const OPEN_LOAD: usize = 4_000_000;
+/// HTTP requests, over all lanes. Each may need a connection, and a machine has only so many ports.
+const IN_FLIGHT: usize = 8_192;
 /// For the lanes' threads to start before the first call is due.
 const HEAD_START: Micros = 20_000;
 
@@ -101,9 +103,8 @@ impl<'a, 'w> Conductor<'a, 'w> {
         let pace = Pace {
             transport: options.transport,
             max_open: OPEN_LOAD / self.lanes,
-            keep: Keep::Purchases {
-                one_in: schedule.calls().div_ceil(options.closing_reads.max(1)),
-            },
+            max_in_flight: IN_FLIGHT.div_ceil(self.lanes),
+            keep: Keep::Purchases { one_in: schedule.calls().div_ceil(options.closing_reads) },
         };
         let (Part { index, count }, lanes) = (self.part, self.lanes);
         let tasks = |lane: usize| {
@@ -168,9 +169,11 @@ impl<'a, 'w> Conductor<'a, 'w> {
                 alone: false,
             })
         };
-        let max_open = OPEN_CHORES / lanes.max(1);
+        let [max_open, max_in_flight] =
+            [OPEN_CHORES, IN_FLIGHT].map(|all| all.div_ceil(lanes.max(1)));
+        let pace = Pace { transport: Transport::Batch, max_open, max_in_flight, keep };
         self.watcher.begin(phase, due);
-        self.drive(total as u64, lanes, Pace { transport: Transport::Batch, max_open, keep }, tasks)
+        self.drive(total as u64, lanes, pace, tasks)
     }
 
     fn drive<Tasks: Iterator<Item = Task>>(

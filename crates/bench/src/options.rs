@@ -57,7 +57,7 @@ pub struct Options {
     #[arg(long, default_value = "120s", value_parser = parse_duration)]
     pub patience: Duration,
     /// Bytes of history to keep in memory; the rest goes to a file in TMPDIR
-    #[arg(long, default_value = "2000M", value_parser = count::<usize>)]
+    #[arg(long, default_value = "4000M", value_parser = count::<usize>)]
     pub history_memory: usize,
 
     /// The prefix of all keys and request IDs; never use one twice on a cluster [default: random]
@@ -145,6 +145,7 @@ impl Options {
             fans != Some(0) && promoters > 0 && sections > 0 && self.threads != Some(0),
             "--fans, --promoters, --sections and --threads must be at least 1"
         );
+        ensure!(self.closing_reads > 0, "--closing-reads must be at least 1");
         ensure!(seats >= 100, "--seats must be at least 100");
         ensure!(zipf >= 0.0, "--zipf must not be negative");
         ensure!(profile_bytes <= 256 * 1024, "--profile-bytes must be at most 262144");

@@ -24,7 +24,6 @@ const TALLY_EVERY: Micros = 50_000;
 const BACKOFFS: [Micros; 6] = [20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000];
 /// Limits are on weight: a call weighs 1, and about 1 more for each KiB that it carries.
 const BATCH_WEIGHT: usize = 2_000;
-const MAX_IN_FLIGHT: usize = 4_096;
 /// With more HTTP requests than this in flight, batches get rarer and larger, so that a stalled
 /// cluster is not also flooded with connections.
 const EASY_IN_FLIGHT: usize = 128;
@@ -44,6 +43,8 @@ pub(crate) struct Pace {
     pub transport: Transport,
     /// No new call is started while the unanswered ones weigh this much.
     pub max_open: usize,
+    /// HTTP requests.
+    pub max_in_flight: usize,
     pub keep: Keep,
 }
 
@@ -153,7 +154,7 @@ impl Lane {
         let (mut batch, mut weight) = (Vec::new(), 0);
         let send =
             |batch: Vec<Open>| drop(spawn_local(Exchange::new(self.clone(), batch).run(true)));
-        while self.gateways.in_flight() < MAX_IN_FLIGHT
+        while self.gateways.in_flight() < self.pace.max_in_flight
             && let Some(open) = ready.next()
         {
             if self.pace.transport == Transport::Batch && !open.task.alone {

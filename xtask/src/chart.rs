@@ -1,0 +1,130 @@
+//! Charts of committed calls' latency, from files with one line of `bench`'s JSON for each run.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::{Args, ValueEnum};
+use plotters::prelude::*;
+use serde_json::Value;
+
+/// Distinct to colour-blind readers too.
+const COLOURS: [RGBColor; 6] = [
+    RGBColor(0, 114, 178),
+    RGBColor(213, 94, 0),
+    RGBColor(0, 158, 115),
+    RGBColor(204, 121, 167),
+    RGBColor(230, 159, 0),
+    RGBColor(80, 80, 80),
+];
+
+#[derive(Args)]
+pub(crate) struct Chart {
+    /// What latency is drawn against
+    against: Axis,
+    /// One line is drawn for each file, and named after it. Paths start at the checkout's root
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    #[arg(long)]
+    output: PathBuf,
+    #[arg(long, default_value = "")]
+    title: String,
+    /// The figures to draw
+    #[arg(long, default_value = "p99", value_delimiter = ',', value_parser = ["p50", "p99", "max"])]
+    latency: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Axis {
+    /// A point for each run, and for each trial of a --find-rate
+    Load,
+    /// The --timeline of the file's last run
+    Time,
+}
+
+impl Chart {
+    pub(crate) fn draw(&self) -> anyhow::Result<()> {
+        let mut lines = Vec::new();
+        for file in &self.files {
+            let runs =
+                read_runs(file).with_context(|| format!("cannot read {}", file.display()))?;
+            for latency in &self.latency {
+                let points = self.against.points(&runs, &format!("{latency}_ms"));
+                ensure!(!points.is_empty(), "{} has no commits, or no --timeline", file.display());
+                let name = file.file_stem().unwrap_or_default().display();
+                lines.push((format!("{name}, {latency}"), points));
+            }
+        }
+        let all = || lines.iter().flat_map(|(_, points)| points);
+        let right = all().map(|point| point.0).fold(0.0, f64::max) * 1.02;
+        let top = all().map(|point| point.1).fold(10.0, f64::max) * 2.0;
+
+        let canvas = SVGBackend::new(&self.output, (800, 420)).into_drawing_area();
+        canvas.fill(&WHITE)?;
+        let mut chart = ChartBuilder::on(&canvas)
+            .caption(&self.title, ("sans-serif", 20))
+            .margin(16)
+            .x_label_area_size(45)
+            .y_label_area_size(65)
+            .build_cartesian_2d(0.0..right, (1.0..top).log_scale())?;
+        chart
+            .configure_mesh()
+            .max_light_lines(0)
+            .label_style(("sans-serif", 15))
+            .x_desc(if self.against == Axis::Load { "calls offered a second" } else { "seconds" })
+            .y_desc("latency of committed calls, ms")
+            .x_label_formatter(&|x| if *x < 1e4 { format!("{x}") } else { format!("{}k", x / 1e3) })
+            .y_label_formatter(&|y| format!("{y:.0}"))
+            .draw()?;
+        for ((name, points), colour) in lines.into_iter().zip(COLOURS.iter().cycle()) {
+            let pen = colour.stroke_width(2);
+            let dots = if self.against == Axis::Load { 3 } else { 0 };
+            chart
+                .draw_series(LineSeries::new(points, pen).point_size(dots))?
+                .label(name)
+                .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], pen));
+        }
+        chart
+            .configure_series_labels()
+            .position(SeriesLabelPosition::LowerRight)
+            .label_font(("sans-serif", 15))
+            .background_style(WHITE.mix(0.8))
+            .draw()?;
+        Ok(canvas.present()?)
+    }
+}
+
+impl Axis {
+    fn points(self, runs: &[Value], latency: &str) -> Vec<(f64, f64)> {
+        let point = |x: &Value, y: &Value| {
+            Some((x.as_f64()?, y.as_f64().filter(|&millis| millis > 0.0)?.max(1.0)))
+        };
+        let mut points: Vec<_> = match self {
+            Self::Load => runs
+                .iter()
+                .filter_map(|run| point(&run["rate"], &run["committed"][latency]))
+                .collect(),
+            Self::Time => {
+                let timeline = runs.last().and_then(|run| run["timeline"].as_array());
+                let intervals = timeline.into_iter().flatten();
+                intervals
+                    .filter_map(|interval| point(&interval["at_s"], &interval[latency]))
+                    .collect()
+            }
+        };
+        points.sort_by(|a, b| a.0.total_cmp(&b.0));
+        points
+    }
+}
+
+fn read_runs(file: &Path) -> anyhow::Result<Vec<Value>> {
+    let mut runs = Vec::new();
+    for line in fs::read_to_string(file)?.lines() {
+        let mut line: Value = serde_json::from_str(line)?;
+        match line.get_mut("trials") {
+            Some(Value::Array(trials)) => runs.append(trials),
+            _ => runs.push(line),
+        }
+    }
+    Ok(runs)
+}
