@@ -2,6 +2,7 @@
 
 mod conformance;
 mod embedded;
+mod embedded_process;
 mod kafka;
 mod kafka_cluster;
 mod traffic;

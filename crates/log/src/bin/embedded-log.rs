@@ -1,0 +1,14 @@
+//! The embedded log's server without an application around it, for the tests that kill it.
+
+use clap::Parser;
+use epochwright_log::embedded::{ServerArgs, serve};
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    server: ServerArgs,
+}
+
+fn main() -> std::io::Result<()> {
+    serve(Arguments::parse().server)
+}
