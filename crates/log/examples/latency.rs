@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut};
 use clap::Parser;
-use epochwright_log::{Log, LogAddress, Stream, connect};
+use epochwright_log::{Log, LogAddress, LogError, Stream, connect};
 use futures::StreamExt;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
@@ -68,6 +68,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args = Args::parse();
     let log = connect(&args.log).await?;
     let shards: Vec<_> = (0..args.shards).map(Stream::Shard).collect();
+    time_first_uses(&*log).await?;
     let start = Instant::now();
     let end = WARM_UP + Duration::from_secs(args.seconds);
     let [input_acks, input_reads, control_acks, control_reads] = [start; 4].map(Delays::new);
@@ -111,6 +112,22 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     for stream in shards.into_iter().chain([Stream::Control]) {
         log.trim(stream, log.bounds(stream).await?.end).await?;
     }
+    Ok(())
+}
+
+/// Recovery pays for these: it opens readers, and a new worker may take over the appends.
+async fn time_first_uses(log: &dyn Log) -> Result<(), LogError> {
+    let start = Instant::now();
+    let offset = log.append(Stream::Control, "first".into()).await?;
+    println!("first append: {:.1?}", start.elapsed());
+    let mut delays = Vec::new();
+    for _ in 0..21 {
+        let start = Instant::now();
+        log.read(Stream::Control, offset).next().await.transpose()?;
+        delays.push(start.elapsed());
+    }
+    delays.sort();
+    println!("a new reader's first record: median {:.1?}, max {:.1?}", delays[10], delays[20]);
     Ok(())
 }
 

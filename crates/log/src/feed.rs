@@ -15,6 +15,7 @@ const BATCHES_AHEAD: usize = 4;
 /// The fetcher's end.
 pub(crate) struct Feed {
     stream: Stream,
+    from: Offset,
     next: Offset,
     reader: mpsc::Sender<Vec<Result<Record, LogError>>>,
 }
@@ -26,7 +27,7 @@ impl Feed {
     ) -> (Feed, BoxStream<'static, Result<Record, LogError>>) {
         let (reader, mut batches) = mpsc::channel(BATCHES_AHEAD);
         let records = stream::poll_fn(move |context| batches.poll_recv(context));
-        (Feed { stream, next: from, reader }, records.flat_map(stream::iter).boxed())
+        (Feed { stream, from, next: from, reader }, records.flat_map(stream::iter).boxed())
     }
 
     pub(crate) fn stream(&self) -> Stream {
@@ -36,6 +37,11 @@ impl Feed {
     /// The offset of the record that the reader needs next.
     pub(crate) fn next(&self) -> Offset {
         self.next
+    }
+
+    /// Whether the reader was given a record at or after `offset`.
+    pub(crate) fn has_passed(&self, offset: Offset) -> bool {
+        self.next > self.from.max(offset)
     }
 
     pub(crate) fn is_abandoned(&self) -> bool {

@@ -87,3 +87,36 @@ fn segment_end(path: &Path, base: i64) -> io::Result<Option<LogEnd>> {
     }
     Ok(end)
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::BufMut;
+
+    use super::*;
+
+    fn batch(first: i64, records: i32, leader_epoch: i32) -> Vec<u8> {
+        let mut batch = Vec::new();
+        batch.put_i64(first);
+        batch.put_i32(88);
+        batch.put_i32(leader_epoch);
+        batch.put_slice(&[2, 0, 0, 0, 0, 0, 0]);
+        batch.put_i32(records - 1);
+        batch.resize(100, 0xff);
+        batch
+    }
+
+    #[test]
+    fn a_replica_ends_with_its_last_whole_batch() {
+        let data = tempfile::tempdir().unwrap();
+        let folder = data.path().join("input-3");
+        fs::create_dir(&folder).unwrap();
+        let whole = [batch(40, 2, 1), batch(42, 5, 4)].concat();
+        for tail in [&[][..], &batch(47, 1, 4)[..99], &[0; 200]] {
+            fs::write(folder.join("00000000000000000040.log"), [&whole, tail].concat()).unwrap();
+            fs::write(folder.join("00000000000000000047.log"), []).unwrap();
+            let replicas = Replicas::read(data.path()).unwrap();
+            assert_eq!(replicas.end("input", 3), Some(LogEnd { leader_epoch: 4, offset: 47 }));
+            assert_eq!(replicas.progress(), 47);
+        }
+    }
+}

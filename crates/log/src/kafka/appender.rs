@@ -67,7 +67,11 @@ impl Appender {
         let producer: Arc<BaseProducer<_>> =
             Arc::new(config.create_with_context(Deliveries::default())?);
         let (tended, slot) = (producer.clone(), Arc::downgrade(&self.slot));
-        std::thread::spawn(move || tend(&tended, &slot));
+        let topic = self.place.topic.clone();
+        std::thread::spawn(move || {
+            settings::hurry(tended.client(), &topic);
+            tend(&tended, &slot);
+        });
         Ok(producer)
     }
 }

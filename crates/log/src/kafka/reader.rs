@@ -47,6 +47,7 @@ fn follow(place: &Place, feed: &mut Feed) -> Result<(), LogError> {
     let consumer: BaseConsumer<Diagnostics> = settings::consumer(&place.brokers)
         .create_with_context(Diagnostics)
         .map_err(LogError::unavailable)?;
+    settings::hurry(consumer.client(), &place.topic);
     assign(&consumer, place, feed.next())?;
     while !feed.is_abandoned() {
         let (records, error) = gather(&consumer, feed.next());
@@ -103,6 +104,12 @@ fn reposition(
         match consumer.fetch_watermarks(&place.topic, place.partition, REQUEST_TIMEOUT) {
             Ok((first, _)) if wanted < first as Offset => {
                 return Err(LogError::Trimmed { wanted, first: first as Offset });
+            }
+            Ok((_, end)) if feed.has_passed(end as Offset) => {
+                return Err(LogError::Corrupt(format!(
+                    "Kafka lost records: {} ends at {end}, but was read up to {wanted}",
+                    feed.stream()
+                )));
             }
             Ok((_, end)) => return assign(consumer, place, wanted.min(end as Offset)),
             Err(_) => thread::sleep(RETRY_PAUSE),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rdkafka::admin::AdminOptions;
+use rdkafka::client::Client;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::error::KafkaError;
 use rdkafka::{ClientConfig, ClientContext};
@@ -30,6 +31,8 @@ pub(super) fn client(brokers: &str) -> ClientConfig {
         .set("enable.metrics.push", "false")
         .set("message.max.bytes", MAX_MESSAGE_BYTES.to_string())
         .set("socket.nagle.disable", "true")
+        // With a connection to each broker ready, there is always a live one to ask.
+        .set("enable.sparse.connections", "false")
         // A frozen broker closes no connection, so only these timers can find its successor.
         .set("socket.timeout.ms", millis(REQUEST_TIMEOUT))
         .set("socket.connection.setup.timeout.ms", millis(REQUEST_TIMEOUT))
@@ -49,6 +52,7 @@ pub(super) fn producer(brokers: &str) -> ClientConfig {
         .set("enable.idempotence", "true")
         .set("acks", "all")
         .set("linger.ms", "0")
+        .set("batch.size", MAX_RECORD_BYTES.to_string())
         // A broker serves a connection's requests one at a time, so a second one would only queue.
         // Held back here, the records that arrive meanwhile share one request and one sync.
         .set("max.in.flight.requests.per.connection", "1")
@@ -74,8 +78,17 @@ pub(super) fn consumer(brokers: &str) -> ClientConfig {
         .set("fetch.wait.max.ms", "500")
         .set("fetch.error.backoff.ms", millis(RETRY_PAUSE))
         .set("fetch.queue.backoff.ms", "10")
+        .set("max.partition.fetch.bytes", (4 << 20).to_string())
         .set("queued.max.messages.kbytes", "16384");
     config
+}
+
+/// A new client drops its first connections once it learns the brokers' names, and what it had
+/// asked on them, a leader or a producer ID, then waits for a 500 ms timer or for more metadata.
+pub(super) fn hurry(client: &Client<impl ClientContext>, topic: &str) {
+    for _ in 0..2 {
+        let _ = client.fetch_metadata(Some(topic), REQUEST_TIMEOUT / 10);
+    }
 }
 
 pub(super) fn admin_options() -> AdminOptions {

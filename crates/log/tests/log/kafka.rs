@@ -17,12 +17,20 @@ async fn conforms_and_refuses_unsafe_topics() {
     let cluster = KafkaCluster::start().await;
     conformance::check(&cluster.address("new")).await;
 
+    let mut wide = NewTopic::new("wide-input", 12, TopicReplication::Fixed(3));
+    wide.config = vec![
+        ("min.insync.replicas", "2"),
+        ("flush.messages", "1"),
+        ("retention.ms", "-1"),
+        ("max.message.bytes", "10000000"),
+    ];
     let careless = NewTopic::new("careless-input", 4, TopicReplication::Fixed(2))
         .set("unclean.leader.election.enable", "true")
         .set("min.insync.replicas", "1")
         .set("retention.bytes", "1000000000")
         .set("cleanup.policy", "compact");
-    cluster.admin().create_topics([&careless], &AdminOptions::new()).await.unwrap();
+    cluster.admin().create_topics([&wide, &careless], &AdminOptions::new()).await.unwrap();
+    assert_eq!(connect(&cluster.address("wide")).await.unwrap().shards(), 12);
     let refusal = connect(&cluster.address("careless")).await.err().unwrap().to_string();
     for advice in [
         "3 replicas",
@@ -67,7 +75,9 @@ async fn each_node_in_turn_is_frozen_and_then_the_majority_is_lost() {
     // Long enough for appends to time out, and for the leader to want to go on alone.
     sleep(Duration::from_secs(7)).await;
     assert_eq!(traffic.acknowledged_since(start), 0);
-    majority.into_iter().for_each(|node| cluster.launch(node));
+    cluster.launch(majority[0]);
+    traffic.await_progress().await;
+    cluster.launch(majority[1]);
     traffic.check(&cluster.address("test")).await;
 }
 
