@@ -31,7 +31,7 @@ mod workload;
 
 pub use check::{Verdict, Violation};
 pub use cli::BenchArgs;
-pub use options::{Options, Part, Scale, Transport, Wave};
+pub use options::{Options, Part, Scale, Transport, Wave, count};
 pub use progress::{Display, Phase, Progress};
 pub use report::{Interval, Lag, Outcomes, Report};
 pub use review::check_files;

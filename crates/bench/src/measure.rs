@@ -125,6 +125,7 @@ impl Measures {
                 start: self.start,
                 arrivals: self.committed.arrivals,
                 first_by_send: self.first_commit,
+                latencies: self.seconds.slices.into_iter().map(|s| s.committed).collect(),
             },
             workload: self.heading.workload,
             run: self.heading.run,
@@ -184,11 +185,11 @@ pub(crate) fn longest_gap(arrivals: &[u32], from: usize) -> u64 {
     longest as u64
 }
 
-fn histogram<C: hdrhistogram::Counter>(digits: u8) -> Histogram<C> {
+pub(crate) fn histogram<C: hdrhistogram::Counter>(digits: u8) -> Histogram<C> {
     Histogram::new(digits).expect("the precision is valid")
 }
 
-fn millis<C: hdrhistogram::Counter>(micros: &Histogram<C>, quantile: f64) -> f64 {
+pub(crate) fn millis<C: hdrhistogram::Counter>(micros: &Histogram<C>, quantile: f64) -> f64 {
     (micros.value_at_quantile(quantile) as f64 / 10.0).round() / 100.0
 }
 

@@ -209,7 +209,8 @@ impl FromStr for Part {
     }
 }
 
-fn count<N: TryFrom<u64>>(text: &str) -> anyhow::Result<N> {
+/// Parses a count that may end in k or M.
+pub fn count<N: TryFrom<u64>>(text: &str) -> anyhow::Result<N> {
     let (number, unit) = match text.as_bytes().last() {
         Some(b'k') => (&text[..text.len() - 1], 1e3),
         Some(b'M') => (&text[..text.len() - 1], 1e6),

@@ -3,12 +3,13 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
+use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use crate::check::Verdict;
 use crate::history::Micros;
 use crate::load::unix_micros;
-use crate::measure::longest_gap;
+use crate::measure::{histogram, longest_gap, millis};
 use crate::workload::Workload;
 
 #[derive(Clone, Serialize)]
@@ -82,6 +83,8 @@ pub(crate) struct Commits {
     pub arrivals: Vec<u32>,
     /// `u32::MAX` where no call first sent in that millisecond committed.
     pub first_by_send: Vec<u32>,
+    /// By the second in which the calls were due.
+    pub latencies: Vec<Histogram<u32>>,
 }
 
 impl Report {
@@ -101,6 +104,28 @@ impl Report {
     /// The longest wait for a commit that ended after this time.
     pub fn longest_gap_after(&self, time: SystemTime) -> Duration {
         Duration::from_millis(longest_gap(&self.commits.arrivals, self.commits.millisecond(time)))
+    }
+
+    /// The longest wait for a commit that overlaps this span, counted in full.
+    pub fn longest_gap_between(&self, from: SystemTime, to: SystemTime) -> Duration {
+        let Commits { arrivals, .. } = &self.commits;
+        let [from, to] = [from, to].map(|time| self.commits.millisecond(time));
+        let next = (to..arrivals.len()).find(|&time| arrivals[time] > 0);
+        let end = next.map_or(arrivals.len(), |next| next + 1);
+        Duration::from_millis(longest_gap(&arrivals[..end], from))
+    }
+
+    /// Of the commits that were due from the second of `from` until before the second of `to`.
+    pub fn p99_ms_between(&self, from: SystemTime, to: SystemTime) -> f64 {
+        let [from, to] = [from, to].map(|time| self.commits.millisecond(time) / 1000);
+        let mut all = histogram::<u32>(2);
+        self.commits.latencies.iter().take(to).skip(from).for_each(|second| all += second);
+        millis(&all, 0.99)
+    }
+
+    /// Where a time lies on the timeline.
+    pub fn seconds_into_load(&self, time: SystemTime) -> f64 {
+        self.commits.millisecond(time) as f64 / 1e3
     }
 }
 

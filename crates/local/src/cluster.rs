@@ -11,7 +11,7 @@ use nix::sys::signal::Signal;
 use crate::manifest::{Manifest, Process};
 use crate::ports::Lease;
 use crate::readiness::wait_until;
-use crate::{census, folder};
+use crate::{census, folder, replicas};
 
 /// Enough for a first replicated start, which installs Kafka and Ceph, on a small machine.
 const START_PATIENCE: Duration = Duration::from_secs(600);
@@ -81,6 +81,17 @@ impl Cluster {
         &self.dir
     }
 
+    /// The process that a node is now. It is an error if there is none.
+    pub fn pid(&self, name: &str) -> anyhow::Result<u32> {
+        let pid = census::node_process(&self.node(name)?.log_file);
+        pid.with_context(|| format!("{name} is not running"))
+    }
+
+    /// Whether every replica of the log and the store is up, and has all the data.
+    pub fn replicas_caught_up(&self) -> bool {
+        replicas::caught_up(&self.manifest, &self.dir)
+    }
+
     /// Kills a node with SIGKILL, and waits until it is gone.
     pub fn kill(&self, name: &str) -> anyhow::Result<()> {
         census::kill_all(&self.node(name)?.log_file)
@@ -146,8 +157,7 @@ impl Cluster {
     }
 
     fn signal(&self, name: &str, signal: Signal) -> anyhow::Result<()> {
-        let pid = census::node_process(&self.node(name)?.log_file);
-        census::signal(pid.with_context(|| format!("{name} is not running"))?, signal);
+        census::signal(self.pid(name)?, signal);
         Ok(())
     }
 }

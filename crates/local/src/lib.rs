@@ -23,6 +23,7 @@ mod manifest;
 mod plan;
 mod ports;
 mod readiness;
+mod replicas;
 mod supervisor;
 pub mod tools;
 pub mod up;

@@ -40,6 +40,11 @@ enum Command {
     Kafka(epochwright_local::kafka::KafkaArgs),
     /// Send load to a Larkspur cluster, time it and check every reply
     Bench(Box<epochwright_bench::BenchArgs>),
+    /// Harm a throwaway Larkspur cluster under load, and check each promise
+    ///
+    /// Network faults need root, iproute2 and nftables, and are skipped without them. The other
+    /// faults need nothing. One line of JSON goes to stdout.
+    Chaos(epochwright_chaos::ChaosArgs),
     /// Print the application's version
     Version,
 }
@@ -80,6 +85,7 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
         Command::Coordinator(args) => crate::coordinator::run(args),
         Command::Kafka(args) => match epochwright_local::kafka::run(args)? {},
         Command::Bench(args) => args.run(),
+        Command::Chaos(args) => args.run(),
         Command::Version => {
             println!("{}", application.version());
             Ok(())

@@ -21,7 +21,7 @@ const FANS: u32 = 9_000_000;
 const AMPLE_FUNDS: i64 = 10_000_000_000;
 const TOP_PRICE: u32 = 12_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Workload {
     Sale,

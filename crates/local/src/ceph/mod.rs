@@ -28,7 +28,7 @@ use anyhow::Context;
 
 pub use gateway::store_address;
 pub use install::install;
-pub(crate) use osd::PORTS as OSD_PORTS;
+pub(crate) use osd::{PORTS as OSD_PORTS, all_caught_up};
 pub use test_store::TestStore;
 pub(crate) use toolbox::Toolbox;
 

@@ -68,7 +68,7 @@ pub(super) fn prepare(
 }
 
 /// Whether all the replicas are up, and each has every object.
-pub(super) fn all_caught_up(toolbox: &Toolbox) -> bool {
+pub(crate) fn all_caught_up(toolbox: &Toolbox) -> bool {
     let caught_up = |id: &u32| {
         let report =
             toolbox.try_ask(&["tell", &format!("osd.{id}"), "dump_pgstate_history"]).ok()?;

@@ -1,6 +1,7 @@
 //! The application's binary, seen from outside: real processes, sockets and disks.
 
 mod calls;
+mod chaos;
 mod client;
 mod sale;
 mod up;

@@ -1,0 +1,168 @@
+//! The faults that have names.
+
+use std::time::Duration;
+
+use epochwright_local::Manifest;
+use epochwright_local::Role::{self, Coordinator, Gateway, Log, Store, Support, Worker};
+
+use crate::harm::Action::{self, Delay, Freeze, Kill, Throttle};
+use crate::harm::Direction::{self, Both, Incoming, Outgoing};
+use crate::harm::Disk::{Empty, Old, Own};
+use crate::harm::Harm;
+
+pub(crate) struct Fault {
+    pub name: &'static str,
+    pub target: Target,
+    /// How long a trial holds it.
+    pub seconds: u64,
+    harms: fn(&Cast) -> Vec<Harm>,
+}
+
+/// What the cluster aims for, which is much more than it promises.
+#[derive(Clone, Copy)]
+pub(crate) enum Target {
+    /// Commits resume, and never again pause, for longer than this many seconds.
+    Resumes(u64),
+    /// The victim loses its partitions within this many seconds, and does not get them back.
+    Relieved(u64),
+    /// No view changes, and commits do not pause.
+    Unnoticed,
+    /// The same, and checkpoints go on too.
+    Checkpoints,
+    PromisesOnly,
+}
+
+use Target::{Checkpoints, PromisesOnly, Relieved, Resumes, Unnoticed};
+
+/// Into the recovery from a kill, which begins within a tenth of a second.
+const DURING_RECOVERY: Duration = Duration::from_millis(120);
+
+#[rustfmt::skip]
+pub(crate) const CATALOGUE: &[Fault] = &[
+    fault("kill-worker", Resumes(2), 8, |c| c.one(Worker, Kill(Own))),
+    fault("wipe-worker", Resumes(2), 8, |c| c.one(Worker, Kill(Empty))),
+    fault("old-disk-worker", Resumes(2), 8, |c| c.one(Worker, Kill(Old))),
+    fault("freeze-worker", Resumes(3), 8, |c| c.one(Worker, Freeze)),
+    fault("kill-two-workers", Resumes(2), 8, |c| vec![harm(Kill(Own), c.some(Worker, 2))]),
+    fault("kill-during-recovery", Resumes(2), 8, |c| {
+        let second = Harm { after: DURING_RECOVERY, ..harm(Kill(Own), c.next(Worker)) };
+        [c.one(Worker, Kill(Own)), vec![second]].concat()
+    }),
+    fault("cut-worker", Resumes(3), 8, |c| c.isolate(Worker, Both)),
+    fault("cut-worker-outgoing", Resumes(3), 8, |c| c.isolate(Worker, Outgoing)),
+    fault("cut-worker-incoming", Resumes(3), 8, |c| c.isolate(Worker, Incoming)),
+    fault("cut-between-workers", Resumes(3), 8, |c| c.cut(Worker, c.next(Worker), Both)),
+    fault("cut-worker-from-log", Resumes(3), 8, |c| c.cut(Worker, c.all(Log), Both)),
+    fault("cut-worker-from-store", Resumes(3), 12, |c| c.cut(Worker, c.all(Support), Both)),
+    fault("throttle-worker", Relieved(10), 25, |c| c.one(Worker, Throttle)),
+    fault("delay-worker", Relieved(10), 25, |c| c.one(Worker, Delay)),
+    // For a load that keeps one worker, or all of them, busy.
+    fault("nothing", Checkpoints, 20, |_| Vec::new()),
+
+    fault("kill-coordinators", Checkpoints, 60, |c| c.every(Coordinator, Kill(Own))),
+    fault("freeze-coordinators", Checkpoints, 60, |c| c.every(Coordinator, Freeze)),
+    fault("cut-coordinator", Checkpoints, 15, |c| c.isolate(Coordinator, Both)),
+    fault("kill-coordinator-and-worker", Resumes(2), 8, |c| {
+        [c.one(Coordinator, Kill(Own)), c.one(Worker, Kill(Own))].concat()
+    }),
+
+    fault("kill-gateway", Checkpoints, 8, |c| c.one(Gateway, Kill(Own))),
+    fault("freeze-gateway", Checkpoints, 8, |c| c.one(Gateway, Freeze)),
+    fault("cut-gateway", Checkpoints, 8, |c| c.isolate(Gateway, Both)),
+
+    fault("kill-log", Resumes(5), 10, |c| c.one(Log, Kill(Own))),
+    fault("freeze-log", Resumes(5), 10, |c| c.one(Log, Freeze)),
+    fault("wipe-log", Resumes(5), 10, |c| c.one(Log, Kill(Empty))),
+    fault("old-disk-log", Resumes(5), 10, |c| c.one(Log, Kill(Old))),
+    fault("cut-log", Resumes(5), 10, |c| c.isolate(Log, Both)),
+    fault("no-log-majority", PromisesOnly, 10, |c| vec![harm(Kill(Own), c.some(Log, 2))]),
+
+    fault("kill-store", Unnoticed, 10, |c| c.one(Store, Kill(Own))),
+    fault("freeze-store", Unnoticed, 10, |c| c.one(Store, Freeze)),
+    fault("wipe-store", Unnoticed, 10, |c| c.one(Store, Kill(Empty))),
+    fault("old-disk-store", Unnoticed, 10, |c| c.one(Store, Kill(Old))),
+    fault("cut-store", Unnoticed, 10, |c| c.isolate(Store, Both)),
+    fault("kill-store-support", Unnoticed, 10, |c| c.one(Support, Kill(Own))),
+    fault("freeze-store-support", Unnoticed, 10, |c| c.one(Support, Freeze)),
+    fault("store-down", Unnoticed, 20, |c| c.every(Store, Kill(Own))),
+
+    fault("kill-everything", PromisesOnly, 2, |c| vec![harm(Kill(Own), c.everyone())]),
+];
+
+const fn fault(
+    name: &'static str,
+    target: Target,
+    seconds: u64,
+    harms: fn(&Cast) -> Vec<Harm>,
+) -> Fault {
+    Fault { name, target, seconds, harms }
+}
+
+impl Fault {
+    pub(crate) fn named(name: &str) -> Option<&'static Self> {
+        CATALOGUE.iter().find(|fault| fault.name == name)
+    }
+
+    /// Its harms, with the victims that `turn` picks. `None` if the cluster has no such nodes.
+    pub(crate) fn harms(&self, manifest: &Manifest, turn: usize) -> Option<Vec<Harm>> {
+        let harms = (self.harms)(&Cast { manifest, turn });
+        let has_victims = |harm: &Harm| match &harm.action {
+            Action::Cut { peers, .. } => !peers.is_empty() && !harm.nodes.is_empty(),
+            _ => !harm.nodes.is_empty(),
+        };
+        harms.iter().all(has_victims).then_some(harms)
+    }
+
+    pub(crate) fn needs_network(&self) -> bool {
+        let nobody = Manifest { gateways: Vec::new(), processes: Vec::new() };
+        (self.harms)(&Cast { manifest: &nobody, turn: 0 }).iter().any(Harm::needs_network)
+    }
+}
+
+/// Picks victims. The nodes of each role take turns.
+struct Cast<'a> {
+    manifest: &'a Manifest,
+    turn: usize,
+}
+
+impl Cast<'_> {
+    fn everyone(&self) -> Vec<String> {
+        self.manifest.processes.iter().map(|node| node.name.clone()).collect()
+    }
+
+    /// From the one whose turn it is.
+    fn all(&self, role: Role) -> Vec<String> {
+        let mut names: Vec<_> = self.manifest.with_role(role).map(|n| n.name.clone()).collect();
+        let first = self.turn.checked_rem(names.len()).unwrap_or(0);
+        names.rotate_left(first);
+        names
+    }
+
+    fn some(&self, role: Role, count: usize) -> Vec<String> {
+        self.all(role).into_iter().take(count).collect()
+    }
+
+    fn next(&self, role: Role) -> Vec<String> {
+        self.all(role).into_iter().skip(1).take(1).collect()
+    }
+
+    fn one(&self, role: Role, action: Action) -> Vec<Harm> {
+        vec![harm(action, self.some(role, 1))]
+    }
+
+    fn every(&self, role: Role, action: Action) -> Vec<Harm> {
+        vec![harm(action, self.all(role))]
+    }
+
+    fn cut(&self, role: Role, peers: Vec<String>, loses: Direction) -> Vec<Harm> {
+        self.one(role, Action::Cut { peers, loses })
+    }
+
+    fn isolate(&self, role: Role, loses: Direction) -> Vec<Harm> {
+        self.cut(role, self.everyone(), loses)
+    }
+}
+
+fn harm(action: Action, nodes: Vec<String>) -> Harm {
+    Harm { action, nodes, after: Duration::ZERO }
+}

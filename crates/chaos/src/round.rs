@@ -1,0 +1,134 @@
+//! Doing some harm, holding it, healing it, and noting when each happened.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use epochwright_bench::Report;
+use epochwright_local::Role;
+
+use crate::harm::{Damage, Harm};
+use crate::load::Load;
+use crate::observer::Status;
+use crate::testbed::{Moment, Testbed};
+
+/// The promise: commits resume within this time.
+pub(crate) const PROMISED: Duration = Duration::from_secs(30);
+/// For every worker to own partitions again. Probation can take half a minute of it.
+const REJOIN_PATIENCE: Duration = Duration::from_secs(90);
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(300);
+
+pub(crate) struct Round {
+    pub harms: Vec<Harm>,
+    pub is_survivable: bool,
+    pub stops_the_log: bool,
+    pub first_harm: Moment,
+    pub last_harm: Moment,
+    pub healing: Moment,
+    /// Before the first harm, and before the healing.
+    pub status_before: Status,
+    pub status_during: Status,
+    pub comeback: Comeback,
+}
+
+/// Whether every worker came to own partitions again.
+#[derive(Clone, Copy)]
+pub(crate) enum Comeback {
+    NotAwaited,
+    Whole { after: Duration, balance: [u32; 2] },
+    Never,
+}
+
+impl Round {
+    /// Holds the harms for at least `hold`, heals them, and waits for a commit.
+    pub(crate) fn play(
+        testbed: &mut Testbed,
+        load: &Load,
+        mut harms: Vec<Harm>,
+        hold: Duration,
+    ) -> anyhow::Result<Self> {
+        harms.sort_by_key(|harm| harm.after);
+        let damage = Damage::of(&harms, testbed.manifest());
+        let (is_survivable, stops_the_log) = (damage.is_survivable(), damage.stops_the_log());
+        let (status_before, start) = (testbed.observer.status(), Instant::now());
+        let mut moments = Vec::new();
+        for harm in &harms {
+            testbed.sleep(harm.after.saturating_sub(start.elapsed()))?;
+            moments.push(testbed.inflict(harm)?);
+        }
+        let now = Moment { before: SystemTime::now(), after: SystemTime::now() };
+        let [first_harm, last_harm] = [moments.first(), moments.last()].map(|m| *m.unwrap_or(&now));
+
+        testbed.sleep(hold)?;
+        if is_survivable {
+            await_commits(testbed, load, PROMISED.saturating_sub(hold))?;
+        }
+        let (status_during, before) = (testbed.observer.status(), SystemTime::now());
+        harms.iter().try_for_each(|harm| testbed.heal(harm))?;
+        let healing = Moment { before, after: SystemTime::now() };
+        testbed.say(format_args!("healed, in view {}", status_during.view));
+        await_commits(testbed, load, PROMISED)?;
+        testbed.revive_the_dead()?;
+        Ok(Self {
+            harms,
+            is_survivable,
+            stops_the_log,
+            first_harm,
+            last_harm,
+            healing,
+            status_before,
+            status_during,
+            comeback: Comeback::NotAwaited,
+        })
+    }
+
+    pub(crate) fn await_workers(&mut self, testbed: &Testbed) -> anyhow::Result<()> {
+        let workers = testbed.manifest().with_role(Role::Worker).count();
+        let is_whole = || testbed.observer.status().workers.len() == workers;
+        self.comeback = if testbed.wait_until(REJOIN_PATIENCE, is_whole)? {
+            let after = self.healing.after.elapsed().unwrap_or_default();
+            Comeback::Whole { after, balance: testbed.observer.status().balance() }
+        } else {
+            testbed.say("not every worker has come back");
+            Comeback::Never
+        };
+        Ok(())
+    }
+
+    /// Until they have caught up, harm to another replica would be more than is promised for.
+    pub(crate) fn await_replicas(&self, testbed: &Testbed) -> anyhow::Result<()> {
+        if Damage::of(&self.harms, testbed.manifest()).touches_replicas() {
+            let caught_up =
+                testbed.wait_until(CATCH_UP_PATIENCE, || testbed.replicas_caught_up())?;
+            anyhow::ensure!(caught_up, "the replicas did not catch up in {CATCH_UP_PATIENCE:?}");
+            testbed.say("the replicas have caught up");
+        }
+        Ok(())
+    }
+
+    /// The longest that commits took to resume while they should have. `None` is never.
+    pub(crate) fn worst_wait(&self, report: &Report) -> Option<Duration> {
+        let after_healing = resumed(report, self.healing)?;
+        if !self.is_survivable {
+            return Some(after_healing);
+        }
+        let gap = report.longest_gap_between(self.first_harm.before, self.healing.after);
+        Some(after_healing.max(resumed(report, self.last_harm)?).max(gap))
+    }
+
+    /// Whether a call that was first sent after the last harm committed before the healing.
+    pub(crate) fn committed_meanwhile(&self, report: &Report) -> bool {
+        let first = report.resumed_after(self.last_harm.after);
+        first.is_some_and(|first| self.last_harm.after + first < self.healing.before)
+    }
+}
+
+/// From a moment to the first commit of a call first sent after it. Doubt counts against us.
+pub(crate) fn resumed(report: &Report, moment: Moment) -> Option<Duration> {
+    let doubt = moment.after.duration_since(moment.before).unwrap_or_default();
+    Some(doubt + report.resumed_after(moment.after)?)
+}
+
+/// Commits are seen only some time after they arrive, so those of the first moments do not count.
+fn await_commits(testbed: &Testbed, load: &Load, patience: Duration) -> anyhow::Result<()> {
+    let fresh = Instant::now() + Duration::from_millis(300);
+    testbed.wait_until(patience, || load.has_committed_since(fresh)).map(drop)
+}

@@ -1,0 +1,80 @@
+//! Random rounds, several faults at once, under one unbroken load.
+
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::catalogue::CATALOGUE;
+use crate::harm::{Damage, Harm};
+use crate::load::{Load, Traffic};
+use crate::promises::Evidence;
+use crate::round::{PROMISED, Round};
+use crate::testbed::Testbed;
+
+const TIMELINE: Duration = Duration::from_secs(1);
+
+/// Starts rounds for `duration`, and returns the figures for the line of JSON.
+pub(crate) fn run(
+    testbed: &mut Testbed,
+    traffic: &Traffic,
+    duration: Duration,
+    evidence: &mut Evidence,
+) -> anyhow::Result<Value> {
+    // The last round may take the promised time twice.
+    let load = Load::start(testbed, traffic, duration + 3 * PROMISED, TIMELINE)?;
+    let (mut dice, start) = (SmallRng::seed_from_u64(traffic.seed), Instant::now());
+    let mut rounds = Vec::new();
+    while start.elapsed() < duration {
+        let harms = draw(testbed, &mut dice);
+        let hold = Duration::from_millis(dice.random_range(200..6_000));
+        let (is_hasty, pause) = (dice.random_ratio(1, 3), dice.random_range(0..2_000));
+        let mut round = Round::play(testbed, &load, harms, hold)?;
+        round.await_replicas(testbed)?;
+        // Without this wait the next harm falls on workers that are still coming back.
+        if !(is_hasty && round.is_survivable) || start.elapsed() >= duration {
+            round.await_workers(testbed)?;
+        }
+        rounds.push(round);
+        testbed.sleep(Duration::from_millis(pause))?;
+    }
+    testbed.say("reading back and checking");
+    let reports = load.finish(testbed)?;
+    evidence.add(&rounds, &reports);
+
+    let describe = |round: &Round| {
+        let waits: Option<Vec<_>> = reports.iter().map(|report| round.worst_wait(report)).collect();
+        json!({
+            "at_s": reports[0].seconds_into_load(round.first_harm.before),
+            "harms": round.harms.iter().map(Harm::to_string).collect::<Vec<_>>(),
+            "survivable": round.is_survivable,
+            "worst_wait_ms": waits.into_iter().flatten().max().map(|wait| wait.as_millis()),
+        })
+    };
+    Ok(json!({ "loads": reports, "rounds": rounds.iter().map(describe).collect::<Vec<_>>() }))
+}
+
+/// One to three faults, of which the later ones fall into the recovery from the earlier.
+fn draw(testbed: &Testbed, dice: &mut SmallRng) -> Vec<Harm> {
+    let mut harms: Vec<Harm> = Vec::new();
+    let mut after = Duration::ZERO;
+    let mut attempts = dice.random_range(1..=3);
+    while attempts > 0 || harms.is_empty() {
+        let fault = CATALOGUE.choose(dice).expect("there are faults");
+        let turn = dice.random::<u16>().into();
+        let Some(more) = fault.harms(testbed.manifest(), turn) else { continue };
+        if fault.needs_network() && !testbed.has_network() {
+            continue;
+        }
+        let more = more.into_iter().map(|harm| Harm { after: after + harm.after, ..harm });
+        let together: Vec<_> = harms.iter().cloned().chain(more).collect();
+        if Damage::of(&together, testbed.manifest()).is_fair() {
+            harms = together;
+            after += Duration::from_millis(*[0, 100, 400, 1_200].choose(dice).expect("not empty"));
+        }
+        attempts -= 1;
+    }
+    harms
+}

@@ -1,0 +1,154 @@
+//! One named fault alone, timed: the failover benchmark.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use epochwright_bench::Report;
+use serde::Serialize;
+
+use crate::catalogue::{Fault, Target};
+use crate::harm::{Damage, Harm};
+use crate::load::{Load, Traffic};
+use crate::observer::Status;
+use crate::promises::Evidence;
+use crate::round::{Comeback, PROMISED, Round, resumed};
+use crate::testbed::Testbed;
+
+/// Of load before the fault, to compare with, and after the workers are back.
+const CALM: Duration = Duration::from_secs(4);
+const TIMELINE: Duration = Duration::from_millis(100);
+/// A shorter gap between commits is not a pause.
+const PAUSE_MS: u64 = 500;
+
+/// Times are in milliseconds, and `None` is never.
+#[derive(Serialize)]
+pub(crate) struct Trial {
+    /// With the timeline, on which the next two fields lie.
+    load: Report,
+    fault_at_s: f64,
+    healed_at_s: f64,
+    fault: &'static str,
+    harms: Vec<String>,
+    /// From the fault to the first commit of a call first sent after it.
+    resumed_ms: Option<u64>,
+    /// The longest wait for a commit from the fault to the healing, and from then on.
+    longest_gap_ms: u64,
+    longest_gap_after_healing_ms: u64,
+    p99_before_ms: f64,
+    p99_during_ms: f64,
+    /// From the fault until its victim owned no partitions.
+    relieved_ms: Option<u64>,
+    /// These four are of the time from the fault to the healing.
+    views: u64,
+    evicted: Vec<String>,
+    epochs_checkpointed: u64,
+    fewest_and_most_partitions: [u32; 2],
+    /// From the healing until every worker owned partitions.
+    whole_again_ms: Option<u64>,
+    met_target: Option<bool>,
+}
+
+/// Runs one trial, under a load of its own. Each `turn` has other victims.
+pub(crate) fn run(
+    testbed: &mut Testbed,
+    traffic: &Traffic,
+    fault: &'static Fault,
+    turn: usize,
+    evidence: &mut Evidence,
+) -> anyhow::Result<Trial> {
+    let harms = fault.harms(testbed.manifest(), turn);
+    let harms = harms.filter(|harms| Damage::of(harms, testbed.manifest()).is_fair());
+    let harms =
+        harms.with_context(|| format!("{} needs --replicated or more nodes", fault.name))?;
+    let hold = Duration::from_secs(fault.seconds);
+    let load = Load::start(testbed, traffic, CALM + hold + PROMISED + CALM, TIMELINE)?;
+    testbed.sleep(CALM)?;
+    let mut round = Round::play(testbed, &load, harms, hold)?;
+    round.await_workers(testbed)?;
+    testbed.sleep(CALM)?;
+    let mut reports = load.finish(testbed)?;
+    round.await_replicas(testbed)?;
+    evidence.add(std::slice::from_ref(&round), &reports);
+
+    let mut views = testbed.observer.views_after(round.status_before.view);
+    views.retain(|(_, status)| status.view <= round.status_during.view);
+    let mut trial = Trial::measure(fault, &round, &views, reports.swap_remove(0));
+    trial.met_target = round.is_survivable.then(|| trial.meets(fault.target)).flatten();
+    Ok(trial)
+}
+
+impl Trial {
+    fn measure(
+        fault: &'static Fault,
+        round: &Round,
+        views: &[(SystemTime, Status)],
+        load: Report,
+    ) -> Self {
+        let millis = |time: Duration| time.as_millis() as u64;
+        let (began, healed) = (round.first_harm.before, round.healing.before);
+        let (before, during) = (&round.status_before, &round.status_during);
+        let victims = || round.harms.iter().flat_map(|harm| &harm.nodes);
+        let is_relieved = |status: &Status| victims().any(|v| before.lists(v) && !status.lists(v));
+        let relief = views.iter().find(|(_, status)| is_relieved(status));
+        let workers = before.workers.iter().map(|worker| worker.name.clone());
+        Self {
+            fault_at_s: load.seconds_into_load(began),
+            healed_at_s: load.seconds_into_load(healed),
+            fault: fault.name,
+            harms: round.harms.iter().map(Harm::to_string).collect(),
+            resumed_ms: resumed(&load, round.last_harm).map(millis),
+            longest_gap_ms: millis(load.longest_gap_between(began, healed)),
+            longest_gap_after_healing_ms: millis(load.longest_gap_after(healed)),
+            p99_before_ms: load.p99_ms_between(began - CALM, began),
+            p99_during_ms: load.p99_ms_between(began, healed),
+            relieved_ms: relief.and_then(|(at, _)| at.duration_since(began).ok()).map(millis),
+            views: during.view - before.view,
+            evicted: workers.filter(|w| views.iter().any(|(_, view)| !view.lists(w))).collect(),
+            epochs_checkpointed: during.checkpoint_epoch.saturating_sub(before.checkpoint_epoch),
+            fewest_and_most_partitions: during.balance(),
+            whole_again_ms: match round.comeback {
+                Comeback::Whole { after, .. } => Some(millis(after)),
+                Comeback::NotAwaited | Comeback::Never => None,
+            },
+            met_target: None,
+            load,
+        }
+    }
+
+    fn meets(&self, target: Target) -> Option<bool> {
+        let within = |time: Option<u64>, limit| time.is_some_and(|time| time <= limit);
+        let resumes = |limit| within(self.resumed_ms, limit) && self.longest_gap_ms <= limit;
+        let is_unnoticed = resumes(PAUSE_MS) && self.views == 0;
+        Some(match target {
+            Target::Resumes(seconds) => resumes(seconds * 1000),
+            Target::Relieved(seconds) => {
+                within(self.relieved_ms, seconds * 1000) && self.views == 1
+            }
+            Target::Unnoticed => is_unnoticed,
+            Target::Checkpoints => is_unnoticed && self.epochs_checkpointed > 0,
+            Target::PromisesOnly => return None,
+        })
+    }
+}
+
+impl fmt::Display for Trial {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let time = |time: Option<u64>| time.map_or("never".into(), |time| format!("{time} ms"));
+        let Self { fault, longest_gap_ms: gap, p99_before_ms, p99_during_ms, views, .. } = self;
+        let [fewest, most] = self.fewest_and_most_partitions;
+        write!(f, "{fault}: resumed in {}, longest gap {gap} ms, ", time(self.resumed_ms))?;
+        write!(f, "p99 {p99_before_ms:.0} -> {p99_during_ms:.0} ms, {views} views")?;
+        if !self.evicted.is_empty() {
+            write!(f, ", evicted {}", self.evicted.join(" "))?;
+        }
+        if let Some(relieved) = self.relieved_ms {
+            write!(f, " in {relieved} ms")?;
+        }
+        write!(f, ", {fewest}-{most} partitions each; once healed, ")?;
+        let (whole, gap) = (time(self.whole_again_ms), self.longest_gap_after_healing_ms);
+        write!(f, "whole in {whole}, longest gap {gap} ms")?;
+        self.met_target
+            .map_or(Ok(()), |met| write!(f, "; target {}", if met { "met" } else { "MISSED" }))
+    }
+}

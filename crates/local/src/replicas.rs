@@ -1,0 +1,22 @@
+//! Asking the Kafka and Ceph of a running cluster whether each replica has everything.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use crate::ceph::{Toolbox, all_caught_up};
+use crate::manifest::{Manifest, Role};
+use crate::readiness::Check;
+
+/// True of the embedded log and store, which have no replicas.
+pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
+    let option = |role, name: &str| {
+        let mut words = manifest.with_role(role).next()?.command.iter();
+        words.find(|word| *word == name).and_then(|_| words.next())
+    };
+    let log = option(Role::Log, "--peers").is_none_or(|peers| Check::kafka_in_sync(peers).holds());
+    let store = option(Role::Store, "--monitors").zip(option(Role::Store, "--tools"));
+    log && store.is_none_or(|(monitors, tools)| {
+        let monitors: Vec<SocketAddr> = monitors.split(',').flat_map(str::parse).collect();
+        Toolbox::open(tools.as_ref(), dir, &monitors).is_ok_and(|toolbox| all_caught_up(&toolbox))
+    })
+}

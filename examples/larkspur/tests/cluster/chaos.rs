@@ -1,0 +1,30 @@
+//! The `chaos` command. It exits with an error if the cluster breaks a promise.
+
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+use crate::LARKSPUR;
+
+fn chaos(options: &str) -> Value {
+    let mut command = Command::new(LARKSPUR);
+    command.args(["chaos", "--rate", "500", "--workers", "3"]).args(options.split(' '));
+    let output = command.stderr(Stdio::inherit()).output().unwrap();
+    assert!(output.status.success(), "chaos {options} failed");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+#[ignore = "slow: Kafka and Ceph, under faults for half a minute"]
+fn random_faults_break_no_promise() {
+    let line = chaos("--replicated --duration 30s --seed 1");
+    assert_ne!(line["figures"]["rounds"][0], Value::Null);
+}
+
+#[test]
+#[ignore = "slow: holds a fault for eight seconds, with load before and after"]
+fn a_trial_sees_a_frozen_worker_go_and_return() {
+    let trial = &chaos("--fault freeze-worker")["figures"]["trials"][0];
+    assert!(trial["evicted"].as_array().unwrap().contains(&"worker-0".into()), "{trial}");
+    assert!(trial["resumed_ms"].is_u64() && trial["whole_again_ms"].is_u64(), "{trial}");
+}
