@@ -153,6 +153,12 @@ fn measure(workload: &Workload, workers: u16, size: u64) {
     let mut reports = Vec::new();
     for epoch in 0..EPOCHS {
         let lines: Vec<_> = (0..size).map(|n| (workload.call)(epoch * size + n, dice)).collect();
+        if epoch % 10 == 0 {
+            for engine in &mut cluster.engines {
+                engine.checkpoint(cluster.epoch);
+                engine.release(cluster.epoch);
+            }
+        }
         let (input, mut since) = (input(&lines, ids), Instant::now());
         reports.push(cluster.run_watched(&input, |worker| {
             let took = std::mem::replace(&mut since, Instant::now()).elapsed();
