@@ -17,7 +17,9 @@ Three details came from asking what would happen to the promoter, which must nev
 
 - The first 5 µs of each turn are free. A credit takes a tenth of that, so no number of them counts.
 - The clock is wall time, because reading CPU time is a system call. A preempted worker would blame
-  whichever entity was running, so no turn counts for more than half a ration.
+  whichever entity was running. We first capped each turn at half a ration, but the promoter's owner
+  spends most of its time in the promoter: two preemptions would have shed a whole epoch's purchases.
+  Now an entity is expensive only if at least three of its turns, and a fifth of them, were slow.
 - Time goes to the entity whose code was running, not to the transaction. Otherwise a slow floor would
   use up the ration of the promoter that it credits.
 

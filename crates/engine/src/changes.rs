@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use serde_bytes::Bytes;
 
+use crate::post::append;
+
 /// The writes to one partition since its last checkpoint.
 ///
 /// To a snapshot a partition is a map from bytes to bytes. Small writes are only appended here, so
@@ -20,6 +22,13 @@ pub struct Changes {
 impl Changes {
     pub fn put(&mut self, key: &[u8], value: &[u8]) {
         self.append(key, Some(value));
+    }
+
+    /// As [`put`](Self::put), for a key that is `kind` followed by `rest`.
+    pub(crate) fn put_kind(&mut self, kind: u8, rest: &[u8], value: &[u8]) {
+        append(&mut self.appended, &(1 + rest.len(), kind));
+        self.appended.extend_from_slice(rest);
+        append(&mut self.appended, &Some(Bytes::new(value)));
     }
 
     pub fn delete(&mut self, key: &[u8]) {
@@ -52,7 +61,6 @@ impl Changes {
     }
 
     fn append(&mut self, key: &[u8], value: Option<&[u8]>) {
-        postcard::to_io(&(Bytes::new(key), value.map(Bytes::new)), &mut self.appended)
-            .expect("a vector takes any write");
+        append(&mut self.appended, &(Bytes::new(key), value.map(Bytes::new)));
     }
 }

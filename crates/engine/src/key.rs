@@ -25,11 +25,15 @@ impl EntityKey {
     pub(crate) fn new(tag: TypeTag, key: &str) -> Self {
         let mut bytes = SmallVec::from_slice(&tag);
         bytes.extend_from_slice(key.as_bytes());
-        Self { hash: xxh3_64(&bytes), bytes }
+        Self { hash: Self::hash_of(&bytes), bytes }
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
-        Self { hash: xxh3_64(bytes), bytes: SmallVec::from_slice(bytes) }
+        Self { hash: Self::hash_of(bytes), bytes: SmallVec::from_slice(bytes) }
+    }
+
+    pub(crate) fn hash_of(bytes: &[u8]) -> u64 {
+        xxh3_64(bytes)
     }
 
     pub(crate) fn hash(&self) -> u64 {
@@ -63,6 +67,10 @@ impl<V> Default for KeyMap<V> {
 }
 
 impl<V> KeyMap<V> {
+    pub(crate) fn with_capacity(capacity: usize) -> Self {
+        Self { entries: Vec::with_capacity(capacity), index: HashTable::with_capacity(capacity) }
+    }
+
     pub(crate) fn find(&self, key: &EntityKey) -> Option<usize> {
         if self.entries.len() <= SCANNED {
             return self.entries.iter().position(|(known, _)| known == key);

@@ -48,7 +48,7 @@ struct Erratic(RefCell<(Dice, Duration)>);
 impl Monitor for Erratic {
     fn elapsed(&self) -> Duration {
         let (dice, now) = &mut *self.0.borrow_mut();
-        *now += Duration::from_millis(if dice.below(16) == 0 { dice.below(100) } else { 0 });
+        *now += Duration::from_millis(if dice.below(3) == 0 { dice.below(100) } else { 0 });
         *now
     }
 }

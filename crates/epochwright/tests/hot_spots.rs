@@ -79,6 +79,11 @@ impl Node {
         self.mix(0)
     }
 
+    /// As if its worker were preempted.
+    pub fn stall(&mut self) {
+        CLOCK.set(CLOCK.get() + Duration::from_millis(20));
+    }
+
     pub fn delegate(&self, to: &str) -> Result<u64> {
         self.entity::<Node>(to).toil()
     }
@@ -269,6 +274,19 @@ fn an_overloaded_entity_gets_its_ration_and_sheds_the_rest() {
         assert!((2_000..3_900).contains(&shed), "{function}: {shed}");
         assert!(cluster.engines.epoch <= 40 + 129);
     }
+}
+
+#[test]
+fn a_cheap_hot_entity_is_not_blamed_for_preemption() {
+    let mut cluster = Cluster::new();
+    for n in 0..5_000 {
+        match n % 100 {
+            0 => cluster.send("promoter", "stall", "{}"),
+            _ => cluster.send("promoter", "add", r#"{"amount":1}"#),
+        };
+    }
+    cluster.epoch();
+    assert!(cluster.replies.values().filter(|(outcome, _)| outcome.is_ok()).count() == 5_000);
 }
 
 #[test]

@@ -94,7 +94,7 @@ enum Phase {
 impl Commit {
     /// Takes the transactions whose roots this worker owns, and runs them for the first time.
     pub(crate) fn start(parcels: &[Bytes], context: &mut Context) -> Self {
-        let mut repair = Repair::new(parcels);
+        let mut repair = Repair::new(parcels, context.state);
         repair.step(&[], Self::stage(0, context), context);
         Self { phase: Phase::Repair { repair, steps: 1 }, entities: KeyMap::default() }
     }

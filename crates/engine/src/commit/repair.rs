@@ -17,7 +17,11 @@ use crate::key::{EntityKey, KeyMap};
 use crate::post::messages;
 use crate::row::Row;
 use crate::run::{Manner, Refusal, Run, Trace, Verdict};
+use crate::state::State;
 use crate::transaction::{Handle, Order, PackedTransaction, Route, Transaction};
+
+/// How many entities a transaction touches, as a guess at how much room to reserve.
+const USUAL_VISITS: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -68,11 +72,16 @@ pub(super) struct Repair {
 }
 
 impl Repair {
-    pub(super) fn new(parcels: &[Bytes]) -> Self {
+    pub(super) fn new(parcels: &[Bytes], state: &State) -> Self {
         let mut arrivals: Vec<PackedTransaction> =
             messages(parcels).map(|(_, packed)| packed).collect();
         arrivals.sort_unstable_by_key(|packed| packed.identity.order);
-        let mut repair = Self { attempts: Vec::with_capacity(arrivals.len()), ..Self::default() };
+        state.warm(&Vec::from_iter(arrivals.iter().map(|packed| EntityKey::hash_of(packed.root))));
+        let mut repair = Self {
+            attempts: Vec::with_capacity(arrivals.len()),
+            timelines: Timelines::with_capacity(arrivals.len() * USUAL_VISITS),
+            ..Self::default()
+        };
         for (index, packed) in (0..).zip(arrivals) {
             let runs = packed.route == Route::Ordinary && !packed.suspect;
             repair.attempts.push(Attempt {
@@ -186,6 +195,8 @@ impl Repair {
                 }
             }
         }
+        let hashes = visits.iter().map(|(_, key, _)| EntityKey::hash_of(key));
+        context.state.warm(&Vec::from_iter(hashes));
         // The sort is stable, because a transaction may have run twice in one step.
         visits.sort_by_key(|(order, ..)| *order);
         for (order, key, visit) in visits {

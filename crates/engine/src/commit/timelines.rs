@@ -75,6 +75,11 @@ struct Place {
 }
 
 impl Timelines {
+    pub(super) fn with_capacity(visits: usize) -> Self {
+        let (timelines, agenda) = (KeyMap::with_capacity(visits), BinaryHeap::new());
+        Self { timelines, visits: Vec::with_capacity(visits), agenda }
+    }
+
     pub(super) fn base(&mut self, key: &EntityKey, state: &State) -> &Row {
         let timeline = self.open(key, state);
         &self.timelines[timeline].base

@@ -7,20 +7,27 @@ use std::time::Duration;
 
 use crate::key::{EntityKey, KeyMap};
 
-/// So much of each turn is free, because cheap calls are limited at the gateway however many they are.
+/// Shorter turns are free, because cheap calls are limited at the gateway however many they are.
 const FREE: Duration = Duration::from_micros(5);
 const RATION: Duration = Duration::from_millis(6);
-/// No single turn uses up a ration, because it may have been long only through preemption.
-const LONGEST_CHARGE: Duration = Duration::from_millis(3);
 /// How much work may wait for one entity on one worker.
 const BACKLOG: Duration = Duration::from_millis(250);
 
+/// Opened by an entity's first slow turn.
 #[derive(Default)]
 struct Account {
-    charged: Duration,
     spent: Duration,
-    turns: u32,
+    slow_turns: u32,
+    free_turns: u32,
     waiting: u32,
+}
+
+impl Account {
+    fn is_exhausted(&self) -> bool {
+        // Any turn may be slow through preemption, and those of a hot entity are the likeliest.
+        let is_expensive = self.slow_turns >= 3 && self.slow_turns * 4 > self.free_turns;
+        is_expensive && self.spent > RATION
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -37,22 +44,23 @@ impl Rations {
     pub(super) fn charge(&mut self, key: &EntityKey, turn: Duration) {
         if turn > FREE {
             let at = self.0.find_or_push(key, Account::default);
-            self.0[at].charged += (turn - FREE).min(LONGEST_CHARGE);
-            self.0[at].spent += turn;
-            self.0[at].turns += 1;
+            self.0[at].spent += turn - FREE;
+            self.0[at].slow_turns += 1;
+        } else if let Some(at) = self.0.find(key) {
+            self.0[at].free_turns += 1;
         }
     }
 
     pub(crate) fn is_exhausted(&self, key: &EntityKey) -> bool {
-        self.0.get(key).is_some_and(|account| account.charged > RATION)
+        self.0.get(key).is_some_and(Account::is_exhausted)
     }
 
     /// Turns a newcomer away if the entity has had its ration.
     pub(crate) fn refuse(&mut self, key: &EntityKey) -> Option<Refusal> {
-        let at = self.0.find(key).filter(|&at| self.0[at].charged > RATION)?;
+        let at = self.0.find(key).filter(|&at| self.0[at].is_exhausted())?;
         let account = &mut self.0[at];
+        let backlog = account.spent / account.slow_turns * account.waiting;
         account.waiting += 1;
-        let backlog = account.spent / account.turns * (account.waiting - 1);
         Some(if backlog > BACKLOG { Refusal::Shed } else { Refusal::Wait })
     }
 }

@@ -43,22 +43,31 @@ impl Entities {
         self.table.find(key.hash(), |entity| entity.is(key)).map(Entity::row).unwrap_or_default()
     }
 
+    /// The memory of the entity with this hash, found without reading that memory.
+    pub(super) fn locate(&self, hash: u64) -> Option<&[u8]> {
+        self.table.find(hash, |entity| entity.hash == hash).map(|entity| &*entity.bytes)
+    }
+
     /// Returns whether this is the entity's first write in `generation`.
     pub(super) fn write(&mut self, key: &EntityKey, row: &Row, generation: u32) -> bool {
         use hashbrown::hash_table::Entry;
 
         let entry = self.table.entry(key.hash(), |entity| entity.is(key), |entity| entity.hash);
         let first = !matches!(&entry, Entry::Occupied(old) if old.get().generation == generation);
-        if *row != Row::default() {
-            entry.insert(Entity {
-                hash: key.hash(),
-                bytes: [key.bytes(), &row.small].concat().into(),
-                large: row.large.clone(),
-                key_length: key.bytes().len() as u16,
-                generation,
-            });
-        } else if let Entry::Occupied(old) = entry {
-            old.remove();
+        let (key_length, large) = (key.bytes().len(), row.large.clone());
+        match entry {
+            Entry::Occupied(old) if *row == Row::default() => drop(old.remove()),
+            Entry::Vacant(_) if *row == Row::default() => {}
+            Entry::Occupied(old) if old.get().bytes.len() == key_length + row.small.len() => {
+                let entity = old.into_mut();
+                entity.bytes[key_length..].copy_from_slice(&row.small);
+                (entity.large, entity.generation) = (large, generation);
+            }
+            entry => {
+                let bytes = [key.bytes(), &row.small].concat().into();
+                let (hash, key_length) = (key.hash(), key_length as u16);
+                entry.insert(Entity { hash, bytes, large, key_length, generation });
+            }
         }
         first
     }

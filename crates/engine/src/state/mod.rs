@@ -70,6 +70,14 @@ impl State {
         self.partition(key.hash()).read(key)
     }
 
+    /// Pulls the entities with these hashes into the processor's cache. Finding one takes three
+    /// dependent reads of memory; in loops this short, those of many entities overlap.
+    pub(crate) fn warm(&self, hashes: &[u64]) {
+        let found: Vec<_> = hashes.iter().map(|&hash| self.partition(hash).locate(hash)).collect();
+        let ends = found.into_iter().flatten().map(|bytes| bytes[0] ^ bytes[bytes.len() - 1]);
+        std::hint::black_box(ends.fold(0, u8::wrapping_add));
+    }
+
     /// Writes an entity if it has changed, and returns its share of the epoch's digest.
     pub(crate) fn write(&mut self, key: &EntityKey, old: &Row, new: &Row) -> u64 {
         if new.small == old.small && new.large_changes(old).next().is_none() {

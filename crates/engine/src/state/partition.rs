@@ -101,6 +101,10 @@ impl Partition {
         self.entities.read(key)
     }
 
+    pub(super) fn locate(&self, hash: u64) -> Option<&[u8]> {
+        self.entities.locate(hash)
+    }
+
     pub(crate) fn write(&mut self, key: &EntityKey, old: &Row, new: &Row) {
         let undo = self.undo.back_mut().expect("an installed partition");
         if self.entities.write(key, new, self.generation) {
@@ -114,7 +118,7 @@ impl Partition {
                 .sum::<usize>();
         }
         if new.small != old.small {
-            self.changes.put(&snapshot_key(ENTITY, key.bytes()), &new.small);
+            self.changes.put_kind(ENTITY, key.bytes(), &new.small);
         }
         for (field, value) in new.large_changes(old) {
             let key = [&[FIELD], key.bytes(), &field.0.to_le_bytes()].concat();
@@ -128,7 +132,7 @@ impl Partition {
 
     pub(crate) fn record_reply(&mut self, hash: u64, id: &[u8], reply: &[u8]) {
         self.replies.insert(hash, id, reply);
-        self.changes.put(&snapshot_key(REPLY, id), reply);
+        self.changes.put_kind(REPLY, id, reply);
     }
 
     pub(crate) fn checkpoint(&mut self, epoch: Epoch) -> Changes {
@@ -188,10 +192,4 @@ impl Partition {
     fn encode_carried(&self) -> Vec<u8> {
         postcard::to_stdvec(&self.carried).expect("a vector takes any write")
     }
-}
-
-fn snapshot_key(kind: u8, rest: &[u8]) -> SmallVec<[u8; 64]> {
-    let mut key = SmallVec::from_slice(&[kind]);
-    key.extend_from_slice(rest);
-    key
 }
