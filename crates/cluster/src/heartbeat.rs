@@ -47,7 +47,7 @@ pub struct Testimony {
 pub struct Vitals {
     pub reaches_log: bool,
     pub reaches_store: bool,
-    /// The engine had work, and spent most of that time waiting for a processor.
+    /// The engine spent most of its working time waiting for a processor, or most timers were late.
     pub starved: bool,
     /// CPU time over wall time in its recent sprints: the same short loop on every worker.
     pub sprint_share: Option<f32>,

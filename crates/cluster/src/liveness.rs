@@ -15,6 +15,8 @@ const RECENT: Duration = Duration::from_millis(1500);
 const RECENT_SPRINTS: Duration = Duration::from_secs(3);
 /// An engine with less work than this in [`RECENT`] holds nobody up.
 const LEAST_WORK: Duration = Duration::from_millis(150);
+/// Timers on an idle machine are a millisecond or two late.
+const LATE: Duration = Duration::from_millis(3);
 /// Below this share of a processor, a worker may be starved.
 pub(crate) const LOW_SHARE: f32 = 0.35;
 
@@ -72,6 +74,7 @@ pub struct Liveness {
     reached: BTreeMap<Service, Duration>,
     work: Samples<Effort>,
     sprints: Samples<Effort>,
+    oversleeps: Samples<Duration>,
     coordinator_round_trips: Samples<Duration>,
 }
 
@@ -85,6 +88,7 @@ impl Liveness {
             reached: BTreeMap::new(),
             work: Samples::spanning(RECENT),
             sprints: Samples::spanning(RECENT_SPRINTS),
+            oversleeps: Samples::spanning(RECENT),
             coordinator_round_trips: Samples::spanning(RECENT),
         }
     }
@@ -149,17 +153,21 @@ impl Liveness {
         self.sprints.push(self.clock.read(now), effort);
     }
 
+    /// A timer of random length fired this late.
+    pub fn overslept(&mut self, now: Duration, by: Duration) {
+        self.oversleeps.push(self.clock.read(now), by);
+    }
+
     pub fn heartbeat(&mut self, now: Duration, condition: Condition) -> Heartbeat {
         let now = self.clock.read(now);
         self.beat += 1;
         let reaches = |service: Service| {
             self.reached.get(&service).is_some_and(|at| now - *at <= 3 * service.probe_interval())
         };
-        let work = self.work.total(now);
         let vitals = Vitals {
             reaches_log: reaches(Service::Log),
             reaches_store: reaches(Service::Store),
-            starved: work.wall >= LEAST_WORK && work.share().is_some_and(|share| share < LOW_SHARE),
+            starved: self.is_starved(now),
             sprint_share: self.sprints.total(now).share(),
             round_trip: self.coordinator_round_trips.recent(now).min(),
         };
@@ -172,6 +180,14 @@ impl Liveness {
         });
         let (member, beat) = (self.me.clone(), self.beat);
         Heartbeat { member, beat, condition, vitals, peers: peers.collect() }
+    }
+
+    /// Light work fits into short turns on a processor, so only the timers show the waits between.
+    fn is_starved(&self, now: Duration) -> bool {
+        let work = self.work.total(now);
+        let late = self.oversleeps.recent(now).filter(|by| *by > LATE).count();
+        (work.wall >= LEAST_WORK && work.share().is_some_and(|share| share < LOW_SHARE))
+            || 2 * late > self.oversleeps.recent(now).count()
     }
 }
 

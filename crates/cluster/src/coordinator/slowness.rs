@@ -7,7 +7,7 @@
 //! - Lag: how long it takes to answer a ping, on a thread that does little else. This finds a slow
 //!   network, and a process that is stopped or throttled for most of the time.
 //! - Sprint: its share of a processor while it spins briefly. Workers sprint only when one of them
-//!   reports a starved engine. That report alone would not do, because a crowded machine's scheduler
+//!   reports being starved. That report alone would not do, because a crowded machine's scheduler
 //!   favours threads that sleep often, and so starves exactly the worker that has the hot key.
 
 use std::time::Duration;

@@ -217,6 +217,13 @@ fn nobody_is_evicted_while_nobody_could_load_its_partitions() {
 }
 
 #[test]
+fn a_worker_with_little_work_and_short_turns_on_a_processor_is_slow() {
+    let mut rig = Rig::running(4);
+    (rig.workers[0].oversleep, rig.workers[0].sprint_share) = (Duration::from_millis(5), 0.1);
+    assert_eq!((rig.run(6000), rig.members()), (1, vec![1, 2, 3]));
+}
+
+#[test]
 fn a_hot_key_on_a_crowded_machine_with_a_slow_network_evicts_nobody() {
     let mut rig = Rig::running(4);
     for worker in &mut rig.workers {

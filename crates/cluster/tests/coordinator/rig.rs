@@ -25,6 +25,7 @@ pub(crate) struct Worker {
     beat: u64,
     dead: bool,
     pub(crate) delay: Duration,
+    pub(crate) oversleep: Duration,
     pub(crate) engine_share: f64,
     pub(crate) sprint_share: f64,
     pub(crate) stuck: Option<Activity>,
@@ -83,6 +84,7 @@ impl Rig {
             beat: 0,
             dead: false,
             delay: Duration::ZERO,
+            oversleep: Duration::ZERO,
             engine_share: 1.0,
             sprint_share: 1.0,
             stuck: None,
@@ -168,6 +170,7 @@ impl Rig {
         if activity == Activity::Spare || self.coordinators[0].0.wants_sprints() {
             worker.liveness.sprinted(now, effort(worker.sprint_share));
         }
+        worker.liveness.overslept(now, worker.oversleep);
         worker.liveness.coordinator_answered(now, Duration::from_millis(1) + worker.delay);
         let condition = Condition { view: worker.view, activity, ..Condition::default() };
         let heartbeat = worker.liveness.heartbeat(now, condition);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::{SinkExt, StreamExt};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 /// TCP backs off for up to minutes during a cut. A new connection notices its end at once.
@@ -44,9 +44,9 @@ impl Line {
     }
 
     /// Waits, but not once the other end has closed the connection.
-    pub(super) async fn rest(&mut self, time: Duration) {
-        let Some(frames) = &mut self.frames else { return sleep(time).await };
-        if timeout(time, frames.next()).await.is_ok() {
+    pub(super) async fn rest(&mut self, until: Instant) {
+        let Some(frames) = &mut self.frames else { return sleep_until(until).await };
+        if timeout_at(until, frames.next()).await.is_ok() {
             self.frames = None;
             // A dying process closes its sockets one by one, and its listener may be the last.
             sleep(Duration::from_millis(5)).await;

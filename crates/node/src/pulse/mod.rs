@@ -222,7 +222,9 @@ impl Shared {
                 self.news.notify_one();
             }
             // At a fixed interval, pings could fall in step with the time slices of a throttled peer.
-            line.rest(Heartbeat::INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+            let until = Instant::now() + Heartbeat::INTERVAL.mul_f64(rand::random_range(0.5..1.5));
+            line.rest(until).await;
+            self.liveness.lock().overslept(self.started.elapsed(), until.elapsed());
         }
     }
 

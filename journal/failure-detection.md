@@ -1,0 +1,70 @@
+# Finding failed and slow workers
+
+Workers move in lockstep, so one that is dead, cut off or slow stops them all. Commits must resume
+2 s after a kill and 3 s after a freeze, load and replay included. A wrong eviction cannot give a
+wrong answer, since the control log fences it, but it costs everyone a rollback and a replay.
+
+## Witnesses, not a timeout
+
+A timeout at the coordinator was not built, because it measures the wrong links. It misses a cut
+between two workers, a coordinator that is cut off evicts everyone, and two coordinators that hear
+different workers undo each other's views.
+
+So workers ping the peers that they exchange frames with, on a thread and connections of their own,
+and tell every coordinator what they hear. A coordinator evicts the ends of broken links.
+
+- A kill is a heartbeat connection that closed, and a peer whose connection is refused.
+- Anything else is 900 ms of silence on a link. Silence is timed by a clock that stops while its
+  owner is paused, so whoever wakes from a freeze accuses nobody.
+- A change that drops most of the view waits 600 ms longer, so the larger side of a split wins.
+- A coordinator that hears no member founds a new view only after 3 s without a cut in the log, or
+  when all the old addresses refuse. This is why an idle cluster still appends cuts.
+- An evicted worker returns once it reaches every member, the log and the store. If it is evicted
+  again within 10 s, its next wait doubles, from 1 s up to 32 s.
+- Nobody is evicted while no worker reaches the store, since nobody could load the partitions.
+
+## Slow is not busy
+
+The first idea was the engine thread's CPU time over its wall time, against the other workers'. We
+tried the measure alone, on one core shared with five spinning processes. A thread that worked in
+bursts of 0.2 ms got a share of 0.86, and one that worked in bursts of 40 ms got 0.16. On a crowded
+machine that rule would evict whoever has the hot key, and then whoever inherits it.
+
+So a low share only asks every worker for a *sprint*, the same 40 ms loop once a second, and the
+sprints are compared. A slow network shows in ping times, also compared. Either must last for 3 s.
+
+Real processes showed two holes in the first version:
+
+- A worker stopped for 450 ms in every 500 was not evicted in 15 s. Its heartbeat went stale in
+  every cycle, which restarted the 3 s. Ping times now count whether or not it is heard.
+- One stopped for 9 ms in every 10 was evicted after 8.6 s in one run, and not within 15 s in
+  another. Light work seems to fit into its 1 ms turns, which leaves its share looking fine. Late
+  timers now ask for sprints too.
+
+## Measured
+
+Eight workers, embedded log, folder store, little state, up to 10,000 deposits a second. The 32
+cores were shared with compilers (load average 70 to 100), so these are rough. They come from four
+runs, before and after the two fixes; the slow rows are single trials after the fix they needed.
+
+| fault | new view after | first commit of a later call | back in, once well |
+|---|---|---|---|
+| kill, 7 times | 0.06–0.08 s | 0.15–0.47 s | 0.5–0.8 s |
+| freeze, 7 times | 0.9–1.3 s | 1.05–1.85 s | 1.4–1.6 s |
+| stopped 90% of every 10 ms | 4.4 s | | 4.4 s |
+| of every 20 ms | 6.4 s | | 3.3 s |
+| of every 100 ms | 4.2 s | | 4.1 s |
+| of every 500 ms | 3.6 s | | 4.0 s |
+| of every second | 1.0 s | | 4.4 s |
+| a cgroup with a tenth of a core | 4.2 s | | 4.0 s |
+
+Each slow worker stayed out for the further 10 s that it was kept slow. The whole cluster on two
+cores, with twelve spinning processes beside it, made no new view in 45 s.
+
+Cuts, splits and added delay are tested in simulated time, in `crates/cluster/tests/coordinator`.
+
+## What it does not find
+
+- A path that passes pings and drops large frames. It looks the same as one long step.
+- A slow majority, which is taken for a slow cluster.
+- That a worker is meant to be far away: 20 ms beyond four times the usual round trip is slow.
