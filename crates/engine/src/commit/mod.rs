@@ -48,6 +48,8 @@ const DRAIN_STEPS: u32 = 6;
 
 /// The most epochs that a transaction waits behind others before it is shed.
 const MOST_EPOCHS_WAITING: u32 = 128;
+/// Longer than a full backlog takes to clear, at one ration an epoch.
+const EPOCHS_BEFORE_RESCUE: u32 = 48;
 
 #[derive(Serialize, Deserialize)]
 enum Message<'a> {

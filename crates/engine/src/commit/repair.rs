@@ -10,7 +10,7 @@ use std::collections::BinaryHeap;
 use bytes::Bytes;
 
 use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
-use super::{Copies, MOST_EPOCHS_WAITING, Message, Settled, copies, wire};
+use super::{Copies, EPOCHS_BEFORE_RESCUE, MOST_EPOCHS_WAITING, Message, Settled, copies, wire};
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
@@ -147,6 +147,7 @@ impl Repair {
     ) -> (KeyMap<Settled>, Vec<(Transaction, Run)>) {
         let (end, mut withdrawn) = (unsettled.unwrap_or(Order::MAX), Vec::new());
         context.endings.reserve(self.attempts.len());
+        let mut has_rescued = false;
         for Attempt { transaction, status, run, .. } in self.attempts {
             let identity = transaction.identity;
             let ending = match status {
@@ -157,6 +158,12 @@ impl Repair {
                 Status::Running | Status::Withdrawn => {
                     withdrawn.push((transaction, run));
                     continue;
+                }
+                // A ration can go to runs that are turned away elsewhere, so that nobody finishes.
+                // The serial phase has no rations, and takes each worker's oldest.
+                Status::Refused(_) if identity.age() >= EPOCHS_BEFORE_RESCUE && !has_rescued => {
+                    has_rescued = true;
+                    Ending::Carried(Route::Serial)
                 }
                 Status::Refused(Refusal::Wait) if identity.age() < MOST_EPOCHS_WAITING => {
                     Ending::Carried(Route::Ordinary)
