@@ -23,6 +23,10 @@ Three details came from asking what would happen to the promoter, which must nev
 - Time goes to the entity whose code was running, not to the transaction. Otherwise a slow floor would
   use up the ration of the promoter that it credits.
 
+The [simulator](simulator.md) found that rations alone can stop all progress: a run spends one
+entity's ration and is then turned away at another. So in each epoch, each worker sends its oldest
+transaction that has waited 48 epochs to the serial phase, which has no rations.
+
 ## What it leaves
 
 A function is never interrupted. One that takes 100 ms makes its epoch take at least that.

@@ -229,10 +229,11 @@ impl Requests {
                     admitted.waiters.iter().for_each(|waiter| self.replies.repeat(*waiter, &reply));
                 }
                 Fate::Shed => {
-                    admitted
-                        .waiters
-                        .iter()
-                        .for_each(|waiter| self.replies.send(*waiter, &Answer::Shed));
+                    for waiter in admitted.waiters {
+                        let answer =
+                            waiter.fingerprint.map_or(Answer::Unfinished, |_| Answer::Shed);
+                        self.replies.send(waiter, &answer);
+                    }
                 }
                 Fate::Carried(route) => {
                     admitted.route = route;

@@ -14,7 +14,7 @@ pub(super) struct Erratic {
 
 impl Erratic {
     pub(super) fn new(mut dice: Dice) -> Self {
-        let longest_tick_micros = [2, 100, 10_000][dice.below(3) as usize];
+        let longest_tick_micros = [2, 100, 10_000, 300_000][dice.below(4) as usize];
         Self { dice: dice.into(), longest_tick_micros, elapsed: Cell::default() }
     }
 }
