@@ -1,0 +1,58 @@
+# The simulator
+
+A fault test on real processes takes seconds, and a failure seldom repeats. The protocol's worst
+moments, such as an append that lands after its view has ended, last milliseconds. So `crates/sim`
+runs whole clusters in one thread from a seed, and holds every reply against the contract.
+
+    cargo run --release -p epochwright-sim -- run --seeds 10000
+    cargo run --release -p epochwright-sim -- trace 631
+    cargo xtask mutants
+
+## Choices
+
+- **Simulate at the state machines, not at the sockets.** A simulated network under the real
+  processes would cover their wiring too, but the engine has a thread of its own, and Kafka's client
+  is C. We did not try it. The price is that the processes and the gateway are not covered.
+- **A reply is judged as it leaves a worker**, whether or not anyone hears it.
+- **Bounds are often tiny**, and each seed uses only some kinds of fault, so that they pile up. One
+  fault is a view with no reason, since no answer may depend on a coordinator being right.
+- **The engine's clock is erratic**, so that calls are carried and shed.
+- **It counts what it reached**, and the 2,000-seed test fails if rare paths stop being reached.
+
+10,000 seeds took 16 s, or 23 ms of CPU each, on 32 cores shared with other load. They made 118,009
+faults, 48,213 views, 103,808 recoveries with a replay and 214,779 compactions, and all passed.
+
+## What it found
+
+The first 23,000 seeds, under Aria's commit rule, found nothing. With repair and the erratic clock:
+
+1. **Rations could stop all progress** (11 of 4,326 seeds). With slow enough functions, the same
+   calls were carried, shed and sent again for a minute. A run can spend one entity's ration and
+   then be turned away at another, so nothing promised that anyone finishes. See [rations](rations.md).
+2. **A lookup could be answered `Shed`** (10 of 1,425), if it arrived in the epoch that shed its call.
+   That answer is for calls. It now gets `Unfinished`.
+
+## Would it find a bug?
+
+`cargo xtask mutants` plants each of these in a copy of the sources, and runs seeds from 0.
+
+| planted bug | seed | how it showed |
+|---|---|---|
+| replies leave before their cut counts | 3 | two different final replies |
+| an evicted worker deletes newer views' snapshots | 1 | checkpoint cannot be restored |
+| an evicted worker's cut counts | 41 | assertion |
+| a cut counts without naming the one before | 0 | time ran backwards |
+| a late proposal counts as a view | 55 | calls resumed too late |
+| a restarted worker carries on in the old view | 0 | assertion |
+| a checkpoint is announced before all of it is stored | 4 | a worker halted |
+| the input is trimmed past the checkpoint | 154 | a worker halted |
+| survivors do not roll back | 2 | assertion |
+| clean-up deletes a running compaction's output | 0 | checkpoint cannot be restored |
+| a partial merge forgets deletions | 4 | a replay diverged |
+| a failed append is never repeated | 1 | no progress |
+| only the last step is sent again on a new link | 2 | no progress |
+| an epoch's time follows a clock that jumps back | 2 | time ran backwards |
+
+One more survived 2,000 seeds and was dropped: survivors keeping their partitions although they had
+missed a checkpoint. By our reading it is no bug. A checkpoint needs every member, and a worker that
+leaves the view drops all that it holds, so the case cannot arise.
