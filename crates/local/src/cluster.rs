@@ -72,7 +72,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// The manifest as it was when the cluster last started. [`Manifest::read`] has newer pids.
+    /// The manifest as it was when the cluster last started, or was [`reread`](Self::reread).
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
     }
@@ -90,6 +90,23 @@ impl Cluster {
     /// Whether every replica of the log and the store is up, and has all the data.
     pub fn replicas_caught_up(&self) -> bool {
         replicas::caught_up(&self.manifest, &self.dir)
+    }
+
+    /// Starts `scale`. Once it has ended, [`reread`](Self::reread) learns of the new nodes.
+    pub fn scale(&self, workers: u16) -> anyhow::Result<Child> {
+        let mut command = Command::new(&self.program);
+        command.args(["scale", "--workers", &workers.to_string(), "--dir"]).arg(&self.dir);
+        Ok(command.spawn()?)
+    }
+
+    pub fn reread(&mut self) -> anyhow::Result<&Manifest> {
+        self.manifest = Manifest::read(&self.dir)?.context("the cluster is not running")?;
+        Ok(&self.manifest)
+    }
+
+    /// Sends a node SIGTERM.
+    pub fn terminate(&self, name: &str) -> anyhow::Result<()> {
+        self.signal(name, Signal::SIGTERM)
     }
 
     /// Kills a node with SIGKILL, and waits until it is gone.

@@ -2,7 +2,8 @@
 //!
 //! [`up`] turns a folder and a few options into a plan, which gives every node a name, an address
 //! and a command line. A supervisor runs those commands and restarts the ones that die. Once calls
-//! can commit, the [`Manifest`] is published as `cluster.json`.
+//! can commit, the [`Manifest`] is published as `cluster.json`. From then on [`scale`], or the load,
+//! may change the number of workers.
 //!
 //! Invariants:
 //! - A node is nothing but its command line. Whoever runs it, from anywhere, gets the same node,
@@ -24,9 +25,12 @@ mod plan;
 mod ports;
 mod readiness;
 mod replicas;
+pub mod scale;
+mod size;
 mod supervisor;
 pub mod tools;
 pub mod up;
+mod workforce;
 
 pub use census::redirect_output;
 pub use cluster::Cluster;

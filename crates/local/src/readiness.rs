@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use rdkafka::config::{ClientConfig, RDKafkaLogLevel};
 use rdkafka::producer::{BaseProducer, Producer};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -16,9 +15,29 @@ pub(crate) struct Check {
     probe: Box<dyn Fn() -> bool>,
 }
 
+/// What a gateway says at `/v1/status`.
 #[derive(Deserialize)]
-struct Status {
-    workers: Vec<IgnoredAny>,
+pub(crate) struct Status {
+    pub epoch: u64,
+    pub partitions: usize,
+    #[serde(default)]
+    pub busy_workers: f64,
+    pub workers: Vec<Owner>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Owner {
+    name: String,
+}
+
+impl Status {
+    pub(crate) fn of(gateway: &str) -> Option<Self> {
+        serde_json::from_str(&get(&format!("{gateway}/v1/status"))?).ok()
+    }
+
+    pub(crate) fn has_worker(&self, name: &str) -> bool {
+        self.workers.iter().any(|worker| worker.name == name)
+    }
 }
 
 impl Check {
@@ -33,10 +52,9 @@ impl Check {
 
     /// The gateway at `url` sees `count` workers owning partitions.
     pub(crate) fn workers(url: &str, count: usize) -> Self {
-        let url = format!("{url}/v1/status");
+        let url = url.to_owned();
         Self::new(format!("{count} workers to own partitions"), move || {
-            let status = get(&url).and_then(|body| serde_json::from_str::<Status>(&body).ok());
-            status.is_some_and(|status| status.workers.len() == count)
+            Status::of(&url).is_some_and(|status| status.workers.len() == count)
         })
     }
 

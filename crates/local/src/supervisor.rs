@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
 use tracing::{info, warn};
 
-use crate::manifest::Process;
+use crate::manifest::{Process, Role};
 use crate::{census, folder};
 
 const FIRST_DELAY: Duration = Duration::from_millis(100);
@@ -35,6 +36,18 @@ struct Node {
     process: Process,
     state: State,
     early_deaths: u32,
+    duty: Duty,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duty {
+    Serving,
+    /// Told to stop, and handing its partitions over.
+    Leaving,
+    /// Its name and its ports are free for the next worker.
+    Gone,
+    /// Left dead, and since replaced. It serves again if someone brings it back.
+    WrittenOff,
 }
 
 enum State {
@@ -64,7 +77,7 @@ impl Supervisor {
         let child = process.spawn()?;
         process.pid = child.id();
         let state = State::Child { child, since: Instant::now() };
-        self.nodes.push(Node { process, state, early_deaths: 0 });
+        self.nodes.push(Node { process, state, early_deaths: 0, duty: Duty::Serving });
         Ok(())
     }
 
@@ -82,12 +95,56 @@ impl Supervisor {
     }
 
     pub(crate) fn processes(&self) -> Vec<Process> {
-        self.nodes.iter().map(|node| node.process.clone()).collect()
+        let listed = |node: &&Node| matches!(node.duty, Duty::Serving | Duty::Leaving);
+        self.nodes.iter().filter(listed).map(|node| node.process.clone()).collect()
+    }
+
+    /// The names of the workers that are meant to stay, oldest first.
+    pub(crate) fn workers(&self, dead_too: bool) -> Vec<String> {
+        let counts = |node: &&Node| node.is_serving_worker() && (dead_too || !node.is_dead());
+        self.nodes.iter().filter(counts).map(|node| node.process.name.clone()).collect()
+    }
+
+    /// Tells a worker to hand its partitions over and stop, even if it is frozen.
+    pub(crate) fn dismiss(&mut self, name: &str) {
+        for node in self.nodes.iter_mut().filter(|node| node.process.name == name) {
+            node.look_now(false);
+            node.duty = Duty::Leaving;
+            node.signal(Signal::SIGTERM);
+            node.signal(Signal::SIGCONT);
+        }
+    }
+
+    pub(crate) fn is_anyone_leaving(&self) -> bool {
+        self.nodes.iter().any(|node| node.duty == Duty::Leaving)
+    }
+
+    /// Starts a worker that was dismissed, if there is one.
+    pub(crate) fn recall_worker(&mut self) -> bool {
+        let Some(node) = self.nodes.iter_mut().find(|node| node.duty == Duty::Gone) else {
+            return false;
+        };
+        node.duty = Duty::Serving;
+        node.look_now(true);
+        true
+    }
+
+    pub(crate) fn write_off_dead_workers(&mut self) {
+        for node in &mut self.nodes {
+            node.look_now(false);
+            if node.is_serving_worker() && node.is_dead() {
+                node.duty = Duty::WrittenOff;
+            }
+        }
     }
 }
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
+        // On SIGTERM they would wait for someone to take their partitions.
+        for node in self.nodes.iter_mut().filter(|node| node.process.role == Role::Worker) {
+            node.signal(Signal::SIGKILL);
+        }
         if let Err(error) = census::terminate(&self.logs, GRACE) {
             warn!("{error:#}");
             return;
@@ -101,7 +158,52 @@ impl Drop for Supervisor {
 }
 
 impl Node {
+    fn is_serving_worker(&self) -> bool {
+        self.process.role == Role::Worker && self.duty == Duty::Serving
+    }
+
+    fn is_dead(&self) -> bool {
+        matches!(self.state, State::Dead { .. })
+    }
+
+    /// Once a process has gone, its pid may be a stranger's.
+    fn is_running(&mut self) -> bool {
+        match &mut self.state {
+            State::Child { child, .. } => matches!(child.try_wait(), Ok(None)),
+            State::Adopted => census::writes_to(self.process.pid, &self.process.log_file),
+            State::Dead { .. } => false,
+        }
+    }
+
+    fn signal(&mut self, signal: Signal) {
+        if self.is_running() {
+            census::signal(self.process.pid, signal);
+        }
+    }
+
+    /// Tends it without waiting for its turn.
+    fn look_now(&mut self, restart: bool) {
+        if let State::Dead { until } = &mut self.state {
+            *until = Instant::now();
+        }
+        self.tend(restart);
+    }
+
     fn tend(&mut self, restart: bool) {
+        match self.duty {
+            Duty::Serving | Duty::WrittenOff => self.watch(restart),
+            Duty::Leaving => {
+                if !self.is_running() {
+                    info!("{} has left", self.process.name);
+                    (self.duty, self.early_deaths) = (Duty::Gone, 0);
+                    self.state = State::Dead { until: Instant::now() };
+                }
+            }
+            Duty::Gone => {}
+        }
+    }
+
+    fn watch(&mut self, restart: bool) {
         let Process { name, log_file, .. } = &self.process;
         match &mut self.state {
             State::Child { child, since } => {
@@ -122,7 +224,7 @@ impl Node {
                 Some(pid) => {
                     info!("{name} is back, as process {pid}");
                     self.process.pid = pid;
-                    self.state = State::Adopted;
+                    (self.state, self.duty) = (State::Adopted, Duty::Serving);
                 }
                 None if restart => self.restart(),
                 None => *until = Instant::now() + SEARCH_EVERY,

@@ -14,8 +14,11 @@ use crate::interrupt::Interrupt;
 use crate::manifest::Manifest;
 use crate::plan::{Host, Plan};
 use crate::readiness::Check;
+use crate::scale::Requests;
+use crate::size::{Autoscaler, Size};
 use crate::supervisor::Supervisor;
 use crate::tools::Tools;
+use crate::workforce::Workforce;
 
 const TICK: Duration = Duration::from_millis(50);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
@@ -25,9 +28,9 @@ pub struct UpArgs {
     /// The cluster's folder; a later run on it carries on with the same data
     #[arg(long)]
     pub(crate) dir: PathBuf,
-    /// How many workers to run; this may differ from run to run
-    #[arg(long, default_value_t = 2, value_parser = value_parser!(u16).range(1..=900))]
-    pub(crate) workers: u16,
+    /// How many workers to run; this may differ from run to run. A range such as 4..12 follows the load
+    #[arg(long, default_value = "2", value_name = "N")]
+    pub(crate) workers: Size,
     /// How many gateways to run
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u16).range(1..=32))]
     pub(crate) gateways: u16,
@@ -62,6 +65,7 @@ pub fn run(args: &UpArgs) -> anyhow::Result<()> {
     let plan = Plan::new(args, dir, folder.recall(args.partitions, args.replicated)?)?;
     folder.remember(&plan.shape)?;
 
+    let requests = Requests::open(dir)?;
     let interrupt = Interrupt::catch()?;
     raise_open_file_limit()?;
     let (count, started) = (plan.processes.len(), Instant::now());
@@ -79,7 +83,10 @@ pub fn run(args: &UpArgs) -> anyhow::Result<()> {
             started.elapsed(),
             manifest.gateways.join(" or ")
         );
-        keep_running(&mut supervisor, manifest, dir, !args.no_restart, &interrupt);
+        let (restart, gateways) = (!args.no_restart, manifest.gateways.clone());
+        let autoscaler = Autoscaler::within(args.workers);
+        let workforce = Workforce::new(plan.recruiter, requests, autoscaler, gateways, restart);
+        keep_running(&mut supervisor, workforce, manifest, dir, restart, &interrupt);
     }
     info!("stopping");
     Ok(Manifest::withdraw(dir)?)
@@ -115,6 +122,7 @@ fn await_ready(
 
 fn keep_running(
     supervisor: &mut Supervisor,
+    mut workforce: Workforce,
     mut manifest: Manifest,
     dir: &Path,
     restart: bool,
@@ -138,6 +146,9 @@ fn keep_running(
                 warn!("{error:#}; will keep trying");
             }
             unpublished = published.is_err();
+        }
+        if !unpublished {
+            workforce.tend(supervisor);
         }
     }
 }

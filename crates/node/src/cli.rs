@@ -25,6 +25,8 @@ enum Command {
     Demo(crate::demo::Args),
     /// Run a whole cluster on this machine
     Up(epochwright_local::up::UpArgs),
+    /// Change the number of workers of a cluster that `up` is running
+    Scale(epochwright_local::scale::ScaleArgs),
     /// Run the embedded log's server
     Log(epochwright_log::embedded::ServerArgs),
     /// Serve the HTTP API
@@ -79,6 +81,7 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
         Command::Demo(args) => crate::demo::run(&args, &*application),
         Command::Ceph(node) => epochwright_local::ceph::run(&node),
         Command::Up(args) => epochwright_local::up::run(&args),
+        Command::Scale(args) => epochwright_local::scale::run(&args),
         Command::Log(args) => Ok(epochwright_log::embedded::serve(args)?),
         Command::Gateway(args) => args.run(application),
         Command::Worker(args) => crate::worker::run(args, application),

@@ -2,6 +2,7 @@
 
 mod replicated;
 
+use std::mem::take;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::str::FromStr;
@@ -16,11 +17,20 @@ use crate::up::UpArgs;
 
 const DEFAULT_PARTITIONS: u32 = 1024;
 
-pub(crate) struct Plan {
+pub(crate) struct Plan<'a> {
     pub shape: Shape,
     pub processes: Vec<Process>,
     pub gateways: Vec<String>,
     pub checks: Vec<Check>,
+    pub recruiter: Recruiter<'a>,
+}
+
+/// Plans one worker after another.
+pub(crate) struct Recruiter<'a> {
+    planner: Planner<'a>,
+    storage: Storage,
+    coordinators: String,
+    planned: u16,
 }
 
 /// Where one node runs, if not on the loopback address with the rest.
@@ -46,9 +56,13 @@ struct Planner<'a> {
     checks: Vec<Check>,
 }
 
-impl Plan {
+impl<'a> Plan<'a> {
     /// Plans a run in `dir`, whose data has the `known` shape unless this is the first.
-    pub(crate) fn new(args: &UpArgs, dir: &Path, known: Option<Shape>) -> anyhow::Result<Self> {
+    pub(crate) fn new(
+        args: &'a UpArgs,
+        dir: &'a Path,
+        known: Option<Shape>,
+    ) -> anyhow::Result<Self> {
         let mut planner = Planner {
             args,
             dir,
@@ -81,11 +95,21 @@ impl Plan {
             None => planner.embedded()?,
         };
         let coordinators = planner.coordinators(&shape, &storage)?;
-        for index in 0..args.workers {
+        for index in 0..args.workers.fewest {
             planner.worker(index, &storage, &coordinators)?;
         }
         let gateways = planner.gateways(&gateway_ports, &shape, &storage);
-        Ok(Self { shape, processes: planner.processes, gateways, checks: planner.checks })
+        let (processes, checks) = (take(&mut planner.processes), take(&mut planner.checks));
+        let recruiter = Recruiter { planner, storage, coordinators, planned: args.workers.fewest };
+        Ok(Self { shape, processes, gateways, checks, recruiter })
+    }
+}
+
+impl Recruiter<'_> {
+    pub(crate) fn next_worker(&mut self) -> anyhow::Result<Process> {
+        self.planner.worker(self.planned, &self.storage, &self.coordinators)?;
+        self.planned += 1;
+        Ok(self.planner.processes.pop().expect("it was just planned"))
     }
 }
 
@@ -101,7 +125,8 @@ impl Planner<'_> {
 
     fn coordinators(&mut self, shape: &Shape, storage: &Storage) -> anyhow::Result<String> {
         let count = if shape.replicated.is_some() { 3 } else { 2 };
-        let (partitions, workers) = (shape.partitions.to_string(), self.args.workers.to_string());
+        let (partitions, workers) =
+            (shape.partitions.to_string(), self.args.workers.fewest.to_string());
         let mut addresses = Vec::new();
         for index in 0..count {
             let name = format!("coordinator-{index}");
@@ -137,7 +162,7 @@ impl Planner<'_> {
             let words = ["gateway", "--listen", &listen, "--log", &storage.log];
             self.add(&name, Role::Gateway, &words, None);
             let url = format!("http://{listen}");
-            let count = shape.partitions.min(self.args.workers.into()) as usize;
+            let count = shape.partitions.min(self.args.workers.fewest.into()) as usize;
             self.checks.push(Check::answers(&name, format!("{url}/readyz")));
             self.checks.push(Check::workers(&url, count));
             urls.push(url);

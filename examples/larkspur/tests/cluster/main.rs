@@ -4,6 +4,7 @@ mod calls;
 mod chaos;
 mod client;
 mod sale;
+mod scale;
 mod up;
 mod workers;
 

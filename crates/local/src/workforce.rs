@@ -1,0 +1,130 @@
+//! Changing the number of workers of a running cluster, when asked to or when the load says so.
+//!
+//! All that it takes is to start workers, or to send them SIGTERM. The cluster moves the partitions
+//! by itself, and the gateways' status shows when it has. One change is made at a time.
+
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+use tracing::{info, warn};
+
+use crate::plan::Recruiter;
+use crate::readiness::Status;
+use crate::scale::{Caller, Requests};
+use crate::size::Autoscaler;
+use crate::supervisor::Supervisor;
+
+const READING_GAP: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(300);
+
+pub(crate) struct Workforce<'a> {
+    recruiter: Recruiter<'a>,
+    requests: Requests,
+    autoscaler: Option<Autoscaler>,
+    gateways: Vec<String>,
+    restart: bool,
+    origin: Instant,
+    last_reading: Instant,
+    resizing: Option<Resizing>,
+}
+
+struct Resizing {
+    caller: Option<Caller>,
+    began: Instant,
+    /// The epoch at which the right workers were first seen to own the partitions.
+    moved_at: Option<u64>,
+}
+
+impl<'a> Workforce<'a> {
+    pub(crate) fn new(
+        recruiter: Recruiter<'a>,
+        requests: Requests,
+        autoscaler: Option<Autoscaler>,
+        gateways: Vec<String>,
+        restart: bool,
+    ) -> Self {
+        let (origin, last_reading, resizing) = (Instant::now(), Instant::now(), None);
+        Self { recruiter, requests, autoscaler, gateways, restart, origin, last_reading, resizing }
+    }
+
+    /// Call it only while `cluster.json` is up to date, since it may tell a caller so.
+    pub(crate) fn tend(&mut self, supervisor: &mut Supervisor) {
+        if let Some(mut resizing) = self.resizing.take() {
+            if self.has_moved(&mut resizing, supervisor) {
+                resizing.end(&Ok(()));
+            } else if resizing.began.elapsed() > PATIENCE {
+                let error = anyhow!("the partitions have not moved; see the coordinators' logs");
+                resizing.end(&Err(error));
+            } else {
+                self.resizing = Some(resizing);
+            }
+        } else if let Some((workers, caller)) = self.requests.take() {
+            self.begin(supervisor, workers, Some(caller));
+        } else if let Some(workers) = self.size_for_the_load(supervisor) {
+            self.begin(supervisor, workers, None);
+        }
+    }
+
+    fn size_for_the_load(&mut self, supervisor: &Supervisor) -> Option<u16> {
+        let is_due = self.last_reading.elapsed() >= READING_GAP;
+        let autoscaler = self.autoscaler.as_mut().filter(|_| is_due)?;
+        self.last_reading = Instant::now();
+        let status = self.gateways.iter().find_map(|url| Status::of(url))?;
+        let workers = supervisor.workers(self.restart).len().max(1) as u16;
+        autoscaler.read(self.origin.elapsed(), workers, status.busy_workers)
+    }
+
+    fn begin(&mut self, supervisor: &mut Supervisor, workers: u16, caller: Option<Caller>) {
+        info!("changing to {workers} workers");
+        self.autoscaler.iter_mut().for_each(Autoscaler::reset);
+        let resizing = Resizing { caller, began: Instant::now(), moved_at: None };
+        match self.resize(supervisor, workers.into()) {
+            Ok(()) => self.resizing = Some(resizing),
+            error => resizing.end(&error),
+        }
+    }
+
+    fn resize(&mut self, supervisor: &mut Supervisor, workers: usize) -> anyhow::Result<()> {
+        if !self.restart {
+            supervisor.write_off_dead_workers();
+        }
+        let present = supervisor.workers(true);
+        present.iter().skip(workers).for_each(|name| supervisor.dismiss(name));
+        for _ in present.len()..workers {
+            if !supervisor.recall_worker() {
+                supervisor.start(self.recruiter.next_worker()?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A worker that dies meanwhile, and will not be restarted, is not waited for.
+    fn has_moved(&self, resizing: &mut Resizing, supervisor: &Supervisor) -> bool {
+        if supervisor.is_anyone_leaving() {
+            return false;
+        }
+        let expected = supervisor.workers(self.restart);
+        let statuses = Vec::from_iter(self.gateways.iter().filter_map(|url| Status::of(url)));
+        let is_right = |status: &Status| {
+            let owners = expected.iter().filter(|name| status.has_worker(name)).count();
+            owners == expected.len().min(status.partitions) && owners == status.workers.len()
+        };
+        let epoch = statuses.iter().map(|status| status.epoch).max();
+        let epoch = epoch.filter(|_| statuses.iter().all(is_right));
+        resizing.moved_at = epoch.map(|epoch| resizing.moved_at.unwrap_or(epoch));
+        // Only a new epoch shows that the new owners have their partitions.
+        epoch > resizing.moved_at
+    }
+}
+
+impl Resizing {
+    fn end(self, outcome: &anyhow::Result<()>) {
+        match outcome {
+            Ok(()) => info!("the partitions have moved, after {:.1?}", self.began.elapsed()),
+            Err(error) => warn!("{error:#}"),
+        }
+        if let Some(caller) = self.caller {
+            caller.answer(outcome);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Workers that join and leave on purpose.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwright_bench::{Options, Phase, Workload};
+use epochwright_local::{Cluster, Role};
+
+use crate::client::{Client, eventually};
+use crate::{LARKSPUR, start};
+
+/// Runs `scale`, and checks all that must hold the moment that it returns.
+fn scale(cluster: &mut Cluster, workers: u16) {
+    assert!(cluster.scale(workers).unwrap().wait().unwrap().success());
+    let shares = Client::of(cluster, 1).shares();
+    assert_eq!((shares.len(), shares.iter().sum::<u64>()), (workers.into(), 1024));
+    let manifest = cluster.reread().unwrap().clone();
+    assert_eq!(manifest.with_role(Role::Worker).count(), usize::from(workers));
+    for worker in manifest.with_role(Role::Worker) {
+        assert_eq!(cluster.pid(&worker.name).unwrap(), worker.pid);
+    }
+}
+
+/// Does `work` in the midst of a sale, whose every reply is then checked.
+fn during_a_sale(cluster: &mut Cluster, work: impl FnOnce(&mut Cluster)) {
+    let mut options = Options::new(cluster.manifest().gateways.clone());
+    options.rate = 200;
+    options.duration = Duration::from_secs(150);
+    let began = Arc::new(std::sync::OnceLock::new());
+    let watched = Arc::downgrade(&began);
+    let sale = std::thread::spawn(move || {
+        epochwright_bench::run(Workload::Sale, &options, move |progress| {
+            match (progress.phase, watched.upgrade()) {
+                (Phase::Load, Some(began)) => drop(began.set(())),
+                (Phase::Load, None) => return ControlFlow::Break(()),
+                _ => {}
+            }
+            ControlFlow::Continue(())
+        })
+    });
+    eventually("the sale", || began.get().copied());
+    work(cluster);
+    drop(began);
+    let report = sale.join().unwrap().unwrap();
+    assert!(report.passed(), "{report}");
+}
+
+#[test]
+fn a_sale_stays_right_while_the_cluster_grows_and_shrinks() {
+    let (_dir, mut cluster) = start(&["--workers", "2"]);
+    during_a_sale(&mut cluster, |cluster| {
+        for workers in [4, 4, 1, 3] {
+            scale(cluster, workers);
+        }
+    });
+    cluster.stop().unwrap();
+}
+
+#[test]
+fn scaling_replaces_a_worker_that_was_left_dead_and_takes_it_back_if_it_returns() {
+    let (_dir, mut cluster) = start(&["--workers", "2", "--no-restart"]);
+    let dead = cluster.manifest().process("worker-0").unwrap().command.clone();
+    cluster.kill("worker-0").unwrap();
+    scale(&mut cluster, 3);
+    assert!(cluster.manifest().process("worker-0").is_err());
+
+    let mut revived = std::process::Command::new(&dead[0]).args(&dead[1..]).spawn().unwrap();
+    eventually("its return", || cluster.reread().unwrap().process("worker-0").ok().map(drop));
+    scale(&mut cluster, 2);
+    cluster.stop().unwrap();
+    revived.wait().unwrap();
+}
+
+#[test]
+fn scale_says_so_when_no_cluster_is_running() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut scale = std::process::Command::new(LARKSPUR);
+    let output = scale.args(["scale", "--workers", "2", "--dir"]).arg(dir.path()).output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("no cluster is running"));
+}
