@@ -54,6 +54,14 @@ pub(crate) const CATALOGUE: &[Fault] = &[
     fault("cut-between-workers", Resumes(3), 8, |c| c.cut(Worker, c.next(Worker), Both)),
     fault("cut-worker-from-log", Resumes(3), 8, |c| c.cut(Worker, c.all(Log), Both)),
     fault("cut-worker-from-store", Resumes(3), 12, |c| c.cut(Worker, c.all(Support), Both)),
+    fault("cut-worker-from-one-log", Resumes(3), 8, |c| c.cut(Worker, c.some(Log, 1), Both)),
+    fault("cut-worker-from-coordinators", Checkpoints, 15, |c| c.cut(Worker, c.all(Coordinator), Both)),
+    fault("cut-worker-from-gateways", PromisesOnly, 8, |c| c.cut(Worker, c.all(Gateway), Both)),
+    fault("split-workers", Resumes(3), 8, |c| {
+        let mut side = c.all(Worker);
+        let peers = side.split_off(side.len() / 2);
+        vec![harm(Action::Cut { peers, loses: Both }, side)]
+    }),
     fault("throttle-worker", Relieved(10), 25, |c| c.one(Worker, Throttle)),
     fault("delay-worker", Relieved(10), 25, |c| c.one(Worker, Delay)),
     // For a load that keeps one worker, or all of them, busy.
@@ -86,6 +94,7 @@ pub(crate) const CATALOGUE: &[Fault] = &[
     fault("freeze-store-support", Unnoticed, 10, |c| c.one(Support, Freeze)),
     fault("store-down", Unnoticed, 20, |c| c.every(Store, Kill(Own))),
 
+    fault("freeze-everything", PromisesOnly, 10, |c| vec![harm(Freeze, c.everyone())]),
     fault("kill-everything", PromisesOnly, 2, |c| vec![harm(Kill(Own), c.everyone())]),
 ];
 

@@ -29,7 +29,9 @@ pub(crate) fn run(
     let mut rounds = Vec::new();
     while start.elapsed() < duration {
         let harms = draw(testbed, &mut dice);
-        let hold = Duration::from_millis(dice.random_range(200..6_000));
+        // A long fault outlasts timeouts and trims, and lets TCP back off.
+        let longest = if dice.random_ratio(1, 8) { 25_000 } else { 6_000 };
+        let hold = Duration::from_millis(dice.random_range(200..longest));
         let (is_hasty, pause) = (dice.random_ratio(1, 3), dice.random_range(0..2_000));
         let mut round = Round::play(testbed, &load, harms, hold)?;
         round.await_replicas(testbed)?;

@@ -100,7 +100,8 @@ impl Trial {
             resumed_ms: resumed(&load, round.last_harm).map(millis),
             longest_gap_ms: millis(load.longest_gap_between(began, healed)),
             longest_gap_after_healing_ms: millis(load.longest_gap_after(healed)),
-            p99_before_ms: load.p99_ms_between(began - CALM, began),
+            // Calls that were due just before the fault are caught by it too.
+            p99_before_ms: load.p99_ms_between(began - CALM, began - Duration::from_secs(1)),
             p99_during_ms: load.p99_ms_between(began, healed),
             relieved_ms: relief.and_then(|(at, _)| at.duration_since(began).ok()).map(millis),
             views: during.view - before.view,
