@@ -5,15 +5,17 @@
 //!
 //! - A view counts if its number is the next one.
 //! - A cut counts if it was made in the newest view and names the last cut that counted.
+//! - An accusation counts if it is news to the [`Docket`].
 //!
 //! The log is only ever trimmed up to a cut that counted and announced a checkpoint. Such a cut
-//! repeats its view, so a reader can start there.
+//! repeats its view, the cluster's identity and the docket, so a reader can start there. For the
+//! sake of those who do, everyone takes its docket, even if an accusation overtook it and is lost.
 
 use epochwright_engine::{Epoch, Malformed, Plan, Stamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{View, ViewNumber};
+use crate::{Accusation, Docket, Rulings, View, ViewNumber};
 
 const FORMAT: u8 = 1;
 
@@ -35,6 +37,16 @@ pub struct Cut {
     pub most_epochs: u32,
     /// An earlier epoch that every partition has now persisted.
     pub checkpoint: Option<Checkpoint>,
+    /// Empty without a checkpoint.
+    pub legacy: Legacy,
+}
+
+/// What must outlive the records that established it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Legacy {
+    /// Tells this log from every other: the incarnation of the first view's first member.
+    cluster: u64,
+    docket: Docket,
 }
 
 impl Cut {
@@ -54,6 +66,7 @@ pub struct Checkpoint {
 pub enum ControlRecord {
     View(View),
     Cut(Cut),
+    Accusation(Accusation),
 }
 
 impl ControlRecord {
@@ -81,6 +94,8 @@ pub struct ControlLog {
     view: Option<View>,
     last_cut: Option<(Cut, u64)>,
     checkpoint: Option<Checkpoint>,
+    legacy: Legacy,
+    rulings: Rulings,
 }
 
 impl ControlLog {
@@ -91,6 +106,10 @@ impl ControlLog {
             ControlRecord::View(view) => {
                 let counts = view.number == self.view_number() + 1;
                 if counts {
+                    if let (1, Some(founder)) = (view.number, view.members.first()) {
+                        self.legacy.cluster = founder.incarnation;
+                    }
+                    self.rulings = self.legacy.docket.rulings(view);
                     self.view = Some(view.clone());
                 }
                 counts
@@ -101,9 +120,15 @@ impl ControlLog {
                     _ if cut.view == self.view_number() && cut.previous == self.last_hash() => {}
                     _ => return false,
                 }
-                self.checkpoint = cut.checkpoint.clone().or(self.checkpoint.take());
+                if cut.checkpoint.is_some() {
+                    (self.checkpoint, self.legacy) = (cut.checkpoint.clone(), cut.legacy.clone());
+                }
                 self.last_cut = Some((cut.clone(), cut.hash()));
                 true
+            }
+            ControlRecord::Accusation(accusation) => {
+                let epoch = self.last_cut().map_or(0, |cut| cut.epoch);
+                self.view.is_some() && self.legacy.docket.hear(accusation, epoch)
             }
         }
     }
@@ -118,6 +143,20 @@ impl ControlLog {
 
     pub fn last_cut(&self) -> Option<&Cut> {
         self.last_cut.as_ref().map(|(cut, _)| cut)
+    }
+
+    pub fn cluster(&self) -> u64 {
+        self.legacy.cluster
+    }
+
+    /// The newest view's, for a reader that has read that view's own record, as its members have.
+    pub fn rulings(&self) -> &Rulings {
+        &self.rulings
+    }
+
+    /// What the cut of `epoch` must pass on, if it announces a checkpoint.
+    pub fn legacy(&self, epoch: Epoch) -> Legacy {
+        Legacy { cluster: self.legacy.cluster, docket: self.legacy.docket.open_at(epoch) }
     }
 
     /// What the next cut must name.

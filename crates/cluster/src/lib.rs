@@ -3,6 +3,7 @@
 mod awake;
 mod control;
 pub mod coordinator;
+mod docket;
 mod exchange;
 mod greeting;
 mod heartbeat;
@@ -11,7 +12,8 @@ mod placement;
 mod view;
 pub mod worker;
 
-pub use control::{Checkpoint, ControlLog, ControlRecord, Cut};
+pub use control::{Checkpoint, ControlLog, ControlRecord, Cut, Legacy};
+pub use docket::{Accusation, Docket, Offence, Rulings};
 pub use exchange::{Frame, Hop, Parcel, Routes, StepId};
 pub use greeting::Greeting;
 pub use heartbeat::{Activity, Condition, Heartbeat, Testimony, Vitals};

@@ -20,7 +20,9 @@ impl RequestHash {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Running {
     pub request: RequestHash,
-    /// It runs alone, on validated state, so whatever goes wrong is its own doing.
+    /// It has been accused, so it runs alone, on validated state.
+    pub suspect: bool,
+    /// It is a suspect outside a replay, so it can still be set aside.
     pub on_trial: bool,
 }
 

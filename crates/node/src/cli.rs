@@ -64,6 +64,8 @@ pub fn main(application: Arc<dyn Application>) -> ExitCode {
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
         .with_ansi(std::io::stderr().is_terminal())
         .with_writer(std::io::stderr)
+        // Reporting that a line could not be written, as on a full disk, would panic.
+        .log_internal_errors(false)
         // It would report a failed write with `eprintln!`, which panics on a full disk.
         .log_internal_errors(false)
         .init();

@@ -62,6 +62,7 @@ impl World {
             self.trace(format_args!("{from:?}: {reply:?}"));
             self.count(match reply.answer {
                 Answer::Committed { .. } => "replies: committed",
+                Answer::Aborted { code: "set_aside", .. } => "replies: set aside",
                 Answer::Aborted { .. } => "replies: aborted",
                 Answer::IdReused => "replies: ID reused",
                 Answer::NotFound => "replies: not found",

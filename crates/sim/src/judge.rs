@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use epochwright_engine::testing::{Oracle, OwnedCall};
 use epochwright_engine::{Answer, Epoch, Position, Reply, Stamp};
 
+use crate::worker::Vices;
+
 /// An ID with its call, or without one for a lookup.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Question {
@@ -114,6 +116,7 @@ impl Judge {
         &self,
         mut oracle: Oracle,
         stamps: &BTreeMap<Epoch, Stamp>,
+        vices: &Vices,
     ) -> Result<(), String> {
         let mut serial = BTreeMap::new();
         for (id, history) in &self.ids {
@@ -141,7 +144,11 @@ impl Judge {
         serial.into_iter().try_for_each(|(position, (id, call, answer))| {
             let stamp = stamps.get(&position.epoch);
             let stamp = stamp.ok_or_else(|| format!("{id} ran in an epoch that has no cut"))?;
-            oracle.check(id, call.borrow(), *stamp, &answer)
+            match answer {
+                Answer::Aborted { code: "set_aside", .. } if vices.is_fatal(id) => Ok(()),
+                _ if vices.is_fatal(id) => Err(format!("{id} cannot finish, yet got {answer:?}")),
+                _ => oracle.check(id, call.borrow(), *stamp, &answer),
+            }
         })
     }
 }

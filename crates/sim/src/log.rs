@@ -126,6 +126,14 @@ impl World {
                 self.trace(format_args!("{from:?}: view {} {verdict}: {names:?}", view.number));
                 self.count(if counts { "views" } else { "views ignored" });
             }
+            ControlRecord::Accusation(accusation) => {
+                self.trace(format_args!("{from:?}: {accusation:?} {verdict}"));
+                self.count(if accusation.on_trial {
+                    "accusations on trial"
+                } else {
+                    "accusations"
+                });
+            }
             ControlRecord::Cut(cut) => {
                 let (view, epoch, ends) = (cut.view, cut.epoch, &cut.ends);
                 let checkpoint = cut.checkpoint.as_ref().map(|checkpoint| checkpoint.epoch);

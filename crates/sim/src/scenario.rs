@@ -103,7 +103,7 @@ pub(crate) async fn play(world: Rc<World>) {
     world.linger(500..1000).await;
 
     let oracle = Oracle::new(world.application.clone());
-    let verdict = world.judge.borrow().sum_up(oracle, &world.log.borrow().stamps);
+    let verdict = world.judge.borrow().sum_up(oracle, &world.log.borrow().stamps, &world.vices);
     world.conclude(verdict);
 }
 

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwright_cluster::Accusation;
 use epochwright_engine::testing::{Dice, RandomApplication};
 use futures::executor::LocalSpawner;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -34,6 +35,9 @@ pub(crate) struct World {
     /// The last process on each machine, which may be dead.
     pub(crate) workers: RefCell<BTreeMap<usize, Rc<worker::Process>>>,
     pub(crate) coordinators: RefCell<BTreeMap<usize, Rc<coordinator::Process>>>,
+    pub(crate) vices: worker::Vices,
+    /// By machine: what its next worker will find.
+    pub(crate) breadcrumbs: RefCell<BTreeMap<usize, Accusation>>,
     trace: bool,
     fingerprint: Cell<u64>,
     counts: RefCell<Counts>,
@@ -56,6 +60,8 @@ impl World {
             judge: RefCell::default(),
             workers: RefCell::default(),
             coordinators: RefCell::default(),
+            vices: worker::Vices::draw(Dice(!seed)),
+            breadcrumbs: RefCell::default(),
             trace,
             fingerprint: Cell::default(),
             counts: RefCell::default(),

@@ -23,6 +23,7 @@ fn a_few_seeds_keep_every_promise() {
 fn two_thousand_seeds_keep_every_promise() {
     let counts = keep_every_promise(48..2048);
     for rarity in [
+        "accusations on trial",
         "broken links",
         "clean-ups",
         "compactions",
@@ -31,6 +32,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "recoveries with a replay",
         "replies: ID reused",
         "replies: not found",
+        "replies: set aside",
         "requests that took effect late",
         "views ignored",
     ] {

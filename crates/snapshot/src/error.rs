@@ -15,6 +15,11 @@ pub enum Error {
     Missing { object: String },
     #[error("the snapshot object {object} is unusable ({problem}); put it back from a backup")]
     Corrupt { object: String, problem: String },
+    #[error(
+        "the store's object `cluster` says {theirs}, but the log is that of cluster {ours}; a new \
+         log needs an empty store"
+    )]
+    Foreign { ours: String, theirs: String },
 }
 
 impl Error {

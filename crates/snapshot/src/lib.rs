@@ -26,6 +26,7 @@
 
 mod backend;
 mod block;
+mod claim;
 mod clean;
 mod compaction;
 mod error;

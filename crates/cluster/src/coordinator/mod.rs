@@ -156,8 +156,8 @@ impl Coordinator {
         if !self.log.accept(offset, record) {
             return;
         }
-        self.progressed = now;
         match record {
+            ControlRecord::Accusation(_) => return,
             ControlRecord::View(view) => {
                 self.views_since_cut += 1;
                 self.pending = None;
@@ -169,6 +169,7 @@ impl Coordinator {
                 self.pending.take_if(|(change, _)| change.reason == Reason::Founding);
             }
         }
+        self.progressed = now;
     }
 
     pub fn heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) {

@@ -45,7 +45,7 @@ impl Unconfirmed {
         let cut = counted.cut();
         assert_eq!(cut.epoch, epoch);
         if cut.digest != digest {
-            return Err(Halt::Diverged { epoch, logged: cut.digest, found: digest });
+            return Err(Halt::Diverged { epoch, last: epoch, logged: cut.digest, found: digest });
         }
         let replies = (!replies.is_empty()).then_some(Effect::Reply(Replies(replies)));
         let snapshot = changes.map(|changes| Effect::Save(Snapshot { epoch, changes }));

@@ -39,6 +39,11 @@ pub enum Effect {
     Send(PeerFrame),
     Reply(Replies),
 
+    /// Before the store is next used, make sure that it is no other cluster's. If it is, that use
+    /// finds damage.
+    ClaimStore {
+        cluster: u64,
+    },
     /// Prepare to save, and to compact, this worker's snapshots in `view`.
     OpenSnapshots {
         view: View,

@@ -9,16 +9,20 @@ pub enum Halt {
          {logged:016x}), so the application is not deterministic. Look for a function that uses \
          the system's clock or randomness, a hash map's order, IO or global state. Nothing from \
          this run has left the worker. Remove what differs between runs or machines, so that the \
-         functions behave as they did the first time, and start the workers again"
+         functions behave as they did the first time, and start the workers again. If that cannot be \
+         done, `--accept-replay-through {last}` on every worker goes on, but replies given since the \
+         last checkpoint may then no longer hold"
     )]
-    Diverged { epoch: Epoch, logged: u64, found: u64 },
+    Diverged { epoch: Epoch, last: Epoch, logged: u64, found: u64 },
 
     #[error(
         "epoch {epoch} has to be replayed, but it ran with another version of the application \
          than this one ({version}). Start the previous version, stop the traffic, wait two \
-         seconds for a checkpoint, and then change versions"
+         seconds for a checkpoint, and then change versions. If that cannot be done, \
+         `--accept-replay-through {last}` on every worker goes on, but replies given since the last \
+         checkpoint may then no longer hold"
     )]
-    ReplayOfOtherVersion { epoch: Epoch, version: String },
+    ReplayOfOtherVersion { epoch: Epoch, last: Epoch, version: String },
 
     #[error(
         "other workers run another version of the application than this one ({version}). All \

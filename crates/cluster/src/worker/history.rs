@@ -51,7 +51,11 @@ impl History {
         if !self.log.accept(offset, &record) {
             return Ok(Entry::Other);
         }
-        let ControlRecord::Cut(cut) = record else { return Ok(Entry::View) };
+        let cut = match record {
+            ControlRecord::Cut(cut) => cut,
+            ControlRecord::View(_) => return Ok(Entry::View),
+            ControlRecord::Accusation(_) => return Ok(Entry::Other),
+        };
         let (epoch, announced) = (cut.epoch, cut.checkpoint.as_ref().map(|c| c.epoch));
         assert!(self.cuts.back().is_none_or(|last| last.0.epoch + 1 == epoch), "a gap in the cuts");
         self.cuts.push_back(Counted(cut));
@@ -67,6 +71,10 @@ impl History {
 
     pub(super) fn has_read(&self, end: u64) -> bool {
         self.next_offset >= end
+    }
+
+    pub(super) fn log(&self) -> &ControlLog {
+        &self.log
     }
 
     pub(super) fn view(&self) -> Option<&View> {

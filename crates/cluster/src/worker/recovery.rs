@@ -32,6 +32,7 @@ impl Loading {
     pub(super) fn begin(cx: &mut Context, holdings: &mut Holdings) -> Result<Self, Halt> {
         let view = cx.history.view().expect("a view called").clone();
         let ends = check_replayable(cx)?;
+        cx.effects.push_back(Effect::ClaimStore { cluster: cx.history.log().cluster() });
         // The shards are opened now, so that they are read while the partitions load.
         let seat = Seat::take(cx, view.clone(), cx.history.base(), &ends);
         holdings.take_seat(cx, &seat);
@@ -75,7 +76,7 @@ fn check_replayable(cx: &Context) -> Result<Vec<u64>, Halt> {
             return Err(Halt::Shards { logged: cut.ends.len(), found: shards });
         }
         // Empty epochs follow every checkpoint, if only to announce it, and any version can run those.
-        if cut.application != cx.application && cut.ends != *ends {
+        if cut.application != cx.application && cut.ends != *ends && !is_waived(cx, cut.epoch) {
             return Err(other_version(cx, cut.epoch));
         }
         ends = &cut.ends;
@@ -83,8 +84,14 @@ fn check_replayable(cx: &Context) -> Result<Vec<u64>, Halt> {
     Ok(start)
 }
 
+/// Whether the operator has accepted whatever a replay of `epoch` gives.
+fn is_waived(cx: &Context, epoch: Epoch) -> bool {
+    cx.settings.accept_replay_through >= Some(epoch)
+}
+
 fn other_version(cx: &Context, epoch: Epoch) -> Halt {
-    Halt::ReplayOfOtherVersion { epoch, version: cx.identity.application_version.clone() }
+    let last = cx.history.last_cut().map_or(epoch, |cut| cut.epoch);
+    Halt::ReplayOfOtherVersion { epoch, last, version: cx.identity.application_version.clone() }
 }
 
 impl Replaying {
@@ -115,7 +122,8 @@ impl Replaying {
         let (ends, stamp, plan) = (cut.ends.clone(), cut.stamp, cut.plan.clone());
         let Some(shards) = self.seat.intake.take_until(cx, &ends) else { return false };
         let stamp = (self.seat.me == 0).then_some(stamp);
-        let opening = Opening { epoch, stamp, shards, replay: Some(plan), rulings: Vec::new() };
+        let rulings = cx.history.log().rulings().in_force(epoch);
+        let opening = Opening { epoch, stamp, shards, replay: Some(plan), rulings };
         self.seat.begin(cx, opening, Agenda::default());
         true
     }
@@ -124,10 +132,21 @@ impl Replaying {
         let epoch = self.seat.epoch();
         let counted = cx.history.counted(epoch).expect("cuts are kept from the checkpoint on");
         // An epoch with no input still runs what the checkpoint carried.
-        if counted.cut().application != cx.application && report.tally.runs > 0 {
+        if counted.cut().application != cx.application
+            && report.tally.runs > 0
+            && !is_waived(cx, epoch)
+        {
             return Err(other_version(cx, epoch));
         }
         self.carried = report.carried;
+        if report.digest != counted.cut().digest {
+            if is_waived(cx, epoch) {
+                tracing::warn!(epoch, "accepting a replay that differs from the first run");
+                return Ok(());
+            }
+            let (logged, found) = (counted.cut().digest, report.digest);
+            return Err(Halt::Diverged { epoch, last: self.last, logged, found });
+        }
         // A worker that died may not have sent these. Gateways ignore those they have had.
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, None);
         cx.effects.extend(outcome.confirm(counted)?);

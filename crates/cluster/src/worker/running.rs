@@ -133,7 +133,8 @@ impl Running {
             full: self.said_full,
         };
         let stamp = self.scribe.as_mut().map(|scribe| scribe.stamp(cx, epoch));
-        let opening = Opening { epoch, stamp, shards, replay: None, rulings: Vec::new() };
+        let rulings = cx.history.log().rulings().in_force(epoch);
+        let opening = Opening { epoch, stamp, shards, replay: None, rulings };
         self.seat.begin(cx, opening, agenda);
     }
 

@@ -73,6 +73,7 @@ impl Scribe {
             digest: report.digest,
             application: cx.application,
             most_epochs: self.most_epochs,
+            legacy: checkpoint.as_ref().map(|_| cx.history.log().legacy(epoch)).unwrap_or_default(),
             checkpoint,
         };
         self.previous = cut.hash();

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use epochwright_engine::Epoch;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The least time between the starts of two epochs, so that light load is not all overhead.
@@ -27,6 +29,8 @@ pub struct Settings {
     pub retire_gap: Duration,
     /// The wait before trying the log or the store again.
     pub retry_pause: Duration,
+    /// The operator's consent that replays up to this epoch may differ from the first run.
+    pub accept_replay_through: Option<Epoch>,
 }
 
 impl Default for Settings {
@@ -43,6 +47,7 @@ impl Default for Settings {
             unsaved_bytes: 1 << 30,
             retire_gap: Duration::from_secs(2),
             retry_pause: Duration::from_millis(50),
+            accept_replay_through: None,
         }
     }
 }

@@ -201,6 +201,7 @@ impl Rig {
                 application: 0,
                 most_epochs: 1,
                 checkpoint: None,
+                legacy: Default::default(),
             }));
         }
     }

@@ -222,6 +222,7 @@ impl World {
             }
             Effect::PauseShard { .. }
             | Effect::CancelLoads
+            | Effect::ClaimStore { .. }
             | Effect::Discard(_)
             | Effect::Observe(_) => {}
         }
@@ -237,6 +238,7 @@ impl World {
                 let owners = Vec::from_iter(owners.map(|&i| &*view.members[usize::from(i)].name));
                 format!("view {}, owners {}", view.number, owners.join(" "))
             }
+            ControlRecord::Accusation(accusation) => format!("{accusation:?}"),
             ControlRecord::Cut(cut) => {
                 let news = cut.checkpoint.map(|c| format!(", announces checkpoint {}", c.epoch));
                 format!(

@@ -79,9 +79,10 @@ impl Runner {
         on_trial: bool,
         mut source: impl FnMut(&EntityKey, &mut Rations) -> Option<Row>,
     ) -> Run {
-        let running = Running { request: transaction.identity.request, on_trial };
-        // A second run must find exactly what the first one found.
-        let mut found = self.repeats().then(KeyMap::default);
+        let (request, suspect) = (transaction.identity.request, transaction.suspect);
+        let running = Running { request, suspect, on_trial };
+        // A second run must find exactly what the first one found. A suspect's would be timed too.
+        let mut found = (!suspect && self.repeats()).then(KeyMap::default);
         self.monitor.enter(running);
         let run = execution::run(self, transaction, manner, &mut |key, rations| {
             let row = source(key, rations);
@@ -106,7 +107,7 @@ impl Runner {
         trace: &[u8],
         row: &Row,
     ) -> (Verdict, Row) {
-        self.monitor.enter(Running { request, on_trial: false });
+        self.monitor.enter(Running { request, suspect: false, on_trial: false });
         let start = self.monitor.elapsed();
         let checked = check::check(self, key, request, trace, row.clone());
         self.rations.charge(key, self.monitor.elapsed() - start);

@@ -82,6 +82,7 @@ fn cut(ends: [u64; SHARDS as usize]) -> Cut {
         application: 0,
         most_epochs: 1,
         checkpoint: None,
+        legacy: Default::default(),
     }
 }
 

@@ -108,6 +108,7 @@ impl State {
             application: 0,
             most_epochs: 2,
             checkpoint: Some(Checkpoint { epoch, view }),
+            legacy: Default::default(),
         };
         self.control.push(ControlRecord::Cut(cut.clone()).encode().into());
         self.cut = Some(cut);

@@ -1,6 +1,7 @@
 //! The engine thread's loop.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::bail;
@@ -9,6 +10,7 @@ use mio::{Events, Poll};
 use tokio::sync::mpsc::Receiver;
 
 use super::gateways::Gateways;
+use super::guard::Guard;
 use super::inbox::{self, Arrival};
 use super::logs::Logs;
 use super::metrics::Metrics;
@@ -24,6 +26,7 @@ pub(super) struct Driver {
     pub(super) gateways: Gateways,
     pub(super) metrics: Metrics,
     pub(super) pulse: Pulse,
+    pub(super) guard: Arc<Guard>,
 }
 
 impl Driver {
@@ -32,6 +35,7 @@ impl Driver {
         mut poll: Poll,
         mut arrivals: Receiver<Arrival>,
     ) -> anyhow::Result<()> {
+        self.guard.start()?;
         let (origin, pulse) = (Instant::now(), self.pulse.clone());
         let mut ready = Events::with_capacity(256);
         let mut wake = Some(Duration::ZERO);
@@ -79,6 +83,7 @@ impl Driver {
             Effect::Append { view, attempt, record } => self.logs.append(view, attempt, record),
             Effect::ReadShard { view, shard, from } => self.logs.read_shard(view, shard, from),
             Effect::PauseShard { shard, paused } => self.logs.pause_shard(shard, paused),
+            Effect::ClaimStore { cluster } => self.storage.claim(cluster),
             Effect::OpenSnapshots { view, me, from } => self.storage.open(view, me, from),
             Effect::Save(snapshot) => self.storage.save(snapshot),
             Effect::Load { checkpoint, partitions } => self.storage.load(checkpoint, partitions),
@@ -98,6 +103,7 @@ impl Driver {
 
     fn observe(&self, observation: &Observation) {
         self.metrics.record(observation);
+        self.guard.observe(observation);
         match observation {
             Observation::View(view) => {
                 self.pulse.set_view(view);

@@ -42,6 +42,7 @@ struct Instruments {
     compacted_bytes: Counter,
     recoveries: Counter,
     recovery_seconds: By<Counter<f64, AtomicU64>>,
+    diverged: Family<[(&'static str, String); 1], Counter>,
     registry: Registry,
 }
 
@@ -76,6 +77,7 @@ impl Default for Metrics {
             compacted_bytes: new(r, "compacted_bytes", "Bytes read by compaction"),
             recoveries: new(r, "recoveries", "Views in which this worker began to run"),
             recovery_seconds: new(r, "recovery_seconds", "The time that took, by phase"),
+            diverged: new(r, "diverged", "Repeated runs that came out differently, by function"),
             registry,
         }))
     }
@@ -122,6 +124,11 @@ impl Metrics {
                 }
             }
         }
+    }
+
+    /// Returns how often that function has now diverged.
+    pub(super) fn diverged(&self, function: &str) -> u64 {
+        self.0.diverged.get_or_create(&[("function", function.into())]).inc() + 1
     }
 
     pub(super) fn saved(&self, bytes: u64, took: Duration) {

@@ -4,15 +4,15 @@
 //!   blocking, so that a step costs no hand-off between threads. It waits in one place only.
 //! - The *main thread* does the rest of the quick IO: the logs, the listener, replies, metrics.
 //! - The *store threads* load, save and compact, so that none of that delays a reply.
-//! - The [`Pulse`] has a thread of its own.
+//! - The [`Pulse`] has a thread of its own, and so has the [`Guard`]'s watchdog.
 
 mod driver;
 mod gateways;
+mod guard;
 mod inbox;
 mod listener;
 mod logs;
 mod metrics;
-mod monitor;
 mod peers;
 mod storage;
 
@@ -31,9 +31,9 @@ use tokio::runtime::{Builder, Handle};
 
 use self::driver::Driver;
 use self::gateways::Gateways;
+use self::guard::{Guard, Limits};
 use self::logs::Logs;
 use self::metrics::Metrics;
-use self::monitor::Watch;
 use self::peers::Peers;
 use self::storage::Storage;
 use crate::pulse::Pulse;
@@ -65,6 +65,12 @@ pub(crate) struct WorkerArgs {
     /// Serve Prometheus metrics here, at /metrics
     #[arg(long, value_name = "HOST:PORT")]
     metrics_listen: Option<String>,
+    #[command(flatten)]
+    limits: Limits,
+    /// Go on from a replay that differs from the first run, up to the epoch that its error names.
+    /// Replies already given for the replayed epochs may no longer hold
+    #[arg(long, env = "EPOCHWRIGHT_ACCEPT_REPLAY_THROUGH", value_name = "EPOCH")]
+    accept_replay_through: Option<u64>,
 }
 
 /// Returns only if the worker has to stop.
@@ -86,8 +92,6 @@ async fn serve(
     application: Arc<dyn Application>,
     store_threads: &Handle,
 ) -> anyhow::Result<()> {
-    std::fs::create_dir_all(&args.data_dir)
-        .with_context(|| format!("cannot create --data-dir {}", args.data_dir.display()))?;
     let store = epochwright_snapshot::open(&args.store)?;
     let listener = bind(&args.listen).await?;
     let address = advertised(args.advertise, listener.local_addr()?)?;
@@ -105,7 +109,9 @@ async fn serve(
     tokio::spawn(listener::accept(listener, inbox.clone(), gateways.clone(), pulse.clone()));
 
     let log = epochwright_log::connect(&args.log).await?;
-    let settings = Settings::default();
+    let guard = Guard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
+    let settings =
+        Settings { accept_replay_through: args.accept_replay_through, ..Settings::default() };
     let storage = Storage::new(store, inbox.on(store_threads), &settings, metrics.clone());
     pulse.watch_log(Arc::clone(&log));
     pulse.watch_store(storage.probe());
@@ -116,7 +122,7 @@ async fn serve(
         shards: log.shards(),
         seed: rand::random(),
     };
-    let engine = Engine::new(application, Box::new(Watch::install()));
+    let engine = Engine::new(application, guard.monitor(metrics.clone()));
     let driver = Driver {
         peers: Peers::new(me, poll.registry().try_clone()?, inbox.clone()),
         logs: Logs::new(log, inbox, &settings),
@@ -125,6 +131,7 @@ async fn serve(
         gateways,
         metrics,
         pulse,
+        guard,
     };
     let (stop, stopped) = tokio::sync::oneshot::channel();
     std::thread::Builder::new()

@@ -9,7 +9,7 @@ use epochwright_engine::{Partition, PartitionId, WorkerIndex};
 use epochwright_snapshot::{Compaction, Error, ObjectStore, Part, Snapshots, TokioSpawner};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
-use tokio::sync::mpsc;
+use tokio::sync::{OnceCell, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -26,7 +26,7 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(5);
 
 pub(super) struct Storage {
     store: Arc<dyn ObjectStore>,
-    snapshots: Snapshots,
+    snapshots: Claimed,
     inbox: Inbox,
     patience: Patience,
     metrics: Metrics,
@@ -45,6 +45,7 @@ impl Storage {
     ) -> Self {
         let snapshots =
             Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), Default::default());
+        let snapshots = Claimed { snapshots, cluster: None, claim: Arc::default() };
         let patience = Patience(settings.retry_pause);
         let (saver, loads, clean) = Default::default();
         Self { store, snapshots, inbox, patience, metrics, saver, loads, clean }
@@ -59,6 +60,12 @@ impl Storage {
                 !store.get("probe", Part::Last(1)).await.is_err_and(|error| error.is_transient())
             });
             asking.map(|answered| answered.unwrap_or(false)).boxed()
+        }
+    }
+
+    pub(super) fn claim(&mut self, cluster: u64) {
+        if self.snapshots.cluster.replace(cluster) != Some(cluster) {
+            self.snapshots.claim = Arc::default();
         }
     }
 
@@ -97,12 +104,17 @@ impl Storage {
                 let inbox = &inbox;
                 async move {
                     inbox
-                        .tell(match patience.insist(|| snapshots.load(from, &part)).await {
-                            Ok(partitions) => Event::Loaded { checkpoint, partitions },
-                            Err(damage) => {
-                                Event::LoadFailed { checkpoint, detail: damage.to_string() }
-                            }
-                        })
+                        .tell(
+                            match patience
+                                .insist(|| async { snapshots.get().await?.load(from, &part).await })
+                                .await
+                            {
+                                Ok(partitions) => Event::Loaded { checkpoint, partitions },
+                                Err(damage) => {
+                                    Event::LoadFailed { checkpoint, detail: damage.to_string() }
+                                }
+                            },
+                        )
                         .await;
                 }
             });
@@ -125,10 +137,26 @@ impl Storage {
         }
         let snapshots = self.snapshots.clone();
         self.clean = Some(self.inbox.spawn(|_| async move {
-            if let Err(error) = snapshots.clean(&oldest_kept).await {
+            if let Err(error) = async { snapshots.get().await?.clean(&oldest_kept).await }.await {
                 tracing::warn!(%error, "cannot clean the store for now");
             }
         }));
+    }
+}
+
+/// Snapshots that cannot be used until the store is known to be this cluster's.
+#[derive(Clone)]
+struct Claimed {
+    snapshots: Snapshots,
+    cluster: Option<u64>,
+    claim: Arc<OnceCell<()>>,
+}
+
+impl Claimed {
+    async fn get(&self) -> Result<&Snapshots, Error> {
+        let cluster = self.cluster.expect("a worker claims the store before it uses it");
+        self.claim.get_or_try_init(|| self.snapshots.claim(cluster)).await?;
+        Ok(&self.snapshots)
     }
 }
 
@@ -143,11 +171,12 @@ struct Saver {
 impl Saver {
     async fn run(
         &self,
-        snapshots: &Snapshots,
+        snapshots: &Claimed,
         me: WorkerIndex,
         from: Option<&Checkpoint>,
         mut queued: mpsc::Receiver<Snapshot>,
     ) -> Result<(), Error> {
+        let snapshots = self.patience.insist(|| snapshots.get()).await?;
         let writer = self.patience.insist(|| snapshots.resume(&self.view, me, from)).await?;
         let mut compactions = JoinSet::new();
         loop {

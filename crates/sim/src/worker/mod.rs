@@ -8,17 +8,22 @@ mod snapshots;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_cluster::worker::{Effect, Event, Identity, Now, Observation, Worker};
-use epochwright_cluster::{Condition, Liveness, Member, ViewNumber};
+use epochwright_cluster::{
+    Accusation, Condition, ControlRecord, Liveness, Member, Offence, ViewNumber,
+};
 use epochwright_engine::testing::Dice;
-use epochwright_engine::{Application, Engine};
+use epochwright_engine::{Application, Engine, Running};
 use futures::StreamExt;
 use futures::channel::mpsc;
+use parking_lot::Mutex;
 
 use self::links::Links;
-use self::monitor::Erratic;
+pub(crate) use self::monitor::Vices;
+use self::monitor::{Conduct, Erratic};
 use self::snapshots::Errands;
 use crate::log::{Stream, Trimmed};
 use crate::network::Node;
@@ -40,6 +45,15 @@ pub(crate) struct Process {
     liveness: RefCell<Liveness>,
     condition: Cell<Condition>,
     beat: Cell<u64>,
+    conduct: Arc<Mutex<Conduct>>,
+}
+
+impl Process {
+    fn accusation(&self, running: Running, offence: Offence) -> Accusation {
+        let Running { request, on_trial, .. } = running;
+        let (worker, view) = (self.member.name.clone(), self.condition.get().view);
+        Accusation { request, offence, on_trial, worker, view }
+    }
 }
 
 /// What each task of a process works with.
@@ -94,8 +108,12 @@ impl World {
             inbox,
             condition: Cell::default(),
             beat: Cell::default(),
+            conduct: Arc::default(),
         });
         self.workers.borrow_mut().insert(index, Rc::clone(&process));
+        if let Some(accusation) = self.breadcrumbs.borrow_mut().remove(&index) {
+            self.accuse(process.node, accusation);
+        }
         let host = Host { world: Rc::clone(self), process };
         host.spawn(&host.process.scope, pulse::beat);
         host.spawn(&host.process.scope, |host| Driver::new(host).run(events));
@@ -106,10 +124,35 @@ impl World {
         let Some(process) = self.live_worker(index) else { return };
         self.trace(format_args!("Worker({index}): dies"));
         process.scope.end();
+        if let Some(running) = process.conduct.lock().last {
+            self.breadcrumbs
+                .borrow_mut()
+                .insert(index, process.accusation(running, Offence::Killed));
+        }
         process.has_power.set(has_power);
         if has_power {
             pulse::hang_up(self, &process);
         }
+    }
+
+    fn accuse(self: &Rc<Self>, from: Node, accusation: Accusation) {
+        let record = ControlRecord::Accusation(accusation).encode();
+        drop(self.append(from, Stream::Control, record.into()));
+    }
+
+    /// Ends a worker that a call has hung or killed, and starts it again.
+    fn start_afresh(self: &Rc<Self>, process: &Process, running: Running, offence: Offence) {
+        let (world, index) = (Rc::clone(self), machine_of(&process.member));
+        process.conduct.lock().last = Some(running).filter(|_| offence == Offence::Killed);
+        if offence != Offence::Killed {
+            self.accuse(process.node, process.accusation(running, offence));
+        }
+        self.kill_worker(index, true);
+        self.scheduler.after(self.millis(0..100), move || {
+            if index < world.size.get() {
+                world.start_worker(index);
+            }
+        });
     }
 
     pub(crate) fn live_worker(&self, index: usize) -> Option<Rc<Process>> {
@@ -140,7 +183,8 @@ impl Driver {
             shards: world.shape.shards,
             seed: world.dice.borrow_mut().roll(),
         };
-        let monitor = Erratic::new(Dice(identity.seed));
+        let monitor =
+            Erratic::new(Dice(identity.seed), world.vices.clone(), Arc::clone(&process.conduct));
         let engine = Engine::new(world.application.clone(), Box::new(monitor));
         Self {
             worker: Worker::new(identity, world.shape.settings.clone(), engine),
@@ -161,6 +205,10 @@ impl Driver {
                 Ok(wake) => wake,
                 Err(halt) => return world.fail(format!("{:?} halted: {halt}", process.node)),
             };
+            let offence = process.conduct.lock().offence;
+            if let Some((running, offence)) = offence {
+                return world.start_afresh(&process, running, offence);
+            }
             while let Some(effect) = self.worker.next_effect() {
                 self.carry_out(effect);
             }
@@ -174,6 +222,7 @@ impl Driver {
             // Work takes time, in which several events can arrive.
             let work = Duration::from_micros(1 + world.below(100) as u64);
             scheduler.sleep(work * process.slowdown.get()).await;
+            process.conduct.lock().last = None;
             while let Some(event) = event.take().or_else(|| events.try_recv().ok()) {
                 self.worker.handle(self.host.now(), event);
             }
@@ -220,7 +269,7 @@ impl Driver {
                 self.errands.close();
             }
             Effect::Retire(horizon) => self.errands.retire(host, horizon),
-            Effect::Discard(_) => {}
+            Effect::ClaimStore { .. } | Effect::Discard(_) => {}
             Effect::Observe(Observation::View(view)) => {
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
             }

@@ -1,21 +1,66 @@
-//! An erratic clock for the engine, whose decisions by it must reach a replay through the log.
+//! An erratic clock for the engine, whose decisions by it must reach a replay through the log, and
+//! calls that would end their worker.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use epochwright_cluster::Offence;
 use epochwright_engine::testing::Dice;
-use epochwright_engine::{Function, Monitor};
+use epochwright_engine::{Function, Monitor, RequestHash, Running};
+use parking_lot::Mutex;
+
+/// How a bad call ends its worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Vice {
+    Always(Offence),
+    /// Only where the state may be guessed, so it must pass its trial.
+    OnGuesses,
+}
+
+/// By request.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Vices(BTreeMap<RequestHash, Vice>);
+
+impl Vices {
+    /// Gives a few of the first IDs of the first two clients a vice, in one run of four.
+    pub(crate) fn draw(mut dice: Dice) -> Self {
+        use Offence::{Crashed, Killed};
+        let count = [0, 0, 0, 1 + dice.below(3)][dice.below(4) as usize];
+        let kinds = [Vice::OnGuesses, Vice::Always(Crashed), Vice::Always(Killed)];
+        let vices = (0..count).map(|_| {
+            let id = format!("{}-{}", dice.below(2), dice.below(12));
+            (RequestHash::of(&id), kinds[dice.below(3) as usize])
+        });
+        Self(vices.collect())
+    }
+
+    pub(crate) fn is_fatal(&self, id: &str) -> bool {
+        matches!(self.0.get(&RequestHash::of(id)), Some(Vice::Always(_)))
+    }
+}
+
+/// What the engine ran in its last turn. It cannot be stopped halfway, so after an offence its
+/// process is ended before anything from that turn has left.
+#[derive(Default)]
+pub(super) struct Conduct {
+    pub(super) last: Option<Running>,
+    pub(super) offence: Option<(Running, Offence)>,
+}
 
 pub(super) struct Erratic {
     dice: RefCell<Dice>,
     longest_tick_micros: u64,
     elapsed: Cell<Duration>,
+    vices: Vices,
+    conduct: Arc<Mutex<Conduct>>,
 }
 
 impl Erratic {
-    pub(super) fn new(mut dice: Dice) -> Self {
+    pub(super) fn new(mut dice: Dice, vices: Vices, conduct: Arc<Mutex<Conduct>>) -> Self {
         let longest_tick_micros = [2, 100, 10_000, 300_000][dice.below(4) as usize];
-        Self { dice: dice.into(), longest_tick_micros, elapsed: Cell::default() }
+        Self { dice: dice.into(), longest_tick_micros, elapsed: Cell::default(), vices, conduct }
     }
 }
 
@@ -24,6 +69,17 @@ impl Monitor for Erratic {
         let tick = Duration::from_micros(self.dice.borrow_mut().below(self.longest_tick_micros));
         self.elapsed.update(|elapsed| elapsed + tick);
         self.elapsed.get()
+    }
+
+    fn enter(&self, running: Running) {
+        let offence = match self.vices.0.get(&running.request) {
+            Some(Vice::Always(offence)) => Some(*offence),
+            Some(Vice::OnGuesses) if !running.suspect => Some(Offence::Hung),
+            _ => None,
+        };
+        let mut conduct = self.conduct.lock();
+        conduct.last = Some(running);
+        conduct.offence = conduct.offence.or(offence.map(|offence| (running, offence)));
     }
 
     fn repeat_one_in(&self) -> u32 {

@@ -1,0 +1,130 @@
+//! How the control log turns accusations into rulings.
+
+use epochwright_cluster::Offence::{Crashed, Hung, Killed};
+use epochwright_cluster::{
+    Accusation, Checkpoint, ControlLog, ControlRecord, Cut, Member, Offence, next_view,
+};
+use epochwright_engine::Ruling::{SetAside, Trial};
+use epochwright_engine::{Epoch, RequestHash, Ruling};
+
+const CALL: RequestHash = RequestHash(7);
+
+/// One reader of the whole log, and one that started at the last announcement.
+#[derive(Default)]
+struct Readers {
+    whole: ControlLog,
+    trimmed: ControlLog,
+    offset: u64,
+}
+
+impl Readers {
+    fn append(&mut self, record: &ControlRecord) {
+        assert_eq!(
+            self.whole.accept(self.offset, record),
+            self.trimmed.accept(self.offset, record)
+        );
+        self.offset += 1;
+    }
+
+    /// Starts a view, and returns its ruling.
+    fn view(&mut self, names: &[&str]) -> Option<Ruling> {
+        let incarnation = 100 + self.offset;
+        let member = |name: &&str| Member { name: (*name).into(), incarnation, address: "".into() };
+        let view = next_view(self.whole.view(), names.iter().map(member).collect(), 4);
+        self.append(&ControlRecord::View(view));
+        self.ruling(1)
+    }
+
+    fn ruling(&self, epoch: Epoch) -> Option<Ruling> {
+        let rulings = self.whole.rulings().in_force(epoch);
+        assert_eq!(rulings, self.trimmed.rulings().in_force(epoch));
+        rulings.first().map(|(_, ruling)| *ruling)
+    }
+
+    fn accuse(&mut self, worker: &str, offence: Offence, on_trial: bool) {
+        let (worker, view) = (worker.into(), self.whole.view_number());
+        let accusation = Accusation { request: CALL, offence, on_trial, worker, view };
+        self.append(&ControlRecord::Accusation(accusation));
+    }
+
+    fn announcement(&self, epoch: Epoch) -> ControlRecord {
+        let view = self.whole.view().unwrap().clone();
+        ControlRecord::Cut(Cut {
+            view: view.number,
+            epoch,
+            previous: self.whole.last_hash(),
+            ends: Vec::new(),
+            stamp: Default::default(),
+            plan: Default::default(),
+            digest: 0,
+            application: 0,
+            most_epochs: 0,
+            checkpoint: Some(Checkpoint { epoch: epoch - 1, view }),
+            legacy: self.whole.legacy(epoch),
+        })
+    }
+
+    fn trim_at(&mut self, announcement: &ControlRecord) {
+        self.trimmed = ControlLog::default();
+        self.append(announcement);
+        assert_eq!(self.trimmed.cluster(), 100);
+    }
+}
+
+fn accused(names: &[&str], by: &str) -> Readers {
+    let mut log = Readers::default();
+    assert_eq!(log.view(names), None);
+    log.accuse(by, Hung, false);
+    assert_eq!(log.ruling(1), None, "a view's rulings never change");
+    log
+}
+
+#[test]
+fn a_call_is_tried_on_another_worker_if_there_is_one() {
+    let mut log = accused(&["a", "b"], "b");
+    assert_eq!(log.view(&["b"]), Some(Trial(0)));
+    let Some(Trial(judge)) = log.view(&["a", "b", "c"]) else { panic!("no trial") };
+    assert_ne!(log.whole.view().unwrap().members[usize::from(judge)].name, "b");
+}
+
+#[test]
+fn only_an_offence_on_trial_sets_it_aside() {
+    let mut log = accused(&["a"], "a");
+    for _ in 0..5 {
+        assert_eq!(log.view(&["a"]), Some(Trial(0)));
+        log.accuse("a", Crashed, false);
+    }
+    assert_eq!(log.view(&["a"]), Some(Trial(0)));
+    log.accuse("a", Crashed, true);
+    assert_eq!(log.view(&["a"]), Some(SetAside));
+}
+
+#[test]
+fn it_takes_three_kills_however_often_each_is_reported() {
+    let mut log = accused(&["a"], "a");
+    for _ in 0..3 {
+        assert_eq!(log.view(&["a"]), Some(Trial(0)));
+        (0..3).for_each(|_| log.accuse("a", Killed, true));
+    }
+    assert_eq!(log.view(&["a"]), Some(SetAside));
+}
+
+#[test]
+fn a_case_outlives_a_trim_and_then_expires() {
+    let mut log = accused(&["a"], "a");
+    log.trim_at(&log.announcement(2));
+    assert_eq!(log.view(&["a"]), Some(Trial(0)));
+    assert_eq!(log.ruling(5000), None);
+    log.trim_at(&log.announcement(5000));
+    assert_eq!(log.view(&["a"]), None);
+}
+
+#[test]
+fn all_readers_lose_an_accusation_that_overtakes_an_announcement() {
+    let mut log = Readers::default();
+    log.view(&["a"]);
+    let announcement = log.announcement(2);
+    log.accuse("a", Hung, false);
+    log.trim_at(&announcement);
+    assert_eq!(log.view(&["a"]), None);
+}

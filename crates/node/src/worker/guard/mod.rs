@@ -1,0 +1,145 @@
+//! Outliving application code.
+//!
+//! The engine thread notes which call it is running (`monitor`). If that call runs too long or takes
+//! too much memory, the `watchdog` sees it; if it faults, aborts or exits, a trap (`traps`) holds the
+//! thread and tells the watchdog. The watchdog appends an accusation to the control log, and only
+//! then starts the program afresh in the same process, so the next view already has a ruling.
+//! Nothing can catch SIGKILL, so for that the next start finds a `breadcrumb`.
+//!
+//! Left out: isolation. Code that corrupts the worker's memory without faulting is not caught.
+
+mod breadcrumb;
+mod monitor;
+mod traps;
+mod watchdog;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use epochwright_cluster::worker::Observation;
+use epochwright_cluster::{Accusation, ControlRecord, Offence};
+use epochwright_engine::{Monitor, RequestHash, Running};
+use epochwright_log::{Log, Stream};
+use tokio::runtime::Handle;
+
+use self::breadcrumb::Breadcrumb;
+use self::monitor::Watch;
+use super::metrics::Metrics;
+
+/// A call that kills its worker does so again just after the recovery. So breadcrumbs are left only
+/// for this many epochs of each view, and a steady worker never touches its disk.
+const WARY_EPOCHS: u32 = 256;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, clap::Args)]
+pub(super) struct Limits {
+    /// The processor time, or sleep, after which one call counts as never returning
+    #[arg(long, env = "EPOCHWRIGHT_CALL_TIME", default_value = "2s", value_name = "DURATION")]
+    call_time: humantime::Duration,
+    /// How much the worker's memory may grow during one call
+    #[arg(long, env = "EPOCHWRIGHT_CALL_MEMORY", default_value_t = 1024, value_name = "MIB")]
+    call_memory: u64,
+    /// Make one run in this many twice, to find non-deterministic code; 0 for none
+    #[arg(long, env = "EPOCHWRIGHT_REPEAT_ONE_IN", default_value_t = 997, value_name = "RUNS")]
+    repeat_one_in: u32,
+}
+
+/// The call that is running. Only the engine thread writes it, so plain stores do.
+#[derive(Default)]
+#[repr(C)]
+struct Slot {
+    request: AtomicU64,
+    view: AtomicU64,
+    /// 0 between runs. Otherwise the run's number, above two bits for its standing.
+    run: AtomicU64,
+}
+
+impl Slot {
+    fn read(&self) -> Option<(u64, Running)> {
+        let run = Some(self.run.load(Relaxed)).filter(|run| *run != 0)?;
+        let request = RequestHash(self.request.load(Relaxed));
+        Some((run, Running { request, suspect: run & 2 != 0, on_trial: run & 1 != 0 }))
+    }
+
+    fn enter(&self, number: u64, running: Running) {
+        self.request.store(running.request.0, Relaxed);
+        let standing = u64::from(running.suspect) << 1 | u64::from(running.on_trial);
+        self.run.store(number << 2 | standing, Relaxed);
+    }
+
+    fn leave(&self) {
+        self.run.store(0, Relaxed);
+    }
+
+    fn accusation(&self, running: Running, offence: Offence, worker: &str) -> Accusation {
+        let Running { request, on_trial, .. } = running;
+        let view = self.view.load(Relaxed);
+        Accusation { request, offence, on_trial, worker: worker.into(), view }
+    }
+}
+
+pub(super) struct Guard {
+    worker: String,
+    limits: Limits,
+    log: Arc<dyn Log>,
+    runtime: Handle,
+    slot: Slot,
+    breadcrumb: Breadcrumb,
+    wary_epochs: AtomicU32,
+}
+
+impl Guard {
+    /// First reports the call, if any, that was running when the last process here was killed.
+    pub(super) async fn new(
+        worker: String,
+        limits: Limits,
+        folder: &Path,
+        log: Arc<dyn Log>,
+    ) -> Arc<Self> {
+        let breadcrumb = Breadcrumb::open(folder);
+        if let Some((_, running)) = breadcrumb.read() {
+            accuse(&*log, breadcrumb.accusation(running, Offence::Killed, &worker)).await;
+            breadcrumb.leave();
+        }
+        let (slot, wary_epochs) = Default::default();
+        let runtime = Handle::current();
+        Arc::new(Self { worker, limits, log, runtime, slot, breadcrumb, wary_epochs })
+    }
+
+    pub(super) fn monitor(self: &Arc<Self>, metrics: Metrics) -> Box<dyn Monitor> {
+        Box::new(Watch::install(Arc::clone(self), metrics))
+    }
+
+    /// Must be called on the engine's thread.
+    pub(super) fn start(self: &Arc<Self>) -> anyhow::Result<()> {
+        traps::set()?;
+        watchdog::start(Arc::clone(self))
+    }
+
+    pub(super) fn observe(&self, observation: &Observation) {
+        match observation {
+            Observation::View(view) => {
+                self.slot.view.store(view.number, Relaxed);
+                self.breadcrumb.view.store(view.number, Relaxed);
+                self.wary_epochs.store(WARY_EPOCHS, Relaxed);
+            }
+            Observation::Epoch { .. } => {
+                self.wary_epochs.store(self.wary_epochs.load(Relaxed).saturating_sub(1), Relaxed);
+            }
+            _ => {}
+        }
+    }
+}
+
+async fn accuse(log: &dyn Log, accusation: Accusation) {
+    let record = ControlRecord::Accusation(accusation.clone()).encode();
+    while log.append(Stream::Control, record.clone().into()).await.is_err() {
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+    let Accusation { request, offence, on_trial, .. } = accusation;
+    let request = format_args!("{:016x}", request.0);
+    tracing::warn!(%request, ?offence, on_trial, "accused the call that this worker was running");
+}

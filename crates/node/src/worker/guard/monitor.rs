@@ -1,0 +1,85 @@
+//! The engine thread's part: it notes which call is running, raises the alarm about non-deterministic
+//! code, and keeps the application's panics from flooding the log.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use epochwright_engine::{Function, Monitor, Running};
+
+use super::{Guard, Metrics};
+
+const PANIC_REPORT_GAP: Duration = Duration::from_secs(1);
+
+thread_local! {
+    pub(super) static IN_APPLICATION: Cell<bool> = const { Cell::new(false) };
+    static LAST_REPORT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+pub(super) struct Watch {
+    guard: Arc<Guard>,
+    metrics: Metrics,
+    started: Instant,
+    runs: Cell<u64>,
+    has_left_breadcrumb: Cell<bool>,
+}
+
+impl Watch {
+    /// Also installs the panic hook. Panics of the runtime itself are reported as usual.
+    pub(super) fn install(guard: Arc<Guard>, metrics: Metrics) -> Self {
+        let usual = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            if !IN_APPLICATION.get() {
+                usual(panic);
+            } else if LAST_REPORT.get().is_none_or(|last| last.elapsed() > PANIC_REPORT_GAP) {
+                LAST_REPORT.set(Some(Instant::now()));
+                tracing::warn!(
+                    "a function {panic}\n(its call aborts, unless this run was speculative)"
+                );
+            }
+        }));
+        let (runs, has_left_breadcrumb) = Default::default();
+        Self { guard, metrics, started: Instant::now(), runs, has_left_breadcrumb }
+    }
+}
+
+impl Monitor for Watch {
+    fn elapsed(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn enter(&self, running: Running) {
+        self.runs.update(|runs| runs + 1);
+        if running.suspect || self.guard.wary_epochs.load(Relaxed) > 0 {
+            self.guard.breadcrumb.enter(self.runs.get(), running);
+            self.has_left_breadcrumb.set(true);
+        }
+        self.guard.slot.enter(self.runs.get(), running);
+        IN_APPLICATION.set(true);
+    }
+
+    fn leave(&self) {
+        IN_APPLICATION.set(false);
+        self.guard.slot.leave();
+        if self.has_left_breadcrumb.take() {
+            self.guard.breadcrumb.leave();
+        }
+    }
+
+    fn repeat_one_in(&self) -> u32 {
+        self.guard.limits.repeat_one_in
+    }
+
+    fn diverged(&self, function: &Function) {
+        let function = format!("{}.{}", function.entity, function.name);
+        if self.metrics.diverged(&function).is_power_of_two() {
+            tracing::error!(
+                "{function}, or a function that it calls, is not deterministic: two runs on the same \
+                 state differed. Fix it soon, because a recovery that replays such a call stops the \
+                 cluster. Look for the system's clock or randomness, a hash map's order, IO or \
+                 global state"
+            );
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The thread that times each call, and replaces the process when one offends.
+//!
+//! A call is charged the engine thread's processor time, and a tick for each time that the thread is
+//! seen asleep. A thread that is stopped, starved or waiting for a page is neither running nor
+//! asleep, and a frozen watchdog counts no ticks. So the time on the wall convicts nobody.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use epochwright_cluster::Offence;
+use epochwright_engine::Running;
+use nix::unistd::{SysconfVar, sysconf};
+
+use super::{Guard, accuse, traps};
+
+const TICK: Duration = Duration::from_millis(25);
+/// An accusation that is lost is made again by the call's next victim.
+const ACCUSATION_PATIENCE: Duration = Duration::from_secs(2);
+
+/// What the kernel says about the engine's thread.
+#[derive(Clone, Copy)]
+struct Usage {
+    is_asleep: bool,
+    cpu: Duration,
+    /// Of the whole process.
+    resident_bytes: u64,
+}
+
+/// A run that has lasted for more than a tick.
+struct Account {
+    opening: Usage,
+    slept: Duration,
+    is_reported: bool,
+}
+
+pub(super) fn start(guard: Arc<Guard>) -> anyhow::Result<()> {
+    let stat = File::open("/proc/thread-self/stat").context("a worker needs Linux's /proc")?;
+    thread::Builder::new().name("watchdog".into()).spawn(move || {
+        let (running, offence) = watch(&guard, &stat);
+        start_afresh(guard, running, offence)
+    })?;
+    Ok(())
+}
+
+fn watch(guard: &Guard, stat: &File) -> (Running, Offence) {
+    let (mut last_run, mut account) = (0, None);
+    loop {
+        thread::sleep(TICK);
+        let has_crashed = traps::has_sprung();
+        let Some((run, running)) = guard.slot.read() else { continue };
+        if has_crashed {
+            return (running, Offence::Crashed);
+        }
+        if std::mem::replace(&mut last_run, run) != run {
+            account = None;
+            continue;
+        }
+        // The reading is this run's only if the run is still going on afterwards.
+        let usage = Usage::read(stat).filter(|_| guard.slot.read() == Some((run, running)));
+        let Some(usage) = usage else { continue };
+        let Account { opening, slept, is_reported } = account.get_or_insert(Account {
+            opening: usage,
+            slept: Duration::ZERO,
+            is_reported: false,
+        });
+        *slept += TICK * u32::from(usage.is_asleep);
+        let grown_mib = usage.resident_bytes.saturating_sub(opening.resident_bytes) >> 20;
+        let offence = if usage.cpu - opening.cpu + *slept > *guard.limits.call_time {
+            Offence::Hung
+        } else if grown_mib > guard.limits.call_memory {
+            Offence::Hoarded
+        } else {
+            continue;
+        };
+        if running.on_trial || !running.suspect {
+            return (running, offence);
+        }
+        if !std::mem::replace(is_reported, true) {
+            tracing::error!(
+                ?offence,
+                "a call is over its limit in a replay. It finished once and may have been answered, \
+                 so it is left to run. If it never ends, the application is not deterministic"
+            );
+        }
+    }
+}
+
+/// A thread cannot be stopped from outside, but the whole program can be replaced. The process ID
+/// stays, so this needs no supervisor.
+fn start_afresh(guard: Arc<Guard>, running: Running, offence: Offence) {
+    let accusation = guard.slot.accusation(running, offence, &guard.worker);
+    let (done, accused) = mpsc::channel();
+    // On a thread of its own, since the call may hold any lock.
+    let accuser = Arc::clone(&guard);
+    let _ = thread::Builder::new().spawn(move || {
+        accuser.runtime.block_on(accuse(&*accuser.log, accusation));
+        done.send(())
+    });
+    let _ = accused.recv_timeout(ACCUSATION_PATIENCE);
+    guard.breadcrumb.leave();
+
+    // The link works even if the file has been replaced, but it renames the process.
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
+    let mut words = std::env::args_os();
+    let error = command.arg0(words.next().unwrap_or_default()).args(words).exec();
+    tracing::error!(%error, "cannot start this worker afresh");
+    std::process::abort();
+}
+
+impl Usage {
+    /// The fields are those of proc_pid_stat(5), which counts them from 1.
+    fn read(stat: &File) -> Option<Self> {
+        let mut line = [0; 1024];
+        let length = stat.read_at(&mut line, 0).ok()?;
+        let (_, from_third) = str::from_utf8(&line[..length]).ok()?.rsplit_once(") ")?;
+        let number = |field: usize| from_third.split(' ').nth(field - 3)?.parse::<u64>().ok();
+        let unit = |name| u32::try_from(sysconf(name).ok()??).ok();
+        Some(Self {
+            is_asleep: from_third.starts_with('S'),
+            cpu: Duration::from_secs(number(14)? + number(15)?) / unit(SysconfVar::CLK_TCK)?,
+            resident_bytes: number(24)? * u64::from(unit(SysconfVar::PAGE_SIZE)?),
+        })
+    }
+}

@@ -1,0 +1,39 @@
+//! Faults of the machine that a test can switch on for one process, without privileges.
+//!
+//! SIGUSR1 puts the wall clock back by a year, and SIGUSR2 forward. A limit on the size of files
+//! makes writes fail, as on a full disk.
+
+use std::ffi::c_int;
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use nix::libc;
+
+const YEAR_SECONDS: i64 = 365 * 24 * 3600;
+
+static SHIFT_SECONDS: AtomicI64 = AtomicI64::new(0);
+
+pub(crate) fn rig() {
+    extern "C" fn jump(signal: c_int) {
+        let direction = if signal == libc::SIGUSR1 { -1 } else { 1 };
+        SHIFT_SECONDS.fetch_add(direction * YEAR_SECONDS, Ordering::Relaxed);
+    }
+    // SAFETY: the handler only adds to an atomic.
+    unsafe {
+        libc::signal(libc::SIGUSR1, jump as *const () as libc::sighandler_t);
+        libc::signal(libc::SIGUSR2, jump as *const () as libc::sighandler_t);
+        libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
+    }
+}
+
+/// Takes the place of the C library's, for the whole program.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_gettime(clock: libc::clockid_t, time: *mut libc::timespec) -> c_int {
+    // SAFETY: the caller passes a place to write the time.
+    unsafe {
+        let status = libc::syscall(libc::SYS_clock_gettime, clock, time);
+        if status == 0 && clock == libc::CLOCK_REALTIME {
+            (*time).tv_sec += SHIFT_SECONDS.load(Ordering::Relaxed);
+        }
+        status as c_int
+    }
+}

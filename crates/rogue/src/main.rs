@@ -1,0 +1,98 @@
+//! An application that does what none should, on a machine that does too.
+
+#![allow(unsafe_code, unreachable_pub)]
+
+mod machine;
+
+use std::hint::black_box;
+use std::time::Duration;
+
+use epochwright::{Result, application, entity, functions};
+use nix::sys::signal::{Signal, raise};
+use nix::time::ClockId;
+
+#[entity]
+pub struct Rogue {
+    count: i64,
+}
+
+#[functions]
+impl Rogue {
+    pub fn add(&mut self) -> i64 {
+        self.count += 1;
+        self.count
+    }
+
+    pub fn time(&self) -> u64 {
+        self.now()
+    }
+
+    /// Adds 1, and then misbehaves.
+    pub fn commit(&mut self, vice: &str) -> Result<()> {
+        self.count += 1;
+        indulge(vice);
+        Ok(())
+    }
+
+    /// Innocent but slow. It notes its process in `file`, so that a test can strike as it runs.
+    pub fn toil(&mut self, file: &str) -> i64 {
+        std::fs::write(file, std::process::id().to_string()).unwrap();
+        let cpu = || Duration::from(ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
+        let start = cpu();
+        while cpu() - start < Duration::from_millis(600) {}
+        self.count += 1;
+        self.count
+    }
+
+    pub fn gamble(&mut self) -> i64 {
+        self.count = ClockId::CLOCK_MONOTONIC.now().unwrap().tv_nsec();
+        self.count
+    }
+}
+
+fn indulge(vice: &str) {
+    match vice {
+        "spin" => loop {
+            std::hint::spin_loop();
+        },
+        "block" => {
+            let _held = std::io::stderr().lock();
+            loop {
+                std::thread::park();
+            }
+        }
+        "hoard" => loop {
+            black_box(vec![1u8; 1 << 20].leak());
+            std::thread::sleep(Duration::from_micros(100));
+        },
+        "abort" => std::process::abort(),
+        "exit" => std::process::exit(0),
+        "overflow" => _ = descend(0),
+        // SAFETY: none. That is the point.
+        "fault" => unsafe { black_box(std::ptr::dangling_mut::<u64>()).write_volatile(1) },
+        "kill" => raise(Signal::SIGKILL).unwrap(),
+        _ => panic!("no such vice"),
+    }
+}
+
+fn descend(depth: u64) -> u64 {
+    let frame = black_box([depth; 512]);
+    if black_box(true) { descend(depth + 1) + black_box(frame)[0] } else { 0 }
+}
+
+#[entity]
+pub struct Novelty {}
+
+#[functions]
+impl Novelty {
+    pub fn nothing(&self) {}
+}
+
+fn main() -> std::process::ExitCode {
+    machine::rig();
+    let is_next_version = std::env::var_os("ROGUE_NEXT_VERSION").is_some();
+    epochwright::main!(
+        application =
+            if is_next_version { application!(Rogue, Novelty) } else { application!(Rogue) }
+    )
+}

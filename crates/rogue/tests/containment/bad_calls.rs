@@ -1,0 +1,130 @@
+//! Calls that hang or kill their worker, and innocent calls that look as if they did.
+
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use epochwright_local::Role;
+use serde_json::{Value, json};
+
+use crate::rig::{Rig, eventually, line, signal};
+
+/// Sends each vice beside an innocent call on the same entity, all in one batch.
+fn contain(rig: &Rig, vices: &[&str]) {
+    let pairs = vices.iter().enumerate().map(|(n, vice)| {
+        let bad = line(&format!("bad-{n}"), &n.to_string(), "commit", json!({"vice": vice}));
+        [bad, line(&format!("good-{n}"), &n.to_string(), "add", json!({}))]
+    });
+    let (lines, began) = (Vec::from_iter(pairs.flatten()), Instant::now());
+    let replies = rig.client.insist(&lines);
+    println!("{} x {} took {:.1?}", vices.len(), vices[0], began.elapsed());
+    for pair in replies.chunks(2) {
+        assert_eq!(pair[0]["error"]["code"], "set_aside", "{pair:?}");
+        assert_eq!(pair[1]["result"], 1, "{pair:?}");
+    }
+    assert_eq!(rig.client.call("after", "0", "add")["result"], 2);
+    assert_eq!(rig.client.insist(&lines), replies);
+}
+
+/// The workers whose logs have these words.
+fn witnesses(rig: &Rig, words: &str) -> Vec<String> {
+    let workers = rig.cluster.manifest().with_role(Role::Worker).map(|worker| worker.name.clone());
+    workers.filter(|name| rig.log(name).contains(words)).collect()
+}
+
+fn is_set_aside_after_a_trial_elsewhere(vice: &str, offence: &str) {
+    let rig = Rig::start(3);
+    contain(&rig, &[vice]);
+    let accusers = witnesses(&rig, &format!("offence={offence} on_trial=false"));
+    let judges = witnesses(&rig, &format!("offence={offence} on_trial=true"));
+    assert!(
+        accusers.len() == 1 && judges.len() == 1 && accusers != judges,
+        "{accusers:?} {judges:?}"
+    );
+    // Nobody restarts them, so they came back by themselves.
+    rig.client.await_workers(3);
+}
+
+#[test]
+fn a_call_that_spins() {
+    is_set_aside_after_a_trial_elsewhere("spin", "Hung");
+}
+
+#[test]
+fn a_call_that_eats_memory() {
+    is_set_aside_after_a_trial_elsewhere("hoard", "Hoarded");
+}
+
+#[test]
+fn a_call_that_aborts() {
+    is_set_aside_after_a_trial_elsewhere("abort", "Crashed");
+}
+
+#[test]
+fn a_call_that_blocks_with_the_lock_of_the_output_on_the_only_worker() {
+    contain(&Rig::start(1), &["block"]);
+}
+
+#[test]
+fn several_bad_calls_at_once_stay_set_aside_after_a_restart() {
+    let mut rig = Rig::start(3);
+    contain(&rig, &["exit", "overflow", "fault"]);
+    rig.cluster.kill_everything().unwrap();
+    rig.cluster.start_again(&["--workers", "2"]).unwrap();
+    let again = [line("bad-0", "0", "commit", json!({"vice": "exit"}))];
+    assert_eq!(rig.client.insist(&again)[0]["error"]["code"], "set_aside");
+}
+
+#[test]
+#[ignore = "slow: each bad call takes two recoveries"]
+fn dozens_of_bad_calls_at_once() {
+    contain(&Rig::start(4), &["abort"; 24]);
+}
+
+#[test]
+fn a_call_that_gets_its_worker_killed() {
+    let mut rig = Rig::start(2);
+    rig.cluster.stop().unwrap();
+    rig.cluster.start_again(&["--workers", "2"]).unwrap();
+    contain(&rig, &["kill"]);
+}
+
+/// Sends a slow, innocent call, lets `strike` at each of its first runs, and returns its reply.
+fn toil(rig: &mut Rig, strikes: usize, mut strike: impl FnMut(&mut Rig, u32)) -> Value {
+    let (file, client) = (rig.path("toiling"), rig.client.clone());
+    let call = [line("slow", "", "toil", json!({"file": file}))];
+    let reply = thread::spawn(move || client.insist(&call).remove(0));
+    for _ in 0..strikes {
+        let pid = eventually("a run", || fs::read_to_string(&file).ok()?.parse().ok());
+        fs::remove_file(&file).unwrap();
+        strike(rig, pid);
+    }
+    reply.join().unwrap()
+}
+
+#[test]
+fn an_innocent_call_survives_kills_and_a_freeze_on_trial() {
+    let mut rig = Rig::start(1);
+    let mut blows = ["SIGKILL", "SIGKILL", "SIGSEGV", "SIGSTOP"].into_iter();
+    let reply = toil(&mut rig, blows.len(), |rig, pid| {
+        let blow = blows.next().unwrap();
+        thread::sleep(Duration::from_millis(100));
+        signal(pid, blow);
+        if blow == "SIGSTOP" {
+            thread::sleep(Duration::from_secs(3));
+            return signal(pid, "SIGCONT");
+        }
+        eventually("its death", || {
+            // Its port is free only when its last thread has gone.
+            let status = fs::read_to_string(format!("/proc/{pid}/status"));
+            status
+                .ok()
+                .is_none_or(|s| s.contains("zombie") && s.contains("Threads:\t1\n"))
+                .then_some(())
+        });
+        rig.cluster.revive("worker-0").unwrap();
+    });
+    assert_eq!(reply["result"], 1, "{reply}");
+    let log = rig.log("worker-0");
+    assert_eq!(log.matches("offence=Killed on_trial=true").count(), 2, "{log}");
+    assert_eq!(log.matches("offence=").count(), 3, "{log}");
+}

@@ -1,0 +1,150 @@
+//! Damaged data stops workers loudly. Full disks and jumping clocks only cost time.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use epochwright_local::Role;
+use serde_json::json;
+
+use crate::rig::{Rig, Started, eventually, line, signal};
+
+fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let within = |path: PathBuf| if path.is_dir() { files(&path, extension) } else { vec![path] };
+    paths.flat_map(within).filter(|path| path.extension().is_some_and(|e| e == extension)).collect()
+}
+
+fn flip(path: &Path, at: impl Fn(usize) -> usize) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = at(bytes.len());
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn saved_and_dead(workers: usize) -> Rig {
+    let rig = Rig::start(workers);
+    assert_eq!(rig.client.call("first", "", "add")["result"], 1);
+    rig.await_checkpoint();
+    (0..workers).for_each(|n| rig.cluster.kill(&format!("worker-{n}")).unwrap());
+    rig
+}
+
+#[test]
+fn a_corrupt_torn_or_missing_object_is_named_and_can_be_put_back() {
+    let rig = saved_and_dead(1);
+    let objects = files(&rig.path("store"), "checkpoint");
+    let sound = Vec::from_iter(objects.iter().map(|path| fs::read(path).unwrap()));
+    let harms: [(fn(&Path), &str); 4] = [
+        (|path| flip(path, |_| 0), "unusable"),
+        (|path| flip(path, |length| length - 20), "unusable"),
+        (|path| fs::write(path, &fs::read(path).unwrap()[..10]).unwrap(), "unusable"),
+        (|path| fs::remove_file(path).unwrap(), "missing"),
+    ];
+    for (harm, verdict) in harms {
+        objects.iter().for_each(|path| harm(path));
+        let words = rig.last_words("worker-0", &mut rig.command("worker-0"));
+        assert!(words.contains(&format!(".checkpoint is {verdict}")), "{words}");
+        objects.iter().zip(&sound).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    }
+    let _worker = Started::by(&mut rig.command("worker-0"));
+    assert_eq!(rig.client.call("second", "", "add")["result"], 2);
+}
+
+#[test]
+fn every_worker_that_a_bad_object_stops_names_it() {
+    let rig = saved_and_dead(2);
+    let objects = files(&rig.path("store"), "checkpoint");
+    let of_one = objects.iter().filter(|path| path.to_string_lossy().contains("-w001-"));
+    of_one.for_each(|path| fs::remove_file(path).unwrap());
+    let workers = ["worker-0", "worker-1"].map(|name| (name, Started::by(&mut rig.command(name))));
+    for (name, mut worker) in workers {
+        assert!(!eventually("it to stop", || worker.0.try_wait().unwrap()).success());
+        let log = rig.log(name);
+        assert!(log.split_once("error: ").unwrap().1.contains("-w001-"), "{log}");
+    }
+}
+
+#[test]
+fn a_damaged_log_record_stops_the_log() {
+    let rig = saved_and_dead(1);
+    rig.cluster.kill("log-0").unwrap();
+    let segments = files(&rig.path("log-0"), "segment");
+    let longest = segments.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    flip(longest, |length| length / 3);
+    let words = rig.last_words("log-0", &mut rig.command("log-0"));
+    assert!(words.contains("is bad or missing"), "{words}");
+}
+
+#[test]
+fn a_store_is_never_used_with_another_log() {
+    let (ours, theirs) = (saved_and_dead(1), saved_and_dead(1));
+    let listing = || {
+        Vec::from_iter(
+            files(&theirs.path("store"), "checkpoint")
+                .into_iter()
+                .map(|path| (fs::read(&path).unwrap(), path)),
+        )
+    };
+    let before = listing();
+    fs::remove_dir_all(ours.path("store")).unwrap();
+    std::os::unix::fs::symlink(theirs.path("store"), ours.path("store")).unwrap();
+    let words = ours.last_words("worker-0", &mut ours.command("worker-0"));
+    assert!(words.contains("but the log is that of cluster"), "{words}");
+    assert_eq!(listing(), before);
+}
+
+fn limit_files(pid: u32, bytes: &str) {
+    let arguments = [format!("--pid={pid}"), format!("--fsize={bytes}:")];
+    assert!(Command::new("prlimit").args(arguments).status().unwrap().success());
+}
+
+#[test]
+fn full_disks_cost_only_time() {
+    let rig = Rig::start(1);
+    assert_eq!(rig.client.call("first", "", "add")["result"], 1);
+
+    limit_files(rig.process("log-0").pid, "0");
+    assert_eq!(rig.client.attempt(&[line("second", "", "add", json!({}))]), None);
+    limit_files(rig.process("log-0").pid, "unlimited");
+    assert_eq!(rig.client.call("second", "", "add")["result"], 2);
+
+    // This one can write neither to the store, nor to its folder, nor to its output.
+    rig.cluster.kill("worker-0").unwrap();
+    rig.cluster.wipe("worker-0").unwrap();
+    let mut cramped = Command::new("prlimit");
+    let worker = Started::by(cramped.arg("--fsize=0:").args(&rig.process("worker-0").command));
+    let third = rig.client.call("third", "", "add");
+    assert_eq!(third["result"], 3);
+    let bad = rig.client.insist(&[line("bad", "", "commit", json!({"vice": "abort"}))]);
+    assert_eq!(bad[0]["error"]["code"], "set_aside");
+    assert!(
+        rig.client.status().unwrap()["checkpoint_epoch"].as_u64() < third["position"][0].as_u64()
+    );
+
+    limit_files(worker.0.id(), "unlimited");
+    rig.await_checkpoint();
+    drop(worker);
+    let _worker = Started::by(&mut rig.command("worker-0"));
+    assert_eq!(rig.client.call("third", "", "add"), third);
+    assert_eq!(rig.client.call("fourth", "", "add")["result"], 4);
+}
+
+#[test]
+fn jumping_clocks_change_no_answer_and_time_never_runs_backwards() {
+    let rig = Rig::start(2);
+    let time = |id: &str| rig.client.call(id, "", "time")["result"].as_u64().unwrap();
+    let mut times = vec![time("start")];
+    for (count, jump) in (1..).zip(["SIGUSR1", "SIGUSR2", "SIGUSR2", "SIGUSR1"]) {
+        rig.cluster.manifest().processes.iter().for_each(|node| signal(node.pid, jump));
+        assert_eq!(rig.client.call(&format!("add-{count}"), "", "add")["result"], count);
+        rig.await_checkpoint();
+        times.push(time(&format!("time-{count}")));
+    }
+    let first = rig.cluster.manifest().with_role(Role::Worker).next().unwrap();
+    rig.cluster.kill(&first.name).unwrap();
+    times.push(time("end"));
+    assert_eq!(time("time-2"), times[2]);
+    assert!(times.is_sorted(), "{times:?}");
+    assert!(times[5] - times[0] > 300 * 24 * 3600 * 1_000_000, "the clock did not jump");
+}

@@ -1,0 +1,6 @@
+//! Bad code, damaged data and bad machines, on real processes.
+
+mod bad_calls;
+mod damage;
+mod replays;
+mod rig;

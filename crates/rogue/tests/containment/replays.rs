@@ -1,0 +1,74 @@
+//! Replays that differ from the first run: the alarm, the stop, and the way out.
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::Command;
+
+use crate::rig::{Rig, Started, eventually, get};
+
+/// Leaves a dead cluster that has answered `function`, and has to replay it.
+fn die_after(function: &str) -> Rig {
+    let rig = Rig::start(1);
+    assert_eq!(rig.client.call("saved", "saved", "add")["result"], 1);
+    rig.await_checkpoint();
+    // With a file in the folder's place, no checkpoint can be stored.
+    fs::rename(rig.path("store"), rig.path("away")).unwrap();
+    eventually("the folder to give way", || {
+        fs::remove_dir_all(rig.path("store")).ok();
+        fs::write(rig.path("store"), "").ok()
+    });
+    assert_eq!(rig.client.call("replayed", "", function)["outcome"], "committed");
+    rig.cluster.kill("worker-0").unwrap();
+    fs::remove_file(rig.path("store")).unwrap();
+    fs::rename(rig.path("away"), rig.path("store")).unwrap();
+    rig
+}
+
+/// Follows the advice in the worker's last words, and then does without it again.
+fn take_the_way_out(rig: &Rig, worker: impl Fn() -> Command, cause: &str) {
+    let words = rig.last_words("worker-0", &mut worker());
+    assert!(words.contains(cause), "{words}");
+    let advice = words.split('`').nth(1).unwrap();
+
+    let accepting = Started::by(worker().args(advice.split(' ')));
+    assert_eq!(rig.client.call("next", "saved", "add")["result"], 2);
+    let replayed = rig.client.call("last", "", "add")["result"].as_i64().unwrap();
+    rig.await_checkpoint();
+    drop(accepting);
+
+    let _plain = Started::by(&mut worker());
+    assert_eq!(rig.client.call("very last", "", "add")["result"], replayed + 1);
+}
+
+#[test]
+fn a_replay_that_differs_stops_until_the_operator_accepts_it() {
+    let rig = die_after("gamble");
+    take_the_way_out(&rig, || rig.command("worker-0"), "the application is not deterministic");
+}
+
+#[test]
+fn a_replay_by_another_version_stops_until_the_operator_accepts_it() {
+    let rig = die_after("add");
+    let next_version = || {
+        let mut worker = rig.command("worker-0");
+        worker.env("ROGUE_NEXT_VERSION", "1");
+        worker
+    };
+    take_the_way_out(&rig, next_version, "another version of the application");
+}
+
+#[test]
+fn a_sample_of_runs_finds_the_function_that_is_not_deterministic() {
+    let rig = Rig::start(1);
+    rig.cluster.kill("worker-0").unwrap();
+    let mut worker = rig.command("worker-0");
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let _worker = Started::by(worker.args(["--repeat-one-in", "3", "--metrics-listen", &address]));
+    for function in ["add", "gamble"] {
+        (0..6).for_each(|n| _ = rig.client.call(&format!("{function}-{n}"), "", function));
+    }
+    let metrics = get(&format!("http://{address}/metrics")).unwrap();
+    assert!(metrics.contains(r#"diverged_total{function="rogue.gamble"}"#), "{metrics}");
+    assert!(!metrics.contains("rogue.add"), "{metrics}");
+    assert!(rig.log("worker-0").contains("rogue.gamble, or a function that it calls, is not"));
+}
