@@ -40,6 +40,10 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/control.rs", " && cut.previous == self.last_hash()", "")],
     },
     Mutant {
+        bug: "a call is set aside without a trial",
+        edits: &[("cluster/src/docket.rs", "if *on_trial && earlier.is_some() && ", "if ")],
+    },
+    Mutant {
         bug: "a late proposal counts as a view",
         edits: &[("cluster/src/control.rs", "view.number == self.view_number() + 1", "true")],
     },

@@ -75,7 +75,6 @@ fn several_bad_calls_at_once_stay_set_aside_after_a_restart() {
 }
 
 #[test]
-#[ignore = "slow: each bad call takes two recoveries"]
 fn dozens_of_bad_calls_at_once() {
     contain(&Rig::start(4), &["abort"; 24]);
 }

@@ -177,22 +177,33 @@ impl World {
         *self.cluster.store.fates.lock() = fates;
     }
 
-    /// Once the faults are over, one clean-up leaves only objects that a restore needs.
-    fn check_no_orphans(mut self) {
-        let store = self.cluster.store.clone();
-        store.fates.lock().clear();
-        block_on(store.deliver_late_calls());
+    /// Once the faults are over, one clean-up leaves only objects that a restore needs: in the view
+    /// that had the faults, and in the next.
+    fn finish(mut self) {
+        self.cluster.store.fates.lock().clear();
+        block_on(self.cluster.store.deliver_late_calls());
+        self.compactions.clear();
+        self.check_no_orphans();
         self.change_view(Placement::even(PARTITIONS as u32, 1));
+        self.check_no_orphans();
+    }
+
+    fn check_no_orphans(&mut self) {
+        let store = self.cluster.store.clone();
         self.checkpoint();
         self.cluster.compact();
         self.checkpoint();
-        block_on(self.cluster.snapshots.clean(self.cluster.announced.last().unwrap())).unwrap();
+        let clean =
+            || block_on(self.cluster.snapshots.clean(self.cluster.announced.last().unwrap()));
+        clean().unwrap();
         assert_eq!(self.cluster.load_newest().unwrap(), self.cluster.state);
 
         for Listed { name, bytes } in block_on(store.list()).unwrap() {
             let object = block_on(store.get(&name, Part::Last(bytes))).unwrap();
             block_on(store.delete(&name)).unwrap();
-            assert!(self.cluster.load_newest().is_err(), "{name} is an orphan");
+            // The manifest of a worker with no partitions is read by clean-up alone.
+            let is_needed = self.cluster.load_newest().is_err() || clean().is_err();
+            assert!(is_needed, "{name} is an orphan");
             block_on(store.put(&name, object)).unwrap();
         }
     }
@@ -208,6 +219,6 @@ proptest! {
             world.apply(event);
             world.check();
         }
-        world.check_no_orphans();
+        world.finish();
     }
 }
