@@ -90,6 +90,9 @@ impl Novelty {
 
 fn main() -> std::process::ExitCode {
     machine::rig();
+    // Small enough to be reached long before the limit on time, even on a slow machine.
+    // SAFETY: there is no other thread yet.
+    unsafe { std::env::set_var("EPOCHWRIGHT_CALL_MEMORY", "128") };
     let is_next_version = std::env::var_os("ROGUE_NEXT_VERSION").is_some();
     epochwright::main!(
         application =

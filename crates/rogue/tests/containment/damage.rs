@@ -35,7 +35,8 @@ fn a_corrupt_torn_or_missing_object_is_named_and_can_be_put_back() {
     let rig = saved_and_dead(1);
     let objects = files(&rig.path("store"), "checkpoint");
     let sound = Vec::from_iter(objects.iter().map(|path| fs::read(path).unwrap()));
-    let harms: [(fn(&Path), &str); 4] = [
+    type Harm = fn(&Path);
+    let harms: [(Harm, &str); 4] = [
         (|path| flip(path, |_| 0), "unusable"),
         (|path| flip(path, |length| length - 20), "unusable"),
         (|path| fs::write(path, &fs::read(path).unwrap()[..10]).unwrap(), "unusable"),
