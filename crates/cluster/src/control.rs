@@ -6,6 +6,7 @@
 //! - A view counts if its number is the next one.
 //! - A cut counts if it was made in the newest view and names the last cut that counted.
 //! - An accusation counts if it is news to the [`Docket`].
+//! - An intent counts if its view would. It decides nothing.
 //!
 //! The log is only ever trimmed up to a cut that counted and announced a checkpoint. Such a cut
 //! repeats its view, the cluster's identity and the docket, so a reader can start there. For the
@@ -15,7 +16,7 @@ use epochwright_engine::{Epoch, Malformed, Plan, Stamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Accusation, Docket, Rulings, View, ViewNumber};
+use crate::{Accusation, Docket, Intent, Rulings, View, ViewNumber};
 
 const FORMAT: u8 = 1;
 
@@ -67,6 +68,7 @@ pub enum ControlRecord {
     View(View),
     Cut(Cut),
     Accusation(Accusation),
+    Intent(Intent),
 }
 
 impl ControlRecord {
@@ -114,6 +116,7 @@ impl ControlLog {
                 }
                 counts
             }
+            ControlRecord::Intent(intent) => intent.view.number == self.view_number() + 1,
             ControlRecord::Cut(cut) => {
                 match (&self.view, &cut.checkpoint) {
                     (None, Some(anchor)) if offset > 0 => self.view = Some(anchor.view.clone()),

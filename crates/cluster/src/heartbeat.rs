@@ -28,6 +28,10 @@ pub struct Condition {
     pub epoch: Epoch,
     /// Any count that rises while loading makes progress.
     pub loaded: u64,
+    /// It has been told to stop, and waits for a view without it.
+    pub leaving: bool,
+    /// The fingerprint of the intent that it is ready for.
+    pub prepared: Option<u64>,
 }
 
 /// What one worker has heard of another, by pinging it.

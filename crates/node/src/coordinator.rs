@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
-use epochwright_cluster::coordinator::{Coordinator, Proposal, Settings};
+use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{ControlRecord, Heartbeat};
 use epochwright_log::{Log, LogAddress, LogError, Stream};
 use futures::{SinkExt, StreamExt};
@@ -140,12 +140,12 @@ async fn propose(shared: &Shared, log: &dyn Log) {
     loop {
         sleep(Coordinator::POLL_INTERVAL).await;
         let proposal = shared.coordinator.lock().poll(shared.started.elapsed());
-        if let Some(Proposal { view, reason }) = proposal {
-            info!(view = view.number, %reason, "proposing");
-            let append = log.append(Stream::Control, ControlRecord::View(view).encode().into());
+        if let Some(proposal) = proposal {
+            info!("proposing {proposal}");
+            let append = log.append(Stream::Control, proposal.record.encode().into());
             tokio::spawn(async {
                 if let Err(error) = append.await {
-                    warn!(%error, "a view may not have been appended");
+                    warn!(%error, "a proposal may not have been appended");
                 }
             });
         }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use epochwright_cluster::ControlRecord;
-use epochwright_cluster::coordinator::{Coordinator, Proposal, Settings};
+use epochwright_cluster::coordinator::{Coordinator, Settings};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -73,9 +73,9 @@ async fn propose((world, me): (Rc<World>, Rc<Process>)) {
     loop {
         world.scheduler.sleep(Coordinator::POLL_INTERVAL).await;
         let proposal = me.coordinator.borrow_mut().poll(world.scheduler.now());
-        if let Some(Proposal { view, reason }) = proposal {
-            world.trace(format_args!("{:?}: proposes view {}: {reason}", me.node, view.number));
-            drop(world.append(me.node, Stream::Control, ControlRecord::View(view).encode().into()));
+        if let Some(proposal) = proposal {
+            world.trace(format_args!("{:?}: proposes {proposal}", me.node));
+            drop(world.append(me.node, Stream::Control, proposal.record.encode().into()));
         }
     }
 }

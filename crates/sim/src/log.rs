@@ -125,6 +125,9 @@ impl World {
                 let names = Vec::from_iter(view.members.iter().map(|member| &member.name));
                 self.trace(format_args!("{from:?}: view {} {verdict}: {names:?}", view.number));
                 self.count(if counts { "views" } else { "views ignored" });
+                if counts && matches!(from, Node::Worker(_)) {
+                    self.count("prepared moves");
+                }
             }
             ControlRecord::Accusation(accusation) => {
                 self.trace(format_args!("{from:?}: {accusation:?} {verdict}"));
@@ -134,6 +137,7 @@ impl World {
                     "accusations"
                 });
             }
+            ControlRecord::Intent(_) => {}
             ControlRecord::Cut(cut) => {
                 let (view, epoch, ends) = (cut.view, cut.epoch, &cut.ends);
                 let checkpoint = cut.checkpoint.as_ref().map(|checkpoint| checkpoint.epoch);

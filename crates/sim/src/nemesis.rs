@@ -34,6 +34,8 @@ enum Fault {
     LogTrouble,
     StoreTrouble,
     Resize,
+    /// Workers start, or are told to stop, and often one side crashes in mid-move.
+    Move,
     RestartAll,
     /// A view with no reason, since no answer may depend on a coordinator being right.
     Whim,
@@ -42,9 +44,9 @@ enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 17] = [
+const FAULTS: [Fault; 18] = [
     Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, Cut, Isolation,
-    Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, RestartAll, Whim,
+    Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, Whim,
 ];
 
 /// Starts faults until `end`, and returns when all are over.
@@ -127,6 +129,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
             trouble(world, vec![Trouble::Loss(node, [5, 20, 50, 100][world.below(4)])]).await;
         }
         (Resize, _) => resize(world, world.size.get().max(3) - 2 + world.below(5)),
+        (Move, _) => planned_move(world).await,
         (RestartAll, _) => restart_all(world).await,
         (Whim, _) => whim(world),
     }
@@ -140,6 +143,30 @@ pub(crate) async fn restart_all(world: &Rc<World>) {
     let size = Shape::draw_workers(&mut world.dice.borrow_mut());
     resize(world, size);
     (0..world.shape.coordinators).for_each(|index| world.start_coordinator(index));
+}
+
+async fn planned_move(world: &Rc<World>) {
+    let (before, view) = (world.size.get(), world.log.borrow().control.view_number());
+    let size = (before.max(2) - 2 + world.below(5)).max(1);
+    let dismissed = Vec::from_iter((size..before).filter_map(|index| world.live_worker(index)));
+    (size..before).for_each(|index| world.dismiss_worker(index));
+    (before..size).for_each(|index| world.start_worker(index));
+    world.size.set(size);
+
+    if world.one_in(2) {
+        // Anywhere in the move, or else in the moments around its view.
+        let limit = world.scheduler.now() + world.millis(300..3000);
+        while world.log.borrow().control.view_number() == view && world.scheduler.now() < limit {
+            world.linger(0..10).await;
+        }
+        world.count("crashes in a move");
+        world.kill_worker(world.below(before.max(size)), !world.one_in(4));
+    }
+    // The calm must not begin while a worker that it counts on is still on its way out.
+    while dismissed.iter().any(|worker| !worker.scope.has_ended()) {
+        world.linger(10..50).await;
+    }
+    (0..world.size.get()).for_each(|index| world.start_worker(index));
 }
 
 pub(crate) fn resize(world: &Rc<World>, size: usize) {

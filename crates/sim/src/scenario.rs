@@ -30,7 +30,7 @@ pub(crate) struct Shape {
     pub(crate) batch_calls: usize,
     pub(crate) fault_gap_millis: usize,
     clients: usize,
-    storm: Duration,
+    pub(crate) storm: Duration,
 }
 
 fn pick<T: Copy>(dice: &mut Dice, choices: &[T]) -> T {

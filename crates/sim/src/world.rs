@@ -111,6 +111,10 @@ impl World {
         self.verdict.borrow_mut().get_or_insert(verdict);
     }
 
+    pub(crate) fn is_stormy(&self) -> bool {
+        self.scheduler.now() < self.shape.storm
+    }
+
     pub(crate) fn is_over(&self) -> bool {
         self.verdict.borrow().is_some()
     }

@@ -25,9 +25,13 @@ fn two_thousand_seeds_keep_every_promise() {
     for rarity in [
         "accusations on trial",
         "broken links",
+        "catch-ups",
         "clean-ups",
         "compactions",
+        "crashes in a move",
         "cuts ignored",
+        "preloads that failed",
+        "prepared moves",
         "readers overtaken by a trim",
         "recoveries with a replay",
         "replies: ID reused",

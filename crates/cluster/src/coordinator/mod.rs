@@ -8,16 +8,18 @@
 //! 1. founds a view from the spares, if there is none or none of its members can be heard;
 //! 2. evicts members that peers cannot reach (`failure`), or that hold the rest up (`ailment`);
 //! 3. renews the view for a stranded member;
-//! 4. admits the spares that have been well for long enough (`probation`), once cuts flow again.
+//! 4. admits the spares that have been well for long enough (`probation`), and releases the members
+//!    that were told to stop, once cuts flow again. That can wait, so it is prepared first (`moves`).
 //!
 //! Two rules keep coordinators from fighting. Its own failure to hear a worker is never enough:
 //! it takes a witness, or a control log with no cuts. And a change is proposed only once it has been
 //! wanted without a break for a while, which is longer the more of the view it would throw away.
 //!
-//! Left out: placement by measured load, and moves that are prepared before the view changes.
+//! Left out: placement by measured load.
 
 mod ailment;
 mod failure;
+mod moves;
 mod probation;
 mod roll;
 mod slowness;
@@ -27,6 +29,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use self::ailment::Ailments;
+use self::moves::Moves;
 use self::probation::Probation;
 use self::roll::{Roll, Standing};
 use crate::awake::AwakeClock;
@@ -38,8 +41,8 @@ const EVICTION_DELAY: Duration = Duration::from_millis(30);
 const MINORITY_DELAY: Duration = Duration::from_millis(600);
 /// A stranded worker has often just lost a peer, and the eviction will bring a new view anyway.
 const RENEWAL_DELAY: Duration = Duration::from_millis(150);
-/// Lets workers that were started together join together.
-const ADMISSION_DELAY: Duration = Duration::from_millis(400);
+/// Lets workers that were started or stopped together move together.
+const RESIZE_DELAY: Duration = Duration::from_millis(400);
 /// Since the last spare arrived, if nobody said how many to expect.
 const FOUNDING_DELAY: Duration = Duration::from_secs(1);
 /// For expected workers that do not come, and for a cut from members that may still be alive.
@@ -74,7 +77,7 @@ pub enum Reason {
     Founding,
     Eviction(Vec<(String, Fault)>),
     Renewal,
-    Admission,
+    Resize,
 }
 
 impl fmt::Display for Reason {
@@ -86,16 +89,28 @@ impl fmt::Display for Reason {
                 faults.iter().try_for_each(|(name, fault)| write!(f, " {name} ({fault:?})"))
             }
             Self::Renewal => f.write_str("a member is stranded"),
-            Self::Admission => f.write_str("admitting spares"),
+            Self::Resize => f.write_str("workers are joining or leaving"),
         }
     }
 }
 
-/// A view to append to the control log. Whether the append succeeds need not be reported.
+/// A view or an intent to append to the control log. Whether the append succeeds need not be reported.
 #[derive(Debug)]
 pub struct Proposal {
-    pub view: View,
+    pub record: ControlRecord,
     pub reason: Reason,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.record {
+            ControlRecord::Intent(it) if it.ready => write!(f, "to enter view {}", it.view.number)?,
+            ControlRecord::Intent(it) => write!(f, "to prepare view {}", it.view.number)?,
+            ControlRecord::View(view) => write!(f, "view {}", view.number)?,
+            _ => {}
+        }
+        write!(f, ": {}", self.reason)
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -118,6 +133,7 @@ pub struct Coordinator {
     roll: Roll,
     ailments: Ailments,
     probation: Probation,
+    moves: Moves,
     /// The change that is wanted, and when it falls due.
     pending: Option<(Change, Duration)>,
 }
@@ -137,6 +153,7 @@ impl Coordinator {
             roll: Roll::default(),
             ailments: Ailments::default(),
             probation: Probation::default(),
+            moves: Moves::default(),
             pending: None,
         }
     }
@@ -158,7 +175,9 @@ impl Coordinator {
         }
         match record {
             ControlRecord::Accusation(_) => return,
+            ControlRecord::Intent(intent) => return self.moves.read(now, intent),
             ControlRecord::View(view) => {
+                self.moves = Moves::default();
                 self.views_since_cut += 1;
                 self.pending = None;
                 self.probation.view_changed(now, view, is_news);
@@ -201,9 +220,14 @@ impl Coordinator {
             });
         }
         let (change, due) = self.pending.as_mut().filter(|(_, due)| *due <= now)?;
-        *due = now + PROPOSAL_TIMEOUT;
-        let view = next_view(self.log.view(), change.members.clone(), self.settings.partitions);
-        Some(Proposal { view, reason: change.reason.clone() })
+        let plan = || next_view(self.log.view(), change.members.clone(), self.settings.partitions);
+        let record = if change.reason == Reason::Resize {
+            self.moves.pursue(now, &self.roll.standing(self.log.view()), &change.members, plan)?
+        } else {
+            *due = now + PROPOSAL_TIMEOUT;
+            ControlRecord::View(plan())
+        };
+        Some(Proposal { record, reason: change.reason.clone() })
     }
 
     fn is_caught_up(&self) -> bool {
@@ -226,7 +250,7 @@ impl Coordinator {
         self.eviction(&standing, faults)
             .or_else(|| self.eviction(&standing, self.unheard_in_a_stall(now, &standing)))
             .or_else(|| self.renewal(&standing))
-            .or_else(|| self.admission(&standing, ready))
+            .or_else(|| self.resize(&standing, ready))
     }
 
     fn founding(&self, standing: &Standing<'_>) -> Option<Change> {
@@ -291,13 +315,16 @@ impl Coordinator {
         })
     }
 
-    fn admission(&self, standing: &Standing<'_>, mut ready: Vec<&Member>) -> Option<Change> {
-        ready.retain(|spare| standing.members.iter().all(|member| member.name != spare.name));
+    fn resize(&self, standing: &Standing<'_>, mut ready: Vec<&Member>) -> Option<Change> {
+        let is_leaving = |member| standing.heard_from(member).is_some_and(|m| m.condition.leaving);
+        let staying = || standing.members.iter().filter(|member| !is_leaving(member));
+        ready.retain(|spare| staying().all(|member| member.name != spare.name));
+        let members = Vec::from_iter(staying().chain(ready).cloned());
         let is_settled = self.views_since_cut == 0 && !failure::is_suspected(standing);
-        (is_settled && !ready.is_empty()).then(|| Change {
-            members: standing.members.iter().chain(ready).cloned().collect(),
-            reason: Reason::Admission,
-            delay: ADMISSION_DELAY,
+        (is_settled && !members.is_empty() && members != standing.members).then_some(Change {
+            members,
+            reason: Reason::Resize,
+            delay: RESIZE_DELAY,
         })
     }
 

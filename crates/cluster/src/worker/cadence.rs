@@ -17,7 +17,10 @@ pub(super) struct Cadence {
     /// When the last one of this view was taken. The first is due at once, so that a second failure
     /// need not replay the same epochs.
     last_taken: Option<Duration>,
+    taken_before: Option<Duration>,
     changed: bool,
+    /// A planned change of view is waiting for a young checkpoint.
+    pub(super) hurried: bool,
 }
 
 /// This worker's part of the checkpoint in flight.
@@ -32,6 +35,7 @@ impl Cadence {
     /// When to take the next, unless one is in flight.
     pub(super) fn due(&self, settings: &Settings) -> Option<Duration> {
         let gap = if self.changed { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
+        let gap = if self.hurried { gap.min(settings.handover_gap) } else { gap };
         self.flight.is_none().then(|| self.last_taken.map_or(Duration::ZERO, |last| last + gap))
     }
 
@@ -41,7 +45,13 @@ impl Cadence {
 
     pub(super) fn taken(&mut self, epoch: Epoch, now: Duration) {
         assert!(self.flight.is_none(), "two checkpoints in flight");
-        *self = Self { flight: Some((epoch, Part::Saving)), last_taken: Some(now), changed: false };
+        (self.flight, self.changed) = (Some((epoch, Part::Saving)), false);
+        self.taken_before = self.last_taken.replace(now);
+    }
+
+    /// The time since the last checkpoint but one was taken.
+    pub(super) fn span(&self, now: Duration) -> Duration {
+        self.taken_before.map_or(Duration::MAX, |taken| now - taken)
     }
 
     pub(super) fn saved(&mut self, epoch: Epoch) {

@@ -16,7 +16,7 @@ use crate::{Checkpoint, Member, View, ViewNumber};
 pub enum Effect {
     /// Follow the control log from its first offset, in place of any earlier reader.
     OpenControl,
-    /// Append a cut to the control log.
+    /// Append a cut, or a planned view, to the control log.
     Append {
         view: ViewNumber,
         attempt: u32,
@@ -57,6 +57,19 @@ pub enum Effect {
         partitions: Vec<PartitionId>,
     },
     CancelLoads,
+    /// A load of partitions that it does not own yet. One preload or catch-up is out at a time.
+    Preload {
+        ticket: u64,
+        checkpoint: Checkpoint,
+        partitions: Vec<PartitionId>,
+    },
+    /// Apply the changes of these consecutive checkpoints.
+    CatchUp {
+        ticket: u64,
+        checkpoints: Vec<Checkpoint>,
+        partitions: Vec<Partition>,
+    },
+    CancelPreload,
     /// Cancel the shard readers, and all that `OpenSnapshots` began.
     LeaveView,
 
@@ -65,6 +78,8 @@ pub enum Effect {
     /// Free these, where it delays nothing.
     Discard(Vec<Partition>),
     Observe(Observation),
+    /// End the process, as it was told to.
+    Exit,
 }
 
 /// The oldest things that recovery from an announced checkpoint needs.

@@ -19,6 +19,9 @@ pub struct Now {
 }
 
 pub enum Event {
+    /// The operator wants this worker to hand its partitions over, and stop.
+    Dismissed,
+
     /// The offsets that the control log held when it was opened. Its records follow, in order.
     ControlOpened {
         bounds: Range<u64>,
@@ -62,6 +65,11 @@ pub enum Event {
     LoadFailed {
         checkpoint: Epoch,
         detail: String,
+    },
+    /// All the partitions of a preload or a catch-up, or what was missing or damaged.
+    Preloaded {
+        ticket: u64,
+        partitions: Result<Vec<Partition>, String>,
     },
     Saved {
         view: ViewNumber,

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use epochwright_engine::Epoch;
 
 use super::{Halt, Horizon};
-use crate::{Checkpoint, ControlLog, ControlRecord, Cut, View, ViewNumber};
+use crate::{Checkpoint, ControlLog, ControlRecord, Cut, Intent, View, ViewNumber};
 
 #[derive(Default)]
 pub(super) struct History {
@@ -31,6 +31,7 @@ impl Counted {
 /// What a record turned out to be.
 pub(super) enum Entry {
     View,
+    Intent(Intent),
     Announcement(Epoch),
     Other,
 }
@@ -55,6 +56,7 @@ impl History {
             ControlRecord::Cut(cut) => cut,
             ControlRecord::View(_) => return Ok(Entry::View),
             ControlRecord::Accusation(_) => return Ok(Entry::Other),
+            ControlRecord::Intent(intent) => return Ok(Entry::Intent(intent)),
         };
         let (epoch, announced) = (cut.epoch, cut.checkpoint.as_ref().map(|c| c.epoch));
         assert!(self.cuts.back().is_none_or(|last| last.0.epoch + 1 == epoch), "a gap in the cuts");

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use epochwright_engine::{Epoch, Partition, PartitionId};
 
+use super::preload::Preloads;
 use super::seat::Seat;
 use super::{Context, Effect, Observation};
 
@@ -32,7 +33,7 @@ impl Holdings {
     }
 
     /// Returns to the newest checkpoint, and asks for the seat's partitions that are not here.
-    pub(super) fn take_seat(&mut self, cx: &mut Context, seat: &Seat) {
+    pub(super) fn take_seat(&mut self, cx: &mut Context, seat: &Seat, preloads: &mut Preloads) {
         let base = cx.history.base();
         if self.is_at(base) {
             cx.engine.roll_back(base);
@@ -54,6 +55,7 @@ impl Holdings {
             }
             return;
         };
+        self.loading.extend(preloads.claim(&self.lacking));
         let partitions = Vec::from_iter(self.lacking.difference(&self.loading).copied());
         if !partitions.is_empty() {
             self.loading.extend(&partitions);

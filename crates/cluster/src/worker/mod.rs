@@ -8,7 +8,8 @@
 //! 3. *Replaying*: with its peers it runs every cut since then again, and checks each digest.
 //! 4. *Running*: they agree on new epochs, which worker 0 appends as cuts.
 //!
-//! The next view may come in any phase, and starts from the top. The invariants:
+//! The next view may come in any phase, and starts from the top. One that is planned is prepared
+//! for, so that the first three phases are short (`prospect`). The invariants:
 //!
 //! - Nothing of an epoch, neither a reply nor a snapshot, leaves until this worker has itself read
 //!   that epoch's cut as counted. An evicted worker therefore has nothing to say.
@@ -23,12 +24,15 @@
 mod agenda;
 mod cadence;
 mod confirm;
+mod departure;
 mod effect;
 mod event;
 mod halt;
 mod history;
 mod holdings;
 mod intake;
+mod preload;
+mod prospect;
 mod recovery;
 mod running;
 mod scribe;
@@ -50,8 +54,11 @@ pub use settings::Settings;
 
 use crate::exchange::Mailbox;
 use crate::{Activity, Condition, Member, ViewNumber};
+use departure::Departure;
 use history::{Entry, History};
 use holdings::Holdings;
+use preload::Preloads;
+use prospect::Prospect;
 use recovery::{Loading, Replaying};
 use running::Running;
 use seat::Seat;
@@ -72,6 +79,8 @@ pub struct Identity {
 pub struct Worker {
     context: Context,
     holdings: Holdings,
+    preloads: Preloads,
+    departure: Option<Departure>,
     phase: Phase,
     /// The newest view that this worker has taken part in.
     entered: ViewNumber,
@@ -89,6 +98,7 @@ struct Context {
     now: Now,
     engine: Engine,
     history: History,
+    prospect: Option<Prospect>,
     mailbox: Mailbox<StepFacts>,
     effects: VecDeque<Effect>,
 }
@@ -121,11 +131,20 @@ impl Worker {
             now: Now::default(),
             engine,
             history: History::default(),
+            prospect: None,
             mailbox: Mailbox::default(),
             effects: VecDeque::from([Effect::OpenControl]),
         };
         let phase = Phase::CatchingUp { end: None };
-        Self { context, holdings: Holdings::default(), phase, entered: 0, doubt: None }
+        Self {
+            context,
+            holdings: Holdings::default(),
+            preloads: Preloads::default(),
+            departure: None,
+            phase,
+            entered: 0,
+            doubt: None,
+        }
     }
 
     /// Takes note of an event. The work that follows from it is left to `advance`.
@@ -142,6 +161,11 @@ impl Worker {
     /// Returns the [`Now::elapsed`] at which to call again if no event comes first.
     pub fn advance(&mut self, now: Now) -> Result<Option<Duration>, Halt> {
         self.context.now = now;
+        self.context.prospect.take_if(|prospect| prospect.is_forgotten(now.elapsed));
+        // A view that has called gets its chance to claim the preload, before that is given up.
+        if !matches!(self.phase, Phase::Called) {
+            self.preloads.advance(&mut self.context, &mut self.holdings);
+        }
         let phase = std::mem::replace(&mut self.phase, Phase::Spare);
         let (phase, wake) = self.proceed(phase).unwrap_or_else(|halt| (Phase::Halted(halt), None));
         self.phase = phase;
@@ -149,7 +173,7 @@ impl Worker {
             self.context.effects.clear();
             return Err(halt.clone());
         }
-        Ok(wake)
+        Ok([wake, self.depart()].into_iter().flatten().min())
     }
 
     pub fn next_effect(&mut self) -> Option<Effect> {
@@ -167,7 +191,14 @@ impl Worker {
         };
         let caught_up = !matches!(self.phase, Phase::CatchingUp { .. });
         let view = if caught_up { self.context.history.view_number() } else { 0 };
-        Condition { view, activity, epoch: self.epoch(), loaded: self.holdings.loaded() }
+        Condition {
+            view,
+            activity,
+            epoch: self.epoch(),
+            loaded: self.holdings.loaded(),
+            leaving: self.departure.is_some(),
+            prepared: self.preloads.prepared(&self.context),
+        }
     }
 
     pub fn engine(&self) -> &Engine {
@@ -183,12 +214,21 @@ impl Worker {
         }
     }
 
+    fn depart(&mut self) -> Wake {
+        let (now, activity) = (self.context.now.elapsed, self.condition().activity);
+        let due = self.departure.as_mut()?.due(now, activity);
+        if due <= now {
+            self.context.effects.push_back(Effect::Exit);
+        }
+        Some(due)
+    }
+
     fn proceed(&mut self, phase: Phase) -> Result<(Phase, Wake), Halt> {
         let cx = &mut self.context;
         match phase {
             Phase::Called => {
                 self.entered = cx.history.view_number();
-                let loading = Loading::begin(cx, &mut self.holdings)?;
+                let loading = Loading::begin(cx, &mut self.holdings, &mut self.preloads)?;
                 Ok((Phase::Loading(Box::new(loading)), Some(cx.now.elapsed)))
             }
             Phase::Loading(loading) => Ok(loading.advance(cx, &self.holdings)),
@@ -205,6 +245,12 @@ impl Worker {
         let cx = &mut self.context;
         match (event, self.phase.seat()) {
             (Event::Frame(frame), _) => cx.mailbox.put(frame),
+            (Event::Dismissed, _) => {
+                self.departure.get_or_insert(Departure::hoping(cx.now.elapsed));
+            }
+            (Event::Preloaded { ticket, partitions }, _) => {
+                self.preloads.answered(cx, ticket, partitions);
+            }
             (Event::Connected(peer), Some(seat)) => seat.resend(cx, &peer),
             (Event::ControlOpened { bounds }, _) => {
                 cx.history = History::starting_at(bounds.start);
@@ -255,10 +301,19 @@ impl Worker {
         }
         match cx.history.read(offset, bytes)? {
             Entry::View => self.change_view(),
-            Entry::Announcement(checkpoint) if matches!(self.phase, Phase::Running(_)) => {
-                self.holdings.release(cx, checkpoint);
+            Entry::Intent(intent) => {
+                if self.departure.is_some() && intent.view.index_of(&cx.identity.member).is_none() {
+                    self.departure = Some(Departure::hoping(cx.now.elapsed));
+                }
+                Prospect::read(cx, intent);
             }
-            Entry::Announcement(_) | Entry::Other => {}
+            Entry::Announcement(checkpoint) => {
+                self.preloads.announced(cx);
+                if matches!(self.phase, Phase::Running(_)) {
+                    self.holdings.release(cx, checkpoint);
+                }
+            }
+            Entry::Other => {}
         }
         Ok(())
     }
@@ -300,10 +355,12 @@ impl Worker {
     fn start_over(&mut self) {
         self.leave(Phase::CatchingUp { end: None });
         self.holdings.clear(&mut self.context);
+        self.preloads.abandon(&mut self.context);
         self.context.effects.push_back(Effect::OpenControl);
     }
 
     fn leave(&mut self, next: Phase) {
+        self.context.prospect = None;
         if std::mem::replace(&mut self.phase, next).seat().is_some() {
             self.context.effects.push_back(Effect::LeaveView);
         }

@@ -7,6 +7,7 @@ use epochwright_engine::{Epoch, EpochReport, Opening};
 use super::agenda::Agenda;
 use super::confirm::Unconfirmed;
 use super::holdings::Holdings;
+use super::preload::Preloads;
 use super::running::Running;
 use super::seat::{Seat, Turn};
 use super::{Context, Effect, Halt, Observation, Phase, RecoveryTimes, Wake};
@@ -29,13 +30,17 @@ pub(super) struct Replaying {
 }
 
 impl Loading {
-    pub(super) fn begin(cx: &mut Context, holdings: &mut Holdings) -> Result<Self, Halt> {
+    pub(super) fn begin(
+        cx: &mut Context,
+        holdings: &mut Holdings,
+        preloads: &mut Preloads,
+    ) -> Result<Self, Halt> {
         let view = cx.history.view().expect("a view called").clone();
         let ends = check_replayable(cx)?;
         cx.effects.push_back(Effect::ClaimStore { cluster: cx.history.log().cluster() });
         // The shards are opened now, so that they are read while the partitions load.
         let seat = Seat::take(cx, view.clone(), cx.history.base(), &ends);
-        holdings.take_seat(cx, &seat);
+        holdings.take_seat(cx, &seat, preloads);
         let from = cx.history.checkpoint().cloned();
         cx.effects.push_back(Effect::OpenSnapshots { view, me: seat.me, from });
         Ok(Self { seat, began: cx.now.elapsed, rolled_back: None, partitions: holdings.lacking() })

@@ -11,6 +11,7 @@ use epochwright_engine::{Epoch, EpochReport, Opening};
 use super::agenda::Agenda;
 use super::cadence::Cadence;
 use super::confirm::Unconfirmed;
+use super::prospect::Prospect;
 use super::scribe::Scribe;
 use super::seat::{Seat, Turn};
 use super::{Context, Effect, Halt, Observation, Wake};
@@ -60,6 +61,8 @@ impl Running {
             // Replies do not wait behind a step.
             return Ok(Some(cx.now.elapsed));
         }
+        let now = cx.now.elapsed;
+        self.cadence.hurried = cx.prospect.as_ref().is_some_and(|it| it.ready_for(now).is_some());
         let retry = self.scribe.as_mut().and_then(|scribe| scribe.advance(cx));
         Ok([retry, self.execute(cx)?].into_iter().flatten().min())
     }
@@ -144,6 +147,9 @@ impl Running {
         if let Some(scribe) = &mut self.scribe {
             let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: view.clone() });
             scribe.append(cx, epoch, &agenda.ends, &report, checkpoint);
+            if let Some(next) = completed.and_then(|_| Prospect::due(cx, self.cadence.span(now))) {
+                scribe.append_view(cx, next);
+            }
         }
         if !agenda.ends.is_empty() || self.carried > 0 {
             self.cadence.note_changes();

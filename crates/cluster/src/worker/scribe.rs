@@ -12,7 +12,7 @@ use epochwright_engine::{Epoch, EpochReport, Stamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Context, Effect, Horizon, Wake};
-use crate::{Checkpoint, ControlRecord, Cut, ViewNumber};
+use crate::{Checkpoint, ControlRecord, Cut, Intent, View, ViewNumber};
 
 pub(super) struct Scribe {
     view: ViewNumber,
@@ -84,6 +84,13 @@ impl Scribe {
         self.unconfirmed.push_back((epoch, record));
     }
 
+    /// If this fails, the next announcement is the next chance.
+    pub(super) fn append_view(&self, cx: &mut Context, next: View) {
+        if self.retry_at.is_none() {
+            cx.effects.push_back(self.effect(&ControlRecord::View(next).encode().into()));
+        }
+    }
+
     pub(super) fn append_failed(&mut self, cx: &Context, attempt: u32) {
         if attempt == self.attempt {
             self.attempt += 1;
@@ -105,7 +112,10 @@ impl Scribe {
     /// Needs no timer of its own, since even an idle cluster has epochs.
     fn retire(&mut self, cx: &mut Context) {
         let (now, newest) = (cx.now.elapsed, cx.history.base());
-        let ripe = |(old, at): &mut (Horizon, _)| *at <= now && old.checkpoint.epoch < newest;
+        // Preloads follow every checkpoint, from the one that was newest when they began.
+        let reprieve = if cx.prospect.is_some() { Intent::PATIENCE } else { Duration::ZERO };
+        let ripe =
+            |(old, at): &mut (Horizon, _)| *at + reprieve <= now && old.checkpoint.epoch < newest;
         if let Some((horizon, _)) = self.retiring.take_if(ripe) {
             cx.effects.push_back(Effect::Retire(horizon));
         }

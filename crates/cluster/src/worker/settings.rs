@@ -20,6 +20,10 @@ pub struct Settings {
     pub checkpoint_gap: Duration,
     /// The same without changes, so that the empty cuts can be trimmed.
     pub idle_checkpoint_gap: Duration,
+    /// The same just before a planned change of view.
+    pub handover_gap: Duration,
+    /// That change waits for a moment at which the last checkpoint but one is this recent.
+    pub handover_span: Duration,
     /// How long news of a stored snapshot waits for an epoch to carry it, before it starts one.
     pub news_delay: Duration,
     /// No input is taken while any worker holds more than this for rollback and checkpoints.
@@ -43,6 +47,8 @@ impl Default for Settings {
             unconfirmed_epochs: 64,
             checkpoint_gap: Duration::from_millis(500),
             idle_checkpoint_gap: Duration::from_secs(30),
+            handover_gap: Duration::from_millis(25),
+            handover_span: Duration::from_millis(70),
             news_delay: Duration::from_millis(20),
             unsaved_bytes: 1 << 30,
             retire_gap: Duration::from_secs(2),

@@ -166,6 +166,45 @@ fn spares_that_start_together_join_together() {
 }
 
 #[test]
+fn a_move_waits_for_its_preloads_and_takes_in_latecomers() {
+    let mut rig = Rig::running(3);
+    rig.start(3);
+    rig.workers[3].preloads = false;
+    assert_eq!(rig.run(20_000), 0);
+    rig.workers[0].leaving = true;
+    rig.start(4);
+    assert_eq!(rig.run(20_000), 0);
+    rig.workers[3].preloads = true;
+    assert_eq!((rig.run(200), rig.members()), (1, vec![1, 2, 3, 4]));
+}
+
+#[test]
+fn a_move_is_planned_again_without_a_newcomer_that_died() {
+    let mut rig = Rig::running(2);
+    (2..4).for_each(|worker| rig.start(worker));
+    rig.workers[3].preloads = false;
+    assert_eq!(rig.run(5000), 0);
+    rig.kill(3);
+    assert_eq!((rig.run(3500), rig.members()), (1, vec![0, 1, 2]));
+}
+
+#[test]
+fn a_move_that_is_never_ready_happens_all_the_same() {
+    let mut rig = Rig::running(2);
+    (rig.workers[0].preloads, rig.workers[1].leaving) = (false, true);
+    assert_eq!((rig.run(119_000), rig.run(2000), rig.members()), (0, 1, vec![0]));
+}
+
+#[test]
+fn workers_that_all_want_to_leave_stay_until_someone_can_take_over() {
+    let mut rig = Rig::running(2);
+    rig.workers.iter_mut().for_each(|worker| worker.leaving = true);
+    assert_eq!(rig.run(5000), 0);
+    rig.start(2);
+    assert_eq!((rig.run(1000), rig.members()), (1, vec![2]));
+}
+
+#[test]
 fn a_stranded_worker_gets_new_views_ever_more_slowly() {
     let mut rig = Rig::running(3);
     rig.workers[1].stuck = Some(Activity::Stranded);

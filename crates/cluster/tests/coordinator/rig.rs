@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{
-    Activity, Condition, ControlLog, ControlRecord, Cut, Effort, Liveness, Member, Service, View,
+    Activity, Condition, ControlLog, ControlRecord, Cut, Effort, Intent, Liveness, Member, Service,
+    View,
 };
 
 const TICK: Duration = Duration::from_millis(20);
@@ -29,6 +30,8 @@ pub(crate) struct Worker {
     pub(crate) engine_share: f64,
     pub(crate) sprint_share: f64,
     pub(crate) stuck: Option<Activity>,
+    pub(crate) leaving: bool,
+    pub(crate) preloads: bool,
 }
 
 pub(crate) struct Rig {
@@ -41,6 +44,7 @@ pub(crate) struct Rig {
     records: Vec<ControlRecord>,
     log: ControlLog,
     view_began: Duration,
+    pub(crate) intent: Option<Intent>,
     incarnations: u64,
 }
 
@@ -61,6 +65,7 @@ impl Rig {
             records: Vec::new(),
             log: ControlLog::default(),
             view_began: Duration::ZERO,
+            intent: None,
             incarnations: 0,
         }
     }
@@ -88,6 +93,8 @@ impl Rig {
             engine_share: 1.0,
             sprint_share: 1.0,
             stuck: None,
+            leaving: false,
+            preloads: true,
         };
         self.workers.splice(index..(index + 1).min(self.workers.len()), [worker]);
     }
@@ -172,7 +179,9 @@ impl Rig {
         }
         worker.liveness.overslept(now, worker.oversleep);
         worker.liveness.coordinator_answered(now, Duration::from_millis(1) + worker.delay);
-        let condition = Condition { view: worker.view, activity, ..Condition::default() };
+        let prepared = self.intent.as_ref().filter(|_| worker.preloads).map(Intent::fingerprint);
+        let (view, leaving) = (worker.view, worker.leaving);
+        let condition = Condition { view, activity, leaving, prepared, ..Condition::default() };
         let heartbeat = worker.liveness.heartbeat(now, condition);
         worker.beat = heartbeat.beat;
         for ((coordinator, _), _) in self.coordinators.iter_mut().zip(listeners).filter(|c| c.1) {
@@ -217,15 +226,22 @@ impl Rig {
         }
         *read = self.records.len();
         if let Some(proposal) = coordinator.poll(self.now) {
-            println!("{:?} {me:?}: view {}, {}", self.now, proposal.view.number, proposal.reason);
-            self.view_began = self.now;
-            self.append(ControlRecord::View(proposal.view));
+            println!("{:?} {me:?}: {proposal}", self.now);
+            self.append(proposal.record);
         }
     }
 
     fn append(&mut self, record: ControlRecord) {
-        self.log.accept(self.records.len() as u64, &record);
-        self.records.push(record);
+        let counts = self.log.accept(self.records.len() as u64, &record);
+        self.records.push(record.clone());
+        match record {
+            ControlRecord::View(_) if counts => (self.view_began, self.intent) = (self.now, None),
+            ControlRecord::Intent(it) if counts && it.ready => {
+                self.append(ControlRecord::View(it.view))
+            }
+            ControlRecord::Intent(intent) if counts => self.intent = Some(intent),
+            _ => {}
+        }
     }
 }
 

@@ -6,6 +6,8 @@
 //! |---|---|
 //! | `start W.. [version=] [stride=] [unsaved=]` | start workers, as new incarnations |
 //! | `view W..` | append the next view, as a coordinator would |
+//! | `intend W.. [ready=]` | append an intent for that view |
+//! | `dismiss W..` | tell workers to stop |
 //! | `call ID.. [shard=]` | append one record of calls |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
@@ -46,6 +48,10 @@ impl Runner for World {
                 names.iter().for_each(|name| self.start(name, application.clone(), &settings));
             }
             ("view", names) => self.propose(names),
+            ("intend", names) => {
+                self.intend(names, arguments.lookup_parse("ready")?.unwrap_or(false))
+            }
+            ("dismiss", names) => names.iter().for_each(|name| self.dismiss(name)),
             ("call", ids) => self.call(arguments.lookup_parse("shard")?.unwrap_or(0), ids),
             ("run", []) => self.pass(10),
             ("run", [millis]) => self.pass(millis.parse()?),
@@ -84,6 +90,7 @@ scenarios! {
     dead_worker
     evicted_first_worker
     failure_during_recovery
+    planned_move
     stalled_store
     trimming
     divergence

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use epochwright_cluster::worker::{
     Effect, Event, Identity, Now, Observation, Settings, Snapshot, Worker,
 };
-use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Member, ViewNumber, next_view};
+use epochwright_cluster::{
+    Checkpoint, ControlLog, ControlRecord, Intent, Member, ViewNumber, next_view,
+};
 use epochwright_engine::{
     Answer, Application, BatchWriter, Call, Engine, Epoch, GatewayId, Partition, PartitionId,
     Reply, Request, Unmonitored, WorkerIndex,
@@ -84,6 +86,16 @@ impl World {
         let members = names.iter().map(|name| self.members[*name].clone()).collect();
         let view = next_view(self.decided.view(), members, PARTITIONS);
         self.append(ControlRecord::View(view).encode().into());
+    }
+
+    pub(crate) fn intend(&mut self, names: &[&str], ready: bool) {
+        let members = names.iter().map(|name| self.members[*name].clone()).collect();
+        let view = next_view(self.decided.view(), members, PARTITIONS);
+        self.append(ControlRecord::Intent(Intent { view, ready }).encode().into());
+    }
+
+    pub(crate) fn dismiss(&mut self, name: &str) {
+        self.tell(name, Event::Dismissed);
     }
 
     pub(crate) fn call(&mut self, shard: usize, ids: &[&str]) {
@@ -206,6 +218,23 @@ impl World {
             }
             Effect::Save(snapshot) => self.save(name, snapshot),
             Effect::Load { checkpoint, partitions } => self.load(name, &checkpoint, &partitions),
+            Effect::Preload { ticket, checkpoint, partitions } => {
+                self.say(
+                    name,
+                    format!("preloads {partitions:?} from checkpoint {}", checkpoint.epoch),
+                );
+                self.preload(name, ticket, &checkpoint, &partitions);
+            }
+            Effect::CatchUp { ticket, checkpoints, partitions } => {
+                let epochs = Vec::from_iter(checkpoints.iter().map(|it| it.epoch));
+                self.say(name, format!("applies the changes of {epochs:?}"));
+                let ids = Vec::from_iter(partitions.iter().map(Partition::id));
+                self.preload(name, ticket, checkpoints.last().unwrap(), &ids);
+            }
+            Effect::Exit => {
+                self.say(name, "exits");
+                self.kill(name);
+            }
             Effect::Retire(horizon) => {
                 let (epoch, control, shards) =
                     (horizon.checkpoint.epoch, horizon.control, horizon.shards);
@@ -223,6 +252,7 @@ impl World {
             Effect::PauseShard { .. }
             | Effect::CancelLoads
             | Effect::ClaimStore { .. }
+            | Effect::CancelPreload
             | Effect::Discard(_)
             | Effect::Observe(_) => {}
         }
@@ -239,6 +269,9 @@ impl World {
                 format!("view {}, owners {}", view.number, owners.join(" "))
             }
             ControlRecord::Accusation(accusation) => format!("{accusation:?}"),
+            ControlRecord::Intent(Intent { view, ready }) => {
+                format!("intent for view {}{}", view.number, if ready { ", ready" } else { "" })
+            }
             ControlRecord::Cut(cut) => {
                 let news = cut.checkpoint.map(|c| format!(", announces checkpoint {}", c.epoch));
                 format!(
@@ -283,18 +316,27 @@ impl World {
     fn load(&mut self, name: &str, from: &Checkpoint, ids: &[PartitionId]) {
         let checkpoint = from.epoch;
         self.say(name, format!("loads {ids:?} from checkpoint {checkpoint}"));
-        let partitions = ids.iter().map(|&id| {
-            let mut partition = Partition::empty(id);
-            for (key, value) in self.store.get(&(from.view.number, checkpoint, id))? {
-                partition.restore(key, value).unwrap();
-            }
-            Some(partition)
-        });
-        let event = match partitions.collect() {
+        let event = match self.restore(from, ids) {
             Some(partitions) => Event::Loaded { checkpoint, partitions },
             None => Event::LoadFailed { checkpoint, detail: "an object is missing".into() },
         };
         self.tell(name, event);
+    }
+
+    fn preload(&mut self, name: &str, ticket: u64, from: &Checkpoint, ids: &[PartitionId]) {
+        let partitions = self.restore(from, ids).ok_or_else(|| "an object is missing".into());
+        self.tell(name, Event::Preloaded { ticket, partitions });
+    }
+
+    fn restore(&self, from: &Checkpoint, ids: &[PartitionId]) -> Option<Vec<Partition>> {
+        let partitions = ids.iter().map(|&id| {
+            let mut partition = Partition::empty(id);
+            for (key, value) in self.store.get(&(from.view.number, from.epoch, id))? {
+                partition.restore(key, value).unwrap();
+            }
+            Some(partition)
+        });
+        partitions.collect()
     }
 
     fn tell(&mut self, name: &str, event: Event) {

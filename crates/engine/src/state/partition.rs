@@ -88,6 +88,29 @@ impl Partition {
         Ok(())
     }
 
+    /// Takes one change from a later checkpoint, once restored and before it is installed.
+    pub fn amend(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Malformed> {
+        let mut edit = |key: &[u8], change: &dyn Fn(&mut Row)| {
+            let key = EntityKey::from_bytes(key);
+            let mut row = self.entities.read(&key);
+            change(&mut row);
+            self.entities.write(&key, &row, 0);
+        };
+        match (key, value) {
+            ([ENTITY, key @ ..], small) => {
+                edit(key, &|row| row.small = SmallVec::from_slice(small.unwrap_or_default()));
+            }
+            ([FIELD, key @ .., a, b, c, d], None) => {
+                let field = FieldId(u32::from_le_bytes([*a, *b, *c, *d]));
+                edit(key, &|row| row.set_large(field, None));
+            }
+            ([CARRIED], None) => self.carried.clear(),
+            (key, Some(value)) => self.restore(key, value)?,
+            (_, None) => return Err(Malformed("snapshot key")),
+        }
+        Ok(())
+    }
+
     pub fn id(&self) -> PartitionId {
         self.id
     }

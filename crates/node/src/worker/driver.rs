@@ -1,6 +1,7 @@
 //! The engine thread's loop.
 
 use std::io::ErrorKind;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -56,7 +57,9 @@ impl Driver {
             }
             wake = self.worker.advance(now(origin))?;
             while let Some(effect) = self.worker.next_effect() {
-                self.carry_out(effect);
+                if self.carry_out(effect).is_break() {
+                    return Ok(());
+                }
             }
             pulse.report(self.worker.condition());
         }
@@ -74,7 +77,7 @@ impl Driver {
         Ok(())
     }
 
-    fn carry_out(&mut self, effect: Effect) {
+    fn carry_out(&mut self, effect: Effect) -> ControlFlow<()> {
         match effect {
             Effect::Send(frame) => self.peers.send(&frame),
             Effect::Link(peers) => self.peers.link(peers),
@@ -88,6 +91,14 @@ impl Driver {
             Effect::Save(snapshot) => self.storage.save(snapshot),
             Effect::Load { checkpoint, partitions } => self.storage.load(checkpoint, partitions),
             Effect::CancelLoads => self.storage.cancel_loads(),
+            Effect::Preload { ticket, checkpoint, partitions } => {
+                tracing::info!(partitions = partitions.len(), "preloading");
+                self.storage.preload(ticket, checkpoint, partitions);
+            }
+            Effect::CatchUp { ticket, checkpoints, partitions } => {
+                self.storage.catch_up(ticket, checkpoints, partitions);
+            }
+            Effect::CancelPreload => self.storage.cancel_preload(),
             Effect::Discard(partitions) => self.storage.discard(partitions),
             Effect::LeaveView => {
                 self.logs.close_shards();
@@ -98,7 +109,9 @@ impl Driver {
                 self.storage.clean(horizon.checkpoint);
             }
             Effect::Observe(observation) => self.observe(&observation),
+            Effect::Exit => return ControlFlow::Break(()),
         }
+        ControlFlow::Continue(())
     }
 
     fn observe(&self, observation: &Observation) {

@@ -22,12 +22,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use epochwright_cluster::Member;
-use epochwright_cluster::worker::{Identity, Settings, Worker};
+use epochwright_cluster::worker::{Event, Identity, Settings, Worker};
 use epochwright_engine::{Application, Engine};
 use epochwright_log::LogAddress;
 use epochwright_snapshot::StoreAddress;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
 
 use self::driver::Driver;
 use self::gateways::Gateways;
@@ -73,7 +74,7 @@ pub(crate) struct WorkerArgs {
     accept_replay_through: Option<u64>,
 }
 
-/// Returns only if the worker has to stop.
+/// Returns if the worker has to stop, or has handed its partitions over after a SIGTERM.
 pub(crate) fn run(args: WorkerArgs, application: Arc<dyn Application>) -> anyhow::Result<()> {
     let quick = Builder::new_current_thread().enable_all().build()?;
     let store = Builder::new_multi_thread()
@@ -115,6 +116,13 @@ async fn serve(
     let storage = Storage::new(store, inbox.on(store_threads), &settings, metrics.clone());
     pulse.watch_log(Arc::clone(&log));
     pulse.watch_store(storage.probe());
+
+    let mut terminations = signal(SignalKind::terminate())?;
+    inbox.detach(|inbox| async move {
+        terminations.recv().await;
+        tracing::info!("stopping, once others have taken over; SIGINT stops at once");
+        inbox.tell(Event::Dismissed).await;
+    });
 
     let identity = Identity {
         member: me.clone(),

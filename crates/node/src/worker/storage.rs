@@ -33,6 +33,7 @@ pub(super) struct Storage {
     /// This view's.
     saver: Option<(Task, mpsc::Sender<Snapshot>)>,
     loads: Vec<Task>,
+    preload: Option<Task>,
     clean: Option<Task>,
 }
 
@@ -47,8 +48,8 @@ impl Storage {
             Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), Default::default());
         let snapshots = Claimed { snapshots, cluster: None, claim: Arc::default() };
         let patience = Patience(settings.retry_pause);
-        let (saver, loads, clean) = Default::default();
-        Self { store, snapshots, inbox, patience, metrics, saver, loads, clean }
+        let (saver, loads, preload, clean) = Default::default();
+        Self { store, snapshots, inbox, patience, metrics, saver, loads, preload, clean }
     }
 
     /// Asks whether the store answers at all.
@@ -124,6 +125,37 @@ impl Storage {
 
     pub(super) fn cancel_loads(&mut self) {
         self.loads.clear();
+    }
+
+    pub(super) fn preload(&mut self, ticket: u64, from: Checkpoint, ids: Vec<PartitionId>) {
+        let (snapshots, patience) = (self.snapshots.clone(), self.patience);
+        self.prepare(ticket, async move {
+            patience.insist(|| async { snapshots.get().await?.load(&from, &ids).await }).await
+        });
+    }
+
+    pub(super) fn catch_up(&mut self, ticket: u64, to: Vec<Checkpoint>, held: Vec<Partition>) {
+        let (snapshots, patience) = (self.snapshots.clone(), self.patience);
+        self.prepare(ticket, async move {
+            let ids = Vec::from_iter(held.iter().map(Partition::id));
+            let snapshots = patience.insist(|| snapshots.get()).await?;
+            let delta = patience.insist(|| snapshots.delta(&to, &ids)).await?;
+            snapshots.apply(delta, held).await
+        });
+    }
+
+    fn prepare<F>(&mut self, ticket: u64, work: F)
+    where
+        F: Future<Output = Result<Vec<Partition>, Error>> + Send + 'static,
+    {
+        self.preload = Some(self.inbox.spawn(|inbox| async move {
+            let partitions = work.await.map_err(|damage| damage.to_string());
+            inbox.tell(Event::Preloaded { ticket, partitions }).await;
+        }));
+    }
+
+    pub(super) fn cancel_preload(&mut self) {
+        self.preload = None;
     }
 
     pub(super) fn discard(&self, partitions: Vec<Partition>) {

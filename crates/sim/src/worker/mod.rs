@@ -155,6 +155,12 @@ impl World {
         });
     }
 
+    pub(crate) fn dismiss_worker(&self, index: usize) {
+        let Some(process) = self.live_worker(index) else { return };
+        self.trace(format_args!("Worker({index}): is told to stop"));
+        process.inbox.unbounded_send(Event::Dismissed).ok();
+    }
+
     pub(crate) fn live_worker(&self, index: usize) -> Option<Rc<Process>> {
         self.workers.borrow().get(&index).filter(|process| !process.scope.has_ended()).cloned()
     }
@@ -264,6 +270,14 @@ impl Driver {
                 self.errands.load(host, checkpoint, partitions);
             }
             Effect::CancelLoads => self.errands.cancel_loads(),
+            Effect::Preload { ticket, checkpoint, partitions } => {
+                self.errands.preload(host, ticket, checkpoint, partitions);
+            }
+            Effect::CatchUp { ticket, checkpoints, partitions } => {
+                self.errands.catch_up(host, ticket, checkpoints, partitions);
+            }
+            Effect::CancelPreload => self.errands.cancel_preload(),
+            Effect::Exit => world.kill_worker(machine_of(&host.process.member), true),
             Effect::LeaveView => {
                 self.shard_readers.renew();
                 self.errands.close();

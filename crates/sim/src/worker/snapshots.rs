@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use epochwright_cluster::worker::{Event, Horizon, Snapshot};
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
-use epochwright_engine::{PartitionId, WorkerIndex};
+use epochwright_engine::{Partition, PartitionId, WorkerIndex};
 use epochwright_snapshot::{Error, Snapshots, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -16,6 +16,7 @@ use crate::scheduler::Scope;
 pub(super) struct Errands {
     snapshots: Snapshots,
     loads: Rc<Scope>,
+    preloading: Rc<Scope>,
     /// All that belongs to the present view.
     writing: Rc<Scope>,
     saves: Option<mpsc::UnboundedSender<Snapshot>>,
@@ -26,6 +27,7 @@ impl Errands {
         Self {
             snapshots: world.snapshots(process.node, &process.scope),
             loads: Scope::inside(&process.scope),
+            preloading: Scope::inside(&process.scope),
             writing: Scope::inside(&process.scope),
             saves: None,
         }
@@ -49,6 +51,47 @@ impl Errands {
 
     pub(super) fn cancel_loads(&mut self) {
         self.loads.renew();
+    }
+
+    pub(super) fn preload(
+        &self,
+        host: &Host,
+        ticket: u64,
+        from: Checkpoint,
+        ids: Vec<PartitionId>,
+    ) {
+        let snapshots = self.snapshots.clone();
+        host.spawn(&self.preloading, async move |host| {
+            // As if they were large, so that checkpoints and compactions pass meanwhile.
+            if host.world.one_in(3) {
+                host.world.linger(0..1500).await;
+            }
+            let loaded = persist(&host, async || snapshots.load(&from, &ids).await).await;
+            preloaded(&host, ticket, loaded);
+        });
+    }
+
+    pub(super) fn catch_up(
+        &self,
+        host: &Host,
+        ticket: u64,
+        to: Vec<Checkpoint>,
+        held: Vec<Partition>,
+    ) {
+        let snapshots = self.snapshots.clone();
+        host.spawn(&self.preloading, async move |host| {
+            host.world.count("catch-ups");
+            let ids = Vec::from_iter(held.iter().map(Partition::id));
+            let amended = match persist(&host, async || snapshots.delta(&to, &ids).await).await {
+                Ok(delta) => snapshots.apply(delta, held).await,
+                Err(damage) => Err(damage),
+            };
+            preloaded(&host, ticket, amended);
+        });
+    }
+
+    pub(super) fn cancel_preload(&mut self) {
+        self.preloading.renew();
     }
 
     pub(super) fn open(
@@ -126,6 +169,18 @@ fn compact(host: &Host, scope: &Rc<Scope>, view: ViewNumber, writer: &Writer) {
             report_damage(&host, view, merging.await);
         });
     }
+}
+
+/// Clean-up seldom overtakes a preload by itself, so some are failed for no reason.
+fn preloaded(host: &Host, ticket: u64, result: Result<Vec<Partition>, Error>) {
+    let mut partitions = result.map_err(|damage| damage.to_string());
+    if host.world.is_stormy() && host.world.one_in(12) {
+        partitions = Err("bad luck".into());
+    }
+    if partitions.is_err() {
+        host.world.count("preloads that failed");
+    }
+    host.tell(Event::Preloaded { ticket, partitions });
 }
 
 fn report_damage(host: &Host, view: ViewNumber, result: Result<(), Error>) {

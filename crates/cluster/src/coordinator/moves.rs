@@ -1,0 +1,86 @@
+//! Seeing a planned change of view through: announce it, repeat it, and say when it is ready.
+//!
+//! Coordinators need not agree. One that wants the members of the standing intent adopts it,
+//! whoever made it. One that wants all of its changes and more replaces it. Any other waits for it
+//! to happen or to lapse.
+
+use std::time::Duration;
+
+use super::PROPOSAL_TIMEOUT;
+use super::roll::Standing;
+use crate::{ControlRecord, Intent, Member, View};
+
+#[derive(Debug, Default)]
+pub(super) struct Moves {
+    standing: Option<Notice>,
+    /// Until then, the last record that this coordinator proposed may be on its way.
+    quiet_until: Duration,
+}
+
+#[derive(Debug)]
+struct Notice {
+    intent: Intent,
+    fingerprint: u64,
+    first_read: Duration,
+    last_read: Duration,
+}
+
+impl Moves {
+    pub(super) fn read(&mut self, now: Duration, intent: &Intent) {
+        let fingerprint = intent.fingerprint();
+        let same = self.notice(now).filter(|notice| notice.fingerprint == fingerprint);
+        let first_read = same.map_or(now, |notice| notice.first_read);
+        let notice = Notice { intent: intent.clone(), fingerprint, first_read, last_read: now };
+        *self = Self { standing: Some(notice), quiet_until: now };
+    }
+
+    /// What to append now, if anything, on the way to a view with these members.
+    pub(super) fn pursue(
+        &mut self,
+        now: Duration,
+        standing: &Standing<'_>,
+        members: &[Member],
+        plan: impl FnOnce() -> View,
+    ) -> Option<ControlRecord> {
+        if now < self.quiet_until {
+            return None;
+        }
+        let record = match self.notice(now) {
+            Some(notice) if !goes_as_far(standing, members, &notice.intent.view.members) => None,
+            Some(notice) if goes_as_far(standing, &notice.intent.view.members, members) => {
+                notice.follow_up(now, standing)
+            }
+            _ => Some(ControlRecord::Intent(Intent { view: plan(), ready: false })),
+        }?;
+        self.quiet_until = now + PROPOSAL_TIMEOUT;
+        Some(record)
+    }
+
+    fn notice(&self, now: Duration) -> Option<&Notice> {
+        self.standing.as_ref().filter(|notice| now - notice.last_read < Intent::LAPSE)
+    }
+}
+
+impl Notice {
+    fn follow_up(&self, now: Duration, standing: &Standing<'_>) -> Option<ControlRecord> {
+        let view = &self.intent.view;
+        if now - self.first_read >= Intent::PATIENCE {
+            return Some(ControlRecord::View(view.clone()));
+        }
+        let is_prepared = |member: &Member| {
+            standing.any_worker(|worker| {
+                worker.member == *member && worker.condition.prepared == Some(self.fingerprint)
+            })
+        };
+        let ready = self.intent.ready || view.members.iter().all(is_prepared);
+        (ready != self.intent.ready || now - self.last_read >= Intent::REPEAT)
+            .then(|| ControlRecord::Intent(Intent { view: view.clone(), ready }))
+    }
+}
+
+/// Whether `these` admit everyone whom `those` admit, and release everyone whom `those` release.
+fn goes_as_far(standing: &Standing<'_>, these: &[Member], those: &[Member]) -> bool {
+    let mut admitted = those.iter().filter(|member| !standing.members.contains(member));
+    let mut released = standing.members.iter().filter(|member| !those.contains(member));
+    admitted.all(|member| these.contains(member)) && released.all(|member| !these.contains(member))
+}

@@ -1,0 +1,148 @@
+//! Partitions that this worker is about to gain, kept close behind their present owners.
+//!
+//! They are loaded from one checkpoint, and then given the changes of every later one, in order.
+//! They stay outside the engine until a view claims them. Nothing here is needed: after any trouble
+//! they are thrown away, and loaded again.
+
+use std::collections::BTreeSet;
+
+use epochwright_engine::{Epoch, Partition, PartitionId};
+
+use super::holdings::Holdings;
+use super::{Context, Effect};
+use crate::Checkpoint;
+
+/// Bounds the changes that are fetched at once.
+const CHECKPOINTS_AT_ONCE: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Preloads {
+    current: Option<Preload>,
+    /// Counts preloads, so that a late answer to an abandoned one is recognised.
+    ticket: u64,
+    /// A checkpoint that could not be read, and is not tried again.
+    spoilt: Option<Epoch>,
+}
+
+struct Preload {
+    ids: Vec<PartitionId>,
+    /// `None` while the store is at work on them.
+    partitions: Option<Vec<Partition>>,
+    /// Where that work leaves them.
+    at: Checkpoint,
+    /// Every checkpoint announced since.
+    behind: Vec<Checkpoint>,
+    /// How many that was when the store last finished.
+    last_lag: usize,
+    /// Waiting longer would bring them no closer.
+    is_close: bool,
+    /// The holdings count on them, as of the last checkpoint here.
+    is_claimed: bool,
+}
+
+impl Preloads {
+    /// The fingerprint of the standing intent, if this worker is ready for it.
+    pub(super) fn prepared(&self, cx: &Context) -> Option<u64> {
+        let prospect = cx.prospect.as_ref()?;
+        let is_close = |preload: &Preload| preload.is_close && preload.ids == prospect.gains;
+        let is_ready = prospect.gains.is_empty() || self.current.as_ref().is_some_and(is_close);
+        is_ready.then_some(prospect.fingerprint)
+    }
+
+    /// Must be told of every announcement, or else be abandoned.
+    pub(super) fn announced(&mut self, cx: &Context) {
+        if let Some(preload) = self.current.as_mut().filter(|preload| !preload.is_claimed) {
+            preload.behind.extend(cx.history.checkpoint().cloned());
+        }
+    }
+
+    /// Offers the preload to a new view. Returns the partitions that will now be installed without
+    /// being asked for.
+    pub(super) fn claim(&mut self, lacking: &BTreeSet<PartitionId>) -> &[PartitionId] {
+        match &mut self.current {
+            Some(it) if !it.is_claimed && it.ids.iter().all(|id| lacking.contains(id)) => {
+                it.is_claimed = true;
+                &it.ids
+            }
+            _ => &[],
+        }
+    }
+
+    pub(super) fn answered(
+        &mut self,
+        cx: &mut Context,
+        ticket: u64,
+        answer: Result<Vec<Partition>, String>,
+    ) {
+        let Some(preload) = self.current.as_mut().filter(|_| ticket == self.ticket) else {
+            return cx.effects.extend(answer.map(Effect::Discard));
+        };
+        match answer {
+            Ok(partitions) => {
+                let lag = preload.behind.len();
+                preload.is_close |= lag <= 1 || lag >= preload.last_lag;
+                (preload.partitions, preload.last_lag) = (Some(partitions), lag);
+            }
+            Err(detail) => {
+                tracing::warn!("giving up a preload: {detail}");
+                self.spoilt = Some(preload.at.epoch);
+                if preload.is_claimed {
+                    let checkpoint = preload.behind.last().unwrap_or(&preload.at).clone();
+                    cx.effects
+                        .push_back(Effect::Load { checkpoint, partitions: preload.ids.clone() });
+                }
+                self.current = None;
+            }
+        }
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Context, holdings: &mut Holdings) {
+        let gains = cx.prospect.as_ref().map_or(&[][..], |prospect| &prospect.gains);
+        match &mut self.current {
+            None if gains.is_empty() => {}
+            None => self.begin(cx, gains.to_vec()),
+            Some(preload) if !preload.is_claimed && preload.ids != gains => self.abandon(cx),
+            Some(preload) if !preload.behind.is_empty() => preload.catch_up(cx, self.ticket),
+            Some(preload) => {
+                if let Some(partitions) = preload.partitions.take_if(|_| preload.is_claimed) {
+                    holdings.install(cx, preload.at.epoch, partitions);
+                    self.current = None;
+                }
+            }
+        }
+    }
+
+    pub(super) fn abandon(&mut self, cx: &mut Context) {
+        if let Some(preload) = self.current.take() {
+            cx.effects.push_back(preload.partitions.map_or(Effect::CancelPreload, Effect::Discard));
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Context, ids: Vec<PartitionId>) {
+        let newest = cx.history.checkpoint().filter(|newest| Some(newest.epoch) != self.spoilt);
+        let Some(at) = newest.cloned() else { return };
+        self.ticket += 1;
+        let (ticket, checkpoint) = (self.ticket, at.clone());
+        cx.effects.push_back(Effect::ClaimStore { cluster: cx.history.log().cluster() });
+        cx.effects.push_back(Effect::Preload { ticket, checkpoint, partitions: ids.clone() });
+        self.current = Some(Preload {
+            ids,
+            partitions: None,
+            at,
+            behind: Vec::new(),
+            last_lag: usize::MAX,
+            is_close: false,
+            is_claimed: false,
+        });
+    }
+}
+
+impl Preload {
+    fn catch_up(&mut self, cx: &mut Context, ticket: u64) {
+        let Some(partitions) = self.partitions.take() else { return };
+        let count = self.behind.len().min(CHECKPOINTS_AT_ONCE);
+        let checkpoints = Vec::from_iter(self.behind.drain(..count));
+        self.at = checkpoints[count - 1].clone();
+        cx.effects.push_back(Effect::CatchUp { ticket, checkpoints, partitions });
+    }
+}

@@ -1,0 +1,69 @@
+//! A planned change of view, as a worker sees it.
+//!
+//! It ends in the same recovery as any other change. What makes it short is that there is little to
+//! load and little to replay:
+//!
+//! 1. A coordinator logs an [`Intent`]. The old view runs on, and puts off cleaning up.
+//! 2. Future owners `preload` their partitions, and follow each later checkpoint.
+//! 3. When all have said so, the coordinator marks the intent ready.
+//! 4. Worker 0 takes checkpoints in quick succession. Right behind the cut that announces a young
+//!    one, it appends the view.
+//!
+//! So the pause is one small delta, and a replay of about the time that it takes to store one. A
+//! failure at any point brings its own view, and the intent is forgotten.
+
+use std::time::Duration;
+
+use epochwright_engine::PartitionId;
+
+use super::Context;
+use crate::{Intent, View};
+
+/// Preloads are dear, so they outlast a coordinator's hesitation.
+const FORGOTTEN: Duration = Duration::from_secs(10);
+/// Each second of waiting for a young checkpoint makes one count as young for this much longer.
+const LENIENCE: f64 = 0.1;
+
+pub(super) struct Prospect {
+    view: View,
+    pub(super) fingerprint: u64,
+    /// The partitions that this worker would gain.
+    pub(super) gains: Vec<PartitionId>,
+    last_read: Duration,
+    ready_since: Option<Duration>,
+}
+
+impl Prospect {
+    pub(super) fn read(cx: &mut Context, intent: Intent) {
+        let (now, me, fingerprint) = (cx.now.elapsed, &cx.identity.member, intent.fingerprint());
+        let owned = |view: &View| {
+            Vec::from_iter(view.index_of(me).into_iter().flat_map(|me| view.placement.owned_by(me)))
+        };
+        let held = cx.history.view().map(owned).unwrap_or_default();
+        let mut gains = owned(&intent.view);
+        gains.retain(|partition| held.binary_search(partition).is_err());
+
+        let same = cx.prospect.take().filter(|known| known.fingerprint == fingerprint);
+        let ready_since = same.and_then(|known| known.ready_since).or(intent.ready.then_some(now));
+        let view = intent.view;
+        cx.prospect = Some(Self { view, fingerprint, gains, last_read: now, ready_since });
+    }
+
+    pub(super) fn is_forgotten(&self, now: Duration) -> bool {
+        now - self.last_read >= FORGOTTEN
+    }
+
+    /// For how long only a young checkpoint has been missing.
+    pub(super) fn ready_for(&self, now: Duration) -> Option<Duration> {
+        self.ready_since.filter(|_| now - self.last_read < Intent::LAPSE).map(|since| now - since)
+    }
+
+    /// The view to append behind an announcement, given the time since the checkpoint before it was
+    /// taken: what changed in that time is either loaded or replayed in the pause.
+    pub(super) fn due(cx: &Context, span: Duration) -> Option<View> {
+        let prospect = cx.prospect.as_ref()?;
+        let waited = prospect.ready_for(cx.now.elapsed)?;
+        let is_young = span <= cx.settings.handover_span + waited.mul_f64(LENIENCE);
+        is_young.then(|| prospect.view.clone())
+    }
+}

@@ -1,0 +1,64 @@
+//! Brings loaded partitions forward to a later checkpoint, at the cost of what has changed.
+//!
+//! A checkpoint's own object holds exactly the changes since the one announced before it. Reading
+//! those, rather than comparing manifests, makes compaction irrelevant. Clean-up is not: it deletes
+//! such an object soon after it is merged, so it must wait while anyone is following.
+
+use std::collections::BTreeMap;
+
+use epochwright_cluster::Checkpoint;
+use epochwright_engine::{Partition, PartitionId};
+use futures::future::try_join_all;
+
+use crate::manifest::StackId;
+use crate::name::{ObjectName, Origin};
+use crate::segment::Segment;
+use crate::slice::Slice;
+use crate::{Error, Snapshots};
+
+/// What some checkpoints changed in some partitions, in memory.
+pub struct Delta(BTreeMap<PartitionId, Vec<Slice>>);
+
+impl Snapshots {
+    /// `checkpoints` were announced one after another, with none left out.
+    pub async fn delta(
+        &self,
+        checkpoints: &[Checkpoint],
+        partitions: &[PartitionId],
+    ) -> Result<Delta, Error> {
+        let manifests = checkpoints.iter().map(|checkpoint| self.inherit(checkpoint, partitions));
+        let mut stacks: BTreeMap<StackId, Vec<Segment>> = BTreeMap::new();
+        for (checkpoint, manifest) in checkpoints.iter().zip(try_join_all(manifests).await?) {
+            let origin = Origin::Checkpoint { epoch: checkpoint.epoch };
+            let is_own = |name: ObjectName| name.origin == origin;
+            for (id, stack) in manifest.stacks() {
+                let own = stack.iter().filter(|segment| is_own(segment.object));
+                own.for_each(|segment| stacks.entry(id).or_default().push(*segment));
+            }
+        }
+        let ids = Vec::from_iter(stacks.keys());
+        let slices = self.batches(stacks.values().map(Vec::as_slice).collect()).await?.concat();
+        let mut delta: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for slice in self.fill(slices).await? {
+            delta.entry(ids[slice.stack].partition).or_default().push(slice);
+        }
+        Ok(Delta(delta))
+    }
+
+    /// `partitions` are as of the checkpoint just before the first of `delta`'s.
+    pub async fn apply(
+        &self,
+        Delta(mut delta): Delta,
+        mut partitions: Vec<Partition>,
+    ) -> Result<Vec<Partition>, Error> {
+        let amend = move || {
+            for partition in &mut partitions {
+                for slice in delta.remove(&partition.id()).unwrap_or_default() {
+                    slice.merge(|(key, value)| partition.amend(key, value))?;
+                }
+            }
+            Ok(partitions)
+        };
+        self.spawner.run(amend).await
+    }
+}
