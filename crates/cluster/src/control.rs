@@ -111,7 +111,7 @@ impl ControlLog {
                     if let (1, Some(founder)) = (view.number, view.members.first()) {
                         self.legacy.cluster = founder.incarnation;
                     }
-                    self.rulings = self.legacy.docket.rulings(view);
+                    self.rulings = self.legacy.docket.rulings(view, self.last_epoch());
                     self.view = Some(view.clone());
                 }
                 counts
@@ -130,7 +130,7 @@ impl ControlLog {
                 true
             }
             ControlRecord::Accusation(accusation) => {
-                let epoch = self.last_cut().map_or(0, |cut| cut.epoch);
+                let epoch = self.last_epoch();
                 self.view.is_some() && self.legacy.docket.hear(accusation, epoch)
             }
         }
@@ -146,6 +146,10 @@ impl ControlLog {
 
     pub fn last_cut(&self) -> Option<&Cut> {
         self.last_cut.as_ref().map(|(cut, _)| cut)
+    }
+
+    fn last_epoch(&self) -> Epoch {
+        self.last_cut().map_or(0, |cut| cut.epoch)
     }
 
     pub fn cluster(&self) -> u64 {

@@ -16,9 +16,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{View, ViewNumber};
 
-/// How long a case stays open after its last accusation. No epochs pass while a call holds the
+/// How long a case stays open after its last accusation. Few epochs pass while a call holds the
 /// cluster up, so this need only outlast the epochs that a rollback takes back.
 const TERM: Epoch = 4096;
+/// Each trial may stop the cluster again. So if there are several, a view first gives this many
+/// epochs to everyone else.
+const RESPITE: Epoch = 16;
 const KILLS_TO_CONVICT: u8 = 3;
 /// More than the lines of a batch, and few enough for a cut.
 const MOST_CASES: usize = 16_384;
@@ -59,9 +62,13 @@ struct Case {
     expires: Epoch,
 }
 
-/// One view's rulings, each with its last epoch.
+/// One view's rulings.
 #[derive(Clone, Debug, Default)]
-pub struct Rulings(Vec<(RequestHash, Ruling, Epoch)>);
+pub struct Rulings {
+    /// Each with its last epoch.
+    all: Vec<(RequestHash, Ruling, Epoch)>,
+    first_trial: Epoch,
+}
 
 impl Docket {
     /// Says whether the accusation counts. `epoch` is that of the last cut.
@@ -87,20 +94,27 @@ impl Docket {
         open
     }
 
-    pub(crate) fn rulings(&self, view: &View) -> Rulings {
+    /// For a view that follows the cut of `epoch`.
+    pub(crate) fn rulings(&self, view: &View, epoch: Epoch) -> Rulings {
         let ruling = |case: &Case| {
             // The last worker runs the serial phase anyway.
             let other = view.members.iter().rposition(|member| member.name != case.accuser);
             let trial = Ruling::Trial(other.unwrap_or(0) as WorkerIndex);
             if case.is_proven { Ruling::SetAside } else { trial }
         };
-        Rulings(self.0.iter().map(|(id, case)| (*id, ruling(case), case.expires)).collect())
+        let all = self.0.iter().map(|(id, case)| (*id, ruling(case), case.expires)).collect();
+        let trials = self.0.values().filter(|case| !case.is_proven).count();
+        Rulings { all, first_trial: epoch + 1 + if trials > 1 { RESPITE } else { 0 } }
     }
 }
 
 impl Rulings {
     pub fn in_force(&self, epoch: Epoch) -> Vec<(RequestHash, Ruling)> {
-        let current = self.0.iter().filter(|(.., expires)| epoch <= *expires);
-        current.map(|&(request, ruling, _)| (request, ruling)).collect()
+        let current = self.all.iter().filter(|(.., expires)| epoch <= *expires);
+        let rulings = current.map(|&(request, ruling, _)| match ruling {
+            Ruling::Trial(_) if epoch < self.first_trial => (request, Ruling::Adjourned),
+            _ => (request, ruling),
+        });
+        rulings.collect()
     }
 }

@@ -32,7 +32,7 @@ impl Readers {
         let member = |name: &&str| Member { name: (*name).into(), incarnation, address: "".into() };
         let view = next_view(self.whole.view(), names.iter().map(member).collect(), 4);
         self.append(&ControlRecord::View(view));
-        self.ruling(1)
+        self.ruling(self.whole.last_cut().map_or(0, |cut| cut.epoch) + 1)
     }
 
     fn ruling(&self, epoch: Epoch) -> Option<Ruling> {

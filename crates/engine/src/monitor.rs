@@ -31,6 +31,8 @@ pub struct Running {
 pub enum Ruling {
     /// Run it only on validated state, on this worker.
     Trial(WorkerIndex),
+    /// Carry it to the next epoch without running it.
+    Adjourned,
     /// Abort it without running it.
     SetAside,
 }

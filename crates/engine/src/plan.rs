@@ -72,7 +72,7 @@ impl Directions {
     pub(crate) fn new(opening: Opening, workers: u16) -> Self {
         let trials = opening.rulings.iter().filter_map(|(_, ruling)| match ruling {
             Ruling::Trial(worker) => Some(*worker),
-            Ruling::SetAside => None,
+            Ruling::Adjourned | Ruling::SetAside => None,
         });
         // Trials on different workers take turns.
         let turn = opening.epoch as usize % trials.clone().count().max(1);
@@ -110,7 +110,7 @@ impl Directions {
                 Some(Ruling::Trial(worker)) if *worker == self.serial_worker => {
                     Ok((Route::Serial, None))
                 }
-                Some(Ruling::Trial(_)) => Err(Ending::Carried(hint)),
+                Some(Ruling::Trial(_) | Ruling::Adjourned) => Err(Ending::Carried(hint)),
                 Some(Ruling::SetAside) => Err(Ending::SetAside),
             },
         }

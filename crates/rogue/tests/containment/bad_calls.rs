@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::rig::{Rig, eventually, line, signal};
 
 /// Sends each vice beside an innocent call on the same entity, all in one batch.
-fn contain(rig: &Rig, vices: &[&str]) {
+fn contain(rig: &Rig, vices: &[&str]) -> Vec<Value> {
     let pairs = vices.iter().enumerate().map(|(n, vice)| {
         let bad = line(&format!("bad-{n}"), &n.to_string(), "commit", json!({"vice": vice}));
         [bad, line(&format!("good-{n}"), &n.to_string(), "add", json!({}))]
@@ -23,6 +23,7 @@ fn contain(rig: &Rig, vices: &[&str]) {
     }
     assert_eq!(rig.client.call("after", "0", "add")["result"], 2);
     assert_eq!(rig.client.insist(&lines), replies);
+    replies
 }
 
 /// The workers whose logs have these words.
@@ -75,8 +76,10 @@ fn several_bad_calls_at_once_stay_set_aside_after_a_restart() {
 }
 
 #[test]
-fn dozens_of_bad_calls_at_once() {
-    contain(&Rig::start(4), &["abort"; 24]);
+fn other_calls_commit_between_the_trials_of_dozens() {
+    let replies = contain(&Rig::start(4), &["abort"; 24]);
+    let last = |first| replies[first..].iter().step_by(2).map(|r| r["position"][0].as_u64()).max();
+    assert!(last(1) < last(0), "{replies:?}");
 }
 
 #[test]
