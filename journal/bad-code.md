@@ -1,0 +1,86 @@
+# Bad code: accuse, try, set aside
+
+## The problem
+
+Functions run inside the worker, on its one engine thread, and every worker waits for every other. A
+call that never returns stops the cluster. One that ends the process is worse: it is in the input log,
+so it ends each worker that takes over. Dropping the call that was running is not the answer either.
+It may have been running on guessed state, or an operator may have killed the worker just then.
+
+## Choice
+
+A worker *accuses* the call in the control log, and starts afresh by `exec`. The next view *tries* the
+call on another worker, on validated state. Only an offence there sets it aside. Rulings are fixed when
+a view counts, so members agree without a message, and the epoch's plan records what came of them.
+
+We rejected, without building them, a process for each call and WebAssembly with fuel. Both contain
+more, but put a boundary on every field access, and the point of the runtime is plain Rust functions.
+
+**Accuse first, then die.** The first sketch had the new process append the accusation. But a dead
+worker is evicted 30 ms after it is missed, so the next view would often come first, and lose a worker
+to the same call. So a signal handler only holds the engine thread, and a watchdog appends while the
+worker still has a pulse. It does so on a spare thread, for two seconds at most, because the call may
+hold any lock. One test blocks while holding the lock of standard error.
+
+**What counts as evidence.**
+
+| seen | weight |
+|---|---|
+| the thread's processor time | full; a freeze adds none |
+| the thread asleep | full, but counted in the watchdog's own ticks, which a freeze stops too |
+| growth of resident memory during one call | full |
+| a fault, an abort or `exit` on the engine thread | full, unless another process sent the signal |
+| a note in a mapped file, found after a kill | three trials |
+
+The last is the one compromise. SIGKILL has no sender to ask, so "never blame the innocent" and "set
+aside whatever kills its process" cannot both hold without limit. Someone who kills the worker while
+the same call runs, and then during each of its three trials, gets it set aside.
+
+The note is written only in a view's first 256 epochs, and for suspects. A store to a mapped page can
+wait for the disk, and we want no disk under the engine thread. A killer strikes again right after the
+recovery, so this costs at most one more death. It also means that an ordinary kill accuses nobody.
+
+**Trimming.** A cut that announces a checkpoint repeats the docket. An accusation can overtake that cut,
+and then a reader that starts at the cut would disagree with one that read both. So every reader takes
+the cut's docket, and all lose the accusation alike. It is made again by the next victim.
+
+## Measurements
+
+From sending the batch to its last final reply, in `crates/rogue`: debug build, embedded log, 8
+partitions, the default 2 s limit. The machine was shared and overloaded (a load of up to 96 on 32
+cores), and a starved thread takes longer to use its 2 s. Ranges are over three or four runs.
+
+| | workers | seconds |
+|---|---|---|
+| one abort | 3 | 0.25 to 0.40 |
+| one SIGKILL, restarted by `up` | 2 | 2.1 to 2.4 |
+| one endless loop | 3 | 5.1 to 15.8 |
+| one endless sleep, holding the output's lock | 1 | 8.4 to 9.4 |
+| 24 aborts | 4 | 3.6 to 9.8 |
+
+Twelve endless loops in one batch took 47 s on 4 workers, all in one epoch, so nobody else was answered
+in that time. Now a view with several trials first gives 16 epochs to other calls. The twelve then took
+50 s, and another client waited 21.8 s once, 4.4 s once and about 2.2 s eleven times.
+
+The long wait remains: an epoch cannot finish until each of its bad calls has been accused. A shorter
+limit for first accusations during such a storm would cut it, but then honest slow calls would restart
+workers and keep the storm going, so we left it.
+
+## Replays that differ
+
+Stopping is right, but without a way out a clock read in one function would end a cluster for good.
+`--accept-replay-through` takes an epoch instead of being a switch, so that it cannot stay on and hide
+the next divergence.
+
+We do not fall back to an older checkpoint when an object is damaged. Checkpoints are incremental, so
+the older one nearly always names the same object, and the log behind it is trimmed within seconds.
+
+## What else turned up
+
+- Nothing tied a store to its log. Objects are named by view and epoch, which every log counts from 1,
+  so a new log would have overwritten an old store and then cleaned it. Now the store is claimed.
+- The logging library reports a failed write with `eprintln!`, which panics if that fails too, as it
+  would on a full disk. That report is switched off.
+- The snapshot model's last check changed views before it looked for orphans. That made every leftover
+  of the random faults "from an earlier view", the easiest rule of clean-up. It now also looks in the view
+  that had the faults, and found no leak there.
