@@ -2,9 +2,8 @@
 //!
 //! Every request goes first to the owner of its ID. The first call with an ID is admitted and sent
 //! to the owner of its entity. Later attempts and lookups run nothing: they wait for the epoch to
-//! close, and are answered from the reply that was recorded for the ID.
-
-use std::collections::BTreeMap;
+//! close, and are answered from the reply that was recorded for the ID. If that reply may have
+//! been evicted, they wait for the store instead: see [`recall`](crate::recall).
 
 use bytes::Bytes;
 use hashbrown::HashTable;
@@ -14,12 +13,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::engine::Context;
 use crate::post::{Post, append, messages};
+use crate::recall::Recalls;
 use crate::state::State;
 use crate::transaction::{Handle, Identity, Order, PackedTransaction, Route};
-use crate::{Answer, Batch, Call, Epoch, GatewayId, Request, RequestHash, Tally};
-
-/// Attempts beyond this many are not answered while their call is carried. Their gateways ask again.
-const MOST_WAITERS: usize = 64;
+use crate::waiter::{Answers, Fingerprint, MOST_WAITERS, Waiter};
+use crate::{Answer, Batch, Call, Epoch, GatewayId, Request, RequestHash};
 
 /// A request's place in its epoch's input: its number within its shard, then the shard.
 type Slot = u32;
@@ -31,18 +29,6 @@ struct Arrival<'a> {
     #[serde(borrow)]
     request: Request<'a>,
 }
-
-/// An attempt that expects an answer.
-#[derive(Clone, Copy, Debug)]
-struct Waiter {
-    gateway: GatewayId,
-    ticket: u64,
-    /// Of its call, or `None` for a lookup.
-    fingerprint: Option<Fingerprint>,
-}
-
-/// Tells a repeated call from another call with the same ID.
-type Fingerprint = [u8; 8];
 
 /// A call that has claimed its ID and has no final reply yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,15 +96,24 @@ pub(crate) struct Requests {
     /// With the hash of each ID. A [`Handle`] indexes this.
     admitted: Vec<(u64, Admitted)>,
     by_id: HashTable<u32>,
-    replies: Replies,
+    /// The calls that neither were admitted nor joined one that was.
+    pub(crate) dropped: Vec<Order>,
+    replies: Answers,
+}
+
+/// What decides, in a first run, whether a call with no reply at hand is admitted.
+pub(crate) struct Door<'a> {
+    pub(crate) recalls: &'a mut Recalls,
+    pub(crate) mistake_one_in: u64,
+    pub(crate) short_of_memory: bool,
 }
 
 impl Requests {
     pub(crate) fn admit(
         epoch: Epoch,
         parcels: &[Bytes],
-        state: &mut State,
-        tally: &mut Tally,
+        mut door: Door,
+        context: &mut Context,
     ) -> Self {
         let mut arrivals: Vec<Arrival> = messages(parcels).map(|(_, arrival)| arrival).collect();
         arrivals.sort_unstable_by_key(|arrival| arrival.slot);
@@ -126,22 +121,36 @@ impl Requests {
             epoch,
             admitted: Vec::with_capacity(arrivals.len()),
             by_id: HashTable::with_capacity(arrivals.len()),
-            replies: Replies::default(),
+            dropped: Vec::new(),
+            replies: Answers::default(),
         };
-        for carried in state.partitions_mut().flat_map(|partition| partition.carried.drain(..)) {
+        door.recalls.settle(&mut requests.replies);
+        for carried in context.state.partitions_mut().flat_map(|held| held.carried.drain(..)) {
             requests.push(xxh3_64(carried.id()), carried);
         }
-        for arrival in &arrivals {
-            let is_new = requests.take(arrival, state);
-            tally.duplicates += u64::from(!is_new && arrival.request.call.is_some());
+        // In a loop of its own, so that the cache misses overlap.
+        let hashes = Vec::from_iter(arrivals.iter().map(|a| RequestHash::of(a.request.id).0));
+        let maybe_old = Vec::from_iter(hashes.iter().map(|&hash| {
+            context.state.partition(hash).may_have_evicted(hash)
+                || hash.checked_rem(door.mistake_one_in) == Some(0)
+        }));
+        for ((arrival, hash), maybe_old) in arrivals.iter().zip(hashes).zip(maybe_old) {
+            requests.take(arrival, hash, maybe_old, &mut door, context);
         }
         requests
     }
 
-    /// Returns whether the request is a call with a new ID.
-    fn take(&mut self, arrival: &Arrival, state: &State) -> bool {
+    fn take(
+        &mut self,
+        arrival: &Arrival,
+        hash: u64,
+        maybe_old: bool,
+        door: &mut Door,
+        context: &mut Context,
+    ) {
+        let Context { state, directions, tally, .. } = context;
         let Request { ticket, id, call } = arrival.request;
-        let (hash, id) = (RequestHash::of(id).0, id.as_bytes());
+        let (id, slot, partition) = (id.as_bytes(), arrival.slot, state.partition(hash));
         let mut bytes = Vec::with_capacity(id.len() + call.map_or(0, |call| call.size()));
         bytes.extend_from_slice(id);
         let fingerprint = call.map(|call| {
@@ -151,29 +160,32 @@ impl Requests {
         let gateway = GatewayId(u64::from_le_bytes(arrival.gateway));
         let waiter = Waiter { gateway, ticket, fingerprint };
 
-        let running = self.by_id.find(hash, |&at| self.admitted[at as usize].1.id() == id);
-        if let Some(&at) = running {
-            self.admitted[at as usize].1.waiters.push(waiter);
-        } else if let Some(reply) = state.partition(hash).reply(hash, id) {
+        if let Some(&at) = self.by_id.find(hash, |&at| self.admitted[at as usize].1.id() == id) {
+            tally.duplicates += u64::from(call.is_some());
+            return self.admitted[at as usize].1.waiters.push(waiter);
+        }
+        let replay = directions.is_replay();
+        if let Some(reply) = partition.reply(hash, id) {
+            tally.duplicates += u64::from(call.is_some());
             self.replies.repeat(waiter, reply);
+        } else if replay && call.map_or(maybe_old, |_| directions.drops(slot.into())) {
+            // A replay waits for nothing. If the gateway still wants an answer, it asks again.
+        } else if !replay && maybe_old && !door.recalls.is_cleared(id) {
+            tally.recalled += 1;
+            door.recalls.ask(partition.id(), id, waiter, &mut self.replies);
         } else if call.is_none() {
             self.replies.send(waiter, &Answer::NotFound);
+        } else if !replay && door.short_of_memory {
+            tally.shed += 1;
+            self.replies.send(waiter, &Answer::ShortOfMemory);
         } else {
-            let (first_epoch, slot, id_length) = (self.epoch, arrival.slot, id.len() as u32);
-            self.push(
-                hash,
-                Admitted {
-                    first_epoch,
-                    slot,
-                    id_length,
-                    bytes,
-                    waiters: [waiter].into(),
-                    route: Route::Ordinary,
-                },
-            );
-            return true;
+            door.recalls.end_clearance(id);
+            let (first_epoch, id_length, route) = (self.epoch, id.len() as u32, Route::Ordinary);
+            let waiters = [waiter].into();
+            return self
+                .push(hash, Admitted { first_epoch, slot, id_length, bytes, waiters, route });
         }
-        false
+        self.dropped.extend(call.map(|_| Order::from(slot)));
     }
 
     fn push(&mut self, hash: u64, admitted: Admitted) {
@@ -246,31 +258,6 @@ impl Requests {
                 }
             }
         }
-        self.replies.0.into_iter().map(|(gateway, bytes)| (gateway, bytes.into())).collect()
-    }
-}
-
-/// Encoded [`Reply`](crate::Reply)s, by gateway.
-#[derive(Default)]
-struct Replies(BTreeMap<GatewayId, Vec<u8>>);
-
-impl Replies {
-    fn send(&mut self, waiter: Waiter, answer: &Answer) {
-        append(self.begin(waiter), answer);
-    }
-
-    /// Answers from a recorded reply: a fingerprint, then an encoded answer.
-    fn repeat(&mut self, waiter: Waiter, reply: &[u8]) {
-        let (fingerprint, answer) = reply.split_first_chunk().expect("a recorded reply");
-        match waiter.fingerprint {
-            Some(other) if other != *fingerprint => self.send(waiter, &Answer::IdReused),
-            _ => self.begin(waiter).extend_from_slice(answer),
-        }
-    }
-
-    fn begin(&mut self, waiter: Waiter) -> &mut Vec<u8> {
-        let buffer = self.0.entry(waiter.gateway).or_default();
-        append(buffer, &waiter.ticket);
-        buffer
+        self.replies.finish()
     }
 }

@@ -8,7 +8,7 @@ use crate::admission::Fate;
 use crate::engine::Context;
 use crate::key::EntityKey;
 use crate::plan::Exception;
-use crate::post::{append, messages};
+use crate::post::{Post, append, messages};
 use crate::row::Row;
 use crate::run::Outcome;
 use crate::transaction::{AFTER_ALL, Identity, Order, Route};
@@ -71,6 +71,11 @@ pub(crate) fn close<'a>(
         }
     }
     post.facts.digest = digest;
+}
+
+/// Has the plan record the calls that this worker did not admit.
+pub(crate) fn report_dropped(dropped: &[Order], post: &mut Post) {
+    dropped.iter().for_each(|order| post.send(0, &Message::Exception(Exception::Dropped, *order)));
 }
 
 /// The fates of this worker's admitted calls, by their index, and the plan as far as it knows it.

@@ -2,18 +2,22 @@
 
 use std::sync::Arc;
 
-use crate::admission::{self, Requests};
+use crate::admission::{self, Door, Requests};
 use crate::closing::{self, Ending};
 use crate::commit::{Commit, Footprints};
 use crate::plan::Directions;
 use crate::post::Post;
+use crate::recall::Recalls;
 use crate::run::{Rations, Runner};
 use crate::state::State;
 use crate::transaction::Identity;
 use crate::{
     Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
-    PartitionId, Placement, Progress, Tally, WorkerIndex,
+    PartitionId, Placement, Progress, Recall, Retention, Tally, WorkerIndex,
 };
+
+/// What an epoch evicts beyond what it has added, while replies are over their budget.
+const CATCH_UP_BYTES: usize = 32 << 10;
 
 /// One worker's partitions, and the epoch that is running on them. It is `Send`, and its thread
 /// needs a stack of [`Engine::STACK_BYTES`].
@@ -21,6 +25,11 @@ pub struct Engine {
     state: State,
     runner: Runner,
     footprints: Footprints,
+    retention: Retention,
+    /// The memory that recent replies took after the last epoch.
+    reply_bytes: usize,
+    recalls: Recalls,
+    short_of_memory: bool,
     running: Option<(Phase, RunningEpoch)>,
 }
 
@@ -59,19 +68,38 @@ impl Engine {
 
     pub fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
         let runner = Runner::new(application, monitor);
-        Self { state: State::new(), runner, footprints: Footprints::new(), running: None }
+        Self {
+            state: State::new(),
+            runner,
+            footprints: Footprints::new(),
+            retention: Retention::default(),
+            reply_bytes: 0,
+            recalls: Recalls::default(),
+            short_of_memory: false,
+            running: None,
+        }
+    }
+
+    pub fn retain(&mut self, retention: Retention) {
+        self.retention = retention;
+    }
+
+    /// While any worker says that it is, every worker refuses new calls.
+    pub fn set_short_of_memory(&mut self, short: bool) {
+        self.short_of_memory = short;
     }
 
     /// Takes a place in a view, between epochs. Returns the partitions that it no longer owns.
     /// Those that it lacks must be installed before the next epoch.
     pub fn join(&mut self, me: WorkerIndex, placement: Placement) -> Vec<Partition> {
+        self.recalls = Recalls::default();
         self.state.join(me, placement)
     }
 
     /// Abandons any running epoch, and gives up every partition.
     pub fn leave(&mut self) -> Vec<Partition> {
         self.running = None;
-        self.state.join(0, Placement::even(0, 1))
+        self.join(0, Placement::even(0, 1))
     }
 
     /// Adds or replaces a partition.
@@ -89,6 +117,7 @@ impl Engine {
         assert!(self.running.is_none(), "an epoch began while another was running");
         let mut post = Post::new(self.state.placement.workers);
         post.facts.stamp = opening.stamp;
+        post.facts.short_of_memory = self.short_of_memory;
         for (shard, batches) in &opening.shards {
             admission::distribute(*shard, batches, &self.state, &mut post);
         }
@@ -106,7 +135,7 @@ impl Engine {
     pub fn step(&mut self, inbox: Inbox) -> Progress {
         let (phase, mut running) = self.running.take().expect("a running epoch");
         let RunningEpoch { epoch, directions, endings, tally } = &mut running;
-        let Self { state, runner, footprints, .. } = self;
+        let Self { state, runner, footprints, recalls, retention, .. } = self;
         let Inbox { parcels, facts } = inbox;
         let mut post = Post::new(state.placement.workers);
         tally.steps += 1;
@@ -115,7 +144,10 @@ impl Engine {
         let phase = match phase {
             Phase::Distributing => {
                 context.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
-                let requests = Requests::admit(*epoch, &parcels, context.state, context.tally);
+                let (mistake_one_in, short_of_memory) =
+                    (retention.mistake_one_in, facts.short_of_memory);
+                let door = Door { recalls, mistake_one_in, short_of_memory };
+                let requests = Requests::admit(*epoch, &parcels, door, context);
                 requests.dispatch(context);
                 Phase::Dispatching(requests)
             }
@@ -125,6 +157,7 @@ impl Engine {
             Phase::Committing(requests, mut commit) => {
                 if commit.step(&parcels, &facts, context) {
                     closing::close(*epoch, commit.entities(), context);
+                    closing::report_dropped(&requests.dropped, context.post);
                     Phase::Closing(requests)
                 } else {
                     Phase::Committing(requests, commit)
@@ -132,19 +165,44 @@ impl Engine {
             }
             Phase::Closing(requests) => {
                 let (fates, plan) = closing::receive(&parcels);
+                let replies = requests.close(fates, state);
+                self.evict_replies();
                 return Progress::Finished(EpochReport {
-                    stamp: runner.stamp,
+                    stamp: self.runner.stamp,
                     digest: facts.digest,
                     plan,
                     carried: facts.carried,
                     most_epochs: facts.most_epochs,
-                    replies: requests.close(fates, state),
+                    replies,
                     tally: running.tally,
                 });
             }
         };
         self.running = Some((phase, running));
         Progress::Continue(post.finish())
+    }
+
+    /// A little at a time, so that a backlog, as after an outage of the store, causes no pause.
+    fn evict_replies(&mut self) {
+        let held = self.state.reply_bytes();
+        let excess = held.saturating_sub(self.retention.reply_bytes);
+        let allowance = 2 * held.saturating_sub(self.reply_bytes) + CATCH_UP_BYTES;
+        self.reply_bytes = held - self.state.evict_replies(excess.min(allowance));
+    }
+
+    /// The IDs that the store must be asked about. Each is handed out once, and is to come back
+    /// once through [`recalled`](Self::recalled), unless a rollback or a view comes first.
+    pub fn take_recalls(&mut self) -> Vec<Recall> {
+        std::mem::take(&mut self.recalls.unasked)
+    }
+
+    pub fn recalled(&mut self, answers: Vec<Recall>) {
+        self.recalls.answered.extend(answers);
+    }
+
+    /// Whether answers from the store are waiting for an epoch to take them out.
+    pub fn has_recalled(&self) -> bool {
+        !self.recalls.answered.is_empty()
     }
 
     /// Hands over what has changed since the last call, between epochs, in constant time a
@@ -164,6 +222,7 @@ impl Engine {
     /// that was installed with no checkpoint up to `epoch` since returns to its installed state.
     pub fn roll_back(&mut self, epoch: Epoch) {
         self.running = None;
+        self.recalls = Recalls::default();
         self.state.partitions_mut().for_each(|partition| partition.roll_back(epoch));
     }
 

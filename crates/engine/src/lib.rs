@@ -12,6 +12,7 @@ mod monitor;
 mod placement;
 mod plan;
 mod post;
+mod recall;
 mod reply;
 mod request;
 mod row;
@@ -21,6 +22,7 @@ mod step;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;
+mod waiter;
 
 pub use application::{
     Abort, Application, FieldId, Function, FunctionId, Invocation, Json, Scope, Stop, Stored,
@@ -31,10 +33,11 @@ pub use lockstep::{Input, Lockstep};
 pub use monitor::{Monitor, RequestHash, Ruling, Running, Unmonitored};
 pub use placement::{PartitionId, Placement, WorkerIndex};
 pub use plan::Plan;
+pub use recall::{Recall, Retention};
 pub use reply::{Answer, Position, Reply};
 pub use request::{Batch, BatchWriter, Call, GatewayId, Request};
 pub use run::limits;
-pub use state::Partition;
+pub use state::{IdHash, Partition, id_hash};
 pub use step::{Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
 
 /// Bytes that are not what their format says they should be.

@@ -25,10 +25,13 @@ pub(crate) enum Exception {
     Carried,
     Shed,
     SetAside,
+    /// It was not admitted: its ID had a reply or may have had one, or memory was short. Which IDs
+    /// a worker has at hand differs from run to run, so a replay admits exactly the other calls.
+    Dropped,
 }
 
 impl Plan {
-    /// Each entry is a kind in the two lowest bits, and above them the distance from the entry before.
+    /// Each entry is a kind in the three lowest bits, and above them the distance from the entry before.
     pub(crate) fn encode(mut exceptions: Vec<(Exception, Order)>) -> Self {
         exceptions.sort_unstable();
         let (mut bytes, mut previous) = (Vec::new(), 0);
@@ -41,8 +44,9 @@ impl Plan {
                 Exception::Carried => 1,
                 Exception::Shed => 2,
                 Exception::SetAside => 3,
+                Exception::Dropped => 4,
             };
-            append(&mut bytes, &((order - previous) << 2 | kind));
+            append(&mut bytes, &((order - previous) << 3 | kind));
             previous = order;
         }
         Self(bytes.into())
@@ -51,10 +55,15 @@ impl Plan {
     fn decode(&self) -> BTreeMap<Order, Exception> {
         let mut order = 0;
         let entries = (AFTER_ALL..).zip(read_all::<i64>(&self.0)).map(|(rank, entry)| {
-            order += entry >> 2;
-            let kinds =
-                [Exception::Serial(rank), Exception::Carried, Exception::Shed, Exception::SetAside];
-            (order, kinds[(entry & 3) as usize])
+            order += entry >> 3;
+            let kinds = [
+                Exception::Serial(rank),
+                Exception::Carried,
+                Exception::Shed,
+                Exception::SetAside,
+                Exception::Dropped,
+            ];
+            (order, kinds[(entry & 7) as usize])
         });
         entries.collect()
     }
@@ -87,6 +96,11 @@ impl Directions {
         self.replay.is_some()
     }
 
+    /// Whether this is a replay, and the first run did not admit that call.
+    pub(crate) fn drops(&self, order: Order) -> bool {
+        self.replay.as_ref().is_some_and(|plan| plan.get(&order) == Some(&Exception::Dropped))
+    }
+
     pub(crate) fn suspects(&self, request: RequestHash) -> bool {
         self.rulings.contains_key(&request)
     }
@@ -104,6 +118,7 @@ impl Directions {
                 Some(Exception::Carried) => Err(Ending::Carried(hint)),
                 Some(Exception::Shed) => Err(Ending::Shed),
                 Some(Exception::SetAside) => Err(Ending::SetAside),
+                Some(Exception::Dropped) => unreachable!("a replay does not admit it"),
             },
             None => match self.rulings.get(&identity.request) {
                 None => Ok((hint, None)),

@@ -32,6 +32,10 @@ pub enum Answer<'a> {
     Unfinished,
     /// It was dropped without effect, because its entity has more work than it can do.
     Shed,
+    /// It was dropped without effect, because a worker is near its memory limit.
+    ShortOfMemory,
+    /// For the gateway alone: it was dropped while its ID was checked, and would run now.
+    SendAgain,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

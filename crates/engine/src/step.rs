@@ -40,6 +40,8 @@ pub struct Facts {
     pub(crate) unsettled: Option<Order>,
     /// Some transaction is waiting for the serial phase.
     pub(crate) serial: bool,
+    /// Some worker is near its memory limit.
+    pub(crate) short_of_memory: bool,
     pub(crate) digest: u64,
     pub(crate) carried: u64,
     pub(crate) most_epochs: u32,
@@ -51,6 +53,7 @@ impl Facts {
         self.stamp = self.stamp.or(other.stamp);
         self.unsettled = self.unsettled.into_iter().chain(other.unsettled).min();
         self.serial |= other.serial;
+        self.short_of_memory |= other.short_of_memory;
         self.digest = self.digest.wrapping_add(other.digest);
         self.carried += other.carried;
         self.most_epochs = self.most_epochs.max(other.most_epochs);
@@ -105,6 +108,8 @@ pub struct Tally {
     pub aborted: u64,
     pub duplicates: u64,
     pub shed: u64,
+    /// Requests that had to wait for the store, because their ID may be old.
+    pub recalled: u64,
     /// Runs of whole transactions, the discarded ones included.
     pub runs: u64,
     /// Runs of one entity's part of a transaction, by its owner.

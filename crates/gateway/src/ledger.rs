@@ -192,6 +192,11 @@ impl Ledger {
     fn answer(&mut self, reply: &Reply<'_>, now: Instant) -> bool {
         let (number, index) = (reply.ticket / TICKETS_EACH, reply.ticket % TICKETS_EACH);
         let Some(pending) = self.pending.get_mut(&number) else { return false };
+        if reply.answer == Answer::SendAgain {
+            self.metrics.resent("id_checked", 1);
+            self.queue.push(number, pending);
+            return false;
+        }
         let Submission { calls, client, .. } = &mut pending.submission;
         let Some(id) = calls.answer(index as usize) else { return false };
         if !pending.abandoned {

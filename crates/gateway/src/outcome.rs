@@ -72,6 +72,12 @@ impl Refusal {
         "unavailable",
         "this request has not finished yet; ask again",
     );
+    const SHORT_OF_MEMORY: Self = Self::fixed(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "overloaded",
+        "a worker is near its memory limit, so the cluster needs more workers or more memory; \
+         send this again later, with the same ID",
+    );
     const ID_REUSED: Self = Self::fixed(
         StatusCode::UNPROCESSABLE_ENTITY,
         "id_reused",
@@ -129,7 +135,8 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
         }
         Answer::IdReused => Refusal::ID_REUSED.write(id, out),
         Answer::NotFound => Refusal::NO_SUCH_REQUEST.write(id, out),
-        Answer::Unfinished => Refusal::UNFINISHED.write(id, out),
+        Answer::Unfinished | Answer::SendAgain => Refusal::UNFINISHED.write(id, out),
+        Answer::ShortOfMemory => Refusal::SHORT_OF_MEMORY.write(id, out),
         Answer::Shed => Refusal::OVERLOADED.write(id, out),
     }
 }

@@ -68,11 +68,14 @@ impl World {
                 Answer::NotFound => "replies: not found",
                 Answer::Unfinished => "replies: unfinished",
                 Answer::Shed => "replies: shed",
+                Answer::ShortOfMemory => "replies: short of memory",
+                Answer::SendAgain => "replies: send again",
             });
             if let Err(broken) = self.judge.borrow_mut().replied(&reply) {
                 self.fail(broken);
             }
-            tickets.extend((reply.answer != Answer::Shed).then_some(reply.ticket));
+            let dropped = [Answer::Shed, Answer::ShortOfMemory, Answer::SendAgain];
+            tickets.extend((!dropped.contains(&reply.answer)).then_some(reply.ticket));
         }
         let world = Rc::clone(self);
         self.send(from, Node::Gateway(gateway.0 as usize), move || {

@@ -82,7 +82,8 @@ impl Judge {
             (Answer::NotFound, None) if attempt.is_late => {
                 return Err(format!("{id} was not found after its final reply"));
             }
-            (Answer::NotFound | Answer::Unfinished, None) | (Answer::Shed, Some(_)) => {}
+            (Answer::NotFound | Answer::Unfinished, None)
+            | (Answer::Shed | Answer::ShortOfMemory | Answer::SendAgain, Some(_)) => {}
             (answer, _) => {
                 return Err(format!("{answer:?} is no answer to {:?}", attempt.question));
             }

@@ -21,6 +21,7 @@ enum Fault {
     Pause,
     Slowness,
     ClockJump,
+    ShortOfMemory,
     CoordinatorCrash,
     CoordinatorPause,
     /// One link, in one direction or both.
@@ -44,9 +45,10 @@ enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 18] = [
+const FAULTS: [Fault; 19] = [
     Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, Cut, Isolation,
     Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, Whim,
+    ShortOfMemory,
 ];
 
 /// Starts faults until `end`, and returns when all are over.
@@ -105,7 +107,12 @@ async fn strike(world: &Rc<World>, fault: Fault) {
             worker.slowdown.set(1);
         }
         (ClockJump, Some(worker)) => worker.clock.set(world.below(1 << 51) as u64),
-        (Pause | Slowness | ClockJump, None) => {}
+        (ShortOfMemory, Some(worker)) => {
+            worker.set_short_of_memory(true);
+            last(world).await;
+            worker.set_short_of_memory(false);
+        }
+        (Pause | Slowness | ShortOfMemory | ClockJump, None) => {}
         (CoordinatorCrash, _) => {
             coordinator_scope().end();
             last(world).await;

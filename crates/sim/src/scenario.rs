@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use epochwright_cluster::worker::Settings;
+use epochwright_engine::Retention;
 use epochwright_engine::testing::{Dice, Oracle};
 use futures::future::{join, join_all};
 
@@ -59,6 +60,10 @@ impl Shape {
                 idle_checkpoint_gap: millis(dice, &[1000, 30_000]),
                 unsaved_bytes: pick(dice, &[2000, usual.unsaved_bytes, usual.unsaved_bytes]),
                 retire_gap: millis(dice, &[0, 200, 2000]),
+                retention: Retention {
+                    reply_bytes: pick(dice, &[0, 0, 2000, usual.retention.reply_bytes]),
+                    mistake_one_in: pick(dice, &[0, 4, 20]),
+                },
                 ..usual
             },
             snapshots: pick(dice, &[epochwright_snapshot::Settings::TINY, Default::default()]),

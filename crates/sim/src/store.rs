@@ -64,6 +64,8 @@ impl World {
 struct Discard;
 
 impl Sink for Discard {
+    const TAKES_REPLIES: bool = true;
+
     fn empty(_: PartitionId) -> Self {
         Self
     }

@@ -117,6 +117,8 @@ impl Sink for Discard {
 struct Rewrite(PartitionId, Changes);
 
 impl Sink for Rewrite {
+    const TAKES_REPLIES: bool = true;
+
     fn empty(id: PartitionId) -> Self {
         Self(id, Changes::default())
     }

@@ -10,6 +10,9 @@
 //! that a reader needs. In the background an owner merges its segments into new objects, which
 //! take effect by appearing in a later manifest.
 //!
+//! A load leaves replies in the store and takes only the hashes of their IDs. An owner looks them up
+//! when they are asked for, with [`Writer::recall`].
+//!
 //! Invariants:
 //!
 //! - A name is never given to two different objects. So a PUT can be repeated, and an evicted
@@ -38,6 +41,7 @@ mod memory;
 mod merge;
 mod name;
 mod policy;
+mod recall;
 mod segment;
 mod settings;
 mod slice;

@@ -1,18 +1,19 @@
 //! Builds partitions from a checkpoint.
 //!
 //! Small partitions are read in groups, because their segments share objects, and then merged side
-//! by side. A big one is merged slice by slice while the next slices arrive.
+//! by side. A big one is merged slice by slice while the next slices arrive. Of replies, only the
+//! hashes of their IDs are read.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 
 use epochwright_cluster::Checkpoint;
-use epochwright_engine::{Malformed, Partition, PartitionId};
+use epochwright_engine::{IdHash, Malformed, Partition, PartitionId};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::manifest::Stacks;
-use crate::segment::block_bytes;
+use crate::segment::{Segment, block_bytes, kind};
 use crate::slice::{Slice, pack};
 use crate::{Error, Snapshots};
 
@@ -22,10 +23,16 @@ const BATCHES_AHEAD: usize = 3;
 
 /// What a partition is loaded into.
 pub trait Sink: Send + 'static {
+    /// Whether replies are read too, like any other entries: to check a store, or to copy it.
+    const TAKES_REPLIES: bool = false;
+
     fn empty(id: PartitionId) -> Self;
 
     /// Takes one live entry. Each key comes once, in ascending order.
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed>;
+
+    /// Takes the hashes of all its request IDs. `partitions` is the cluster's number of them.
+    fn restore_old_ids(&mut self, _lists: &[&[IdHash]], _partitions: usize) {}
 }
 
 impl Sink for Partition {
@@ -35,6 +42,10 @@ impl Sink for Partition {
 
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
         Partition::restore(self, key, value)
+    }
+
+    fn restore_old_ids(&mut self, lists: &[&[IdHash]], partitions: usize) {
+        Partition::restore_old_ids(self, lists, partitions);
     }
 }
 
@@ -47,9 +58,11 @@ impl Snapshots {
     ) -> Result<Vec<S>, Error> {
         let wanted = self.inherit(checkpoint, partitions).await?.partitions.into_iter().collect();
         let groups = pack(wanted, self.settings.slice_bytes, |(_, stacks): &(_, Stacks)| {
-            stacks.values().map(|stack| block_bytes(stack)).sum()
+            let hashes: u64 = replies(stacks).iter().map(|segment| segment.hash_bytes).sum();
+            hashes + wanted_by::<S>(stacks).map(block_bytes).sum::<u64>()
         });
-        let loads = stream::iter(groups).map(|group| self.load_group(group));
+        let count = checkpoint.view.placement.owners.len();
+        let loads = stream::iter(groups).map(|group| self.load_group(group, count));
         let mut loaded: BTreeMap<_, S> =
             loads.buffer_unordered(PARALLEL_GROUPS).try_concat().await?;
         Ok(partitions
@@ -61,11 +74,32 @@ impl Snapshots {
     async fn load_group<S: Sink>(
         &self,
         group: Vec<(PartitionId, Stacks)>,
+        partitions: usize,
+    ) -> Result<BTreeMap<PartitionId, S>, Error> {
+        let lists = group.iter().flat_map(|(_, stacks)| replies(stacks)).map(Segment::hashes);
+        let lists = Vec::from_iter(lists);
+        let (sinks, lists) = try_join(self.load_entries::<S>(&group), self.fetch(&lists)).await?;
+        let mut lists = lists.into_iter();
+        let finished = group.iter().zip(sinks.into_values()).map(|((id, stacks), mut sink)| {
+            let (id, lists) =
+                (*id, Vec::from_iter(replies(stacks).iter().copied().zip(&mut lists)));
+            self.spawner.run(move || {
+                let lists = lists.iter().map(|(segment, bytes)| segment.decode_hashes(bytes));
+                sink.restore_old_ids(&lists.collect::<Result<Vec<_>, _>>()?, partitions);
+                Ok((id, sink))
+            })
+        });
+        Ok(try_join_all(finished).await?.into_iter().collect())
+    }
+
+    async fn load_entries<S: Sink>(
+        &self,
+        group: &[(PartitionId, Stacks)],
     ) -> Result<BTreeMap<PartitionId, S>, Error> {
         let (mut partition_of, mut stacks) = (Vec::new(), Vec::new());
-        for (id, kinds) in &group {
-            partition_of.extend(kinds.keys().map(|_| *id));
-            stacks.extend(kinds.values().map(Vec::as_slice));
+        for (id, kinds) in group {
+            stacks.extend(wanted_by::<S>(kinds));
+            partition_of.resize(stacks.len(), *id);
         }
         let batches = stream::iter(self.batches(stacks).await?);
         let mut batches = pin!(batches.map(|batch| self.fill(batch)).buffered(BATCHES_AHEAD));
@@ -87,6 +121,15 @@ impl Snapshots {
         }
         Ok(sinks)
     }
+}
+
+fn replies(stacks: &Stacks) -> &[Segment] {
+    stacks.get(&kind::REPLIES).map_or(&[], Vec::as_slice)
+}
+
+fn wanted_by<S: Sink>(stacks: &Stacks) -> impl Iterator<Item = &[Segment]> {
+    let wanted = stacks.iter().filter(|(kind, _)| S::TAKES_REPLIES || **kind != kind::REPLIES);
+    wanted.map(|(_, stack)| stack.as_slice())
 }
 
 fn feed<S: Sink>(mut sink: S, slices: &[Slice]) -> Result<S, Error> {

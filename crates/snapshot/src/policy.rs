@@ -232,7 +232,7 @@ impl Policy {
     }
 }
 
-fn runs(stack: &[Segment]) -> impl Iterator<Item = &[Segment]> {
+pub(crate) fn runs(stack: &[Segment]) -> impl Iterator<Item = &[Segment]> {
     stack.chunk_by(|_, next| next.continues)
 }
 

@@ -1,14 +1,15 @@
 //! A segment: entries of one kind of one partition, sorted by key, at one place in one object.
 //!
 //! ```text
-//! segment = block of entries, ..., block with the index
+//! segment = block of entries, ..., block of hashes (for replies only), block with the index
 //! entry   = key, value or a mark that the key was deleted      (postcard)
 //! index   = for each block: first key, last key, length        (postcard)
+//! hashes  = for each entry: five bytes of its request ID's hash
 //! ```
 //!
-//! Any sequence of blocks can be read without the index. Readers ignore what follows the index
-//! inside its extent, which leaves room for a filter.
+//! Any sequence of blocks can be read without the index.
 
+use epochwright_engine::{IdHash, id_hash};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -30,11 +31,12 @@ pub(crate) mod kind {
 /// A key and its value, or `None` where it was deleted.
 pub(crate) type Entry<'a> = (&'a [u8], Option<&'a [u8]>);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub object: ObjectName,
     pub offset: u64,
     pub block_bytes: u64,
+    pub hash_bytes: u64,
     pub index_bytes: u64,
     /// Its keys all come after those of the segment before it in the stack. Segments so joined are
     /// one *run*: what a merge makes when its output is too big for one object.
@@ -43,7 +45,7 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub(crate) fn bytes(&self) -> u64 {
-        self.block_bytes + self.index_bytes
+        self.block_bytes + self.hash_bytes + self.index_bytes
     }
 
     pub(crate) fn whole(&self) -> Extent {
@@ -54,8 +56,17 @@ impl Segment {
         Extent { bytes: self.block_bytes, ..self.whole() }
     }
 
+    pub(crate) fn hashes(&self) -> Extent {
+        Extent { offset: self.blocks().end(), bytes: self.hash_bytes, ..self.whole() }
+    }
+
     pub(crate) fn index(&self) -> Extent {
-        Extent { offset: self.offset + self.block_bytes, bytes: self.index_bytes, ..self.whole() }
+        Extent { offset: self.hashes().end(), bytes: self.index_bytes, ..self.whole() }
+    }
+
+    /// Decodes the bytes at [`hashes`](Self::hashes).
+    pub(crate) fn decode_hashes<'a>(&self, bytes: &'a [u8]) -> Result<&'a [IdHash], Error> {
+        Ok(Seal::new(self.object).open(bytes, self.hashes().offset)?.0.as_chunks().0)
     }
 
     /// Decodes the bytes at [`index`](Self::index).
@@ -92,6 +103,7 @@ pub(crate) struct SegmentWriter {
     block_start: usize,
     first_key: Vec<u8>,
     last_key: Vec<u8>,
+    hashes: Vec<IdHash>,
     index: Vec<(ByteBuf, ByteBuf, u64)>,
 }
 
@@ -105,6 +117,7 @@ impl SegmentWriter {
             block_start: 0,
             first_key: Vec::new(),
             last_key: Vec::new(),
+            hashes: Vec::new(),
             index: Vec::new(),
         }
     }
@@ -118,6 +131,9 @@ impl SegmentWriter {
         key.clone_into(&mut self.last_key);
         postcard::to_io(&(Bytes::new(key), value.map(Bytes::new)), &mut self.bytes)
             .expect("a vector takes any write");
+        if let [kind::REPLIES, id @ ..] = key {
+            self.hashes.push(id_hash(id));
+        }
         if key[0] == kind::FIELDS
             || (self.bytes.len() - self.block_start) as u64 >= self.block_bytes
         {
@@ -134,6 +150,12 @@ impl SegmentWriter {
             self.end_block();
         }
         let block_bytes = (self.bytes.len() - self.segment_start) as u64;
+        let mut hash_bytes = 0;
+        if !self.hashes.is_empty() {
+            Seal::begin(&mut self.bytes);
+            self.bytes.extend(self.hashes.drain(..).flatten());
+            hash_bytes = self.seal_block();
+        }
         Seal::begin(&mut self.bytes);
         postcard::to_io(&self.index, &mut self.bytes).expect("a vector takes any write");
         let index_bytes = self.seal_block();
@@ -146,6 +168,7 @@ impl SegmentWriter {
             object: self.seal.object,
             offset,
             block_bytes,
+            hash_bytes,
             index_bytes,
             continues: false,
         })

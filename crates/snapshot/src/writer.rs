@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use crate::manifest::{Manifest, StackId, Stacks};
 use crate::name::{ObjectName, Origin};
 use crate::policy::Policy;
+use crate::recall::Cache;
 use crate::segment::{Entry, Segment, SegmentWriter};
 use crate::{Error, Snapshots};
 
@@ -21,6 +22,7 @@ pub struct Writer {
     view: ViewNumber,
     worker: WorkerIndex,
     pub(crate) state: Arc<Mutex<State>>,
+    pub(crate) cache: Arc<Mutex<Cache>>,
 }
 
 pub(crate) struct State {
@@ -63,7 +65,13 @@ impl Snapshots {
         let state =
             State { manifest, policy: Policy::new(self.settings), staged: None, stored: None };
         let state = Arc::new(Mutex::new(state));
-        Ok(Writer { snapshots: self.clone(), view: view.number, worker, state })
+        Ok(Writer {
+            snapshots: self.clone(),
+            view: view.number,
+            worker,
+            state,
+            cache: Arc::default(),
+        })
     }
 }
 

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Partition, PartitionId, Tally, WorkerIndex};
+use epochwright_engine::{Epoch, Partition, PartitionId, Recall, Tally, WorkerIndex};
 
 use super::{PeerFrame, Replies, Snapshot};
 use crate::{Checkpoint, Member, View, ViewNumber};
@@ -51,6 +51,8 @@ pub enum Effect {
         from: Option<Checkpoint>,
     },
     Save(Snapshot),
+    /// Look for these IDs' replies in this view's snapshots.
+    Recall(Vec<Recall>),
     /// Loads outlive the view that asked for them.
     Load {
         checkpoint: Checkpoint,
@@ -109,6 +111,11 @@ pub enum Observation {
         waited: Duration,
     },
     Checkpoint(Epoch),
+    /// The memory that recent replies take, and how many older ones are only in the store.
+    Replies {
+        bytes: usize,
+        old_ids: usize,
+    },
     Recovered(RecoveryTimes),
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Partition};
+use epochwright_engine::{Epoch, Partition, Recall};
 
 use super::PeerFrame;
 use crate::{Member, ViewNumber};
@@ -75,7 +75,16 @@ pub enum Event {
         view: ViewNumber,
         epoch: Epoch,
     },
-    /// The same as `LoadFailed`, for opening or compacting this view's snapshots.
+    /// Some of what `Recall` asked for, with the replies that there are.
+    Recalled {
+        view: ViewNumber,
+        answers: Vec<Recall>,
+    },
+    /// The process has come near its memory limit, or is clear of it again. It answers no effect.
+    Memory {
+        short: bool,
+    },
+    /// The same as `LoadFailed`, for opening, searching or compacting this view's snapshots.
     SnapshotsDamaged {
         view: ViewNumber,
         detail: String,

@@ -85,6 +85,9 @@ impl Holdings {
         self.base = Some(checkpoint);
         self.cancel_loads(cx);
         cx.effects.push_back(Effect::Observe(Observation::Checkpoint(checkpoint)));
+        let bytes = cx.engine.partitions().map(Partition::reply_bytes).sum();
+        let old_ids = cx.engine.partitions().map(Partition::old_ids).sum();
+        cx.effects.push_back(Effect::Observe(Observation::Replies { bytes, old_ids }));
     }
 
     pub(super) fn clear(&mut self, cx: &mut Context) {

@@ -123,7 +123,8 @@ type Wake = Option<Duration>;
 
 impl Worker {
     /// `engine` must be new.
-    pub fn new(identity: Identity, settings: Settings, engine: Engine) -> Self {
+    pub fn new(identity: Identity, settings: Settings, mut engine: Engine) -> Self {
+        engine.retain(settings.retention);
         let context = Context {
             application: xxh3_64(identity.application_version.as_bytes()),
             identity,
@@ -280,6 +281,10 @@ impl Worker {
                     running.saved(epoch);
                 }
             }
+            (Event::Recalled { view, answers }, Some(seat)) if seat.is_in(view) => {
+                cx.engine.recalled(answers);
+            }
+            (Event::Memory { short }, _) => cx.engine.set_short_of_memory(short),
             (Event::AppendFailed { view, attempt }, Some(seat)) if seat.is_in(view) => {
                 if let Phase::Running(running) = &mut self.phase {
                     running.append_failed(cx, attempt);

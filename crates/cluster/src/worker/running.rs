@@ -1,7 +1,8 @@
 //! New epochs: when one starts, what goes into it, and what becomes of its results.
 //!
 //! No worker leads. Whoever has a reason starts the next epoch, and the others join when they see
-//! its first frame. Reasons are input, carried transactions, and news about a checkpoint.
+//! its first frame. Reasons are input, carried transactions, old replies from the store, and news
+//! about a checkpoint.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -109,7 +110,11 @@ impl Running {
         }
         let soonest = self.last_start + settings.epoch_gap;
         let has_input = !self.anyone_full && !self.seat.intake.is_empty();
-        if has_input || self.carried > 0 || (self.said_full && !is_full(cx)) {
+        if has_input
+            || cx.engine.has_recalled()
+            || self.carried > 0
+            || (self.said_full && !is_full(cx))
+        {
             return Some(soonest);
         }
         let first = self.scribe.is_some();
@@ -161,6 +166,10 @@ impl Running {
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, changes);
         self.unconfirmed.push_back((outcome, now));
+        let recalls = cx.engine.take_recalls();
+        if !recalls.is_empty() {
+            cx.effects.push_back(Effect::Recall(recalls));
+        }
 
         let (took, unsaved_bytes) = (now - self.last_start, cx.engine.unsaved_bytes());
         let seen = Observation::Epoch { epoch, tally: report.tally, took, unsaved_bytes };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::Epoch;
+use epochwright_engine::{Epoch, Retention};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -28,6 +28,7 @@ pub struct Settings {
     pub news_delay: Duration,
     /// No input is taken while any worker holds more than this for rollback and checkpoints.
     pub unsaved_bytes: usize,
+    pub retention: Retention,
     /// How often the logs and the store are cleaned, each time up to the newest checkpoint of the
     /// time before.
     pub retire_gap: Duration,
@@ -51,6 +52,7 @@ impl Default for Settings {
             handover_span: Duration::from_millis(70),
             news_delay: Duration::from_millis(20),
             unsaved_bytes: 1 << 30,
+            retention: Retention::default(),
             retire_gap: Duration::from_secs(2),
             retry_pause: Duration::from_millis(50),
             accept_replay_through: None,

@@ -249,6 +249,7 @@ impl World {
                 let (view, epochs) = (times.view, times.replayed_epochs);
                 self.say(name, format!("runs in view {view}, having replayed {epochs}"));
             }
+            Effect::Recall(_) => unreachable!("no reply is evicted here"),
             Effect::PauseShard { .. }
             | Effect::CancelLoads
             | Effect::ClaimStore { .. }

@@ -3,11 +3,16 @@
 //!
 //! State is written only when an epoch closes. Each write is also noted twice: forwards, for the
 //! next checkpoint, and backwards, so that a survivor can return to an earlier one without a reload.
+//!
+//! Replies beyond a budget are evicted, once they are in an announced checkpoint. What stays of each
+//! is three bytes of its ID's hash, enough to know when to ask the store.
 
 mod entities;
+mod old_ids;
 mod partition;
 mod replies;
 
+pub use old_ids::{IdHash, id_hash};
 pub use partition::Partition;
 
 use crate::key::EntityKey;
@@ -85,6 +90,24 @@ impl State {
         }
         self.partition_mut(key.hash()).write(key, old, new);
         new.digest(old, key.hash())
+    }
+
+    pub(crate) fn reply_bytes(&self) -> usize {
+        self.partitions().map(Partition::reply_bytes).sum()
+    }
+
+    /// Evicts about `bytes` of replies, from the partitions that have the most. Returns how
+    /// many it could.
+    pub(crate) fn evict_replies(&mut self, bytes: usize) -> usize {
+        let (count, mut freed) = (self.placement.owners.len(), 0);
+        while freed < bytes
+            && let Some(fullest) = (self.partitions_mut())
+                .filter(|partition| partition.can_evict())
+                .max_by_key(|partition| partition.reply_bytes())
+        {
+            freed += fullest.evict_replies(bytes - freed, count);
+        }
+        freed
     }
 
     fn partition_id(&self, hash: u64) -> PartitionId {

@@ -8,7 +8,8 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::entities::Entities;
-use super::replies::Replies;
+use super::old_ids::{IdHash, OldIds, shorten};
+use super::replies::{Mark, Replies};
 use crate::admission::Admitted;
 use crate::key::EntityKey;
 use crate::post::{append, read_all};
@@ -35,7 +36,7 @@ struct Undo {
     large: Vec<Arc<LargeFields>>,
     /// The size of the large values that only `large` keeps alive.
     replaced_bytes: usize,
-    replies: usize,
+    replies: Mark,
     carried: Vec<Admitted>,
 }
 
@@ -44,6 +45,7 @@ pub struct Partition {
     id: PartitionId,
     entities: Entities,
     replies: Replies,
+    old_ids: OldIds,
     pub(crate) carried: Vec<Admitted>,
     changes: Changes,
     /// Oldest first. Empty only while the partition is being restored.
@@ -58,6 +60,7 @@ impl Partition {
             id,
             entities: Entities::default(),
             replies: Replies::new(),
+            old_ids: OldIds::default(),
             carried: Vec::new(),
             changes: Changes::default(),
             undo: VecDeque::new(),
@@ -111,11 +114,27 @@ impl Partition {
         Ok(())
     }
 
+    /// Takes the hashes of all IDs whose replies stay in the store. `partitions` is the cluster's
+    /// number of them.
+    pub fn restore_old_ids(&mut self, lists: &[&[IdHash]], partitions: usize) {
+        self.old_ids = OldIds::new(lists, partitions);
+    }
+
+    /// The memory that recent replies take.
+    pub fn reply_bytes(&self) -> usize {
+        self.replies.bytes()
+    }
+
+    /// How many replies are only in the store.
+    pub fn old_ids(&self) -> usize {
+        self.old_ids.len()
+    }
+
     pub fn id(&self) -> PartitionId {
         self.id
     }
 
-    /// A hash of the contents, for tests. It reads all of them.
+    /// A hash of the contents but for evicted replies, for tests. It reads all of them.
     pub fn fingerprint(&self) -> u64 {
         self.entities.fingerprint() ^ self.replies.fingerprint() ^ xxh3_64(&self.encode_carried())
     }
@@ -151,6 +170,30 @@ impl Partition {
 
     pub(crate) fn reply(&self, hash: u64, id: &[u8]) -> Option<&[u8]> {
         self.replies.get(hash, id)
+    }
+
+    pub(crate) fn may_have_evicted(&self, hash: u64) -> bool {
+        self.old_ids.may_contain(shorten(hash))
+    }
+
+    pub(super) fn can_evict(&self) -> bool {
+        self.replies.has_any_before(self.stored_replies())
+    }
+
+    /// Evicts the oldest replies until `bytes` are free, if it can. Returns how many are.
+    pub(super) fn evict_replies(&mut self, bytes: usize, partitions: usize) -> usize {
+        let (before, stored) = (self.replies.bytes(), self.stored_replies());
+        while before - self.replies.bytes() < bytes
+            && let Some(hash) = self.replies.evict(stored)
+        {
+            self.old_ids.insert(shorten(hash), partitions);
+        }
+        before - self.replies.bytes()
+    }
+
+    /// The replies before this mark are in the store, and no rollback takes them back.
+    fn stored_replies(&self) -> Mark {
+        self.undo.front().expect("an installed partition").replies
     }
 
     pub(crate) fn record_reply(&mut self, hash: u64, id: &[u8], reply: &[u8]) {

@@ -89,6 +89,7 @@ impl Driver {
             Effect::ClaimStore { cluster } => self.storage.claim(cluster),
             Effect::OpenSnapshots { view, me, from } => self.storage.open(view, me, from),
             Effect::Save(snapshot) => self.storage.save(snapshot),
+            Effect::Recall(recalls) => self.storage.recall(recalls),
             Effect::Load { checkpoint, partitions } => self.storage.load(checkpoint, partitions),
             Effect::CancelLoads => self.storage.cancel_loads(),
             Effect::Preload { ticket, checkpoint, partitions } => {

@@ -35,6 +35,10 @@ struct Instruments {
     serial: Counter,
     finished: By<Counter>,
     unsaved_bytes: Gauge,
+    reply_bytes: Gauge,
+    old_ids: Gauge,
+    memory_bytes: Gauge,
+    memory_limit_bytes: Gauge,
     checkpoint_epoch: Gauge,
     checkpoint_time: Gauge<f64, AtomicU64>,
     snapshot_bytes: Counter,
@@ -70,6 +74,10 @@ impl Default for Metrics {
             serial: new(r, "serial", "Transactions that took the fallback"),
             finished: new(r, "finished", "Transactions, by the epochs that they took"),
             unsaved_bytes: new(r, "unsaved_bytes", "Memory held for rollback and checkpoints"),
+            reply_bytes: new(r, "reply_bytes", "Memory held for recent replies"),
+            old_ids: new(r, "old_ids", "Request IDs whose replies are only in the store"),
+            memory_bytes: new(r, "memory_bytes", "The process's resident memory"),
+            memory_limit_bytes: new(r, "memory_limit_bytes", "Near this, new calls are refused"),
             checkpoint_epoch: new(r, "checkpoint_epoch", "The newest complete checkpoint"),
             checkpoint_time: new(r, "checkpoint_timestamp_seconds", "When it was announced"),
             snapshot_bytes: new(r, "snapshot_bytes", "Bytes stored for checkpoints"),
@@ -100,6 +108,7 @@ impl Metrics {
                     ("aborted", tally.aborted),
                     ("duplicate", tally.duplicates),
                     ("shed", tally.shed),
+                    ("recalled", tally.recalled),
                 ] {
                     m.requests.get_or_create(&[("outcome", outcome)]).inc_by(count);
                 }
@@ -112,6 +121,10 @@ impl Metrics {
                 m.checkpoint_epoch.set(*epoch as i64);
                 m.checkpoint_time
                     .set(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+            }
+            Observation::Replies { bytes, old_ids } => {
+                m.reply_bytes.set(*bytes as i64);
+                m.old_ids.set(*old_ids as i64);
             }
             Observation::Recovered(times) => {
                 m.recoveries.inc();
@@ -134,6 +147,11 @@ impl Metrics {
     pub(super) fn saved(&self, bytes: u64, took: Duration) {
         self.0.snapshot_bytes.inc_by(bytes);
         self.0.snapshot_seconds.observe(took.as_secs_f64());
+    }
+
+    pub(super) fn memory(&self, used: u64, limit: u64) {
+        self.0.memory_bytes.set(used as i64);
+        self.0.memory_limit_bytes.set(limit as i64);
     }
 
     pub(super) fn compacted(&self, bytes: u64) {

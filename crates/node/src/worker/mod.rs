@@ -12,6 +12,7 @@ mod guard;
 mod inbox;
 mod listener;
 mod logs;
+mod memory;
 mod metrics;
 mod peers;
 mod storage;
@@ -34,6 +35,7 @@ use self::driver::Driver;
 use self::gateways::Gateways;
 use self::guard::{Guard, Limits};
 use self::logs::Logs;
+use self::memory::MemoryArgs;
 use self::metrics::Metrics;
 use self::peers::Peers;
 use self::storage::Storage;
@@ -66,6 +68,8 @@ pub(crate) struct WorkerArgs {
     /// Serve Prometheus metrics here, at /metrics
     #[arg(long, value_name = "HOST:PORT")]
     metrics_listen: Option<String>,
+    #[command(flatten)]
+    memory: MemoryArgs,
     #[command(flatten)]
     limits: Limits,
     /// Go on from a replay that differs from the first run, up to the epoch that its error names.
@@ -111,8 +115,10 @@ async fn serve(
 
     let log = epochwright_log::connect(&args.log).await?;
     let guard = Guard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
-    let settings =
+    let mut settings =
         Settings { accept_replay_through: args.accept_replay_through, ..Settings::default() };
+    settings.retention.reply_bytes = args.memory.reply_bytes();
+    store_threads.spawn(memory::watch(args.memory.limit(), inbox.clone(), metrics.clone()));
     let storage = Storage::new(store, inbox.on(store_threads), &settings, metrics.clone());
     pulse.watch_log(Arc::clone(&log));
     pulse.watch_store(storage.probe());

@@ -1,14 +1,14 @@
-//! A worker's dealings with the snapshot store: loads, saves, compaction and clean-up.
+//! A worker's dealings with the snapshot store: loads, saves, old replies, compaction and clean-up.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::{Event, Settings, Snapshot};
 use epochwright_cluster::{Checkpoint, View};
-use epochwright_engine::{Partition, PartitionId, WorkerIndex};
-use epochwright_snapshot::{Compaction, Error, ObjectStore, Part, Snapshots, TokioSpawner};
+use epochwright_engine::{Partition, PartitionId, Recall, WorkerIndex};
+use epochwright_snapshot::{Compaction, Error, ObjectStore, Part, Snapshots, TokioSpawner, Writer};
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{OnceCell, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -22,6 +22,9 @@ const COMPACTION_BYTES: f64 = 64e6;
 /// not undo all of it.
 const PARTITIONS_IN_A_PART: usize = 64;
 const PARTS_AT_ONCE: usize = 2;
+/// IDs that are sought together share reads.
+const RECALLS_IN_A_BATCH: usize = 512;
+const BATCHES_AT_ONCE: usize = 4;
 const COMPLAINT_GAP: Duration = Duration::from_secs(5);
 
 pub(super) struct Storage {
@@ -32,6 +35,8 @@ pub(super) struct Storage {
     metrics: Metrics,
     /// This view's.
     saver: Option<(Task, mpsc::Sender<Snapshot>)>,
+    /// The engine bounds how many it asks for.
+    recalls: Option<mpsc::UnboundedSender<Recall>>,
     loads: Vec<Task>,
     preload: Option<Task>,
     clean: Option<Task>,
@@ -48,8 +53,8 @@ impl Storage {
             Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), Default::default());
         let snapshots = Claimed { snapshots, cluster: None, claim: Arc::default() };
         let patience = Patience(settings.retry_pause);
-        let (saver, loads, preload, clean) = Default::default();
-        Self { store, snapshots, inbox, patience, metrics, saver, loads, preload, clean }
+        let (saver, recalls, loads, preload, clean) = Default::default();
+        Self { store, snapshots, inbox, patience, metrics, saver, recalls, loads, preload, clean }
     }
 
     /// Asks whether the store answers at all.
@@ -72,11 +77,19 @@ impl Storage {
 
     pub(super) fn open(&mut self, view: View, me: WorkerIndex, from: Option<Checkpoint>) {
         let (queue, queued) = mpsc::channel(1);
+        let (recalls, asked) = mpsc::unbounded_channel();
+        self.recalls = Some(recalls);
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         let patience = self.patience;
         let saver = self.inbox.spawn(|inbox| async move {
             let saver = Saver { view, patience, metrics, inbox };
-            if let Err(damage) = saver.run(&snapshots, me, from.as_ref(), queued).await {
+            let serving = async {
+                let snapshots = patience.insist(|| snapshots.get()).await?;
+                let resume = || snapshots.resume(&saver.view, me, from.as_ref());
+                let writer = patience.insist(resume).await?;
+                tokio::try_join!(saver.run(&writer, queued), saver.recall(&writer, asked))
+            };
+            if let Err(damage) = serving.await {
                 let (view, detail) = (saver.view.number, damage.to_string());
                 saver.inbox.tell(Event::SnapshotsDamaged { view, detail }).await;
             }
@@ -91,8 +104,13 @@ impl Storage {
         assert!(!is_full, "two checkpoints in flight");
     }
 
+    pub(super) fn recall(&self, recalls: Vec<Recall>) {
+        let queue = self.recalls.as_ref().expect("a view opens its snapshots before it runs");
+        recalls.into_iter().for_each(|recall| drop(queue.send(recall)));
+    }
+
     pub(super) fn close(&mut self) {
-        self.saver = None;
+        (self.saver, self.recalls) = (None, None);
     }
 
     pub(super) fn load(&mut self, checkpoint: Checkpoint, partitions: Vec<PartitionId>) {
@@ -192,7 +210,7 @@ impl Claimed {
     }
 }
 
-/// Stores one view's snapshots, and compacts them as they pile up.
+/// Stores one view's snapshots, compacts them as they pile up, and finds old replies in them.
 struct Saver {
     view: View,
     patience: Patience,
@@ -201,15 +219,25 @@ struct Saver {
 }
 
 impl Saver {
+    async fn recall(
+        &self,
+        writer: &Writer,
+        mut asked: mpsc::UnboundedReceiver<Recall>,
+    ) -> Result<(), Error> {
+        let batches = stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(RECALLS_IN_A_BATCH);
+        let seek = async |batch: Vec<Recall>| {
+            let answers = self.patience.insist(|| writer.recall(batch.clone())).await?;
+            self.inbox.tell(Event::Recalled { view: self.view.number, answers }).await;
+            Ok(())
+        };
+        batches.map(Ok).try_for_each_concurrent(BATCHES_AT_ONCE, &seek).await
+    }
+
     async fn run(
         &self,
-        snapshots: &Claimed,
-        me: WorkerIndex,
-        from: Option<&Checkpoint>,
+        writer: &Writer,
         mut queued: mpsc::Receiver<Snapshot>,
     ) -> Result<(), Error> {
-        let snapshots = self.patience.insist(|| snapshots.get()).await?;
-        let writer = self.patience.insist(|| snapshots.resume(&self.view, me, from)).await?;
         let mut compactions = JoinSet::new();
         loop {
             tokio::select! {

@@ -56,6 +56,12 @@ impl Process {
     }
 }
 
+impl Process {
+    pub(crate) fn set_short_of_memory(&self, short: bool) {
+        self.inbox.unbounded_send(Event::Memory { short }).ok();
+    }
+}
+
 /// What each task of a process works with.
 #[derive(Clone)]
 struct Host {
@@ -266,6 +272,7 @@ impl Driver {
             }
             Effect::OpenSnapshots { view, me, from } => self.errands.open(host, view, me, from),
             Effect::Save(snapshot) => self.errands.save(snapshot),
+            Effect::Recall(recalls) => self.errands.recall(recalls),
             Effect::Load { checkpoint, partitions } => {
                 self.errands.load(host, checkpoint, partitions);
             }

@@ -1,10 +1,10 @@
-//! A worker's errands to the store: loading, saving, compacting and cleaning up.
+//! A worker's errands to the store: loading, saving, recalling, compacting and cleaning up.
 
 use std::rc::Rc;
 
 use epochwright_cluster::worker::{Event, Horizon, Snapshot};
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
-use epochwright_engine::{Partition, PartitionId, WorkerIndex};
+use epochwright_engine::{Partition, PartitionId, Recall, WorkerIndex};
 use epochwright_snapshot::{Error, Snapshots, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -20,6 +20,7 @@ pub(super) struct Errands {
     /// All that belongs to the present view.
     writing: Rc<Scope>,
     saves: Option<mpsc::UnboundedSender<Snapshot>>,
+    recalls: Option<mpsc::UnboundedSender<Vec<Recall>>>,
 }
 
 impl Errands {
@@ -30,6 +31,7 @@ impl Errands {
             preloading: Scope::inside(&process.scope),
             writing: Scope::inside(&process.scope),
             saves: None,
+            recalls: None,
         }
     }
 
@@ -102,12 +104,15 @@ impl Errands {
         from: Option<Checkpoint>,
     ) {
         let (saves, mut queue) = mpsc::unbounded::<Snapshot>();
-        self.saves = Some(saves);
+        let (recalls, asked) = mpsc::unbounded();
+        (self.saves, self.recalls) = (Some(saves), Some(recalls));
         let (snapshots, scope) = (self.snapshots.clone(), Rc::clone(&self.writing));
         host.spawn(&self.writing, async move |host| {
             let saving = async {
                 let resume = async || snapshots.resume(&view, me, from.as_ref()).await;
                 let writer = persist(&host, resume).await?;
+                let (inner, reader) = (Rc::clone(&scope), writer.clone());
+                host.spawn(&scope, |host| recall(host, inner, view.number, reader, asked));
                 while let Some(snapshot) = queue.next().await {
                     let epoch = snapshot.epoch();
                     let staged = writer.stage(epoch, snapshot.into_changes()).await;
@@ -125,9 +130,13 @@ impl Errands {
         self.saves.as_ref().expect("snapshots were opened").unbounded_send(snapshot).ok();
     }
 
+    pub(super) fn recall(&self, recalls: Vec<Recall>) {
+        self.recalls.as_ref().expect("snapshots were opened").unbounded_send(recalls).ok();
+    }
+
     pub(super) fn close(&mut self) {
         self.writing.renew();
-        self.saves = None;
+        (self.saves, self.recalls) = (None, None);
     }
 
     pub(super) fn retire(&self, host: &Host, horizon: Horizon) {
@@ -149,6 +158,28 @@ impl Errands {
                 world.count("clean-ups");
                 world.inspect_checkpoint();
             }
+        });
+    }
+}
+
+async fn recall(
+    host: Host,
+    scope: Rc<Scope>,
+    view: ViewNumber,
+    writer: Writer,
+    mut asked: mpsc::UnboundedReceiver<Vec<Recall>>,
+) {
+    while let Some(recalls) = asked.next().await {
+        let writer = writer.clone();
+        host.spawn(&scope, async move |host| {
+            let found = persist(&host, async || writer.recall(recalls.clone()).await).await;
+            let told = found.map(|answers| {
+                if answers.iter().any(|answer| answer.reply.is_some()) {
+                    host.world.count("old replies found in the store");
+                }
+                host.tell(Event::Recalled { view, answers });
+            });
+            report_damage(&host, view, told);
         });
     }
 }

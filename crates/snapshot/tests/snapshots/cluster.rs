@@ -16,6 +16,8 @@ use crate::unreliable::Unreliable;
 pub(crate) struct Map(pub BTreeMap<Vec<u8>, Vec<u8>>);
 
 impl Sink for Map {
+    const TAKES_REPLIES: bool = true;
+
     fn empty(_: PartitionId) -> Self {
         Self::default()
     }

@@ -1,0 +1,84 @@
+//! Watches the process's memory, so that the cluster refuses new calls before the kernel kills it.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use epochwright_cluster::worker::Event;
+
+use super::inbox::Inbox;
+use super::metrics::Metrics;
+
+const PERIOD: Duration = Duration::from_millis(50);
+/// The rest of the limit is for what is under way, and for checkpoints and compaction.
+const SHORT_PERCENT: u64 = 85;
+const RELIEVED_PERCENT: u64 = 80;
+
+#[derive(clap::Args)]
+pub(super) struct MemoryArgs {
+    /// Near this much memory, new calls get `retry` [default: the cgroup's limit, or the machine's]
+    #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_MEMORY_LIMIT_MIB")]
+    memory_limit_mib: Option<u32>,
+    /// Memory for recent replies. Older ones are fetched from the store when asked for
+    #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_REPLY_MEMORY_MIB", default_value_t = 128)]
+    reply_memory_mib: u32,
+}
+
+impl MemoryArgs {
+    pub(super) fn reply_bytes(&self) -> usize {
+        (self.reply_memory_mib as usize) << 20
+    }
+
+    pub(super) fn limit(&self) -> Option<u64> {
+        let given = self.memory_limit_mib.map(|mib| u64::from(mib) << 20);
+        given.or_else(|| {
+            cgroup_limit().into_iter().chain(figure("/proc/meminfo", "MemTotal:")).min()
+        })
+    }
+}
+
+pub(super) async fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
+    let mut short = false;
+    while let (Some(limit), Some(used)) = (limit, figure("/proc/self/status", "VmRSS:")) {
+        metrics.memory(used, limit);
+        let percent = if short { RELIEVED_PERCENT } else { SHORT_PERCENT };
+        if short != (used > limit / 100 * percent) {
+            short = !short;
+            let (used_mib, limit_mib) = (used >> 20, limit >> 20);
+            if short {
+                tracing::warn!(
+                    used_mib,
+                    limit_mib,
+                    "short of memory, so new calls are refused; add workers, or give them more"
+                );
+            } else {
+                tracing::info!(used_mib, limit_mib, "no longer short of memory");
+            }
+            inbox.tell(Event::Memory { short }).await;
+        }
+        tokio::time::sleep(PERIOD).await;
+    }
+    tracing::warn!("this system does not tell a process its memory, so no limit is kept");
+}
+
+/// In bytes, from a line such as `VmRSS: 1234 kB`.
+fn figure(file: &str, label: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    let figure = text.lines().find_map(|line| line.strip_prefix(label))?;
+    Some(figure.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+/// The lowest limit of this process's cgroup and those above it, in either version of cgroups.
+fn cgroup_limit() -> Option<u64> {
+    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
+    let files =
+        groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
+            ("", group) => Some(("/sys/fs/cgroup", group, "memory.max")),
+            ("memory", group) => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
+            _ => None,
+        });
+    let files = files.flat_map(|(root, group, file)| {
+        Path::new(group).ancestors().map(move |group| Path::new(root).join(group).join(file))
+    });
+    files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+}
