@@ -76,6 +76,18 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("snapshot/src/compaction.rs", " || !bottom[slice.stack]", "")],
     },
     Mutant {
+        bug: "a reply is evicted before its checkpoint is announced",
+        edits: &[("engine/src/state/partition.rs", "self.undo.front()", "self.undo.back()")],
+    },
+    Mutant {
+        bug: "the plan does not say which calls were dropped",
+        edits: &[("engine/src/admission.rs", "directions.drops(slot.into())", "maybe_old")],
+    },
+    Mutant {
+        bug: "an ID stays cleared after its call has run",
+        edits: &[("engine/src/admission.rs", "door.recalls.end_clearance(id);", "")],
+    },
+    Mutant {
         bug: "a failed append is never repeated",
         edits: &[("cluster/src/worker/scribe.rs", "if attempt == self.attempt", "if false")],
     },

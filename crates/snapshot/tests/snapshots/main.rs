@@ -4,4 +4,5 @@ mod bounds;
 mod cluster;
 mod damage;
 mod model;
+mod recall;
 mod unreliable;

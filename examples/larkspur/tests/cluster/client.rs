@@ -27,11 +27,14 @@ impl Client {
 
     /// Calls `entity/key/function` until the reply is not `retry`.
     pub(crate) fn call(&self, id: &str, path: &str, arguments: &str) -> Reply {
-        let url = format!("{}/v1/call/{path}", self.url);
         eventually(&format!("a final reply to {id}"), || {
-            let request = self.http.post(&url).header("Idempotency-Key", id);
-            Reply::read(request.send(arguments).ok()?).filter(|reply| reply.status != 503)
+            self.call_once(id, path, arguments).filter(|reply| reply.status != 503)
         })
+    }
+
+    pub(crate) fn call_once(&self, id: &str, path: &str, arguments: &str) -> Option<Reply> {
+        let request = self.http.post(format!("{}/v1/call/{path}", self.url));
+        Reply::read(request.header("Idempotency-Key", id).send(arguments).ok()?)
     }
 
     /// The result of a call that must commit.

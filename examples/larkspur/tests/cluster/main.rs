@@ -3,6 +3,7 @@
 mod calls;
 mod chaos;
 mod client;
+mod memory;
 mod sale;
 mod scale;
 mod up;

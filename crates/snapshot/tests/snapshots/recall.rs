@@ -1,0 +1,58 @@
+//! Old replies stay in the store, and are found there.
+
+use epochwright_engine::{Partition, Placement, Recall};
+use epochwright_snapshot::Settings;
+
+use crate::cluster::{Cluster, retry};
+use crate::unreliable::Traffic;
+
+const ROUNDS: usize = 300;
+const EACH_ROUND: usize = 100;
+
+/// In no useful order.
+fn id(number: usize) -> Vec<u8> {
+    crc32fast::hash(&number.to_le_bytes()).to_string().into_bytes()
+}
+
+fn reply(number: usize) -> Vec<u8> {
+    format!("{number:80}").into_bytes()
+}
+
+fn filled(settings: Settings) -> Cluster {
+    let mut cluster = Cluster::new(settings, Placement::even(2, 2));
+    for round in 0..ROUNDS {
+        for n in round * EACH_ROUND..(round + 1) * EACH_ROUND {
+            cluster.write(n % 2, [b"r", &id(n)[..]].concat(), Some(reply(n)));
+        }
+        cluster.checkpoint();
+        cluster.compact();
+        cluster.clean();
+    }
+    cluster.change_view(Placement::even(2, 1));
+    *cluster.store.traffic.lock() = Traffic::default();
+    cluster
+}
+
+#[test]
+fn every_reply_is_found_and_no_other() {
+    let cluster =
+        filled(Settings { block_bytes: 1024, slice_bytes: 64 << 10, ..Settings::default() });
+    let numbers = Vec::from_iter(0..ROUNDS * EACH_ROUND + 500);
+    for batch in numbers.chunks(500).chain(numbers.chunks(1).step_by(97)) {
+        let ask = |&n: &usize| Recall { partition: n as u32 % 2, id: id(n), reply: None };
+        let found = retry(|| cluster.writers[0].recall(batch.iter().map(ask).collect())).unwrap();
+        for (&n, found) in batch.iter().zip(found) {
+            assert_eq!(found.reply, (n < ROUNDS * EACH_ROUND).then(|| reply(n)));
+        }
+    }
+}
+
+#[test]
+fn a_load_reads_hashes_and_leaves_the_replies() {
+    let cluster = filled(Settings { slice_bytes: 256 << 10, ..Settings::default() });
+    let checkpoint = cluster.announced.last().unwrap();
+    let loaded = retry(|| cluster.snapshots.load::<Partition>(checkpoint, &[0, 1])).unwrap();
+    assert_eq!(loaded.iter().map(Partition::old_ids).sum::<usize>(), ROUNDS * EACH_ROUND);
+    assert!(loaded.iter().all(|partition| partition.reply_bytes() == 0));
+    assert!(cluster.store.traffic.lock().read < cluster.live_bytes() / 10);
+}

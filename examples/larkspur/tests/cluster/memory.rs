@@ -1,0 +1,49 @@
+//! Replies that have left memory, and a worker that has too little of it.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::client::{Client, eventually};
+use crate::start;
+
+fn deposits(amount: u32) -> String {
+    let line = |n| {
+        let (id, args) = (format!("old-{n}"), json!({"amount": amount}));
+        json!({"id": id, "entity": "wallet", "key": "ada", "function": "deposit", "args": args})
+    };
+    (0..2000).map(|n| format!("{}\n", line(n))).collect()
+}
+
+fn sorted(mut replies: Vec<Value>) -> Vec<Value> {
+    replies.sort_by_key(|reply| reply["id"].to_string());
+    replies
+}
+
+#[test]
+fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store() {
+    let (_dir, mut cluster) = start(&["--workers", "1", "--no-restart"]);
+    let client = Client::of(&cluster, 0);
+    let first = sorted(client.batch(&deposits(1)));
+    let last = first.iter().filter_map(|reply| reply["position"][0].as_u64()).max();
+    let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].as_u64();
+    eventually("a checkpoint", || (checkpoint() >= last).then_some(()));
+
+    cluster.kill("worker-0").unwrap();
+    let command = &cluster.manifest().process("worker-0").unwrap().command;
+    let cramped = ["--memory-limit-mib", "1"];
+    let mut worker = Command::new(&command[0]).args(&command[1..]).args(cramped).spawn().unwrap();
+    assert_eq!(sorted(client.batch(&deposits(1))), first);
+    assert!(client.batch(&deposits(2)).iter().all(|reply| reply["error"]["code"] == "id_reused"));
+    assert_eq!(client.get("/v1/requests/old-0").body, first[0]);
+    assert_eq!(client.get("/v1/requests/never").status, 404);
+
+    let refusal = client.call_once("new", "wallet/ada/get", "").unwrap();
+    assert_eq!(refusal.error(), (503, "overloaded"));
+    assert!(refusal.body["error"]["message"].as_str().unwrap().contains("memory limit"));
+
+    worker.kill().unwrap();
+    worker.wait().unwrap();
+    cluster.revive("worker-0").unwrap();
+    assert_eq!(client.commit("new", "wallet/ada/get", "")["balance"], 2000);
+}
