@@ -23,7 +23,7 @@ const BATCHES_AHEAD: usize = 3;
 
 /// What a partition is loaded into.
 pub trait Sink: Send + 'static {
-    /// Whether replies are read too, like any other entries: to check a store, or to copy it.
+    /// Whether it takes replies like any other entries, and not their hashes: to check or copy a store.
     const TAKES_REPLIES: bool = false;
 
     fn empty(id: PartitionId) -> Self;
@@ -58,7 +58,8 @@ impl Snapshots {
     ) -> Result<Vec<S>, Error> {
         let wanted = self.inherit(checkpoint, partitions).await?.partitions.into_iter().collect();
         let groups = pack(wanted, self.settings.slice_bytes, |(_, stacks): &(_, Stacks)| {
-            let hashes: u64 = replies(stacks).iter().map(|segment| segment.hash_bytes).sum();
+            let hashes: u64 =
+                hashed_for::<S>(stacks).iter().map(|segment| segment.hash_bytes).sum();
             hashes + wanted_by::<S>(stacks).map(block_bytes).sum::<u64>()
         });
         let count = checkpoint.view.placement.owners.len();
@@ -76,13 +77,14 @@ impl Snapshots {
         group: Vec<(PartitionId, Stacks)>,
         partitions: usize,
     ) -> Result<BTreeMap<PartitionId, S>, Error> {
-        let lists = group.iter().flat_map(|(_, stacks)| replies(stacks)).map(Segment::hashes);
+        let lists =
+            group.iter().flat_map(|(_, stacks)| hashed_for::<S>(stacks)).map(Segment::hashes);
         let lists = Vec::from_iter(lists);
         let (sinks, lists) = try_join(self.load_entries::<S>(&group), self.fetch(&lists)).await?;
         let mut lists = lists.into_iter();
         let finished = group.iter().zip(sinks.into_values()).map(|((id, stacks), mut sink)| {
             let (id, lists) =
-                (*id, Vec::from_iter(replies(stacks).iter().copied().zip(&mut lists)));
+                (*id, Vec::from_iter(hashed_for::<S>(stacks).iter().copied().zip(&mut lists)));
             self.spawner.run(move || {
                 let lists = lists.iter().map(|(segment, bytes)| segment.decode_hashes(bytes));
                 sink.restore_old_ids(&lists.collect::<Result<Vec<_>, _>>()?, partitions);
@@ -123,8 +125,8 @@ impl Snapshots {
     }
 }
 
-fn replies(stacks: &Stacks) -> &[Segment] {
-    stacks.get(&kind::REPLIES).map_or(&[], Vec::as_slice)
+fn hashed_for<S: Sink>(stacks: &Stacks) -> &[Segment] {
+    stacks.get(&kind::REPLIES).filter(|_| !S::TAKES_REPLIES).map_or(&[], Vec::as_slice)
 }
 
 fn wanted_by<S: Sink>(stacks: &Stacks) -> impl Iterator<Item = &[Segment]> {

@@ -265,3 +265,16 @@ fn only_unanswered_calls_are_sent_again_and_sooner_after_a_break() {
         assert_eq!(tickets(ledger.next_record(now + wait).unwrap().1), [sent[0], sent[2]]);
     }
 }
+
+#[test]
+fn a_call_whose_id_was_checked_is_sent_again_at_once() {
+    let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut ledger = ledger(now);
+    submit(&mut ledger, 2, &client, now);
+    let (shard, record) = ledger.next_record(now).unwrap();
+    let sent = tickets(record);
+    ledger.appended(shard, Some(0), now);
+    let replies = sent.iter().zip([Answer::SendAgain, Answer::IdReused]);
+    ledger.replied(replies.map(|(&ticket, answer)| Reply { ticket, answer }), now);
+    assert_eq!(tickets(ledger.next_record(now).unwrap().1), [sent[0]]);
+}

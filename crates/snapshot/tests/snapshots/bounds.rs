@@ -1,11 +1,11 @@
 //! What compaction promises, in bytes and requests, at a sixty-fourth of the usual sizes.
 
-use epochwright_engine::Placement;
+use epochwright_engine::{Partition, Placement};
 use epochwright_snapshot::Settings;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, retry};
 use crate::unreliable::Traffic;
 
 const SLICE_BYTES: u64 = 256 << 10;
@@ -81,6 +81,12 @@ fn a_restore_needs_few_requests_however_many_partitions_and_checkpoints() {
     }
     let gets = restore(&cluster).gets;
     assert!(gets < 200, "{gets} requests");
+
+    *cluster.store.traffic.lock() = Traffic::default();
+    let (newest, all) = (cluster.announced.last().unwrap(), Vec::from_iter(0..32));
+    retry(|| cluster.snapshots.load::<Partition>(newest, &all)).unwrap();
+    let gets = cluster.store.traffic.lock().gets;
+    assert!(gets < 200, "{gets} requests without the replies");
 }
 
 #[test]

@@ -86,9 +86,9 @@ fn a_later_format_is_refused_by_number() {
     let (name, sound) =
         objects(&cluster).into_iter().rfind(|(name, _)| name.contains("-e")).unwrap();
     let mut later = sound.to_vec();
-    later[sound.len() - 5] = 2;
+    later[sound.len() - 5] = 200;
     assert!(load_with(&cluster, &name, later.into()));
-    assert!(cluster.load_newest().unwrap_err().to_string().contains("format 2"));
+    assert!(cluster.load_newest().unwrap_err().to_string().contains("format 200"));
 }
 
 #[test]
