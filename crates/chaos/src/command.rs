@@ -25,6 +25,9 @@ pub struct ChaosArgs {
     /// How often to run each --fault, with another victim each time
     #[arg(long, default_value_t = 1, requires = "faults")]
     repeat: usize,
+    /// How long to hold each --fault [default: by the fault]
+    #[arg(long, value_parser = humantime::parse_duration, requires = "faults")]
+    hold: Option<Duration>,
     /// For how long to draw faults at random
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration, conflicts_with = "faults")]
     duration: Duration,
@@ -131,8 +134,9 @@ impl ChaosArgs {
                 testbed.say(format_args!("{}: skipped", fault.name));
                 continue;
             }
+            let hold = self.hold.unwrap_or(Duration::from_secs(fault.seconds));
             for turn in 0..self.repeat {
-                let trial = trial::run(testbed, &traffic, fault, turn, evidence)?;
+                let trial = trial::run(testbed, &traffic, fault, turn, hold, evidence)?;
                 testbed.say(&trial);
                 trials.push(trial);
             }

@@ -32,7 +32,7 @@ pub(crate) struct Trial {
     harms: Vec<String>,
     /// From the fault to the first commit of a call first sent after it.
     resumed_ms: Option<u64>,
-    /// The longest wait for a commit from the fault to the healing, and from then on.
+    /// The longest wait for a commit from the fault to the healing, and after the next commit.
     longest_gap_ms: u64,
     longest_gap_after_healing_ms: u64,
     p99_before_ms: f64,
@@ -55,13 +55,13 @@ pub(crate) fn run(
     traffic: &Traffic,
     fault: &'static Fault,
     turn: usize,
+    hold: Duration,
     evidence: &mut Evidence,
 ) -> anyhow::Result<Trial> {
     let harms = fault.harms(testbed.manifest(), turn);
     let harms = harms.filter(|harms| Damage::of(harms, testbed.manifest()).is_fair());
     let harms =
         harms.with_context(|| format!("{} needs --replicated or more nodes", fault.name))?;
-    let hold = Duration::from_secs(fault.seconds);
     let load = Load::start(testbed, traffic, CALM + hold + PROMISED + CALM, TIMELINE)?;
     testbed.sleep(CALM)?;
     let mut round = Round::play(testbed, &load, harms, hold)?;
@@ -88,6 +88,7 @@ impl Trial {
         let millis = |time: Duration| time.as_millis() as u64;
         let (began, healed) = (round.first_harm.before, round.healing.before);
         let (before, during) = (&round.status_before, &round.status_during);
+        let flowing = healed + load.resumed_after(healed).unwrap_or_default() + TIMELINE;
         let victims = || round.harms.iter().flat_map(|harm| &harm.nodes);
         let is_relieved = |status: &Status| victims().any(|v| before.lists(v) && !status.lists(v));
         let relief = views.iter().find(|(_, status)| is_relieved(status));
@@ -99,7 +100,7 @@ impl Trial {
             harms: round.harms.iter().map(Harm::to_string).collect(),
             resumed_ms: resumed(&load, round.last_harm).map(millis),
             longest_gap_ms: millis(load.longest_gap_between(began, healed)),
-            longest_gap_after_healing_ms: millis(load.longest_gap_after(healed)),
+            longest_gap_after_healing_ms: millis(load.longest_gap_after(flowing)),
             // Calls that were due just before the fault are caught by it too.
             p99_before_ms: load.p99_ms_between(began - CALM, began - Duration::from_secs(1)),
             p99_during_ms: load.p99_ms_between(began, healed),
