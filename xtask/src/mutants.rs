@@ -45,7 +45,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a late proposal counts as a view",
-        edits: &[("cluster/src/control.rs", "view.number == self.view_number() + 1", "true")],
+        edits: &[("cluster/src/control.rs", "= view.number == self.view_number() + 1", "= true")],
     },
     Mutant {
         bug: "a restarted worker carries on in its predecessor's view",
