@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use epochwright_bench::Workload;
 use epochwright_local::tools::Tools;
-use epochwright_local::{Cluster, Interrupt, ceph, kafka};
+use epochwright_local::{Cluster, Interrupt, Program, ceph, kafka};
 use serde_json::{Value, json};
 
 use crate::catalogue::{CATALOGUE, Fault};
@@ -109,7 +109,7 @@ impl ChaosArgs {
         }
         let hosts = network.as_mut().map(|network| network.build(self.node_names())).transpose()?;
         options.extend(hosts.iter().flatten().chain(&self.up).map(String::as_str));
-        let cluster = Cluster::start(std::env::current_exe()?, dir, &options)?;
+        let cluster = Cluster::start(Program::own()?, dir, &options)?;
         Ok(Testbed::new(cluster, network, interrupt))
     }
 

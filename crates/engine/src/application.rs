@@ -10,6 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::Description;
+
 /// JSON text. Most arguments and results are short enough to need no allocation.
 pub type Json = SmallVec<[u8; 64]>;
 
@@ -47,6 +49,11 @@ pub trait Application: Send + Sync {
     fn version(&self) -> &str;
 
     fn functions(&self) -> &[Function];
+
+    /// Documentation and schemas, from which the OpenAPI document is made.
+    fn describe(&self) -> Description {
+        Description::default()
+    }
 
     /// Says what to fix if `arguments`, a JSON object, do not fit the function.
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String>;

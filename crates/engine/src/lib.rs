@@ -5,6 +5,7 @@ mod application;
 mod changes;
 mod closing;
 mod commit;
+mod description;
 mod engine;
 mod key;
 mod lockstep;
@@ -28,6 +29,7 @@ pub use application::{
     Abort, Application, FieldId, Function, FunctionId, Invocation, Json, Scope, Stop, Stored,
 };
 pub use changes::Changes;
+pub use description::{Description, Signature};
 pub use engine::Engine;
 pub use lockstep::{Input, Lockstep};
 pub use monitor::{Monitor, RequestHash, Ruling, Running, Unmonitored};

@@ -2,7 +2,11 @@
 
 use std::any::{TypeId, type_name};
 
-use epochwright_engine::{Function, FunctionId, Invocation, Json, Scope, Stop};
+use epochwright_engine::{
+    Description, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
+};
+use schemars::SchemaGenerator;
+use schemars::generate::SchemaSettings;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -14,6 +18,7 @@ pub struct Declaration {
     pub name: &'static str,
     pub internal: bool,
     pub parameters: &'static [&'static str],
+    pub describe: fn(&mut SchemaGenerator) -> Signature,
     pub check: fn(&[u8]) -> Result<(), String>,
     pub run: fn(Invocation<'_>) -> Result<Json>,
 }
@@ -101,6 +106,14 @@ impl epochwright_engine::Application for Application {
 
     fn functions(&self) -> &[Function] {
         &self.functions
+    }
+
+    fn describe(&self) -> Description {
+        let mut settings = SchemaSettings::draft2020_12();
+        settings.definitions_path = "/components/schemas".into();
+        let mut generator = settings.into_generator();
+        let functions = self.declarations.iter().map(|f| (f.describe)(&mut generator)).collect();
+        Description { functions, schemas: generator.take_definitions(true) }
     }
 
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {

@@ -50,12 +50,14 @@
 
 mod application;
 mod arguments;
+pub mod client;
 mod entity;
 mod error;
 mod field;
 mod frame;
 mod integer;
 mod route;
+mod schema;
 pub mod testing;
 
 pub use application::Application;
@@ -79,12 +81,17 @@ pub use epochwright_macros::entity;
 pub use epochwright_macros::functions;
 /// Makes a struct or an enum usable as a field, an argument or a result.
 ///
-/// It derives `Clone`, `Debug`, `PartialEq` and serde's two traits, and takes serde's attributes.
+/// It derives `Clone`, `Debug`, `PartialEq`, serde's two traits and schemars' `JsonSchema`, and
+/// takes their attributes. Where a part has no schema, derive all but the last by hand.
 pub use epochwright_macros::value;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/programming.md")]
 struct ExamplesInTheGuide;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/clients.md")]
+struct ExamplesOfClients;
 
 /// Room for a typical encoded value. Serializers make many tiny writes, and those are so much
 /// quicker into a `Vec` than into a `SmallVec` that the allocation pays for itself.
@@ -95,13 +102,15 @@ const SCRATCH_BYTES: usize = 128;
 pub mod glue {
     pub use epochwright_node::main;
     pub use mimalloc::MiMalloc;
-    pub use serde;
+    pub use {schemars, serde};
 
     pub use crate::application::{Declaration, run};
     pub use crate::arguments::{Arguments, parse};
     pub use crate::field::{Field, collides, field_id};
     pub use crate::frame::Context;
     pub use crate::route::Route;
+    pub use crate::schema::{Described, Probe, Undescribed, signature};
+    pub use crate::testing::cluster::{Cluster as MemoryCluster, Finished};
 }
 
 /// Makes an [`Application`] of the listed entity types, versioned as the calling crate is.

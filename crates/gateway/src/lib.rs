@@ -33,6 +33,7 @@ mod ledger;
 mod limits;
 mod links;
 mod metrics;
+mod openapi;
 mod outcome;
 mod shards;
 mod submission;
@@ -48,6 +49,7 @@ use tokio::task::JoinSet;
 
 pub use command::Args;
 pub use http::Token;
+pub use openapi::openapi;
 
 use crate::admission::Admission;
 use crate::dispatch::Dispatcher;
@@ -68,6 +70,7 @@ pub async fn serve(
     let (publish, control) = watch::channel(Default::default());
     let front = http::Front {
         catalog: validate::Catalog::new(application.clone()),
+        openapi: openapi(&*application).into(),
         token,
         admission: admission.clone(),
         metrics: metrics.clone(),

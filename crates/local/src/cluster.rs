@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -10,6 +10,7 @@ use nix::sys::signal::Signal;
 
 use crate::manifest::{Manifest, Process};
 use crate::ports::Lease;
+use crate::program::Program;
 use crate::readiness::wait_until;
 use crate::{census, folder, replicas};
 
@@ -20,7 +21,7 @@ const START_PATIENCE: Duration = Duration::from_secs(600);
 ///
 /// Nodes are named as in the [`Manifest`]. To keep one dead, pass `--no-restart`.
 pub struct Cluster {
-    program: PathBuf,
+    program: Program,
     dir: PathBuf,
     ports: Lease,
     up: Option<Child>,
@@ -30,10 +31,14 @@ pub struct Cluster {
 
 impl Cluster {
     /// Runs `program up --dir DIR --port PORT options...`, and waits until calls can commit.
-    pub fn start(program: impl AsRef<Path>, dir: &Path, options: &[&str]) -> anyhow::Result<Self> {
+    pub fn start(
+        program: impl Into<Program>,
+        dir: &Path,
+        options: &[&str],
+    ) -> anyhow::Result<Self> {
         fs::create_dir_all(dir)?;
         let mut cluster = Self {
-            program: program.as_ref().to_owned(),
+            program: program.into(),
             dir: dir.canonicalize()?,
             ports: Lease::acquire()?,
             up: None,
@@ -50,7 +55,9 @@ impl Cluster {
         Manifest::withdraw(&self.dir)?;
         let output = self.dir.join("up.log");
         let log = File::options().create(true).append(true).open(&output)?;
-        let up = Command::new(&self.program)
+        let up = self
+            .program
+            .command()
             .args(["up", "--port", &self.ports.first.to_string(), "--dir"])
             .arg(&self.dir)
             .args(options)
@@ -58,7 +65,7 @@ impl Cluster {
             .stdout(log.try_clone()?)
             .stderr(log)
             .spawn()
-            .with_context(|| format!("cannot run {}", self.program.display()))?;
+            .with_context(|| format!("cannot run {}", self.program.path))?;
         let up = self.up.insert(up);
         let mut manifest = None;
         wait_until(START_PATIENCE, || {
@@ -94,7 +101,7 @@ impl Cluster {
 
     /// Starts `scale`. Once it has ended, [`reread`](Self::reread) learns of the new nodes.
     pub fn scale(&self, workers: u16) -> anyhow::Result<Child> {
-        let mut command = Command::new(&self.program);
+        let mut command = self.program.command();
         command.args(["scale", "--workers", &workers.to_string(), "--dir"]).arg(&self.dir);
         Ok(command.spawn()?)
     }

@@ -26,7 +26,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 pub struct UpArgs {
     /// The cluster's folder; a later run on it carries on with the same data
-    #[arg(long)]
+    #[arg(long, default_value = "data")]
     pub(crate) dir: PathBuf,
     /// How many workers to run; this may differ from run to run. A range such as 4..12 follows the load
     #[arg(long, default_value = "2", value_name = "N")]

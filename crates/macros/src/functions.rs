@@ -65,6 +65,7 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
     let Signature { ident, internal, parameters, result, returns_result, .. } = signature;
     let name = ident.unraw().to_string();
     let names = parameters.iter().map(Parameter::name);
+    let describe = describer(signature);
     let fields = parameters.iter().map(Parameter::parsed_field);
     let passed = parameters.iter().map(Parameter::passed);
     let call = quote!(entity.#ident(#(#passed),*));
@@ -83,6 +84,7 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
             name: #name,
             internal: #internal,
             parameters: &[#(#names),*],
+            describe: #describe,
             check: |json| ::epochwright::glue::parse::<__Arguments<'_>>(json).map(drop),
             run: |invocation| {
                 ::epochwright::glue::run::<#entity, __Arguments<'_>, #result>(
@@ -93,6 +95,25 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
             },
         }
     }}
+}
+
+/// A closure that gives the method's documentation and its schemas.
+fn describer(Signature { docs, parameters, result, .. }: &Signature) -> TokenStream {
+    let lines = docs.iter().filter_map(|doc| Some(&doc.meta.require_name_value().ok()?.value));
+    let schema = |ty: &Type| quote!((&::epochwright::glue::Probe::<#ty>::NEW).schema(generator));
+    let parameters = parameters.iter().map(|parameter| {
+        let (name, optional) = (parameter.name(), parameter.is_optional());
+        let schema = schema(&parameter.ty);
+        quote!((#name, #schema, #optional))
+    });
+    let result = schema(result);
+    quote! {
+        |generator| {
+            #[allow(unused_imports)]
+            use ::epochwright::glue::{Described as _, Undescribed as _};
+            ::epochwright::glue::signature(&[#(#lines),*], &[#(#parameters),*], #result)
+        }
+    }
 }
 
 /// The way out: the typed reference's method of the same name.

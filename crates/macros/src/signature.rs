@@ -94,6 +94,14 @@ impl Parameter {
         self.ident.unraw().to_string()
     }
 
+    /// Whether a client may leave it out.
+    pub(crate) fn is_optional(&self) -> bool {
+        match &self.ty {
+            Type::Reference(reference) => is_named(&reference.elem, "Option"),
+            owned => is_named(owned, "Option"),
+        }
+    }
+
     /// The field that holds this argument once it is parsed from JSON that lives for `'json`.
     pub(crate) fn parsed_field(&self) -> TokenStream {
         let Self { ident, ty } = self;

@@ -13,6 +13,8 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
         #[derive(Clone, Debug, PartialEq)]
         #[derive(::epochwright::glue::serde::Serialize, ::epochwright::glue::serde::Deserialize)]
         #[serde(crate = "::epochwright::glue::serde")]
+        #[derive(::epochwright::glue::schemars::JsonSchema)]
+        #[schemars(crate = "::epochwright::glue::schemars")]
         #item
     })
 }

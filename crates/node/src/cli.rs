@@ -1,6 +1,7 @@
 //! The subcommands that every application's binary has.
 
-use std::io::IsTerminal;
+use std::ffi::OsString;
+use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -47,13 +48,25 @@ enum Command {
     /// Network faults need root, iproute2 and nftables, and are skipped without them. The other
     /// faults need nothing. One line of JSON goes to stdout.
     Chaos(epochwright_chaos::ChaosArgs),
+    #[command(flatten)]
+    Ask(crate::ask::Question),
+    /// Print the application's HTTP API as an OpenAPI document
+    Openapi,
     /// Print the application's version
     Version,
 }
 
 /// Runs the subcommand that the command line names.
 pub fn main(application: Arc<dyn Application>) -> ExitCode {
-    let arguments = Arguments::parse();
+    main_with(application, std::env::args_os())
+}
+
+/// For a process whose own command line is an interpreter's. The first word is the program's name.
+pub fn main_with(
+    application: Arc<dyn Application>,
+    command_line: impl IntoIterator<Item = OsString>,
+) -> ExitCode {
+    let arguments = Arguments::parse_from(command_line);
     if let Some(file) = &arguments.log_file
         && let Err(error) = epochwright_local::redirect_output(file)
     {
@@ -91,6 +104,11 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
         Command::Kafka(args) => match epochwright_local::kafka::run(args)? {},
         Command::Bench(args) => args.run(),
         Command::Chaos(args) => args.run(),
+        Command::Ask(question) => question.run(),
+        Command::Openapi => {
+            let document = epochwright_gateway::openapi(&*application);
+            Ok(std::io::stdout().write_all(document.as_bytes())?)
+        }
         Command::Version => {
             println!("{}", application.version());
             Ok(())

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use epochwright_bench::{Display, Options, Report, Workload};
 use epochwright_engine::Application;
-use epochwright_local::{Cluster, Interrupt};
+use epochwright_local::{Cluster, Interrupt, Program};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -34,8 +34,7 @@ pub(crate) fn run(args: &Args, application: &dyn Application) -> anyhow::Result<
 
     eprintln!("Starting {workers} workers, with gateways, coordinators and a log...");
     let (dir, started) = (tempfile::tempdir()?, Instant::now());
-    let mut cluster =
-        Cluster::start(std::env::current_exe()?, dir.path(), &["--workers", &workers])?;
+    let mut cluster = Cluster::start(Program::own()?, dir.path(), &["--workers", &workers])?;
     let processes = cluster.manifest().processes.len();
     eprintln!("{processes} processes were ready after {:.1?}.", started.elapsed());
 

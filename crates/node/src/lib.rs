@@ -1,9 +1,10 @@
 //! The processes and their command line: sockets, threads and clocks.
 
+mod ask;
 mod cli;
 mod coordinator;
 mod demo;
 mod pulse;
 mod worker;
 
-pub use cli::main;
+pub use cli::{main, main_with};

@@ -25,6 +25,7 @@ impl Seat {
         Ok(())
     }
 
+    /// Holds the seat, charges the fan, pays the promoter and issues a ticket.
     pub fn purchase(&mut self, fan: &str) -> Result<Sale> {
         let Some(offer) = &self.offer else {
             return abort("unknown_seat", "this seat is not listed");

@@ -29,6 +29,7 @@ impl Wallet {
         Ok(())
     }
 
+    /// Moves money to another wallet, and returns what is left in this one.
     pub fn transfer(&mut self, to: &str, amount: Integer) -> Result<Balance> {
         self.debit(amount)?;
         self.entity::<Wallet>(to).deposit(amount)?;

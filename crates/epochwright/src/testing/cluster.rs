@@ -4,19 +4,18 @@ use std::sync::{Arc, OnceLock};
 use std::{mem, panic, thread};
 
 use epochwright_engine::{
-    Answer, Batch, BatchWriter, Call, Engine, Function, GatewayId, Input, Lockstep, Monitor,
-    Placement, Position, Reply, Request, Stamp,
+    Answer, Application, Batch, BatchWriter, Call, Engine, Function, FunctionId, GatewayId, Input,
+    Lockstep, Monitor, Placement, Position, Reply, Request, Stamp,
 };
 
 use super::{Outcome, Refusal};
-use crate::Application;
 
 const PARTITIONS: u32 = 64;
 const GATEWAY: GatewayId = GatewayId(0);
 
-pub(super) struct Cluster {
-    pub(super) application: Arc<Application>,
-    pub(super) time: u64,
+pub struct Cluster {
+    application: Arc<dyn Application>,
+    pub time: u64,
     engines: Lockstep,
     repeater: Repeater,
     waiting: BatchWriter,
@@ -25,33 +24,33 @@ pub(super) struct Cluster {
 }
 
 #[derive(Clone)]
-pub(super) struct Finished {
-    pub(super) position: Position,
-    pub(super) outcome: Outcome<Vec<u8>>,
+pub struct Finished {
+    pub position: Position,
+    pub outcome: Outcome<Vec<u8>>,
 }
 
 impl Cluster {
-    pub(super) fn new(application: Application, workers: u16) -> Self {
-        let application = Arc::new(application);
+    pub fn new(application: Arc<dyn Application>, workers: u16) -> Self {
         let repeater = Repeater::default();
         let placement = Placement::even(PARTITIONS, workers);
-        let engines =
-            Lockstep::new(&(application.clone() as _), &placement, || Box::new(repeater.clone()));
+        let engines = Lockstep::new(&application, &placement, || Box::new(repeater.clone()));
         let waiting = BatchWriter::new(GATEWAY);
         Self { application, time: 0, engines, repeater, waiting, replies: Vec::new() }
     }
 
-    /// Returns the call's ticket.
-    pub(super) fn submit(&mut self, call: Call<'_>) -> usize {
+    /// Returns the call's ticket, unless a gateway would reject it.
+    pub fn submit(&mut self, call: Call<'_>) -> Outcome<usize> {
+        admit(&*self.application, &call)?;
         let ticket = self.replies.len();
         self.replies.push(None);
         let id = &ticket.to_string();
         self.waiting.push(&Request { ticket: ticket as u64, id, call: Some(call) });
-        ticket
+        Ok(ticket)
     }
 
-    /// Finishes every call that was submitted, unless this one has its reply already.
-    pub(super) fn finish(&mut self, ticket: usize) -> Finished {
+    /// Finishes every call that was submitted, unless this one has its reply already. Fails
+    /// with a function that turned out not to be deterministic.
+    pub fn finish(&mut self, ticket: usize) -> Result<Finished, Function> {
         if self.replies[ticket].is_none() {
             // A test's own stack is too small for the deepest chain of calls that a worker allows.
             thread::scope(|threads| {
@@ -61,14 +60,10 @@ impl Cluster {
             })
             .unwrap_or_else(|payload| panic::resume_unwind(payload));
         }
-        if let Some(Function { entity, name, .. }) = self.repeater.diverged.get() {
-            panic!(
-                "{entity}.{name} is not deterministic: two runs on the same state differed. Look in \
-                 it, and in what it calls, for a clock, a random number, a static variable, IO or a \
-                 HashMap. Use self.now(), self.random(), fields and BTreeMap instead."
-            );
+        if let Some(function) = self.repeater.diverged.get() {
+            return Err(function.clone());
         }
-        self.replies[ticket].clone().expect("the engine answers every call")
+        Ok(self.replies[ticket].clone().expect("the engine answers every call"))
     }
 
     /// Returns whether some calls need another epoch.
@@ -87,6 +82,20 @@ impl Cluster {
         }
         reports[0].carried > 0
     }
+}
+
+/// The checks that a gateway makes against the application.
+fn admit(application: &dyn Application, call: &Call<'_>) -> Outcome<()> {
+    let refuse = |code: &str, message| Refusal { code: code.into(), message };
+    let Call { entity, function, .. } = *call;
+    let mut functions = application.functions().iter();
+    let Some(id) = functions.position(|f| f.entity == entity && f.name == function && !f.internal)
+    else {
+        return Err(refuse("unknown_function", format!("clients cannot call {entity}.{function}")));
+    };
+    application
+        .check_arguments(FunctionId(id as u16), call.arguments)
+        .map_err(|problem| refuse("bad_request", problem))
 }
 
 fn finished(answer: Answer<'_>) -> Finished {

@@ -29,17 +29,18 @@
 //! assert_eq!(race.iter().filter(|call| call.outcome().is_ok()).count(), 1);
 //! ```
 
-mod cluster;
+pub(crate) mod cluster;
 mod routes;
 
 use std::cell::RefCell;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use epochwright_engine::Position;
-use epochwright_engine::{Application as _, Call, FunctionId};
+use epochwright_engine::{Call, Function};
 pub use serde_json::{Value, json};
 
-use self::cluster::Cluster;
+use self::cluster::{Cluster, Finished};
 pub use self::routes::Queued;
 use self::routes::{Immediate, Queue};
 use crate::{Application, Functions};
@@ -67,7 +68,7 @@ impl Kit {
 
     pub fn with_workers(application: Application, workers: u16) -> Self {
         assert!(workers > 0, "a cluster needs at least one worker");
-        Self { cluster: RefCell::new(Cluster::new(application, workers)) }
+        Self { cluster: RefCell::new(Cluster::new(Arc::new(application), workers)) }
     }
 
     /// A typed reference whose calls run at once and return an [`Outcome`].
@@ -103,22 +104,16 @@ impl Kit {
     }
 
     fn submit<T>(&self, call: Call<'_>) -> Queued<'_, T> {
-        let mut cluster = self.cluster.borrow_mut();
-        let ticket = admit(&cluster.application, &call).map(|()| cluster.submit(call));
-        Queued::new(self, ticket)
+        Queued::new(self, self.cluster.borrow_mut().submit(call))
     }
-}
 
-/// The checks that a gateway makes against the application.
-fn admit(application: &Application, call: &Call<'_>) -> Outcome<()> {
-    let refuse = |code: &str, message| Refusal { code: code.into(), message };
-    let Call { entity, function, .. } = *call;
-    let mut functions = application.functions().iter();
-    let Some(id) = functions.position(|f| f.entity == entity && f.name == function && !f.internal)
-    else {
-        return Err(refuse("unknown_function", format!("clients cannot call {entity}.{function}")));
-    };
-    application
-        .check_arguments(FunctionId(id as u16), call.arguments)
-        .map_err(|problem| refuse("bad_request", problem))
+    fn finish(&self, ticket: usize) -> Finished {
+        self.cluster.borrow_mut().finish(ticket).unwrap_or_else(|Function { entity, name, .. }| {
+            panic!(
+                "{entity}.{name} is not deterministic: two runs on the same state differed. Look in \
+                 it, and in what it calls, for a clock, a random number, a static variable, IO or a \
+                 HashMap. Use self.now(), self.random(), fields and BTreeMap instead."
+            )
+        })
+    }
 }

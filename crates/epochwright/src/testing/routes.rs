@@ -55,7 +55,7 @@ impl<'kit, T> Queued<'kit, T> {
     where
         T: DeserializeOwned,
     {
-        let json = self.kit.cluster.borrow_mut().finish(self.ticket.clone()?).outcome?;
+        let json = self.kit.finish(self.ticket.clone()?).outcome?;
         Ok(serde_json::from_slice(&json).expect("a result can be read back as its own type"))
     }
 
@@ -63,6 +63,6 @@ impl<'kit, T> Queued<'kit, T> {
     /// rejected.
     pub fn position(&self) -> Option<Position> {
         let ticket = *self.ticket.as_ref().ok()?;
-        Some(self.kit.cluster.borrow_mut().finish(ticket).position)
+        Some(self.kit.finish(ticket).position)
     }
 }

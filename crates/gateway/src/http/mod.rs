@@ -11,6 +11,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use bytes::Bytes;
 use epochwright_cluster::ControlLog;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -32,6 +33,7 @@ use crate::validate::Catalog;
 /// What every connection shares.
 pub(crate) struct Front {
     pub(crate) catalog: Catalog,
+    pub(crate) openapi: Bytes,
     pub(crate) token: Option<Token>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) metrics: Arc<Metrics>,

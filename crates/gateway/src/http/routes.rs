@@ -28,6 +28,7 @@ enum Route<'a> {
     Batch,
     Lookup(&'a str),
     Status,
+    OpenApi,
     Metrics,
     Health,
     Readiness,
@@ -38,6 +39,7 @@ impl<'a> Route<'a> {
         let route = match path {
             "/v1/batch" => Some(Self::Batch),
             "/v1/status" => Some(Self::Status),
+            "/v1/openapi.json" => Some(Self::OpenApi),
             "/metrics" => Some(Self::Metrics),
             "/healthz" => Some(Self::Health),
             "/readyz" => Some(Self::Readiness),
@@ -111,6 +113,7 @@ impl Front {
                 let text = serde_json::to_vec(&status()).expect("a vector takes any write");
                 whole(StatusCode::OK, JSON, text)
             }
+            Route::OpenApi => whole(StatusCode::OK, JSON, self.openapi.clone()),
             Route::Metrics => {
                 let text = self.metrics.render(&self.admission, &status());
                 whole(StatusCode::OK, metrics::CONTENT_TYPE, text)

@@ -12,6 +12,7 @@ use anyhow::{Context, ensure};
 use crate::folder::{self, Shape};
 use crate::manifest::{Process, Role};
 use crate::ports::Ports;
+use crate::program::Program;
 use crate::readiness::Check;
 use crate::up::UpArgs;
 
@@ -50,7 +51,7 @@ struct Storage {
 struct Planner<'a> {
     args: &'a UpArgs,
     dir: &'a Path,
-    program: String,
+    program: Program,
     ports: Ports,
     processes: Vec<Process>,
     checks: Vec<Check>,
@@ -66,7 +67,7 @@ impl<'a> Plan<'a> {
         let mut planner = Planner {
             args,
             dir,
-            program: std::env::current_exe()?.display().to_string(),
+            program: Program::own()?,
             ports: Ports::from(args.port),
             processes: Vec::new(),
             checks: Vec::new(),
@@ -173,7 +174,7 @@ impl Planner<'_> {
     /// Adds a node. One that keeps data is told its folder with the option `dir_option`.
     fn add(&mut self, name: &str, role: Role, words: &[&str], dir_option: Option<&str>) {
         let log_file = folder::logs(self.dir).join(format!("{name}.log"));
-        let mut command = vec![self.program.clone()];
+        let mut command = self.program.words();
         command.extend(words.iter().map(|&word| word.to_owned()));
         let data_dir = dir_option.map(|option| {
             let data_dir = self.dir.join(name);

@@ -3,6 +3,7 @@
 mod calls;
 mod chaos;
 mod client;
+mod clients;
 mod memory;
 mod sale;
 mod scale;
@@ -12,7 +13,11 @@ mod workers;
 use epochwright_local::Cluster;
 use tempfile::TempDir;
 
-const LARKSPUR: &str = env!("CARGO_BIN_EXE_larkspur");
+/// `cargo xtask python` puts the Python version to the same tests.
+const LARKSPUR: &str = match option_env!("LARKSPUR_PROGRAM") {
+    Some(program) => program,
+    None => env!("CARGO_BIN_EXE_larkspur"),
+};
 
 /// A cluster in a fresh folder. Bound in this order, the cluster is dropped first.
 fn start(options: &[&str]) -> (TempDir, Cluster) {

@@ -1,0 +1,148 @@
+//! Gathering calls into batches, and seeing each batch through.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqwest::{Method, StatusCode};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::sleep;
+
+use crate::gateways::{Attempt, Attempts, Gateways, Trouble};
+use crate::{Call, Error, Outcome, Reply};
+
+const BATCH_CALLS: usize = 2_000;
+const BATCH_BYTES: usize = 1 << 20;
+const BATCHES_IN_FLIGHT: usize = 64;
+/// How long a call waits for company, while an earlier batch is in flight.
+const LINGER: Duration = Duration::from_millis(1);
+
+type Answer = oneshot::Sender<Result<Reply, Error>>;
+
+/// A call whose caller is waiting.
+pub(crate) struct Waiting {
+    call: Call,
+    answer: Answer,
+    /// An attempt so far may take effect.
+    in_doubt: bool,
+}
+
+impl Waiting {
+    pub(crate) fn new(call: Call, answer: Answer) -> Self {
+        Self { call, answer, in_doubt: false }
+    }
+
+    fn finish(self, reply: Reply) {
+        let id = self.call.id().to_owned();
+        // A rejection speaks only for its own attempt, unless the ID is known to be another call's.
+        let doubtful = self.in_doubt && reply.outcome == Outcome::Rejected;
+        let answer = if doubtful && reply.problem().code != "id_reused" {
+            let cause = format!("a second attempt was rejected with {}", reply.problem());
+            Err(Error::Unknown { id, cause })
+        } else {
+            Ok(Reply { id: Some(id), ..reply })
+        };
+        // The caller may have given up.
+        let _ = self.answer.send(answer);
+    }
+}
+
+/// Runs until the last clone of the client is dropped.
+pub(crate) async fn dispatch(mut queue: mpsc::Receiver<Waiting>, gateways: Arc<Gateways>) {
+    let slots = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
+    let mut left_over = None;
+    loop {
+        let backlogged = left_over.is_some();
+        let first = if backlogged { left_over.take() } else { queue.recv().await };
+        let Some(first) = first else { return };
+        if !backlogged && slots.available_permits() < BATCHES_IN_FLIGHT {
+            sleep(LINGER).await;
+        }
+        let slot = slots.clone().acquire_owned().await.expect("it is never closed");
+
+        let mut batch = Batch::default();
+        let mut calls = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
+        left_over = calls.find_map(|waiting| batch.add(waiting));
+        let gateways = gateways.clone();
+        tokio::spawn(async move {
+            batch.see_through(&gateways).await;
+            drop(slot);
+        });
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    /// Those without an answer, by ID.
+    calls: HashMap<String, Waiting>,
+    bytes: usize,
+}
+
+impl Batch {
+    /// Hands the call back if it must go in another batch.
+    fn add(&mut self, waiting: Waiting) -> Option<Waiting> {
+        self.bytes += waiting.call.bytes();
+        let full = self.calls.len() == BATCH_CALLS || self.bytes > BATCH_BYTES;
+        if (full && !self.calls.is_empty()) || self.calls.contains_key(waiting.call.id()) {
+            return Some(waiting);
+        }
+        self.calls.insert(waiting.call.id().to_owned(), waiting)
+    }
+
+    async fn see_through(mut self, gateways: &Gateways) {
+        let mut attempts = Attempts::new(gateways);
+        while !self.calls.is_empty() {
+            let attempt = attempts.next().await;
+            self.calls.retain(|_, waiting| !waiting.answer.is_closed());
+            if self.calls.is_empty() {
+                return;
+            }
+            let trouble = self.send(&attempt).await.err();
+            trouble.iter().for_each(|trouble| attempt.failed(&trouble.cause));
+            if trouble.is_none_or(|trouble| trouble.may_have_arrived) {
+                self.calls.values_mut().for_each(|waiting| waiting.in_doubt = true);
+            }
+        }
+    }
+
+    /// Answers each call as its reply arrives, and keeps those that must be sent again.
+    async fn send(&mut self, attempt: &Attempt<'_>) -> Result<(), Trouble> {
+        let mut body = Vec::new();
+        self.calls.values().for_each(|waiting| waiting.call.write_line(&mut body));
+        let mut response = attempt.send(Method::POST, "/v1/batch", body).await?;
+        let status = response.status();
+        let parse = |line: &[u8]| {
+            serde_json::from_slice::<Reply>(line)
+                .map_err(|_| format!("a {status} that does not come from a gateway"))
+        };
+
+        if status != StatusCode::OK {
+            let for_all = parse(&attempt.await_part(response.bytes()).await?)?;
+            if for_all.outcome == Outcome::Rejected {
+                self.calls.drain().for_each(|(_, waiting)| waiting.finish(for_all.clone()));
+            } else {
+                attempt.postponed(&for_all.problem());
+            }
+            return Ok(());
+        }
+        let mut line = Vec::new();
+        while let Some(chunk) = attempt.await_part(response.chunk()).await? {
+            for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
+                line.extend_from_slice(piece);
+                if line.ends_with(b"\n") {
+                    self.receive(parse(&line)?, attempt);
+                    line.clear();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, reply: Reply, attempt: &Attempt<'_>) {
+        if reply.outcome == Outcome::Retry {
+            attempt.postponed(&reply.problem());
+        } else if let Some(waiting) = reply.id.as_ref().and_then(|id| self.calls.remove(id)) {
+            waiting.finish(reply);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! A call, ready to be a line of a batch.
+
+use serde::Serialize;
+
+use crate::Error;
+
+/// One function to run, with its request ID.
+#[derive(Clone, Debug)]
+pub struct Call {
+    id: String,
+    /// A JSON object with everything but the ID.
+    rest: Vec<u8>,
+}
+
+#[derive(Serialize)]
+struct Rest<'a, A> {
+    entity: &'a str,
+    key: &'a str,
+    function: &'a str,
+    args: &'a A,
+}
+
+impl Call {
+    /// It gets a random ID. `arguments` must serialize to a JSON object.
+    pub fn new(
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: &impl Serialize,
+    ) -> Result<Self, Error> {
+        let mut rest = serde_json::to_vec(&Rest { entity, key, function, args: arguments })
+            .map_err(|error| Error::Usage(format!("the arguments are not JSON: {error}")))?;
+        // Raw JSON may have line breaks between its tokens.
+        rest.retain(|&byte| byte != b'\n');
+        Ok(Self { id: format!("{:032x}", rand::random::<u128>()), rest })
+    }
+
+    /// Calls with the same ID take effect once, whoever sends them and whenever.
+    #[must_use]
+    pub fn with_id(self, id: impl Into<String>) -> Self {
+        Self { id: id.into(), ..self }
+    }
+
+    pub fn id(&self) -> &str {
+        &self.id
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.id.len() + self.rest.len()
+    }
+
+    /// The ID comes first, so that the gateway can name it whatever is wrong with the rest.
+    pub(crate) fn write_line(&self, body: &mut Vec<u8>) {
+        body.extend_from_slice(b"{\"id\":");
+        serde_json::to_writer(&mut *body, &self.id).expect("a vector takes any write");
+        body.push(b',');
+        body.extend_from_slice(&self.rest[1..]);
+        body.push(b'\n');
+    }
+}

@@ -1,0 +1,181 @@
+//! Which gateway to try next, and when.
+
+use std::error::Error as _;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::{Method, Response, StatusCode, Url};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Error, Problem};
+
+/// How long a gateway may say nothing before the next is tried. Sending twice is safe, so this is
+/// short at first. After that it outlasts the 5 s in which a live gateway answers every call.
+const FIRST_SILENCE: Duration = Duration::from_secs(2);
+const LATER_SILENCE: Duration = Duration::from_secs(7);
+/// How long a gateway that failed is passed over, while there are others.
+const SHUNNED: Duration = Duration::from_secs(5);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// Less than a gateway allows, so that it is never the one to close a connection we would reuse.
+const IDLE_CONNECTION: Duration = Duration::from_secs(30);
+
+pub(crate) struct Gateways {
+    http: reqwest::Client,
+    all: Vec<Gateway>,
+    turn: AtomicUsize,
+    last_trouble: Mutex<String>,
+}
+
+struct Gateway {
+    url: Url,
+    shunned_until: Mutex<Instant>,
+}
+
+impl Gateways {
+    pub(crate) fn new(
+        urls: impl IntoIterator<Item: AsRef<str>>,
+        token: Option<String>,
+    ) -> Result<Self, Error> {
+        let all = urls.into_iter().map(|url| Gateway::new(url.as_ref()));
+        let all = all.collect::<Result<Vec<_>, _>>()?;
+        if all.is_empty() {
+            return Err(Error::Usage("a client needs at least one gateway's URL".into()));
+        }
+        let mut headers = HeaderMap::new();
+        if let Some(token) = token {
+            let mut value = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+                .map_err(|_| Error::Usage("the token must be one line of text".into()))?;
+            value.set_sensitive(true);
+            headers.insert(AUTHORIZATION, value);
+        }
+        let mut http = reqwest::Client::builder().default_headers(headers).no_proxy();
+        if all.iter().all(|gateway| gateway.url.scheme() == "http") {
+            // The system's certificates take time to load, and a small container has none.
+            http = http.tls_certs_only([]);
+        }
+        let http = http.pool_idle_timeout(IDLE_CONNECTION).build();
+        Ok(Self {
+            http: http.map_err(|error| Error::Usage(root_cause(&error)))?,
+            turn: AtomicUsize::new(rand::random_range(0..all.len())),
+            all,
+            last_trouble: Mutex::new("no reply yet".into()),
+        })
+    }
+
+    pub(crate) fn last_trouble(&self) -> String {
+        self.last_trouble.lock().clone()
+    }
+
+    /// The first from `start` on that is not shunned, or that one if all are.
+    fn usable_from(&self, start: usize) -> usize {
+        let (count, now) = (self.all.len(), Instant::now());
+        let mut order = (0..count).map(|step| (start + step) % count);
+        order.find(|&index| *self.all[index].shunned_until.lock() <= now).unwrap_or(start % count)
+    }
+}
+
+impl Gateway {
+    fn new(text: &str) -> Result<Self, Error> {
+        let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        let url = url.ok_or_else(|| {
+            Error::Usage(format!("`{text}` is not a gateway's URL, such as http://127.0.0.1:7400"))
+        })?;
+        Ok(Self { url, shunned_until: Mutex::new(Instant::now()) })
+    }
+}
+
+/// One request's way round the gateways.
+pub(crate) struct Attempts<'a> {
+    gateways: &'a Gateways,
+    next: usize,
+    made: u32,
+}
+
+impl<'a> Attempts<'a> {
+    pub(crate) fn new(gateways: &'a Gateways) -> Self {
+        Self { gateways, next: gateways.turn.fetch_add(1, Relaxed), made: 0 }
+    }
+
+    /// Pauses first, unless this is the first, and longer each time.
+    pub(crate) async fn next(&mut self) -> Attempt<'a> {
+        if self.made > 0 {
+            let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.made - 1));
+            sleep(pause.min(LONGEST_PAUSE).mul_f64(rand::random_range(0.5..1.0))).await;
+        }
+        let silence = if self.made == 0 { FIRST_SILENCE } else { LATER_SILENCE };
+        let index = self.gateways.usable_from(self.next);
+        (self.next, self.made) = (index + 1, self.made + 1);
+        Attempt { gateways: self.gateways, gateway: &self.gateways.all[index], silence }
+    }
+}
+
+/// One HTTP request, to one gateway.
+pub(crate) struct Attempt<'a> {
+    gateways: &'a Gateways,
+    gateway: &'a Gateway,
+    silence: Duration,
+}
+
+/// Why an attempt broke off.
+pub(crate) struct Trouble {
+    pub(crate) cause: String,
+    pub(crate) may_have_arrived: bool,
+}
+
+impl From<String> for Trouble {
+    fn from(cause: String) -> Self {
+        Self { cause, may_have_arrived: true }
+    }
+}
+
+impl Attempt<'_> {
+    pub(crate) async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<Response, Trouble> {
+        let url = format!("{}{path}", self.gateway.url.as_str().trim_end_matches('/'));
+        self.await_part(self.gateways.http.request(method, url).body(body).send()).await
+    }
+
+    pub(crate) async fn get(&self, path: &str) -> Result<(StatusCode, Vec<u8>), Trouble> {
+        let response = self.send(Method::GET, path, Vec::new()).await?;
+        Ok((response.status(), self.await_part(response.bytes()).await?.into()))
+    }
+
+    /// Waits for the next part of the response, for as long as a gateway may be silent.
+    pub(crate) async fn await_part<T>(
+        &self,
+        part: impl Future<Output = reqwest::Result<T>>,
+    ) -> Result<T, Trouble> {
+        let part = timeout(self.silence, part).await;
+        part.map_err(|_| format!("silent for {:?}", self.silence))?.map_err(|error| Trouble {
+            cause: root_cause(&error),
+            may_have_arrived: !error.is_connect(),
+        })
+    }
+
+    pub(crate) fn failed(&self, cause: &str) {
+        *self.gateway.shunned_until.lock() = Instant::now() + SHUNNED;
+        self.note(cause);
+    }
+
+    /// The gateway works, but said `retry`.
+    pub(crate) fn postponed(&self, problem: &Problem) {
+        self.note(&problem.code);
+    }
+
+    fn note(&self, cause: &str) {
+        let origin = self.gateway.url.origin().ascii_serialization();
+        *self.gateways.last_trouble.lock() = format!("{origin}: {cause}");
+    }
+}
+
+fn root_cause(error: &reqwest::Error) -> String {
+    let causes = std::iter::successors(error.source(), |&cause| cause.source());
+    causes.last().map_or_else(|| error.to_string(), ToString::to_string)
+}

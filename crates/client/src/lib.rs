@@ -1,0 +1,146 @@
+//! A client that makes request IDs, batches and retries by itself.
+//!
+//! Calls wait in one queue. A task cuts it into batches: at once while nothing is in flight, and
+//! otherwise after a moment, so that a lone call loses no time and a crowd shares requests. Each
+//! batch then goes from gateway to gateway until every call in it has an answer or has been given
+//! up on.
+//!
+//! Invariants:
+//!
+//! - A call keeps its ID through every attempt, so it takes effect at most once.
+//! - [`Error::Aborted`] and [`Error::Rejected`] mean that no attempt had any effect. Whenever one
+//!   may have had, the error is [`Error::Unknown`], with the ID to ask about.
+//! - No batch has an ID twice, since replies are told apart by ID alone.
+//!
+//! Left out: calls that are in flight together have no order. Await one to have it before another.
+
+mod batch;
+mod call;
+mod gateways;
+mod reply;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::StatusCode;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use crate::batch::Waiting;
+pub use crate::call::Call;
+use crate::gateways::{Attempts, Gateways};
+pub use crate::reply::{Error, Outcome, Problem, Reply};
+
+/// Beyond this many, a call waits for room in its caller's own task.
+const QUEUED_CALLS: usize = 10_000;
+
+/// All that can be chosen about a [`Client`], besides its gateways.
+#[derive(Clone)]
+pub struct Options {
+    /// The cluster's bearer token, if it has one.
+    pub token: Option<String>,
+    /// How long to keep trying before giving up with [`Error::Unknown`].
+    pub timeout: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { token: None, timeout: Duration::from_secs(30) }
+    }
+}
+
+/// A connection to one cluster. Clones share their batches, so make one and clone it.
+#[derive(Clone)]
+pub struct Client {
+    gateways: Arc<Gateways>,
+    queue: mpsc::Sender<Waiting>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Takes base URLs, such as `http://127.0.0.1:7400`. It needs a tokio runtime, but no network yet.
+    pub fn new(gateways: impl IntoIterator<Item: AsRef<str>>) -> Result<Self, Error> {
+        Self::with_options(gateways, Options::default())
+    }
+
+    pub fn with_options(
+        gateways: impl IntoIterator<Item: AsRef<str>>,
+        Options { token, timeout }: Options,
+    ) -> Result<Self, Error> {
+        let gateways = Arc::new(Gateways::new(gateways, token)?);
+        let (queue, queued) = mpsc::channel(QUEUED_CALLS);
+        tokio::spawn(batch::dispatch(queued, gateways.clone()));
+        Ok(Self { gateways, queue, timeout })
+    }
+
+    /// Runs a function under a new request ID. `arguments` must serialize to a JSON object.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: impl Serialize,
+    ) -> Result<T, Error> {
+        self.send(Call::new(entity, key, function, &arguments)?).await?.into_result()
+    }
+
+    /// Like [`call`](Self::call), with a choice of ID and the whole reply.
+    ///
+    /// Dropping the future stops the retries, but the call may still take effect.
+    pub async fn send(&self, call: Call) -> Result<Reply, Error> {
+        let id = call.id().to_owned();
+        let (answer, answered) = oneshot::channel();
+        let reply = async {
+            self.queue.send(Waiting::new(call, answer)).await.ok()?;
+            answered.await.ok()
+        };
+        let reply = timeout(self.timeout, reply).await.ok().flatten();
+        reply.unwrap_or_else(|| Err(Error::Unknown { id, cause: self.gateways.last_trouble() }))
+    }
+
+    /// The final reply to a request, or `None` if none with this ID has been run so far.
+    pub async fn request(&self, id: &str) -> Result<Option<Reply>, Error> {
+        if matches!(id, "." | "..") {
+            return Err(Error::Usage("a URL cannot hold this ID; send the call again".into()));
+        }
+        let path = format!("/v1/requests/{}", utf8_percent_encode(id, NON_ALPHANUMERIC));
+        let reply: Reply = self.get(&path).await?;
+        Ok((reply.outcome != Outcome::Rejected).then_some(reply))
+    }
+
+    /// The body of `/v1/status`.
+    pub async fn status(&self) -> Result<Value, Error> {
+        self.get("/v1/status").await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        let asking = async {
+            let mut attempts = Attempts::new(&self.gateways);
+            loop {
+                let attempt = attempts.next().await;
+                let (status, body) = match attempt.get(path).await {
+                    Ok(response) => response,
+                    Err(trouble) => {
+                        attempt.failed(&trouble.cause);
+                        continue;
+                    }
+                };
+                let answers = [StatusCode::OK, StatusCode::CONFLICT, StatusCode::NOT_FOUND];
+                match (serde_json::from_slice(&body), serde_json::from_slice::<Reply>(&body)) {
+                    (Ok(answer), _) if answers.contains(&status) => return Ok(answer),
+                    (_, Ok(reply)) if reply.outcome == Outcome::Rejected => {
+                        return Err(Error::Rejected(reply.problem()));
+                    }
+                    (_, Ok(reply)) => attempt.postponed(&reply.problem()),
+                    (_, Err(_)) => attempt.failed(&format!("an unexpected {status}")),
+                }
+            }
+        };
+        let answer = timeout(self.timeout, asking).await;
+        answer.unwrap_or_else(|_| Err(Error::Unreachable(self.gateways.last_trouble())))
+    }
+}

@@ -1,0 +1,94 @@
+//! What a gateway says about a call, and what that means for the caller.
+
+use std::fmt;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
+
+/// A reply, as the HTTP API has it. A client never hands out one that says `retry`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply {
+    pub id: Option<String>,
+    pub outcome: Outcome,
+    #[serde(default, deserialize_with = "even_null", skip_serializing_if = "Option::is_none")]
+    pub result: Option<Box<RawValue>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
+    /// Its place in the serial order, unless it was rejected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub position: Option<Vec<i64>>,
+}
+
+fn even_null<'a, D: Deserializer<'a>>(field: D) -> Result<Option<Box<RawValue>>, D::Error> {
+    Box::deserialize(field).map(Some)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    Committed,
+    Aborted,
+    Retry,
+    Rejected,
+}
+
+/// A code for programs and a message for people.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    pub code: String,
+    pub message: String,
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let separator = if self.message.is_empty() { "" } else { ": " };
+        write!(f, "{}{separator}{}", self.code, self.message)
+    }
+}
+
+/// Why there is no result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The application refused. This is final, and the call had no effect.
+    #[error("aborted with {0}")]
+    Aborted(Problem),
+    /// The call is malformed or not allowed, and had no effect.
+    #[error("rejected with {0}")]
+    Rejected(Problem),
+    /// The call may have taken effect, or may yet.
+    #[error(
+        "the outcome of request {id} is unknown ({cause}); look it up, or send it again with that ID"
+    )]
+    Unknown { id: String, cause: String },
+    /// A question, which has no effects, got no answer in time.
+    #[error("no gateway answered in time ({0})")]
+    Unreachable(String),
+    #[error("the call committed, but its result does not fit the type asked for: {0}")]
+    UnreadableResult(String),
+    /// Nothing was sent.
+    #[error("{0}")]
+    Usage(String),
+}
+
+impl Reply {
+    /// The function's result, if it committed.
+    pub fn into_result<T: DeserializeOwned>(self) -> Result<T, Error> {
+        match self.outcome {
+            Outcome::Committed => {
+                serde_json::from_str(self.result.as_deref().map_or("null", RawValue::get))
+                    .map_err(|error| Error::UnreadableResult(error.to_string()))
+            }
+            Outcome::Aborted => Err(Error::Aborted(self.problem())),
+            Outcome::Rejected => Err(Error::Rejected(self.problem())),
+            Outcome::Retry => {
+                let cause = self.problem().to_string();
+                Err(Error::Unknown { id: self.id.unwrap_or_default(), cause })
+            }
+        }
+    }
+
+    pub(crate) fn problem(&self) -> Problem {
+        self.error.clone().unwrap_or_default()
+    }
+}

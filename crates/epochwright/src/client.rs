@@ -1,0 +1,58 @@
+//! Calls to a running cluster, by name or through the same typed references that functions use.
+//!
+//! `docs/clients.md` describes what a client does by itself.
+
+use std::pin::Pin;
+
+pub use epochwright_client::*;
+use serde::de::DeserializeOwned;
+
+use crate::Functions;
+use crate::route::Route;
+
+/// Gives a [`Client`] typed references.
+pub trait Entities {
+    /// A typed reference whose methods return futures.
+    fn entity<E: Functions>(&self, key: &str) -> E::Ref<Remote>;
+
+    /// One for a single call, whose request ID is `id`: use it where the caller itself may be run
+    /// again.
+    fn entity_with_id<E: Functions>(&self, key: &str, id: &str) -> E::Ref<Remote>;
+}
+
+impl Entities for Client {
+    fn entity<E: Functions>(&self, key: &str) -> E::Ref<Remote> {
+        E::reference(Remote { client: self.clone(), key: key.into(), id: None })
+    }
+
+    fn entity_with_id<E: Functions>(&self, key: &str, id: &str) -> E::Ref<Remote> {
+        E::reference(Remote { client: self.clone(), key: key.into(), id: Some(id.into()) })
+    }
+}
+
+/// The way from a client's typed reference to its entity.
+#[derive(Clone)]
+pub struct Remote {
+    client: Client,
+    key: String,
+    id: Option<String>,
+}
+
+impl Route for Remote {
+    type Reply<T> = Pin<Box<dyn Future<Output = Result<T, Error>> + Send>>;
+
+    fn call<E: Functions, T: DeserializeOwned + 'static>(
+        &self,
+        function: usize,
+        arguments: &[u8],
+    ) -> Self::Reply<T> {
+        let arguments: &serde_json::value::RawValue =
+            serde_json::from_slice(arguments).expect("a typed reference writes JSON");
+        let call = Call::new(E::NAME, &self.key, E::DECLARATIONS[function].name, &arguments);
+        let (client, id) = (self.client.clone(), self.id.clone());
+        Box::pin(async move {
+            let call = id.into_iter().fold(call?, Call::with_id);
+            client.send(call).await?.into_result()
+        })
+    }
+}

@@ -1,0 +1,70 @@
+//! The Rust client, the subcommands for people and the OpenAPI document, on a real cluster.
+
+use std::process::Command;
+
+use epochwright::client::{Client, Entities, Error};
+use epochwright_local::Cluster;
+use larkspur::Wallet;
+use serde_json::{Value, json};
+
+use crate::{LARKSPUR, start};
+
+/// Whether it succeeded, and its standard output.
+fn run(words: &str, cluster: &Cluster) -> (bool, String) {
+    let gateways = cluster.manifest().gateways.join(",");
+    let mut command = Command::new(LARKSPUR);
+    let output = command.args(words.split(' ')).env("EPOCHWRIGHT_GATEWAYS", gateways).output();
+    let output = output.unwrap();
+    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+}
+
+fn parse(text: &str) -> Value {
+    serde_json::from_str(text).unwrap()
+}
+
+#[test]
+fn people_and_programs_can_call_a_cluster() -> Result<(), Box<dyn std::error::Error>> {
+    let (_dir, cluster) = start(&["--workers", "2", "--no-restart"]);
+
+    let deposit = "call wallet ada deposit amount=70 --id first";
+    assert_eq!(run(deposit, &cluster), (true, "{\"balance\":70}\n".into()));
+    let (_, reply) = run(&format!("{deposit} --json"), &cluster);
+    assert_eq!(parse(&reply)["result"], json!({"balance": 70}));
+    assert_eq!(run("request first --json", &cluster), (true, reply));
+    assert!(!run("request second", &cluster).0);
+    assert!(run("call wallet ada transfer to=bo amount=20", &cluster).0);
+    let (succeeded, reply) = run(r#"call wallet ada deposit {"amount":1e30} --json"#, &cluster);
+    assert_eq!((succeeded, &parse(&reply)["error"]["code"]), (false, &json!("bad_amount")));
+    assert!(run("status", &cluster).1.contains("worker-1"));
+    assert_eq!(parse(&run("status --json", &cluster).1)["partitions"], 1024);
+
+    let served = ureq::get(format!("{}/v1/openapi.json", cluster.manifest().gateways[0])).call()?;
+    assert_eq!(served.into_body().read_to_string()?, run("openapi", &cluster).1);
+
+    cluster.kill("gateway-0")?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let client = Client::new(&cluster.manifest().gateways)?;
+        let ada = client.entity::<Wallet>("ada");
+        assert_eq!(ada.transfer("bo", 5).await?.balance, 45);
+        let refused = ada.transfer("bo", 46).await;
+        assert!(matches!(refused, Err(Error::Aborted(p)) if p.code == "insufficient_funds"));
+        assert_eq!(client.entity_with_id::<Wallet>("ada", "first").deposit(70).await?.balance, 70);
+        Ok(())
+    })
+}
+
+#[test]
+fn the_openapi_document_has_each_public_function_with_its_types() {
+    let output = Command::new(LARKSPUR).arg("openapi").output().unwrap();
+    let document = parse(str::from_utf8(&output.stdout).unwrap());
+    assert!(document["paths"].get("/v1/call/wallet/{key}/debit").is_none());
+
+    let transfer = &document["paths"]["/v1/call/wallet/{key}/transfer"]["post"];
+    assert!(transfer["summary"].as_str().unwrap().starts_with("Moves money"));
+    let arguments = &transfer["requestBody"]["content"]["application/json"]["schema"];
+    let properties = json!({"to": {"type": "string"}, "amount": {"type": "integer"}});
+    assert_eq!(arguments["properties"], properties);
+    assert_eq!(arguments["required"], json!(["to", "amount"]));
+    assert!(transfer["responses"]["200"].to_string().contains("#/components/schemas/Balance"));
+    assert_eq!(document["components"]["schemas"]["Balance"]["required"], json!(["balance"]));
+}
