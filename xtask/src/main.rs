@@ -4,6 +4,7 @@
 mod chart;
 mod compare;
 mod mutants;
+mod python;
 
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -26,6 +27,8 @@ enum Task {
     Compare(compare::Comparison),
     /// Draw an SVG from the JSON that `bench` prints
     Chart(chart::Chart),
+    /// Install the Python package into .venv, and run only its checks
+    Python,
     /// Plant protocol bugs in a copy of the sources, and check that the simulator finds each
     Mutants,
 }
@@ -40,6 +43,7 @@ fn main() -> anyhow::Result<()> {
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
     match task {
         Task::Test { quick } => test(quick),
+        Task::Python => python::test(false),
         Task::Mutants => mutants::run(),
         Task::Compare(comparison) => comparison.run(),
         Task::Chart(chart) => chart.draw(),
@@ -55,6 +59,7 @@ fn test(quick: bool) -> anyhow::Result<()> {
     cargo("clippy --workspace --all-targets --locked -- -D warnings")?;
     // Cargo runs one test program at a time, so only tests within a program compete.
     cargo("test --workspace --locked --no-fail-fast")?;
+    python::test(quick)?;
     if !quick {
         let tools = tools::default_dir();
         kafka::install(&tools)?;
@@ -90,6 +95,13 @@ fn cargo_in(folder: &Path, arguments: &str) -> anyhow::Result<()> {
     println!("\n$ cargo {arguments}");
     let mut command = Command::new("cargo");
     command.current_dir(folder).args(arguments.split(' '));
+    run(Command::new("cargo").args(arguments.split(' ')))
+}
+
+fn run(command: &mut Command) -> anyhow::Result<()> {
+    let words = [command.get_program()].into_iter().chain(command.get_args());
+    let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
+    println!("\n$ {line}");
     // Cargo describes this package to us in these variables. Build scripts that watch them would
     // rebuild their crates whenever someone alternates between this task and plain cargo.
     for (name, _) in std::env::vars_os() {
@@ -99,7 +111,7 @@ fn cargo_in(folder: &Path, arguments: &str) -> anyhow::Result<()> {
             command.env_remove(name);
         }
     }
-    let status = command.status().context("cannot run cargo")?;
-    ensure!(status.success(), "`cargo {arguments}` failed");
+    let status = command.status().with_context(|| format!("cannot run `{line}`"))?;
+    ensure!(status.success(), "`{line}` failed");
     Ok(())
 }

@@ -1,0 +1,36 @@
+"""Stateful functions with serializable transactions.
+
+    class Wallet(Entity):
+        balance: int = 0
+
+        def deposit(self, amount: int):
+            self.balance += amount
+
+        def transfer(self, to: str, amount: int):
+            if self.balance < amount:
+                raise Abort("insufficient_funds")
+            self.balance -= amount
+            Wallet(to).deposit(amount)
+
+`epochwright up app.py` runs it. `docs/python.md` describes the model and its rules.
+"""
+
+from ._entity import Abort, Entity, Value, gather, internal
+from ._errors import Aborted, CallError, OutcomeUnknown, Rejected, Unavailable
+from .client import AsyncClient, Client, Reply
+
+__all__ = [
+    "Abort",
+    "Aborted",
+    "AsyncClient",
+    "CallError",
+    "Client",
+    "Entity",
+    "OutcomeUnknown",
+    "Rejected",
+    "Reply",
+    "Unavailable",
+    "Value",
+    "gather",
+    "internal",
+]

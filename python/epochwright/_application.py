@@ -1,0 +1,70 @@
+"""Hands a set of entity types to the runtime, and turns their exceptions into aborts."""
+
+import logging
+import re
+import sys
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import msgspec
+
+from . import _ambient, _native
+from ._declaration import Function, declare, to_json
+from ._entity import Abort, Entity
+
+log = logging.getLogger("epochwright")
+
+#: Room for the deepest chain of calls that the engine allows, with helpers between them.
+_RECURSION_LIMIT = 10_000
+#: A replay must give the same message, and an object's address would differ.
+_ADDRESS = re.compile(r" at 0x[0-9a-f]+")
+
+
+def application(entities: Iterable[type[Entity]], version: str) -> _native.Application:
+    by_name: dict[str, type[Entity]] = {}
+    for entity in entities:
+        if by_name.setdefault(entity._name, entity) is not entity:
+            raise TypeError(
+                f"two entity types are named `{entity._name}`; give one another name, as in "
+                f'`class {entity.__name__}(Entity, name="...")`'
+            )
+    functions = [f for name in sorted(by_name) for f in declare(by_name[name]).values()]
+    _ambient.guard()
+    sys.setrecursionlimit(max(sys.getrecursionlimit(), _RECURSION_LIMIT))
+    natives = [function.native for function in functions]
+    return _native.Application(version, natives, to_json(_describe(functions)), _explain, _report)
+
+
+def is_entity_type(thing: object) -> bool:
+    """A class whose name starts with `_` is only a base for others."""
+    is_subclass = isinstance(thing, type) and issubclass(thing, Entity) and thing is not Entity
+    return is_subclass and not getattr(thing, "__name__", "").startswith("_")
+
+
+def _describe(functions: Sequence[Function]) -> dict[str, Any]:
+    types = [part for f in functions for part in (f.arguments_type, f.result_type)]
+    found, schemas = msgspec.json.schema_components(
+        types, ref_template="#/components/schemas/{name}"
+    )
+    signatures = [
+        {"doc": f.doc, "arguments": schemas.pop(ref["$ref"].rpartition("/")[2]), "result": result}
+        for f, ref, result in zip(functions, found[::2], found[1::2], strict=True)
+    ]
+    return {"functions": signatures, "schemas": schemas}
+
+
+def _explain(error: BaseException) -> tuple[str, str, bool]:
+    """The abort's code and message, and whether the author should see a traceback."""
+    if isinstance(error, Abort):
+        return str(error.code), _ADDRESS.sub("", str(error.message)), False
+    if isinstance(error, _ambient.NotDeterministic):
+        return "not_deterministic", str(error), True
+    return "exception", _ADDRESS.sub("", f"{type(error).__name__}: {error}"), True
+
+
+def _report(function: str, error: BaseException) -> None:
+    log.warning(
+        "%s raised an exception; its call aborts, unless this run was speculative",
+        function,
+        exc_info=error,
+    )

@@ -1,0 +1,118 @@
+"""The `epochwright` command: loads an application, and runs one of the runtime's subcommands."""
+
+import ast
+import gc
+import hashlib
+import importlib
+import io
+import logging
+import os
+import signal
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from types import ModuleType
+from typing import NoReturn
+
+from . import _ambient, _native
+from ._application import application, is_entity_type, log
+from ._entity import Entity
+
+_NEED_AN_APPLICATION = {"up", "worker", "gateway", "demo", "chaos", "openapi", "version"}
+_MAY_HAVE_DOCSTRING = (ast.Module, ast.ClassDef, ast.FunctionDef)
+
+
+def main() -> NoReturn:
+    _fix_hash_order()
+    words = sys.argv[1:]
+    # `up app.py` is for people. `app.py up` lets a cluster add any subcommand to one prefix.
+    file = next((word for word in words[:2] if word.endswith(".py")), None)
+    again = ["-P", "-m", "epochwright"]
+    if file:
+        words.remove(file)
+        again.append(os.path.abspath(file))
+        app = _load(Path(again[-1]))
+    elif words and words[0] in _NEED_AN_APPLICATION and not {"-h", "--help"} & {*words}:
+        sys.exit(f"error: name the application's file first: epochwright {words[0]} app.py")
+    else:
+        app = application([], "none")
+
+    _prepare_process()
+    succeeded = _native.main(app, ["epochwright", *words], sys.executable, again)
+    sys.stdout.flush()
+    # The runtime's threads may still be inside the interpreter, so it must not be finalized.
+    os._exit(0 if succeeded else 1)
+
+
+def _fix_hash_order() -> None:
+    """Starts again, as the same process, so that sets have one order on every worker."""
+    if sys.flags.ignore_environment:
+        sys.exit("error: run python without -E and -I, so that PYTHONHASHSEED can take effect")
+    if sys.flags.hash_randomization:
+        os.execve(sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0"})
+
+
+def _load(file: Path) -> _native.Application:
+    """Imports the file as a module, with its folder first on the path, as `python FILE` has it."""
+    if not file.is_file():
+        sys.exit(f"error: there is no file {file}")
+    sys.path.insert(0, str(file.parent))
+    _ambient.guard()
+    before = set(sys.modules)
+    module = importlib.import_module(file.stem)
+    if not file.samefile(getattr(module, "__file__", None) or os.devnull):
+        sys.exit(f"error: Python already has a module named `{file.stem}`; rename {file.name}")
+    entities = [entity for entity in _subclasses(Entity) if is_entity_type(entity)]
+    if not entities:
+        sys.exit(f"error: {file} neither defines nor imports a subclass of epochwright.Entity")
+
+    imported = (module for name, module in sys.modules.items() if name not in before)
+    own = {m.__name__ for m in imported if _is_beside(m, file)} | {e.__module__ for e in entities}
+    release = getattr(module, "__version__", "0")
+    version = f"{release}+{sys.implementation.cache_tag}.{_fingerprint(own)}"
+    return application(entities, version)
+
+
+def _subclasses(base: type[Entity]) -> Iterator[type[Entity]]:
+    for entity in base.__subclasses__():
+        yield entity
+        yield from _subclasses(entity)
+
+
+def _is_beside(module: ModuleType, file: Path) -> bool:
+    """Whether it is imported from the application's folder, and not from a venv that lies there."""
+    path = Path(getattr(module, "__file__", None) or "/")
+    if not path.is_relative_to(file.parent):
+        return False
+    top = path.relative_to(file.parent).parts[0]
+    return top.removesuffix(".py") == module.__name__.partition(".")[0]
+
+
+def _fingerprint(modules: set[str]) -> str:
+    """A hash of their code, without its layout, comments and docstrings."""
+    digest = hashlib.blake2b(digest_size=8)
+    for name in sorted(modules):
+        source = sys.modules[name].__file__ or ""
+        if source.endswith(".py"):
+            tree = ast.parse(Path(source).read_bytes())
+            for node in ast.walk(tree):
+                if isinstance(node, _MAY_HAVE_DOCSTRING) and ast.get_docstring(node):
+                    del node.body[0]
+            digest.update(ast.dump(tree).encode())
+    return digest.hexdigest()
+
+
+class _NodeLog(logging.Handler):
+    def emit(self, record: logging.LogRecord) -> None:
+        _native.warn(self.format(record))
+
+
+def _prepare_process() -> None:
+    log.addHandler(_NodeLog())
+    log.propagate = False
+    # Python's own handler would wait for the main thread, which never returns to the interpreter.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(line_buffering=True)
+    # A full collection would otherwise walk every imported module in the middle of an epoch.
+    gc.freeze()

@@ -1,0 +1,75 @@
+"""Turns the native client's tickets into futures."""
+
+import itertools
+import os
+import threading
+import weakref
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from datetime import timedelta
+from typing import Any, TypeVar
+
+import msgspec
+
+from . import _native
+from ._errors import OutcomeUnknown, Rejected, Unavailable
+
+T = TypeVar("T")
+
+#: Beyond this many, asking another waits.
+OPEN_QUESTIONS = 20_000
+_FAILURES = {"unknown": OutcomeUnknown, "unavailable": Unavailable}
+
+_Open = dict[int, tuple[Future[Any], Callable[[str], Any]]]
+
+
+class Connection:
+    def __init__(self, gateways: str | Sequence[str], token: str | None, timeout: float) -> None:
+        urls = gateways.split(",") if isinstance(gateways, str) else list(gateways)
+        self.native = _native.Connection(urls, token, timedelta(seconds=timeout))
+        self._process = os.getpid()
+        self._tickets = itertools.count()
+        self._open: _Open = {}
+        self._room = threading.Semaphore(OPEN_QUESTIONS)
+        # The thread does not hold `self`, so that a client that is forgotten gets closed.
+        self._thread = threading.Thread(
+            target=_deliver, args=(self.native, self._open, self._room), daemon=True
+        )
+        self._thread.start()
+        weakref.finalize(self, self.native.close).atexit = False
+
+    def ask(self, read: Callable[[str], T], question: Callable[..., None], *args: Any) -> Future[T]:
+        """Calls a method of `native` with a new ticket. `read` gets the JSON of its answer."""
+        if os.getpid() != self._process:
+            raise RuntimeError("a client does not survive a fork; make one in each process")
+        future: Future[T] = Future()
+        # A call that was sent cannot be taken back.
+        future.set_running_or_notify_cancel()
+        self._room.acquire()
+        ticket = next(self._tickets)
+        self._open[ticket] = (future, read)
+        try:
+            question(ticket, *args)
+        except Exception:
+            del self._open[ticket]
+            self._room.release()
+            raise
+        return future
+
+    def close(self) -> None:
+        self.native.close()
+        self._thread.join()
+
+
+def _deliver(native: _native.Connection, questions: _Open, room: threading.Semaphore) -> None:
+    while answers := native.answers():
+        room.release(len(answers))
+        for ticket, succeeded, text in answers:
+            future, read = questions.pop(ticket)
+            try:
+                if not succeeded:
+                    failure = msgspec.json.decode(text)
+                    raise _FAILURES.get(failure["code"], Rejected)(**failure)
+                future.set_result(read(text))
+            except Exception as error:
+                future.set_exception(error)

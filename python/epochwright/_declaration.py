@@ -1,0 +1,148 @@
+"""Reads an entity type's fields and functions from its class, and refuses what cannot work.
+
+This happens when the class is first needed, so that its hints may name what is defined after it.
+"""
+
+import functools
+import inspect
+import typing
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, ClassVar
+
+import msgspec
+from msgspec import inspect as kinds
+
+from . import _native
+from ._entity import Entity
+from ._reference import reference_type
+
+to_json = msgspec.json.Encoder().encode
+_to_stored = msgspec.msgpack.Encoder().encode
+_TAKEN_NAMES = {name for name in vars(Entity) if not name.startswith("_")}
+_IMMUTABLE_KINDS = (
+    kinds.NoneType,
+    kinds.BoolType,
+    kinds.IntType,
+    kinds.FloatType,
+    kinds.DecimalType,
+    kinds.StrType,
+    kinds.BytesType,
+    kinds.DateTimeType,
+    kinds.DateType,
+    kinds.TimeType,
+    kinds.TimeDeltaType,
+    kinds.UUIDType,
+    kinds.EnumType,
+    kinds.LiteralType,
+)
+
+
+@dataclass(frozen=True)
+class Function:
+    name: str
+    doc: str
+    arguments_type: type[msgspec.Struct]
+    result_type: Any
+    #: From the method's own arguments to JSON.
+    encode_arguments: Callable[..., bytes]
+    decode_result: Callable[[bytes], Any]
+    native: _native.Function
+
+
+@functools.cache
+def declare(entity: type[Entity]) -> dict[str, Function]:
+    """Makes the class runnable, and returns its functions by name."""
+    instance = object.__new__(entity)
+    if hasattr(instance, "__dict__"):
+        raise TypeError(f"{entity.__name__}: derive each base from Entity, and name it _LikeThis")
+    ancestors = [base for base in reversed(entity.__mro__) if base not in (Entity, object)]
+    members = {name: member for base in ancestors for name, member in vars(base).items()}
+    hints = typing.get_type_hints(entity, include_extras=True)
+    for name in _TAKEN_NAMES & (members.keys() | hints.keys()):
+        raise TypeError(f"{entity.__name__}.{name}: every entity has this already; rename it")
+    if "__init__" in members:
+        raise TypeError(f"{entity.__name__}.__init__ would never run; give the fields defaults")
+
+    names_by_id: dict[int, str] = {}
+    for name, hint in hints.items():
+        if ClassVar not in (hint, typing.get_origin(hint)):
+            field = _field(entity, name, hint)
+            if (other := names_by_id.setdefault(field.id, name)) != name:
+                raise TypeError(f"{entity.__name__}: {name} and {other} hash alike; rename one")
+            setattr(entity, name, field)
+
+    functions = {
+        name: _function(instance, name)
+        for name, member in members.items()
+        if inspect.isfunction(member) and not name.startswith("_")
+    }
+    entity._reference = reference_type(entity.__name__, functions.values())
+    return functions
+
+
+def _field(entity: type[Entity], name: str, hint: Any) -> _native.Field:
+    where = f"{entity.__name__}.{name}"
+    if not hasattr(entity, name):
+        raise TypeError(f"{where} needs a default: every key exists from the start")
+    try:
+        decode = msgspec.msgpack.Decoder(hint).decode
+        default = _to_stored(getattr(entity, name))
+        decode(default)
+    except (TypeError, msgspec.ValidationError) as error:
+        raise TypeError(f"{where} cannot be stored with this type and default: {error}") from None
+    return _native.Field(name, default, _is_immutable(kinds.type_info(hint)), _to_stored, decode)
+
+
+def _is_immutable(kind: kinds.Type, inside: tuple[type, ...] = ()) -> bool:
+    """Whether no part of such a value can be changed in place, so that runs may share it."""
+    match kind:
+        case kinds.UnionType(types=parts) | kinds.TupleType(item_types=parts):
+            return all(_is_immutable(part, inside) for part in parts)
+        case kinds.VarTupleType(item_type=part) | kinds.FrozenSetType(item_type=part):
+            return _is_immutable(part, inside)
+        case kinds.StructType(cls=cls, fields=fields) if cls.__struct_config__.frozen:
+            return cls in inside or all(_is_immutable(f.type, (*inside, cls)) for f in fields)
+    return isinstance(kind, _IMMUTABLE_KINDS)
+
+
+def _function(instance: Entity, name: str) -> Function:
+    method = getattr(instance, name)
+    where = f"{type(instance).__name__}.{name}"
+    if inspect.iscoroutinefunction(method):
+        raise TypeError(f"{where}: remove `async`; a call to an entity returns its result directly")
+    if inspect.isgeneratorfunction(method) or inspect.isasyncgenfunction(method):
+        raise TypeError(f"{where} cannot yield; return a list")
+
+    hints = typing.get_type_hints(method, include_extras=True)
+    parameters: list[Any] = []
+    for parameter in inspect.signature(method).parameters.values():
+        if parameter.kind is not parameter.POSITIONAL_OR_KEYWORD:
+            raise TypeError(f"{where}: make `{parameter}` a plain parameter, without * or /")
+        default = () if parameter.default is parameter.empty else (parameter.default,)
+        parameters.append((parameter.name, hints.get(parameter.name, Any), *default))
+    arguments = msgspec.defstruct(
+        f"{instance._name}.{name}", parameters, forbid_unknown_fields=True
+    )
+
+    def encode_arguments(*args: Any, **kwargs: Any) -> bytes:
+        try:
+            return to_json(arguments(*args, **kwargs))
+        except TypeError as error:
+            raise TypeError(f"{where}: {error}") from None
+
+    result = hints.get("return", Any)
+    decode_result = msgspec.json.Decoder(result).decode
+    native = _native.Function(
+        entity=instance._name,
+        name=name,
+        internal=hasattr(method, "_internal"),
+        instance=instance,
+        method=method,
+        decode_arguments=msgspec.json.Decoder(arguments).decode,
+        unpack_arguments=msgspec.structs.astuple,
+        encode_result=to_json,
+        decode_result=decode_result,
+    )
+    doc = inspect.getdoc(method) or ""
+    return Function(name, doc, arguments, result, encode_arguments, decode_result, native)

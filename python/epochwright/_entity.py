@@ -1,0 +1,142 @@
+"""What an application's author writes with."""
+
+import random
+import re
+from collections.abc import Callable, Iterable
+from datetime import UTC, datetime, timedelta
+from typing import TYPE_CHECKING, Any, ClassVar, TypeVar, dataclass_transform
+
+import msgspec
+
+from . import _native
+
+T = TypeVar("T")
+R = TypeVar("R")
+F = TypeVar("F", bound=Callable[..., Any])
+
+START_OF_TIME = datetime(1970, 1, 1, tzinfo=UTC)
+
+
+class Abort(BaseException):
+    """Undoes the whole transaction. The client gets `code`, for programs, and `message`.
+
+    It is not an `Exception`, so `except Exception` lets it pass.
+    """
+
+    def __init__(self, code: str, message: str = "") -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+
+@dataclass_transform(frozen_default=True, field_specifiers=(msgspec.field,))
+class Value(msgspec.Struct, frozen=True):
+    """An immutable record, for a field, an argument or a result."""
+
+
+def internal(function: F) -> F:
+    """Lets only other entities call this function, and no client."""
+    function.__dict__["_internal"] = True
+    return function
+
+
+def gather(function: Callable[[T], R], items: Iterable[T]) -> list[R]:
+    """Means `[function(item) for item in items]`, but the calls that it makes travel together.
+
+    A thousand of them then take about as long as one.
+    """
+    results = []
+    pending = False
+    for item in items:
+        try:
+            results.append(function(item))
+        except _native.Pending:
+            pending = True
+    if pending:
+        raise _native.Pending
+    return results
+
+
+class _ReplayedRandom(random.Random):
+    """Draws from the running transaction, and keeps nothing between draws."""
+
+    def seed(self, *args: Any, **kwargs: Any) -> None:
+        if _native.is_running():
+            raise TypeError("self.random cannot be seeded; make a random.Random(seed) instead")
+
+    def random(self) -> float:
+        return (_native.random() >> 11) / (1 << 53)
+
+    def getrandbits(self, k: int, /) -> int:
+        bits = 0
+        for _ in range(0, k, 64):
+            bits = bits << 64 | _native.random()
+        return bits & ((1 << k) - 1)
+
+    def gauss(self, mu: float = 0.0, sigma: float = 1.0) -> float:
+        # The inherited one saves half of each result for the next caller.
+        return self.normalvariate(mu, sigma)
+
+
+class _EntityType(type):
+    def __new__(
+        cls,
+        class_name: str,
+        bases: tuple[type, ...],
+        members: dict[str, Any],
+        /,
+        name: str | None = None,
+    ) -> "_EntityType":
+        snake_case = re.sub(r"(?<=[a-z0-9])(?=[A-Z])", "_", class_name).lower()
+        # One object is `self` for every key and every run, so it must have no room for state.
+        own = {"__slots__": (), "_name": name or snake_case, "_reference": _undeclared}
+        return super().__new__(cls, class_name, bases, members | own)
+
+
+def _undeclared(key: str) -> Any:
+    raise RuntimeError(
+        "this entity type is not part of a running application: give it to the Kit, or import it "
+        "at the top of the app. Outside a function, use `client.entity(Type, key)`"
+    )
+
+
+class Entity(metaclass=_EntityType):
+    """The base of every entity type.
+
+    Annotated class attributes are its fields, and methods its functions, unless their names start
+    with `_`. `Wallet(key)` is a reference to another entity, whose functions run as part of the
+    same transaction.
+    """
+
+    _name: ClassVar[str]
+    _reference: ClassVar[Callable[[str], Any]]
+    # `functools.cache` on a method would mix up the keys.
+    __hash__ = None  # type: ignore[assignment]
+
+    if TYPE_CHECKING:
+
+        def __init__(self, key: str, /) -> None: ...
+
+        def __init_subclass__(cls, name: str | None = None) -> None: ...
+
+    else:
+
+        def __new__(cls, key, /):
+            return cls._reference(key)
+
+    @property
+    def key(self) -> str:
+        """This entity's own key."""
+        return _native.key()
+
+    @property
+    def random(self) -> random.Random:
+        """Like the module `random`, but the same in a replay. It is not fit for secrets."""
+        return _RANDOM
+
+    def now(self) -> datetime:
+        """The time in UTC. It stands still during a transaction, and is the same in a replay."""
+        return START_OF_TIME + timedelta(microseconds=_native.now())
+
+
+_RANDOM = _ReplayedRandom()

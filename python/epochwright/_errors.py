@@ -1,0 +1,31 @@
+"""Why a client, or the test kit, has no result for a call."""
+
+
+class CallError(Exception):
+    """The base of the four below. `code` is for programs, and `message` for people."""
+
+    def __init__(self, code: str, message: str, id: str | None = None) -> None:
+        super().__init__(code, message, id)
+        self.code = code
+        self.message = message
+        #: The request ID, if there is one.
+        self.id = id
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}" if self.message else self.code
+
+
+class Aborted(CallError):
+    """The application refused. This is final, and the call had no effect."""
+
+
+class Rejected(CallError):
+    """The call is malformed or not allowed, and had no effect."""
+
+
+class OutcomeUnknown(CallError):
+    """The call may have taken effect, or may yet. Look up its `id`, or send it again with it."""
+
+
+class Unavailable(CallError):
+    """A question, which has no effects, got no answer in time."""

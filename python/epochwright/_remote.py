@@ -1,0 +1,45 @@
+"""References from outside the application, shared by the clients and the test kit."""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import msgspec
+
+from ._declaration import declare, to_json
+from ._entity import Entity
+
+
+class Call(NamedTuple):
+    entity: str
+    key: str
+    function: str
+    arguments: bytes
+    decode_result: Callable[[bytes], Any]
+
+
+class Remote:
+    """Has a method for each function, which returns whatever `send` makes of the call.
+
+    Given only the entity type's name, it takes keyword arguments and returns plain JSON values.
+    """
+
+    def __init__(self, entity: type[Entity] | str, key: str, send: Callable[[Call], Any]) -> None:
+        self._entity = entity
+        self._key = key
+        self._send = send
+
+    def __getattr__(self, name: str) -> Callable[..., Any]:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        entity, key, send = self._entity, self._key, self._send
+        if isinstance(entity, str):
+            return lambda **named: send(
+                Call(entity, key, name, to_json(named), msgspec.json.decode)
+            )
+        function = declare(entity).get(name)
+        if function is None:
+            raise AttributeError(f"{entity.__name__} has no function `{name}`")
+        encode, decode = function.encode_arguments, function.decode_result
+        return lambda *args, **named: send(
+            Call(entity._name, key, name, encode(*args, **named), decode)
+        )

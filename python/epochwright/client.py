@@ -1,0 +1,154 @@
+"""Clients that make request IDs, batch and retry by themselves. See `docs/clients.md`."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from typing import Any, Literal, Self, TypeVar, overload
+
+import msgspec
+
+from ._connection import OPEN_QUESTIONS, Connection
+from ._entity import Entity
+from ._errors import Aborted, Rejected
+from ._remote import Call, Remote
+
+E = TypeVar("E", bound=Entity)
+T = TypeVar("T")
+
+_LOCAL_GATEWAY = "http://127.0.0.1:7400"
+
+
+class Problem(msgspec.Struct, frozen=True):
+    code: str
+    message: str
+
+
+class Reply(msgspec.Struct, frozen=True):
+    """A request's final reply."""
+
+    id: str
+    outcome: Literal["committed", "aborted"]
+    #: Its place in the serial order.
+    position: tuple[int, ...]
+    result: Any = None
+    error: Problem | None = None
+
+
+class _Undecoded(msgspec.Struct):
+    id: str
+    outcome: str
+    result: msgspec.Raw = msgspec.Raw()
+    error: Problem | None = None
+
+
+_read_undecoded = msgspec.json.Decoder(_Undecoded).decode
+_read_reply: Callable[[str], Reply | None] = msgspec.json.Decoder(Reply | None).decode
+_read_status = msgspec.json.Decoder(dict[str, Any]).decode
+
+
+def _send(connection: Connection, call: Call, id: str | None) -> Future[Any]:
+    def read(text: str) -> Any:
+        reply = _read_undecoded(text)
+        if reply.error:
+            kind = Aborted if reply.outcome == "aborted" else Rejected
+            raise kind(reply.error.code, reply.error.message, reply.id)
+        return call.decode_result(bytes(reply.result))
+
+    entity, key, function, arguments, _ = call
+    return connection.ask(read, connection.native.call, entity, key, function, arguments, id)
+
+
+class Client:
+    """A blocking client. Threads may share one, and their calls then share batches.
+
+    It tries a call for `timeout` seconds, before it raises `OutcomeUnknown`.
+    """
+
+    def __init__(
+        self,
+        gateways: str | Sequence[str] = _LOCAL_GATEWAY,
+        *,
+        token: str | None = None,
+        timeout: float = 30,
+    ) -> None:
+        self._connection = Connection(gateways, token, timeout)
+
+    @overload
+    def entity(self, entity: type[E], key: str, *, id: str | None = None) -> E: ...
+    @overload
+    def entity(self, entity: str, key: str, *, id: str | None = None) -> Any: ...
+    def entity(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
+        """A reference whose methods return results, or raise a `CallError`.
+
+        Each call gets a new request ID. Give an `id` where the caller itself may be run again.
+        """
+        return Remote(entity, key, lambda call: _send(self._connection, call, id).result())
+
+    def queue(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
+        """Like `entity`, but its methods return a `concurrent.futures.Future` at once."""
+        return Remote(entity, key, lambda call: _send(self._connection, call, id))
+
+    def request(self, id: str) -> Reply | None:
+        """The final reply to a request, or `None` if none with this ID has been run so far."""
+        return self._connection.ask(_read_reply, self._connection.native.request, id).result()
+
+    def status(self) -> dict[str, Any]:
+        """The body of `/v1/status`."""
+        return self._connection.ask(_read_status, self._connection.native.status).result()
+
+    def close(self) -> None:
+        """Waits for the calls that are under way."""
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *error: object) -> None:
+        self.close()
+
+
+class AsyncClient:
+    """`Client` for asyncio. Calls that are awaited together share batches."""
+
+    def __init__(
+        self,
+        gateways: str | Sequence[str] = _LOCAL_GATEWAY,
+        *,
+        token: str | None = None,
+        timeout: float = 30,
+    ) -> None:
+        self._connection = Connection(gateways, token, timeout)
+        # Waiting here keeps the connection from ever blocking the event loop.
+        self._room = asyncio.Semaphore(OPEN_QUESTIONS)
+
+    def entity(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
+        """A reference whose methods are awaited. A call that is cancelled may still take effect."""
+        return Remote(entity, key, lambda call: self._ask(_send, self._connection, call, id))
+
+    async def request(self, id: str) -> Reply | None:
+        connection = self._connection
+        return await self._ask(lambda: connection.ask(_read_reply, connection.native.request, id))
+
+    async def status(self) -> dict[str, Any]:
+        connection = self._connection
+        return await self._ask(lambda: connection.ask(_read_status, connection.native.status))
+
+    async def close(self) -> None:
+        await asyncio.to_thread(self._connection.close)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *error: object) -> None:
+        await self.close()
+
+    async def _ask(self, start: Callable[..., Future[T]], *args: Any) -> T:
+        await self._room.acquire()
+        try:
+            answer = asyncio.wrap_future(start(*args))
+        except BaseException:
+            self._room.release()
+            raise
+        # A question takes up room until it is answered, even if its task is cancelled first.
+        answer.add_done_callback(lambda _: self._room.release())
+        return await asyncio.shield(answer)

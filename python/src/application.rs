@@ -1,0 +1,142 @@
+//! A set of Python functions, in the form that the engine runs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use epochwright_engine::{Description, FunctionId, Invocation, Json, Scope, Stop};
+use parking_lot::Mutex;
+use pyo3::exceptions::{PyMemoryError, PyValueError};
+use pyo3::prelude::*;
+
+use crate::field::Fields;
+use crate::frame::Frame;
+use crate::function::Function;
+use crate::interpreter::attach;
+
+/// The least time between two tracebacks of one function.
+const REPORT_GAP: Duration = Duration::from_secs(1);
+
+#[pyclass(frozen, module = "epochwright._native")]
+pub(crate) struct Application(pub(crate) Arc<Functions>);
+
+pub(crate) struct Functions {
+    version: String,
+    description: Description,
+    /// These three are indexed by function ID.
+    identities: Vec<epochwright_engine::Function>,
+    functions: Vec<Py<Function>>,
+    last_reports: Vec<Mutex<Option<Instant>>>,
+    /// By the address of the function's object.
+    ids: BTreeMap<usize, FunctionId>,
+    /// From an exception to its abort's code and message, and whether it is a mistake.
+    explain: Py<PyAny>,
+    /// Logs an exception with its traceback.
+    report: Py<PyAny>,
+}
+
+#[pymethods]
+impl Application {
+    #[new]
+    fn new(
+        version: String,
+        functions: Vec<Py<Function>>,
+        description: &[u8],
+        explain: Py<PyAny>,
+        report: Py<PyAny>,
+    ) -> PyResult<Self> {
+        let Ok(count) = u16::try_from(functions.len()) else {
+            return Err(PyValueError::new_err("the limit is 65,535 functions"));
+        };
+        let addresses = functions.iter().map(|function| function.as_ptr().addr());
+        Ok(Self(Arc::new(Functions {
+            version,
+            description: serde_json::from_slice(description)
+                .map_err(|error| PyValueError::new_err(error.to_string()))?,
+            identities: functions.iter().map(|function| function.get().identity.clone()).collect(),
+            last_reports: functions.iter().map(|_| Mutex::default()).collect(),
+            ids: addresses.zip((0..count).map(FunctionId)).collect(),
+            functions,
+            explain,
+            report,
+        })))
+    }
+}
+
+impl Functions {
+    pub(crate) fn id_of(&self, function: &Bound<'_, Function>) -> Result<FunctionId, Stop> {
+        self.ids.get(&function.as_ptr().addr()).copied().ok_or_else(|| {
+            let entity = &function.get().identity.entity;
+            let message =
+                format!("give the Kit `{entity}` too, or import it at the top of the app");
+            Stop::abort("unlisted_entity", message)
+        })
+    }
+
+    fn abort_for(&self, py: Python<'_>, function: usize, error: PyErr) -> Stop {
+        let Self { identities, explain, report, .. } = self;
+        let (entity, name) = (&identities[function].entity, &identities[function].name);
+        if error.is_instance_of::<PyMemoryError>(py) {
+            // A replay might have enough memory, so this must not become the call's outcome.
+            eprintln!("{entity}.{name} ran out of memory");
+            std::process::abort();
+        }
+        let error = error.into_value(py);
+        let explained = explain.call1(py, (&error,)).and_then(|answer| answer.extract(py));
+        let (code, message, is_mistake): (String, String, bool) =
+            explained.unwrap_or_else(|_| ("exception".into(), "it has no text".into(), true));
+        if is_mistake && self.is_report_due(function) {
+            // A log that cannot be written to is no reason to change the outcome.
+            let _ = report.call1(py, (format!("{entity}.{name}"), error));
+        }
+        Stop::abort(code, message)
+    }
+
+    fn is_report_due(&self, function: usize) -> bool {
+        let mut last = self.last_reports[function].lock();
+        let due = last.is_none_or(|last| last.elapsed() > REPORT_GAP);
+        if due {
+            *last = Some(Instant::now());
+        }
+        due
+    }
+}
+
+impl epochwright_engine::Application for Functions {
+    fn version(&self) -> &str {
+        &self.version
+    }
+
+    fn functions(&self) -> &[epochwright_engine::Function] {
+        &self.identities
+    }
+
+    fn describe(&self) -> Description {
+        self.description.clone()
+    }
+
+    fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {
+        let function = self.functions[usize::from(function.0)].get();
+        attach(|py| function.parse(py, arguments).map(drop))
+    }
+
+    fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
+        let index = usize::from(invocation.function.0);
+        let function = self.functions[index].get();
+        attach(|py| {
+            let mut frame = Frame {
+                functions: self,
+                entity: &function.instance,
+                key: invocation.key,
+                scope,
+                fields: Fields::default(),
+                stop: None,
+            };
+            let returned = frame.enter(|| function.run(py, invocation));
+            match frame.stop {
+                Some(stop) => Err(stop),
+                None => returned.map_err(|error| self.abort_for(py, index, error)),
+            }
+        })
+    }
+}

@@ -1,0 +1,110 @@
+//! The Rust client, for `epochwright.client`.
+//!
+//! Its thread never enters the interpreter. Answers wait in a queue, which one Python thread
+//! empties, many at a time. The Python side bounds how many questions are open.
+
+use std::time::Duration;
+
+use epochwright::client::{Call, Client, Error, Options};
+use parking_lot::Mutex;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use serde::Serialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::mpsc;
+
+/// A question's ticket, whether it succeeded, and the JSON of its answer or of its failure.
+type Answer = (u64, bool, String);
+
+#[pyclass(frozen, module = "epochwright._native")]
+pub(crate) struct Connection {
+    runtime: Runtime,
+    client: Client,
+    /// `None` once closed. The queue ends when the open questions have dropped their clones too.
+    sender: Mutex<Option<mpsc::UnboundedSender<Answer>>>,
+    answers: Mutex<mpsc::UnboundedReceiver<Answer>>,
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(gateways: Vec<String>, token: Option<String>, timeout: Duration) -> PyResult<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let client = {
+            let _inside = runtime.enter();
+            Client::with_options(gateways, Options { token, timeout }).map_err(misuse)?
+        };
+        let (sender, answers) = mpsc::unbounded_channel();
+        Ok(Self { runtime, client, sender: Mutex::new(Some(sender)), answers: answers.into() })
+    }
+
+    fn call(
+        &self,
+        ticket: u64,
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: &[u8],
+        id: Option<String>,
+    ) -> PyResult<()> {
+        let arguments: &RawValue = serde_json::from_slice(arguments).map_err(misuse)?;
+        let call = Call::new(entity, key, function, &arguments).map_err(misuse)?;
+        let (client, call) = (self.client.clone(), id.into_iter().fold(call, Call::with_id));
+        self.ask(ticket, async move { client.send(call).await })
+    }
+
+    fn request(&self, ticket: u64, id: String) -> PyResult<()> {
+        let client = self.client.clone();
+        self.ask(ticket, async move { client.request(&id).await })
+    }
+
+    fn status(&self, ticket: u64) -> PyResult<()> {
+        let client = self.client.clone();
+        self.ask(ticket, async move { client.status().await })
+    }
+
+    /// Waits for some answers. There are none once it is closed and every question is answered.
+    fn answers(&self, py: Python<'_>) -> Vec<Answer> {
+        let mut answers = Vec::new();
+        py.detach(|| self.answers.lock().blocking_recv_many(&mut answers, usize::MAX));
+        answers
+    }
+
+    fn close(&self) {
+        self.sender.lock().take();
+    }
+}
+
+impl Connection {
+    fn ask<T: Serialize>(
+        &self,
+        ticket: u64,
+        question: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> PyResult<()> {
+        let sender = self.sender.lock().clone().ok_or_else(|| misuse("the client is closed"))?;
+        self.runtime.spawn(async move {
+            sender.send(match question.await {
+                Ok(answer) => (ticket, true, serde_json::to_string(&answer).expect("it was JSON")),
+                Err(error) => (ticket, false, failure(&error).to_string()),
+            })
+        });
+        Ok(())
+    }
+}
+
+fn failure(error: &Error) -> Value {
+    match error {
+        Error::Rejected(problem) => json!(problem),
+        Error::Usage(message) => json!({"code": "bad_request", "message": message}),
+        Error::Unknown { id, .. } => {
+            json!({"code": "unknown", "message": error.to_string(), "id": id})
+        }
+        _ => json!({"code": "unavailable", "message": error.to_string()}),
+    }
+}
+
+fn misuse(problem: impl ToString) -> PyErr {
+    PyValueError::new_err(problem.to_string())
+}

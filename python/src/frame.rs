@@ -1,0 +1,122 @@
+//! The invocation that is running on this thread, and what Python may ask of it.
+
+use std::cell::Cell;
+use std::ptr::NonNull;
+
+use epochwright_engine::{FunctionId, Invocation, Json, Scope, Stop};
+use pyo3::create_exception;
+use pyo3::exceptions::{PyBaseException, PyRuntimeError};
+use pyo3::prelude::*;
+
+use crate::application::Functions;
+use crate::field::Fields;
+
+create_exception!(epochwright, Pending, PyBaseException, "Ends a run that will be made again.");
+create_exception!(epochwright, Aborting, PyBaseException, "Ends a run whose transaction aborts.");
+
+pub(crate) struct Frame<'a> {
+    pub(crate) functions: &'a Functions,
+    /// The object that the function has as `self`.
+    pub(crate) entity: &'a Py<PyAny>,
+    pub(crate) key: &'a str,
+    pub(crate) scope: &'a mut dyn Scope,
+    pub(crate) fields: Fields,
+    /// The first, which is the one that counts.
+    pub(crate) stop: Option<Stop>,
+}
+
+#[derive(Clone, Copy)]
+enum Running {
+    Nothing,
+    Frame(NonNull<Frame<'static>>),
+    /// The frame is in use further up the stack.
+    Lent,
+}
+
+thread_local! {
+    static RUNNING: Cell<Running> = const { Cell::new(Running::Nothing) };
+}
+
+/// Puts back what was running before, on return and on unwinding alike.
+struct Restore(Running);
+
+impl Drop for Restore {
+    fn drop(&mut self) {
+        RUNNING.set(self.0);
+    }
+}
+
+impl Frame<'_> {
+    /// Makes this the running frame until `run` ends.
+    pub(crate) fn enter<T>(&mut self, run: impl FnOnce() -> T) -> T {
+        let _outer = Restore(RUNNING.replace(Running::Frame(NonNull::from(self).cast())));
+        run()
+    }
+
+    /// Lends out the running frame. A stop is kept, and raised to unwind the function.
+    #[allow(unsafe_code)]
+    pub(crate) fn with<T>(
+        use_frame: impl FnOnce(&mut Frame<'_>) -> Result<T, Stop>,
+    ) -> PyResult<T> {
+        let taken = Restore(RUNNING.replace(Running::Lent));
+        let Running::Frame(mut frame) = taken.0 else {
+            return Err(PyRuntimeError::new_err(
+                "only a running function can use an entity directly; elsewhere, go through a \
+                 Client or a test Kit, as in `kit.entity(Wallet, key)`",
+            ));
+        };
+        // SAFETY: the pointer is there only while `enter` is on this thread's stack, holding the
+        // frame's exclusive borrow. It is taken out while in use, so this reference is the only
+        // one. `use_frame` must accept any lifetime, so it can neither keep a part of the frame
+        // nor put something shorter-lived into it.
+        let frame = unsafe { frame.as_mut() };
+        use_frame(frame).map_err(|stop| {
+            let error = match &stop {
+                Stop::Pending => Pending::new_err(()),
+                Stop::Abort(abort) => Aborting::new_err(abort.code.clone()),
+            };
+            frame.stop.get_or_insert(stop);
+            error
+        })
+    }
+
+    pub(crate) fn call(
+        &mut self,
+        py: Python<'_>,
+        function: FunctionId,
+        key: &str,
+        arguments: &[u8],
+        result_used: bool,
+    ) -> Result<Json, Stop> {
+        if let Some(abort @ Stop::Abort(_)) = &self.stop {
+            return Err(abort.clone());
+        }
+        self.fields.save(py, self.scope)?;
+        let revision = self.scope.revision();
+        let result = self.scope.call(Invocation { function, key, arguments, result_used })?;
+        if self.scope.revision() != revision {
+            self.fields.expire(py, self.scope)?;
+        }
+        Ok(result)
+    }
+}
+
+#[pyfunction]
+pub(crate) fn is_running() -> bool {
+    !matches!(RUNNING.get(), Running::Nothing)
+}
+
+#[pyfunction]
+pub(crate) fn key() -> PyResult<String> {
+    Frame::with(|frame| Ok(frame.key.to_owned()))
+}
+
+#[pyfunction]
+pub(crate) fn now() -> PyResult<u64> {
+    Frame::with(|frame| Ok(frame.scope.now()))
+}
+
+#[pyfunction]
+pub(crate) fn random() -> PyResult<u64> {
+    Frame::with(|frame| Ok(frame.scope.random()))
+}

@@ -1,0 +1,104 @@
+//! One function: the way in from the engine, and the way out to it.
+
+use epochwright_engine::{Invocation, Json, Stop};
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyTuple};
+
+use crate::frame::Frame;
+
+#[pyclass(frozen, module = "epochwright._native")]
+pub(crate) struct Function {
+    pub(crate) identity: epochwright_engine::Function,
+    /// What the method gets as `self`.
+    pub(crate) instance: Py<PyAny>,
+    /// Bound to `instance`.
+    method: Py<PyAny>,
+    /// From JSON to a struct, and from that to a tuple.
+    decode_arguments: Py<PyAny>,
+    unpack_arguments: Py<PyAny>,
+    encode_result: Py<PyAny>,
+    decode_result: Py<PyAny>,
+}
+
+#[pymethods]
+impl Function {
+    #[new]
+    #[pyo3(signature = (*, entity, name, internal, instance, method, decode_arguments,
+                        unpack_arguments, encode_result, decode_result))]
+    #[allow(clippy::too_many_arguments)]
+    fn new(
+        entity: String,
+        name: String,
+        internal: bool,
+        instance: Py<PyAny>,
+        method: Py<PyAny>,
+        decode_arguments: Py<PyAny>,
+        unpack_arguments: Py<PyAny>,
+        encode_result: Py<PyAny>,
+        decode_result: Py<PyAny>,
+    ) -> Self {
+        let identity = epochwright_engine::Function { entity, name, internal };
+        Self {
+            identity,
+            instance,
+            method,
+            decode_arguments,
+            unpack_arguments,
+            encode_result,
+            decode_result,
+        }
+    }
+
+    /// Calls it from the running function. The result is `None` unless it is used.
+    fn call(
+        this: &Bound<'_, Self>,
+        key: &str,
+        arguments: &[u8],
+        result_used: bool,
+    ) -> PyResult<Py<PyAny>> {
+        let (py, function) = (this.py(), this.get());
+        Frame::with(|frame| {
+            let id = frame.functions.id_of(this)?;
+            let json = frame.call(py, id, key, arguments, result_used)?;
+            if !result_used {
+                return Ok(py.None());
+            }
+            function.decode_result.call1(py, (PyBytes::new(py, &json),)).map_err(|error| {
+                let epochwright_engine::Function { entity, name, .. } = &function.identity;
+                let problem = error.value(py);
+                let message = format!("{entity}.{name} did not return what it declares: {problem}");
+                Stop::abort("unreadable_result", message)
+            })
+        })
+    }
+}
+
+impl Function {
+    pub(crate) fn parse<'py>(
+        &self,
+        py: Python<'py>,
+        json: &[u8],
+    ) -> Result<Bound<'py, PyAny>, String> {
+        let parsed = self.decode_arguments.bind(py).call1((PyBytes::new(py, json),));
+        parsed.map_err(|error| error.value(py).to_string())
+    }
+
+    /// Runs the method, inside its frame.
+    pub(crate) fn run(&self, py: Python<'_>, invocation: Invocation<'_>) -> PyResult<Json> {
+        let arguments = match self.parse(py, invocation.arguments) {
+            Ok(arguments) => self.unpack_arguments.bind(py).call1((arguments,))?,
+            Err(problem) => {
+                let epochwright_engine::Function { entity, name, .. } = &self.identity;
+                let message = format!("wrong arguments for {entity}.{name}: {problem}");
+                return Frame::with(|_| Err(Stop::abort("unreadable_arguments", message)));
+            }
+        };
+        let result = self.method.bind(py).call1(arguments.cast::<PyTuple>()?)?;
+        Frame::with(|frame| frame.fields.save(py, frame.scope))?;
+        if !invocation.result_used {
+            return Ok(Json::new());
+        }
+        let json = self.encode_result.bind(py).call1((result,))?;
+        Ok(Json::from_slice(json.cast::<PyBytes>()?.as_bytes()))
+    }
+}

@@ -1,0 +1,72 @@
+//! The Rust test kit's cluster, for `epochwright.testing`.
+
+use epochwright::glue::{Finished, MemoryCluster as Cluster};
+use epochwright::testing::Refusal;
+use epochwright_engine::{Call, Epoch, Function};
+use parking_lot::Mutex;
+use pyo3::exceptions::PyAssertionError;
+use pyo3::prelude::*;
+
+use crate::application::Application;
+
+/// It is locked only while detached, since the thread that holds it may need the interpreter.
+#[pyclass(frozen, module = "epochwright._native")]
+pub(crate) struct MemoryCluster(Mutex<Cluster>);
+
+type Position = (Epoch, i64);
+
+#[derive(IntoPyObject)]
+enum Either<T> {
+    Done(T),
+    /// A code and a message.
+    Refused(String, String),
+}
+
+impl<T> From<Result<T, Refusal>> for Either<T> {
+    fn from(outcome: Result<T, Refusal>) -> Self {
+        outcome.map_or_else(|Refusal { code, message }| Self::Refused(code, message), Self::Done)
+    }
+}
+
+#[pymethods]
+impl MemoryCluster {
+    #[new]
+    fn new(application: &Application, workers: std::num::NonZeroU16) -> Self {
+        Self(Mutex::new(Cluster::new(application.0.clone(), workers.get())))
+    }
+
+    /// Returns the call's ticket, or why it is rejected.
+    fn submit(
+        &self,
+        py: Python<'_>,
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: &[u8],
+    ) -> Either<usize> {
+        py.detach(|| self.0.lock().submit(Call { entity, key, function, arguments })).into()
+    }
+
+    /// Returns the call's position, and its result or its abort.
+    fn finish(&self, py: Python<'_>, ticket: usize) -> PyResult<(Position, Either<Vec<u8>>)> {
+        match py.detach(|| self.0.lock().finish(ticket)) {
+            Ok(Finished { position, outcome }) => {
+                Ok(((position.epoch, position.rank), outcome.into()))
+            }
+            Err(Function { entity, name, .. }) => Err(PyAssertionError::new_err(format!(
+                "{entity}.{name} is not deterministic: two runs on the same state differed. Look \
+                 in it, and in what it calls, for a global variable, a cache, IO or id(). Keep \
+                 what changes in fields."
+            ))),
+        }
+    }
+
+    /// Moves the clock on, and returns the time. Both are in microseconds.
+    fn advance(&self, py: Python<'_>, by: u64) -> u64 {
+        py.detach(|| {
+            let mut cluster = self.0.lock();
+            cluster.time += by;
+            cluster.time
+        })
+    }
+}

@@ -1,0 +1,69 @@
+//! The native half of the Python package: the engine's `Application`, over Python classes.
+//!
+//! Python describes each entity type once, as [`field::Field`]s and [`function::Function`]s with
+//! msgspec codecs. To run a function, the engine's thread makes a [`frame::Frame`] and calls the
+//! plain method. `self` holds nothing: its fields, its key and its calls all go to that frame.
+//!
+//! Invariants:
+//!
+//! - No mutable object outlives a run. A mutable field is decoded afresh for each one, and only
+//!   values that cannot change are shared.
+//! - Changed fields are written before every call, and read again after a call that came back to
+//!   the entity and changed them.
+//! - The first stop is kept in the frame and is the function's outcome, whatever Python catches.
+//!
+//! Left out: the interpreter's lock is no bottleneck to design around, because a worker has one
+//! engine thread.
+
+mod application;
+mod client;
+mod field;
+mod frame;
+mod function;
+mod interpreter;
+mod kit;
+
+use std::ffi::OsString;
+use std::process::ExitCode;
+
+use epochwright_local::Program;
+use pyo3::prelude::*;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs a subcommand, and says whether it succeeded. `interpreter`, given `arguments`, must start
+/// this application again.
+#[pyfunction]
+fn main(
+    py: Python<'_>,
+    application: &application::Application,
+    command_line: Vec<OsString>,
+    interpreter: String,
+    arguments: Vec<String>,
+) -> bool {
+    Program { path: interpreter, arguments }.set_own();
+    let application = application.0.clone();
+    py.detach(|| epochwright_node::main_with(application, command_line)) == ExitCode::SUCCESS
+}
+
+/// Writes to the node's log.
+#[pyfunction]
+fn warn(text: &str) {
+    tracing::warn!(target: "epochwright_python", "{text}");
+}
+
+#[pymodule(gil_used = true)]
+mod _native {
+    #[pymodule_export]
+    use super::{
+        application::Application,
+        client::Connection,
+        field::Field,
+        frame::{Aborting, Pending, is_running, key, now, random},
+        function::Function,
+        interpreter::set_class_attribute,
+        kit::MemoryCluster,
+        main, warn,
+    };
+}

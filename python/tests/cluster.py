@@ -1,0 +1,77 @@
+"""A real cluster under `epochwright up`, for tests."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+COMMAND = str(Path(sys.executable).with_name("epochwright"))
+LARKSPUR = Path(__file__).parent.parent / "examples" / "larkspur.py"
+PATIENCE = 120
+
+
+def run(*words: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([COMMAND, *map(str, words)], capture_output=True, text=True, timeout=300)
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not condition():
+        assert time.monotonic() < deadline, "waited in vain"
+        time.sleep(0.05)
+
+
+class Cluster:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        manifest = json.loads((folder / "cluster.json").read_text())
+        self.gateways: list[str] = manifest["gateways"]
+        self.revived: list[subprocess.Popen[bytes]] = []
+
+    def node(self, name: str) -> Any:
+        manifest = json.loads((self.folder / "cluster.json").read_text())
+        return next(process for process in manifest["processes"] if process["name"] == name)
+
+    def signal(self, name: str, number: signal.Signals) -> None:
+        os.kill(self.node(name)["pid"], number)
+
+    def revive(self, name: str) -> None:
+        """As an operator may: from another folder, and with no environment."""
+        node = subprocess.Popen(self.node(name)["command"], cwd="/", env={})
+        self.revived.append(node)
+        wait_until(lambda: self.node(name)["pid"] == node.pid)
+
+    def logs(self) -> str:
+        return "".join(log.read_text() for log in (self.folder / "logs").iterdir())
+
+
+@contextlib.contextmanager
+def up(app: Path, folder: Path) -> Iterator[Cluster]:
+    options = ["--dir", str(folder), "--port", str(_free_port()), "--workers", "3", "--no-restart"]
+    with subprocess.Popen([COMMAND, "up", str(app), *options]) as supervisor:
+        cluster = None
+        try:
+            wait_until(lambda: (folder / "cluster.json").exists() or supervisor.poll() is not None)
+            yield (cluster := Cluster(folder))
+        finally:
+            supervisor.terminate()
+            supervisor.wait()
+            for node in cluster.revived if cluster else []:
+                node.wait(PATIENCE)
+
+
+def _free_port() -> int:
+    """One below those that the system hands out by itself. `up` finds free ones after it."""
+    while True:
+        port = random.randrange(11_000, 11_900)
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", port))
+            return port

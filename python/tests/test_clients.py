@@ -1,0 +1,84 @@
+"""Both clients against a real cluster."""
+
+import asyncio
+import signal
+from collections.abc import Iterator
+
+import pytest
+
+from cluster import LARKSPUR, Cluster, up
+from epochwright import Aborted, AsyncClient, Client, OutcomeUnknown, Rejected, Unavailable
+from larkspur import Balance, Wallet
+
+NOBODY = "http://127.0.0.1:1"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with up(LARKSPUR, tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+
+
+def test_results_errors_and_lookups(cluster: Cluster) -> None:
+    with Client([NOBODY, *cluster.gateways]) as client:
+        for _ in range(2):
+            assert client.entity(Wallet, "a/é", id="first/1%\t").deposit(5) == Balance(5)
+        assert client.entity("wallet", "a/é").get() == {"balance": 5, "profile_bytes": 0}
+        assert client.entity("wallet", "a/é").set_profile(profile="two\nlines") is None
+        with pytest.raises(Aborted, match="insufficient_funds"):
+            client.entity(Wallet, "a/é", id="second").transfer("bo", 6)
+        with pytest.raises(Rejected, match="id_reused"):
+            client.entity(Wallet, "bo", id="second").deposit(1)
+        with pytest.raises(Rejected, match="bad_request.*amount"):
+            client.entity("wallet", "bo").deposit(amount="five")
+
+        for id in ("", "x" * 129):
+            with pytest.raises(Rejected, match="bad_request"):
+                client.entity(Wallet, "bo", id=id).get()
+        with pytest.raises(Rejected, match="too_large"):
+            client.entity(Wallet, "bo").set_profile("x" * 2**21)
+
+        first, second = client.request("first/1%\t"), client.request("second")
+        assert first and first.result == {"balance": 5}
+        assert second and second.outcome == "aborted" and first.position < second.position
+        assert client.request("never sent") is None
+        assert len(client.status()["workers"]) == 3
+    with pytest.raises(ValueError, match="closed"):
+        client.status()
+
+
+def test_the_async_client(cluster: Cluster) -> None:
+    async def scenario() -> None:
+        async with AsyncClient(cluster.gateways) as client:
+            calls = [client.entity(Wallet, f"async-{n % 100}").deposit(1) for n in range(500)]
+            results = await asyncio.gather(*calls)
+            assert sorted(result.balance for result in results) == sorted([1, 2, 3, 4, 5] * 100)
+            with pytest.raises(Aborted, match="bad_amount"):
+                await client.entity(Wallet, "async", id="async").deposit(0)
+            assert (reply := await client.request("async")) and reply.outcome == "aborted"
+
+    asyncio.run(scenario())
+
+
+def test_giving_up_names_the_request() -> None:
+    with Client(NOBODY, timeout=0.5) as client:
+        with pytest.raises(OutcomeUnknown, match="refused") as unknown:
+            client.entity(Wallet, "ada", id="lost").deposit(1)
+        assert unknown.value.id == "lost"
+        with pytest.raises(Unavailable):
+            client.status()
+
+
+def test_calls_take_effect_once_while_gateways_fail(cluster: Cluster) -> None:
+    keys = [f"once-{n}" for n in range(200)]
+    with Client(cluster.gateways, timeout=120) as client:
+        for name, fault in (("gateway-0", signal.SIGSTOP), ("gateway-1", signal.SIGKILL)):
+            calls = [client.queue(Wallet, key).deposit(1) for key in keys * 5]
+            cluster.signal(name, fault)
+            calls += [client.queue(Wallet, key).deposit(1) for key in keys * 5]
+            for call in calls:
+                call.result()
+            cluster.signal("gateway-0", signal.SIGCONT)
+        reads = [client.queue(Wallet, key).get() for key in keys]
+        assert {read.result().balance for read in reads} == {20}
+    cluster.revive("gateway-1")

@@ -1,0 +1,124 @@
+"""Python applications on real processes, under the load generator's checker."""
+
+import json
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from openapi_spec_validator import validate
+
+from cluster import COMMAND, LARKSPUR, Cluster, run, up, wait_until
+from epochwright import Aborted, Client
+
+SMALL_APP = '''
+from epochwright import Entity
+
+class Probe(Entity):
+    def order(self) -> list[str]:
+        """Shows the order of a set."""
+        return list({str(n) for n in range(30)})
+
+    def divide(self, by: int) -> float:
+        return 1 / by
+
+    def spin(self) -> None:
+        while True:
+            pass
+
+    def hoard(self) -> None:
+        bytearray(2**60)
+'''
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with up(LARKSPUR, tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("workload", ["mixed", "all-buy"])
+def test_larkspur_passes_the_checker(cluster: Cluster, workload: str) -> None:
+    bench = run("bench", workload, "--dir", cluster.folder, "--rate", 300, "--duration", "2s")
+    assert bench.returncode == 0, bench.stderr
+    assert json.loads(bench.stdout)["committed"]["count"] > 0
+
+
+@pytest.mark.slow
+def test_larkspur_passes_the_checker_while_workers_fail(tmp_path: Path) -> None:
+    with up(LARKSPUR, tmp_path) as cluster, Client(cluster.gateways) as client:
+
+        def workers() -> set[str]:
+            return {worker["name"] for worker in client.status()["workers"]}
+
+        load = ["bench", "mixed", "--dir", str(tmp_path), "--rate", "300", "--duration", "15s"]
+        with subprocess.Popen([COMMAND, *load], stdout=subprocess.PIPE) as bench:
+            time.sleep(4)
+            cluster.signal("worker-0", signal.SIGKILL)
+            wait_until(lambda: "worker-0" not in workers())
+            cluster.revive("worker-0")
+            cluster.signal("worker-1", signal.SIGSTOP)
+            wait_until(lambda: "worker-1" not in workers())
+            cluster.signal("worker-1", signal.SIGCONT)
+            report = json.loads(bench.communicate()[0])
+        assert bench.returncode == 0 and report["committed"]["count"] > 0
+        wait_until(lambda: len(workers()) == 3)
+
+
+def test_workers_share_a_hash_order_and_log_tracebacks(tmp_path: Path) -> None:
+    (app := tmp_path / "small.py").write_text(SMALL_APP)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
+        orders = {tuple(client.entity("probe", str(key)).order()) for key in range(30)}
+        assert len(orders) == 1
+
+        with pytest.raises(Aborted, match="exception: ZeroDivisionError"):
+            client.entity("probe", "a").divide(by=0)
+        assert 'small.py", line 10, in divide' in cluster.logs()
+
+        worker = cluster.node("worker-0")
+        command_line = Path(f"/proc/{worker['pid']}/cmdline").read_text().split("\0")[:-1]
+        assert command_line == worker["command"]
+
+
+@pytest.mark.slow
+def test_a_function_that_stops_its_worker_is_set_aside(tmp_path: Path) -> None:
+    (app := tmp_path / "small.py").write_text(SMALL_APP)
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=120) as client:
+        probe = client.entity("probe", "a")
+        for offender in (probe.spin, probe.hoard):
+            with pytest.raises(Aborted):
+                offender()
+            assert probe.divide(by=2) == 0.5
+
+
+def test_the_version_follows_code_and_ignores_prose(tmp_path: Path) -> None:
+    def version(app: str, helper: str) -> str:
+        (tmp_path / "small.py").write_text("import helper\n" + app)
+        (tmp_path / "helper.py").write_text(helper)
+        printed = run("version", tmp_path / "small.py")
+        assert printed.returncode == 0, printed.stderr
+        return printed.stdout
+
+    plain = version(SMALL_APP, "x = 1")
+    assert plain == version(SMALL_APP.replace("Shows", "Reveals"), "x = 1  # one")
+    assert plain != version(SMALL_APP.replace("1 / by", "10 / by"), "x = 1")
+    assert plain != version(SMALL_APP, "x = 22")
+
+
+def test_the_command_says_what_is_missing() -> None:
+    assert "epochwright up app.py" in run("up").stderr
+    assert "no file" in run("up", "missing.py").stderr
+
+
+def test_the_openapi_document_is_valid() -> None:
+    document = json.loads(run("openapi", LARKSPUR).stdout)
+    validate(document)
+    assert "/v1/call/wallet/{key}/debit" not in document["paths"]
+    transfer = document["paths"]["/v1/call/wallet/{key}/transfer"]["post"]
+    assert transfer["summary"].startswith("Moves money")
+    arguments = transfer["requestBody"]["content"]["application/json"]["schema"]
+    assert arguments["properties"] == {"to": {"type": "string"}, "amount": {"type": "integer"}}
+    assert "schemas/Balance" in json.dumps(transfer["responses"]["200"])
+    assert document["components"]["schemas"]["Balance"]["required"] == ["balance"]

@@ -1,0 +1,69 @@
+"""What would make a replay differ is refused, with the name of its replacement."""
+
+import contextlib
+import itertools
+import logging
+import os
+import random
+import secrets
+import time
+import uuid
+from datetime import UTC, date, datetime
+from random import choice
+from time import time_ns
+
+import pytest
+
+from epochwright import Aborted, Entity
+from epochwright.testing import Kit
+
+AMBIENT = {
+    "time.time()": "self.now()",
+    "time_ns()": "self.now()",
+    "time.monotonic()": "self.now()",
+    "time.gmtime()": "self.now()",
+    "time.strftime('%Y')": "self.now()",
+    "datetime.now(UTC)": "self.now()",
+    "datetime.today()": "self.now()",
+    "date.today()": "self.now()",
+    "random.randint(1, 6)": "self.random.randint()",
+    "choice('ab')": "self.random.choice()",
+    "random.Random()": "self.random",
+    "os.urandom(4)": "self.random.randbytes()",
+    "secrets.token_hex()": "self.random.randbytes()",
+    "uuid.uuid4()": "self.random.getrandbits(128)",
+}
+USED_BY_EVAL = (os, random, secrets, time, uuid, UTC, date, datetime)
+counter = itertools.count()
+
+
+class Oracle(Entity):
+    def evaluate(self, expression: str) -> None:
+        with contextlib.suppress(Exception):
+            eval(expression)
+
+    def harmless(self) -> tuple[int, int, datetime]:
+        logging.getLogger(__name__).warning("a log record has a time")
+        return time.gmtime(0).tm_year, random.Random(7).randrange(1), self.now()
+
+    def count(self) -> int:
+        return next(counter)
+
+
+@pytest.mark.parametrize("expression", AMBIENT)
+def test_an_ambient_source_aborts_inside_a_function_only(expression: str) -> None:
+    with pytest.raises(Aborted, match="not_deterministic") as aborted:
+        Kit(Oracle).entity(Oracle, "a").evaluate(expression)
+    assert AMBIENT[expression] in aborted.value.message
+    eval(expression)
+
+
+def test_deterministic_uses_are_allowed() -> None:
+    kit = Kit(Oracle)
+    assert kit.entity(Oracle, "a").harmless() == (1970, 0, kit.now())
+    assert type(datetime.now()) is datetime and time_ns() > 0 and choice("a") == "a"
+
+
+def test_the_kit_catches_a_global_variable() -> None:
+    with pytest.raises(AssertionError, match="oracle.count is not deterministic"):
+        Kit(Oracle).entity(Oracle, "a").count()

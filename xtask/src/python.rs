@@ -1,0 +1,34 @@
+//! The Python package's checks, on the package as pip installs it.
+
+use std::process::Command;
+
+use anyhow::Context;
+
+use crate::run;
+
+pub(crate) fn test(quick: bool) -> anyhow::Result<()> {
+    let venv = std::path::absolute(".venv")?;
+    if !venv.join("bin/pip").exists() {
+        run(Command::new("python3").args(["-m", "venv"]).arg(&venv))
+            .context("the Python package needs Python 3.11 or later, with its `venv` module")?;
+    }
+    let tool = |line: &[&str]| {
+        run(Command::new(venv.join("bin").join(line[0])).args(&line[1..]).current_dir("python"))
+    };
+    // The same profile as the Rust tests, so that most of their build serves again.
+    let profile = "build-args=--profile=dev --locked";
+    tool(&["pip", "install", "--quiet", ".[dev]", "--config-settings", profile])?;
+    tool(&["ruff", "format", "--check"])?;
+    tool(&["ruff", "check"])?;
+    tool(&["mypy"])?;
+    if quick {
+        return tool(&["pytest", "-m", "not slow"]);
+    }
+    tool(&["pytest"])?;
+
+    let path = format!("{}/bin:{}", venv.display(), std::env::var("PATH")?);
+    run(Command::new("cargo")
+        .args(["test", "--workspace", "--locked", "--test", "cluster"])
+        .env("LARKSPUR_PROGRAM", std::path::absolute("python/examples/larkspur.py")?)
+        .env("PATH", path))
+}
