@@ -23,11 +23,13 @@ const TRADERS: u64 = 10_000;
 /// Entity, key, function and arguments.
 type Line = (&'static str, String, &'static str, String);
 
+type MakeCall = dyn Fn(u64, &mut Dice) -> Line;
+
 struct Workload {
     name: &'static str,
     setup: Vec<Line>,
     /// Makes the n-th call.
-    call: Box<dyn Fn(u64, &mut Dice) -> Line>,
+    call: Box<MakeCall>,
 }
 
 fn workloads(calls: u64) -> Vec<Workload> {
