@@ -189,7 +189,7 @@ fn a_panic_aborts_its_own_transaction_only() {
 #[test]
 fn a_call_to_an_impossible_key_aborts() {
     let kit = kit();
-    for key in [String::new(), "k".repeat(1025)] {
+    for key in [String::new(), "k".repeat(8 * 1024 + 1)] {
         assert!(kit.entity::<TallySheet>("a").add_to_all(&["b".into(), key]).is_err());
     }
     assert_eq!(count(&kit, "b"), 0);
