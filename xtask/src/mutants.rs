@@ -88,6 +88,18 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/admission.rs", "door.recalls.end_clearance(id);", "")],
     },
     Mutant {
+        bug: "a write that repeats a value still in the store counts in the digest",
+        edits: &[("engine/src/row.rs", "summary != old.large(field).map(Large::summary)", "true")],
+    },
+    Mutant {
+        bug: "a stale directory's value is taken on trust",
+        edits: &[("engine/src/large.rs", "(Summary::of(value) == self.summary)", "true")],
+    },
+    Mutant {
+        bug: "a stale directory is never read again",
+        edits: &[("snapshot/src/values.rs", "if !error.is_transient()", "if false")],
+    },
+    Mutant {
         bug: "a failed append is never repeated",
         edits: &[("cluster/src/worker/scribe.rs", "if attempt == self.attempt", "if false")],
     },

@@ -77,7 +77,7 @@ pub struct Invocation<'a> {
 pub trait Scope {
     /// A field of the running entity, or `None` if it was never written.
     ///
-    /// Fails with [`Stop::Pending`] if the field is large and still on another worker.
+    /// Fails with [`Stop::Pending`] if the field is large and still on another worker or in the store.
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop>;
 
     /// Keeps the decoded form of a large field as it is now, to be offered by later reads.

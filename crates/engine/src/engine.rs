@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::admission::{self, Door, Requests};
 use crate::closing::{self, Ending};
-use crate::commit::{Commit, Footprints};
+use crate::commit::{self, Commit, Footprints};
 use crate::plan::Directions;
 use crate::post::Post;
 use crate::recall::Recalls;
@@ -12,7 +12,7 @@ use crate::run::{Rations, Runner};
 use crate::state::State;
 use crate::transaction::Identity;
 use crate::{
-    Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
+    Absent, Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
     PartitionId, Placement, Progress, Recall, Retention, Tally, WorkerIndex,
 };
 
@@ -130,6 +130,25 @@ impl Engine {
         };
         self.running = Some((Phase::Distributing, running));
         post.finish()
+    }
+
+    /// The large values that partitions were restored without, and still want.
+    pub fn absent(&mut self) -> impl Iterator<Item = (PartitionId, Absent)> {
+        self.state.partitions_mut().flat_map(|partition| {
+            let id = partition.id();
+            partition.absent().map(move |absent| (id, absent))
+        })
+    }
+
+    /// Those of them that the next step needs. A new epoch does without, and carries the
+    /// transactions that read them. In a replay they must arrive before the step is taken.
+    pub fn lacks(&self, inbox: &Inbox) -> Vec<(PartitionId, Absent)> {
+        let Some((Phase::Committing(..), _)) = self.running else { return Vec::new() };
+        let lacking = commit::large_fetches(&inbox.parcels).flat_map(|key| {
+            let partition = self.state.partition(key.hash());
+            partition.absent_from(&key).into_iter().map(|absent| (partition.id(), absent))
+        });
+        lacking.collect()
     }
 
     pub fn step(&mut self, inbox: Inbox) -> Progress {

@@ -8,6 +8,7 @@ mod commit;
 mod description;
 mod engine;
 mod key;
+mod large;
 mod lockstep;
 mod monitor;
 mod placement;
@@ -31,6 +32,7 @@ pub use application::{
 pub use changes::Changes;
 pub use description::{Description, Signature};
 pub use engine::Engine;
+pub use large::{Absent, Found};
 pub use lockstep::{Input, Lockstep};
 pub use monitor::{Monitor, RequestHash, Ruling, Running, Unmonitored};
 pub use placement::{PartitionId, Placement, WorkerIndex};

@@ -7,16 +7,17 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::FieldId;
+use crate::large::{Large, Summary};
 
 /// A longer value is kept beside the row and shared between its copies.
 const SMALL_BYTES: usize = u8::MAX as usize;
 /// A small field's ID and length.
 const HEADER_BYTES: usize = 5;
 
-/// In order of field. A value is `None` in a copy that was sent without it.
-pub(crate) type LargeFields = Vec<(FieldId, Option<Arc<[u8]>>)>;
+/// In order of field.
+pub(crate) type LargeFields = Vec<(FieldId, Large)>;
 
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq)]
 pub(crate) struct Row {
     /// ID, length and value of each small field, in order of field.
     pub(crate) small: SmallVec<[u8; 80]>,
@@ -34,7 +35,7 @@ pub(crate) enum Value<'a> {
     Unwritten,
     Small(&'a [u8]),
     Large(&'a Arc<[u8]>),
-    /// Large, and left with the entity's owner.
+    /// Large, and left with the entity's owner or still in the store.
     Elsewhere,
 }
 
@@ -44,10 +45,9 @@ impl Row {
         if !place.is_empty() {
             return Value::Small(&self.small[place.start + HEADER_BYTES..place.end]);
         }
-        match self.large_fields().iter().find(|(id, _)| *id == field) {
+        match self.large(field) {
             None => Value::Unwritten,
-            Some((_, Some(value))) => Value::Large(value),
-            Some((_, None)) => Value::Elsewhere,
+            Some(large) => large.value().map_or(Value::Elsewhere, Value::Large),
         }
     }
 
@@ -64,70 +64,73 @@ impl Row {
             self.small.extend_from_slice(value);
             self.set_large(field, None);
         } else {
-            self.set_large(field, Some(value.into()));
+            self.set_large(field, Some(Large::Here(value.into())));
         }
         self.small.extend_from_slice(&rest);
     }
 
     /// Adds, replaces or removes a large field.
-    pub(crate) fn set_large(&mut self, field: FieldId, value: Option<Arc<[u8]>>) {
-        let found = self.large_fields().binary_search_by_key(&field, |(id, _)| *id);
-        if found.is_err() && value.is_none() {
-            return;
-        }
+    pub(crate) fn set_large(&mut self, field: FieldId, value: Option<Large>) {
+        let place = match self.large_fields().binary_search_by_key(&field, |(id, _)| *id) {
+            Ok(at) => at..at + 1,
+            Err(_) if value.is_none() => return,
+            Err(at) => at..at,
+        };
         let fields = Arc::make_mut(self.large.get_or_insert_default());
-        match (found, value) {
-            (Ok(at), None) => drop(fields.remove(at)),
-            (Ok(at), value) => fields[at].1 = value,
-            (Err(at), value) => fields.insert(at, (field, value)),
-        }
+        fields.reserve_exact(1 - place.len());
+        fields.splice(place, value.map(|value| (field, value)));
         if fields.is_empty() {
             self.large = None;
         }
     }
 
-    pub(crate) fn large_fields(&self) -> &[(FieldId, Option<Arc<[u8]>>)] {
+    pub(crate) fn large_fields(&self) -> &[(FieldId, Large)] {
         self.large.as_deref().map_or(&[], Vec::as_slice)
     }
 
-    /// The large fields that differ from `old`'s, with `None` for those that are no longer large.
+    pub(crate) fn large(&self, field: FieldId) -> Option<&Large> {
+        self.large_fields().iter().find(|(id, _)| *id == field).map(|(_, large)| large)
+    }
+
+    /// The large fields that may differ from `old`'s, with `None` for those that are no longer large.
     pub(crate) fn large_changes<'a>(
         &'a self,
         old: &'a Self,
-    ) -> impl Iterator<Item = (FieldId, Option<&'a Arc<[u8]>>)> {
-        let same = |new: &Arc<[u8]>, old| match old {
-            Value::Large(old) => Arc::ptr_eq(new, old) || new == old,
-            _ => false,
-        };
-        let written = self.large_fields().iter().filter_map(move |(field, value)| {
-            value.as_ref().filter(|new| !same(new, old.get(*field))).map(|new| (*field, Some(new)))
-        });
-        let removed = (old.large_fields().iter())
-            .filter(|(field, _)| self.large_fields().iter().all(|(id, _)| id != field));
-        written.chain(removed.map(|(field, _)| (*field, None)))
+    ) -> impl Iterator<Item = (FieldId, Option<&'a Large>)> {
+        let written = self.large_fields().iter().filter(|(id, new)| old.large(*id) != Some(new));
+        let removed = old.large_fields().iter().filter(|(id, _)| self.large(*id).is_none());
+        written.map(|(id, new)| (*id, Some(new))).chain(removed.map(|(id, _)| (*id, None)))
     }
 
-    /// A hash of the change from `old`, which does not read large fields that stayed the same.
+    /// A hash of the change from `old`, or zero for none. It does not read the large fields that
+    /// were not written, nor depend on which of `old`'s have come from the store.
     pub(crate) fn digest(&self, old: &Self, seed: u64) -> u64 {
-        self.large_changes(old).fold(xxh3_64_with_seed(&self.small, seed), |seed, (field, new)| {
-            xxh3_64_with_seed(new.map_or(&[], |new| new), seed ^ u64::from(field.0))
-        })
+        let mut digest = (self.small != old.small).then(|| xxh3_64_with_seed(&self.small, seed));
+        for (field, new) in self.large_changes(old) {
+            let summary = new.map(Large::summary);
+            if summary != old.large(field).map(Large::summary) {
+                let seed = digest.unwrap_or(seed) ^ u64::from(field.0);
+                let summary = summary.map(Summary::encode).unwrap_or_default();
+                digest = Some(xxh3_64_with_seed(&summary, seed));
+            }
+        }
+        digest.unwrap_or(0)
     }
 
     /// Leaves out the large values that it shares with `known`.
     pub(crate) fn pack(&self, known: &Self) -> PackedRow<'_> {
         let large = self.large_fields().iter().map(|(field, value)| {
             let is_new = |value: &&Arc<[u8]>| !matches!(known.get(*field), Value::Large(old) if Arc::ptr_eq(old, value));
-            (*field, value.as_ref().filter(is_new).map(|value| serde_bytes::Bytes::new(value)))
+            (*field, value.value().filter(is_new).map(|value| serde_bytes::Bytes::new(value)))
         });
         PackedRow { small: &self.small, large: large.collect() }
     }
 
     /// Takes the large values that were left out from `known`, where it has them.
     pub(crate) fn filled_from(mut self, known: &Self) -> Self {
-        for (field, value) in known.large_fields().iter().filter(|(_, value)| value.is_some()) {
-            if let Value::Elsewhere = self.get(*field) {
-                self.set_large(*field, value.clone());
+        for (field, value) in known.large_fields() {
+            if let Some(Large::Elsewhere) = self.large(*field) {
+                self.set_large(*field, Some(value.clone()));
             }
         }
         self
@@ -159,8 +162,9 @@ pub(crate) struct PackedRow<'a> {
 
 impl PackedRow<'_> {
     pub(crate) fn unpack(&self) -> Row {
-        let large =
-            self.large.iter().map(|&(field, value)| (field, value.map(|value| value[..].into())));
+        let large = self.large.iter().map(|&(field, value)| {
+            (field, value.map_or(Large::Elsewhere, |value| Large::Here(value[..].into())))
+        });
         let large = (!self.large.is_empty()).then(|| Arc::new(large.collect()));
         Row { small: SmallVec::from_slice(self.small), large }
     }

@@ -82,8 +82,21 @@ async fn await_recovery(world: &World) {
     }
 }
 
+/// Nor would it often hit a compaction, a clean-up or a fill. This ends at any point of one.
+async fn await_chore(world: &World, victim: usize) {
+    let is_idle = || world.live_worker(victim).is_some_and(|w| w.chores.borrow().is_empty());
+    let limit = world.scheduler.now() + Duration::from_secs(1);
+    while is_idle() && world.scheduler.now() < limit {
+        world.linger(0..5).await;
+    }
+    world.scheduler.sleep(world.shape.store_latency * world.below(8) as u32).await;
+}
+
 async fn strike(world: &Rc<World>, fault: Fault) {
     let victim = victim(world);
+    if matches!(fault, Crash | PowerCut) && world.one_in(2) {
+        await_chore(world, victim).await;
+    }
     let worker = world.live_worker(victim);
     let coordinator = world.below(world.shape.coordinators);
     let coordinator_scope = || Rc::clone(&world.coordinators.borrow()[&coordinator].scope);

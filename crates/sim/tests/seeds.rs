@@ -28,6 +28,9 @@ fn two_thousand_seeds_keep_every_promise() {
         "catch-ups",
         "clean-ups",
         "compactions",
+        "crashes in a clean-up",
+        "crashes in a compaction",
+        "crashes in a fill",
         "crashes in a move",
         "cuts ignored",
         "old replies found in the store",
@@ -41,10 +44,12 @@ fn two_thousand_seeds_keep_every_promise() {
         "replies: short of memory",
         "replies: set aside",
         "requests that took effect late",
+        "urgent fills",
         "views ignored",
     ] {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
     }
+    assert!(counts.contains_key("fills overtaken by clean-up"), "{counts:#?}");
     assert!(counts.contains_key("reads of what a newer view had retired"), "{counts:#?}");
 }
 

@@ -47,6 +47,7 @@ mod settings;
 mod slice;
 mod spawner;
 mod store;
+mod values;
 mod writer;
 
 use std::sync::Arc;
@@ -64,6 +65,7 @@ pub use memory::MemoryStore;
 pub use settings::Settings;
 pub use spawner::{InlineSpawner, Spawner};
 pub use store::{Listed, ObjectStore, Part};
+pub use values::Values;
 pub use writer::{Staged, Writer};
 
 /// One cluster's snapshots: [`load`](Self::load) partitions from them, [`resume`](Self::resume)

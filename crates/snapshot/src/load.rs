@@ -12,7 +12,7 @@ use epochwright_engine::{IdHash, Malformed, Partition, PartitionId};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::manifest::Stacks;
+use crate::manifest::{Manifest, Stacks};
 use crate::segment::{Segment, block_bytes, kind};
 use crate::slice::{Slice, pack};
 use crate::{Error, Snapshots};
@@ -56,7 +56,29 @@ impl Snapshots {
         checkpoint: &Checkpoint,
         partitions: &[PartitionId],
     ) -> Result<Vec<S>, Error> {
-        let wanted = self.inherit(checkpoint, partitions).await?.partitions.into_iter().collect();
+        self.build(checkpoint, self.inherit(checkpoint, partitions).await?, partitions).await
+    }
+
+    /// The same without their large values, which [`values`](Self::values) can bring later.
+    pub async fn load_lean<S: Sink>(
+        &self,
+        checkpoint: &Checkpoint,
+        partitions: &[PartitionId],
+    ) -> Result<Vec<S>, Error> {
+        let mut manifest = self.inherit(checkpoint, partitions).await?;
+        for stacks in manifest.partitions.values_mut() {
+            stacks.remove(&kind::FIELDS);
+        }
+        self.build(checkpoint, manifest, partitions).await
+    }
+
+    async fn build<S: Sink>(
+        &self,
+        checkpoint: &Checkpoint,
+        manifest: Manifest,
+        partitions: &[PartitionId],
+    ) -> Result<Vec<S>, Error> {
+        let wanted = manifest.partitions.into_iter().collect();
         let groups = pack(wanted, self.settings.slice_bytes, |(_, stacks): &(_, Stacks)| {
             let hashes: u64 =
                 hashed_for::<S>(stacks).iter().map(|segment| segment.hash_bytes).sum();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Partition, PartitionId, Recall, Tally, WorkerIndex};
 
-use super::{PeerFrame, Replies, Snapshot};
+use super::{Fill, PeerFrame, Replies, Snapshot};
 use crate::{Checkpoint, Member, View, ViewNumber};
 
 pub enum Effect {
@@ -53,12 +53,15 @@ pub enum Effect {
     Save(Snapshot),
     /// Look for these IDs' replies in this view's snapshots.
     Recall(Vec<Recall>),
-    /// Loads outlive the view that asked for them.
+    /// Load partitions without their large values. Loads outlive the view that asked for them.
     Load {
         checkpoint: Checkpoint,
         partitions: Vec<PartitionId>,
     },
     CancelLoads,
+    Fill(Fill),
+    /// Nothing is absent any more, so forget where large values are stored.
+    EndFills,
     /// A load of partitions that it does not own yet. One preload or catch-up is out at a time.
     Preload {
         ticket: u64,
@@ -72,7 +75,7 @@ pub enum Effect {
         partitions: Vec<Partition>,
     },
     CancelPreload,
-    /// Cancel the shard readers, and all that `OpenSnapshots` began.
+    /// Cancel the shard readers, the fills, and all that `OpenSnapshots` began.
     LeaveView,
 
     /// Delete what lies behind the horizon. If that fails, the next one makes up for it.
@@ -117,6 +120,11 @@ pub enum Observation {
         old_ids: usize,
     },
     Recovered(RecoveryTimes),
+    /// The last large value that was absent has arrived.
+    Filled {
+        took: Duration,
+        bytes: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default)]

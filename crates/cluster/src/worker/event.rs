@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Partition, Recall};
+use epochwright_engine::{Epoch, Found, Partition, Recall};
 
-use super::PeerFrame;
+use super::{Lane, PeerFrame};
 use crate::{Member, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,6 +70,18 @@ pub enum Event {
     Preloaded {
         ticket: u64,
         partitions: Result<Vec<Partition>, String>,
+    },
+    Filled {
+        view: ViewNumber,
+        lane: Lane,
+        found: Vec<Found>,
+    },
+    /// The same as `LoadFailed`. It is no loss if a later checkpoint has been announced since.
+    FillFailed {
+        view: ViewNumber,
+        lane: Lane,
+        checkpoint: Epoch,
+        detail: String,
     },
     Saved {
         view: ViewNumber,

@@ -4,7 +4,8 @@
 //! phases, whether the view comes of a start, a failure or a change of size:
 //!
 //! 1. *Called*: it drops unconfirmed work and rolls back, in memory, to the newest checkpoint.
-//! 2. *Loading*: it fetches the partitions that it lacks, as of that checkpoint.
+//! 2. *Loading*: it fetches the partitions that it lacks, as of that checkpoint. Their large
+//!    values follow during the next two phases.
 //! 3. *Replaying*: with its peers it runs every cut since then again, and checks each digest.
 //! 4. *Running*: they agree on new epochs, which worker 0 appends as cuts.
 //!
@@ -22,6 +23,7 @@
 //! Left out: finding failures and choosing views, which the coordinators do.
 
 mod agenda;
+mod backfill;
 mod cadence;
 mod confirm;
 mod departure;
@@ -46,6 +48,7 @@ use epochwright_engine::{Engine, Epoch};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use agenda::{PeerFrame, StepFacts};
+pub use backfill::{Fill, Lane};
 pub use confirm::{Replies, Snapshot};
 pub use effect::{Effect, Horizon, Observation, RecoveryTimes};
 pub use event::{Event, Now};
@@ -170,6 +173,7 @@ impl Worker {
         let phase = std::mem::replace(&mut self.phase, Phase::Spare);
         let (phase, wake) = self.proceed(phase).unwrap_or_else(|halt| (Phase::Halted(halt), None));
         self.phase = phase;
+        let wake = [wake, self.backfill()].into_iter().flatten().min();
         if let Phase::Halted(halt) = &self.phase {
             self.context.effects.clear();
             return Err(halt.clone());
@@ -242,6 +246,11 @@ impl Worker {
         }
     }
 
+    fn backfill(&mut self) -> Wake {
+        let seat = self.phase.seat().filter(|_| self.holdings.lacking() == 0)?;
+        seat.backfill.advance(&mut self.context, seat.view.number)
+    }
+
     fn take(&mut self, event: Event) -> Result<(), Halt> {
         let cx = &mut self.context;
         match (event, self.phase.seat()) {
@@ -272,6 +281,17 @@ impl Worker {
             }
             (Event::LoadFailed { checkpoint, detail }, _) if self.holdings.is_at(checkpoint) => {
                 self.doubt(Halt::Snapshot(detail));
+            }
+            (Event::Filled { view, lane, found }, Some(seat)) if seat.is_in(view) => {
+                seat.backfill.answered(lane, found);
+            }
+            (Event::FillFailed { view, lane, checkpoint, detail }, Some(seat))
+                if seat.is_in(view) =>
+            {
+                seat.backfill.answered(lane, Vec::new());
+                if self.holdings.is_at(checkpoint) {
+                    self.doubt(Halt::Snapshot(detail));
+                }
             }
             (Event::SnapshotsDamaged { view, detail }, Some(seat)) if seat.is_in(view) => {
                 self.doubt(Halt::Snapshot(detail));

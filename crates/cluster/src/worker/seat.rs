@@ -4,6 +4,7 @@
 use epochwright_engine::{Epoch, EpochReport, Inbox, Opening, Outbox, Progress, WorkerIndex};
 
 use super::agenda::{Agenda, StepFacts};
+use super::backfill::Backfill;
 use super::intake::Intake;
 use super::{Context, Effect, Halt};
 use crate::exchange::{Exchange, Routes, StepId};
@@ -13,7 +14,11 @@ pub(super) struct Seat {
     pub(super) view: View,
     pub(super) me: WorkerIndex,
     pub(super) intake: Intake,
+    pub(super) backfill: Backfill,
     exchange: Exchange<StepFacts>,
+    /// A delivered step of a replay, which waits for the store.
+    held: Option<Inbox>,
+    is_replay: bool,
     /// The last epoch that finished.
     epoch: Epoch,
     /// The step of the next epoch that is being exchanged, or 0 between epochs.
@@ -23,7 +28,7 @@ pub(super) struct Seat {
 }
 
 pub(super) enum Turn {
-    /// For frames.
+    /// For frames, or for the store.
     Waiting,
     Stepped,
     Finished(Box<EpochReport>, Agenda),
@@ -38,7 +43,8 @@ impl Seat {
         cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
         let intake = Intake::open(cx, &view, me, ends);
         let exchange = Exchange::new(routes);
-        Self { view, me, intake, exchange, epoch, step: 0, agenda: Agenda::default() }
+        let (backfill, held, is_replay, agenda) = Default::default();
+        Self { view, me, intake, backfill, exchange, held, is_replay, epoch, step: 0, agenda }
     }
 
     pub(super) fn is_in(&self, view: ViewNumber) -> bool {
@@ -55,6 +61,7 @@ impl Seat {
 
     pub(super) fn begin(&mut self, cx: &mut Context, opening: Opening, agenda: Agenda) {
         assert!(self.is_between_epochs() && opening.epoch == self.epoch + 1);
+        self.is_replay = opening.replay.is_some();
         let outbox = cx.engine.begin(opening);
         self.post(cx, outbox, agenda);
     }
@@ -68,15 +75,17 @@ impl Seat {
             // A whole column waits for these frames, so they leave before the engine runs.
             return Ok(Turn::Stepped);
         }
-        let Some(delivery) = self.exchange.deliver(&mut cx.mailbox) else {
-            return Ok(Turn::Waiting);
-        };
-        let StepFacts { engine: facts, agenda } = delivery.facts;
-        if self.step == 1 {
-            check_versions(cx, &agenda)?;
-            self.agenda = agenda;
+        let Some(inbox) = self.next_inbox(cx)? else { return Ok(Turn::Waiting) };
+        if !self.backfill.is_complete() {
+            let lacking = cx.engine.lacks(&inbox);
+            let must_wait = self.is_replay && !lacking.is_empty();
+            self.backfill.hurry(lacking);
+            if must_wait {
+                self.held = Some(inbox);
+                return Ok(Turn::Waiting);
+            }
         }
-        Ok(match cx.engine.step(Inbox { parcels: delivery.parcels, facts }) {
+        Ok(match cx.engine.step(inbox) {
             Progress::Continue(outbox) => {
                 self.post(cx, outbox, Agenda::default());
                 Turn::Stepped
@@ -92,6 +101,19 @@ impl Seat {
         if let Some(peer) = self.view.index_of(peer) {
             cx.effects.extend(self.exchange.sent_to(peer).cloned().map(Effect::Send));
         }
+    }
+
+    fn next_inbox(&mut self, cx: &mut Context) -> Result<Option<Inbox>, Halt> {
+        if self.held.is_some() {
+            return Ok(self.held.take());
+        }
+        let Some(delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
+        let StepFacts { engine: facts, agenda } = delivery.facts;
+        if self.step == 1 {
+            check_versions(cx, &agenda)?;
+            self.agenda = agenda;
+        }
+        Ok(Some(Inbox { parcels: delivery.parcels, facts }))
     }
 
     fn post(&mut self, cx: &mut Context, outbox: Outbox, agenda: Agenda) {

@@ -32,6 +32,10 @@ pub struct Settings {
     /// How often the logs and the store are cleaned, each time up to the newest checkpoint of the
     /// time before.
     pub retire_gap: Duration,
+    /// How much of the large values that a load left out is asked for at a time.
+    pub fill_bytes: usize,
+    /// The same in a second, apart from those that transactions are waiting for.
+    pub fill_rate: f64,
     /// The wait before trying the log or the store again.
     pub retry_pause: Duration,
     /// The operator's consent that replays up to this epoch may differ from the first run.
@@ -54,6 +58,8 @@ impl Default for Settings {
             unsaved_bytes: 1 << 30,
             retention: Retention::default(),
             retire_gap: Duration::from_secs(2),
+            fill_bytes: 8 << 20,
+            fill_rate: 64e6,
             retry_pause: Duration::from_millis(50),
             accept_replay_through: None,
         }

@@ -254,6 +254,8 @@ impl World {
             | Effect::CancelLoads
             | Effect::ClaimStore { .. }
             | Effect::CancelPreload
+            | Effect::Fill(_)
+            | Effect::EndFills
             | Effect::Discard(_)
             | Effect::Observe(_) => {}
         }

@@ -4,7 +4,7 @@ use super::{Message, wire};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::row::{PackedRow, Row};
-use crate::run::Need;
+use crate::run::{Need, Run};
 
 #[derive(Default)]
 struct Copy {
@@ -32,6 +32,12 @@ impl Copies {
 
     pub(super) fn has(&self, key: &EntityKey, need: Need) -> bool {
         self.0.get(key).is_some_and(|copy| copy.received >= Some(need))
+    }
+
+    /// Whether `run` stopped for a large value that its owner does not have either.
+    pub(super) fn awaits_store(&self, run: &Run) -> bool {
+        run.outcome.is_none()
+            && run.needs().any(|(key, need)| need == Need::LargeFields && self.has(key, need))
     }
 
     /// Asks the owner, unless that has been done.

@@ -20,6 +20,9 @@
 //! runs them after all the others at the speed of memory, and sends the entities back. Only a
 //! transaction that keeps needing more entities is carried to the next epoch.
 //!
+//! **Absent values.** A run that lacks a large value fetches it from its owner, even if that is its
+//! own worker. If the answer lacks it too, it is still in the store, and the transaction is carried.
+//!
 //! Everything here but the order is a heuristic, and may depend on placement and clocks: who was
 //! moved in the order goes into the [`Plan`](crate::Plan).
 
@@ -36,11 +39,13 @@ pub(crate) use serial::Footprints;
 use serial::Serial;
 
 use crate::Facts;
+use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
+use crate::post::messages;
 use crate::row::{PackedRow, Row};
 use crate::run::{Need, Refusal};
-use crate::transaction::{Order, PackedTransaction};
+use crate::transaction::{Identity, Order, PackedTransaction, Route};
 
 /// A round is two steps: visits out, corrections back.
 const REPAIR_STEPS: u32 = 12;
@@ -50,6 +55,8 @@ const DRAIN_STEPS: u32 = 6;
 const MOST_EPOCHS_WAITING: u32 = 128;
 /// Longer than a full backlog takes to clear, at one ration an epoch.
 const EPOCHS_BEFORE_RESCUE: u32 = 48;
+/// The most epochs that a transaction waits for the store before it is shed: a second or more.
+const MOST_EPOCHS_FOR_STORE: u32 = 512;
 
 #[derive(Serialize, Deserialize)]
 enum Message<'a> {
@@ -73,6 +80,22 @@ type Key<'a> = &'a serde_bytes::Bytes;
 
 fn wire(key: &EntityKey) -> Key<'_> {
     serde_bytes::Bytes::new(key.bytes())
+}
+
+/// The entities whose large values these parcels ask for.
+pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = EntityKey> {
+    messages(parcels).filter_map(|(_, message)| match message {
+        Message::Fetch(key, Need::LargeFields) => Some(EntityKey::from_bytes(key)),
+        _ => None,
+    })
+}
+
+fn wait_for_store(identity: &Identity, context: &Context) -> Ending {
+    assert!(!context.directions.is_replay(), "a replay took a step before its values had arrived");
+    match identity.age() {
+        ..MOST_EPOCHS_FOR_STORE => Ending::Carried(Route::Ordinary),
+        _ => Ending::Shed,
+    }
 }
 
 /// An entity that this worker owns and the epoch has touched.

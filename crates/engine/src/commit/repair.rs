@@ -38,6 +38,7 @@ enum Status {
     /// For the serial phase.
     Withdrawn,
     Refused(Refusal),
+    AwaitsStore,
 }
 
 /// A transaction that runs here.
@@ -169,6 +170,7 @@ impl Repair {
                     Ending::Carried(Route::Ordinary)
                 }
                 Status::Refused(_) => Ending::Shed,
+                Status::AwaitsStore => super::wait_for_store(&identity, context),
             };
             context.endings.push((identity, ending));
         }
@@ -291,6 +293,9 @@ impl Repair {
         };
         if let Some(refusal) = refused {
             return self.withdraw(index, Status::Refused(refusal), context);
+        }
+        if self.copies.awaits_store(&run) {
+            return self.withdraw(index, Status::AwaitsStore, context);
         }
         if stage == Stage::Draining
             && (run.outcome.is_none()

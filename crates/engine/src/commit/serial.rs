@@ -176,6 +176,11 @@ impl Serial {
                 self.commit(transaction, run, entities, context);
                 continue;
             }
+            if self.copies.awaits_store(&run) {
+                let ending = super::wait_for_store(&transaction.identity, context);
+                context.endings.push((transaction.identity, ending));
+                continue;
+            }
             if !is_last {
                 run.needs().for_each(|(key, need)| self.copies.fetch(key, need, context));
                 run.writes().for_each(|(key, row)| scratch.set(key, row.clone()));

@@ -5,7 +5,7 @@ use super::decoded::Decoded;
 use super::entity::WorkingCopy;
 use super::trace::Event;
 use crate::key::EntityKey;
-use crate::row::Row;
+use crate::row::{Row, Value};
 use crate::{Application, FieldId, Invocation, Json, RequestHash, Scope, Stop, Stored};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +91,10 @@ impl<'a> Check<'a> {
 
 impl Scope for Check<'_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
+        // The value is still in the store, so whatever the trace has from here on is unfounded.
+        if matches!(self.copy.row.get(field), Value::Elsewhere) && self.next().is_some() {
+            self.verdict = Some(Verdict::Different);
+        }
         self.copy.read(field, &mut self.runner.decoded)
     }
 

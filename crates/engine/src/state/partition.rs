@@ -12,15 +12,18 @@ use super::old_ids::{IdHash, OldIds, shorten};
 use super::replies::{Mark, Replies};
 use crate::admission::Admitted;
 use crate::key::EntityKey;
+use crate::large::{Large, Summary};
 use crate::post::{append, read_all};
 use crate::row::{LargeFields, Row};
-use crate::{Changes, Epoch, FieldId, Malformed, PartitionId};
+use crate::{Absent, Changes, Epoch, FieldId, Malformed, PartitionId};
 
 // The first byte of a key in a snapshot.
 /// Followed by an entity's key. The value is its small fields.
 const ENTITY: u8 = b'e';
 /// Followed by an entity's key and a field's ID. The value is that large field.
 const FIELD: u8 = b'f';
+/// Followed by the same. The value is the [`Summary`] of that large field.
+const SUMMARY: u8 = b'h';
 /// The value is all the carried transactions.
 const CARRIED: u8 = b'p';
 /// Followed by a request ID. The value is its call's fingerprint and its answer.
@@ -47,6 +50,8 @@ pub struct Partition {
     replies: Replies,
     old_ids: OldIds,
     pub(crate) carried: Vec<Admitted>,
+    /// The large values that it was restored without. Some may have arrived since.
+    absent: Vec<Absent>,
     changes: Changes,
     /// Oldest first. Empty only while the partition is being restored.
     undo: VecDeque<Undo>,
@@ -62,13 +67,15 @@ impl Partition {
             replies: Replies::new(),
             old_ids: OldIds::default(),
             carried: Vec::new(),
+            absent: Vec::new(),
             changes: Changes::default(),
             undo: VecDeque::new(),
             generation: 0,
         }
     }
 
-    /// Takes one live entry of a snapshot. Each key comes once, in ascending order.
+    /// Takes one live entry of a snapshot. Each key comes once, in ascending order. Large values
+    /// may be left out, and are then [absent](crate::Engine::absent).
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
         match key {
             [ENTITY, key @ ..] => {
@@ -78,8 +85,22 @@ impl Partition {
             [FIELD, key @ .., a, b, c, d] => {
                 let key = EntityKey::from_bytes(key);
                 let mut row = self.entities.read(&key);
-                row.set_large(FieldId(u32::from_le_bytes([*a, *b, *c, *d])), Some(value.into()));
+                row.set_large(
+                    FieldId(u32::from_le_bytes([*a, *b, *c, *d])),
+                    Some(Large::Here(value.into())),
+                );
                 self.entities.write(&key, &row, 0);
+            }
+            [SUMMARY, key @ .., a, b, c, d] => {
+                let key = EntityKey::from_bytes(key);
+                let field = FieldId(u32::from_le_bytes([*a, *b, *c, *d]));
+                let mut row = self.entities.read(&key);
+                if row.large(field).is_none() {
+                    let large = Large::awaiting(Summary::decode(value)?);
+                    self.absent.extend(large.absent(|| field_key(FIELD, &key, field)));
+                    row.set_large(field, Some(large));
+                    self.entities.write(&key, &row, 0);
+                }
             }
             [CARRIED] => {
                 self.carried =
@@ -91,7 +112,7 @@ impl Partition {
         Ok(())
     }
 
-    /// Takes one change from a later checkpoint, once restored and before it is installed.
+    /// Takes one change from a later checkpoint, once restored in full and before it is installed.
     pub fn amend(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Malformed> {
         let mut edit = |key: &[u8], change: &dyn Fn(&mut Row)| {
             let key = EntityKey::from_bytes(key);
@@ -107,6 +128,7 @@ impl Partition {
                 let field = FieldId(u32::from_le_bytes([*a, *b, *c, *d]));
                 edit(key, &|row| row.set_large(field, None));
             }
+            ([SUMMARY, ..], _) => {}
             ([CARRIED], None) => self.carried.clear(),
             (key, Some(value)) => self.restore(key, value)?,
             (_, None) => return Err(Malformed("snapshot key")),
@@ -155,17 +177,38 @@ impl Partition {
             undo.large.extend(old.large.clone());
             undo.replaced_bytes += old
                 .large_changes(new)
-                .filter_map(|(_, old)| old)
+                .filter_map(|(_, old)| old?.value())
                 .map(|old| old.len())
                 .sum::<usize>();
         }
         if new.small != old.small {
             self.changes.put_kind(ENTITY, key.bytes(), &new.small);
         }
-        for (field, value) in new.large_changes(old) {
-            let key = [&[FIELD], key.bytes(), &field.0.to_le_bytes()].concat();
-            self.changes.share(key, value.cloned());
+        for (field, large) in new.large_changes(old) {
+            let value = large.map(|large| large.value().expect("it was just written"));
+            self.changes.share(field_key(FIELD, key, field), value.cloned());
+            let key = field_key(SUMMARY, key, field);
+            match value {
+                Some(value) => self.changes.put(&key, &Summary::of(value).encode()),
+                None => self.changes.delete(&key),
+            }
         }
+    }
+
+    /// The large values that are still in the store, neighbours together.
+    pub(crate) fn absent(&mut self) -> impl Iterator<Item = Absent> {
+        while self.absent.pop_if(|absent| !absent.is_wanted()).is_some() {}
+        if self.absent.is_empty() {
+            self.absent = Vec::new();
+        }
+        self.absent.iter().rev().filter(|absent| absent.is_wanted()).cloned()
+    }
+
+    /// Those of them that one entity has.
+    pub(crate) fn absent_from(&self, key: &EntityKey) -> Vec<Absent> {
+        let row = self.read(key);
+        let fields = row.large_fields().iter();
+        fields.filter_map(|(id, large)| large.absent(|| field_key(FIELD, key, *id))).collect()
     }
 
     pub(crate) fn reply(&self, hash: u64, id: &[u8]) -> Option<&[u8]> {
@@ -258,4 +301,8 @@ impl Partition {
     fn encode_carried(&self) -> Vec<u8> {
         postcard::to_stdvec(&self.carried).expect("a vector takes any write")
     }
+}
+
+fn field_key(kind: u8, key: &EntityKey, field: FieldId) -> Vec<u8> {
+    [&[kind], key.bytes(), &field.0.to_le_bytes()].concat()
 }

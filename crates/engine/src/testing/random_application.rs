@@ -57,6 +57,8 @@ pub struct RandomApplication {
     functions: Vec<Function>,
     bodies: Vec<Vec<Statement>>,
     keys: u64,
+    /// Most writes are of large values, and often of the one that is there already.
+    is_bulky: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +94,7 @@ impl RandomApplication {
             functions: functions.collect(),
             bodies,
             keys: [2, 6, 30, 300][dice.below(4) as usize],
+            is_bulky: dice.below(4) == 0,
         }
     }
 
@@ -168,6 +171,9 @@ impl Application for RandomApplication {
         };
         for statement in &self.bodies[usize::from(invocation.function.0)] {
             match *statement {
+                Statement::Add(field) if self.is_bulky => {
+                    scope.write(field, &[value as u8 % 2; 256]);
+                }
                 Statement::Add(field) => {
                     let sum = read(scope, field)?.wrapping_add(value);
                     scope.write(field, &sum.to_le_bytes());

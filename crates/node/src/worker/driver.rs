@@ -100,6 +100,8 @@ impl Driver {
                 self.storage.catch_up(ticket, checkpoints, partitions);
             }
             Effect::CancelPreload => self.storage.cancel_preload(),
+            Effect::Fill(fill) => self.storage.fill(fill),
+            Effect::EndFills => self.storage.end_fills(),
             Effect::Discard(partitions) => self.storage.discard(partitions),
             Effect::LeaveView => {
                 self.logs.close_shards();
@@ -138,6 +140,9 @@ impl Driver {
                 epochs = times.replayed_epochs,
                 "recovered"
             ),
+            Observation::Filled { took, bytes } => {
+                tracing::info!(?took, bytes, "loaded the last large values");
+            }
             _ => {}
         }
     }

@@ -136,6 +136,9 @@ impl Metrics {
                         .inc_by(took.as_secs_f64());
                 }
             }
+            Observation::Filled { took, .. } => {
+                m.recovery_seconds.get_or_create(&[("phase", "fill")]).inc_by(took.as_secs_f64());
+            }
         }
     }
 

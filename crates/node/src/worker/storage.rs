@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwright_cluster::worker::{Event, Settings, Snapshot};
+use epochwright_cluster::worker::{Event, Fill, Settings, Snapshot};
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{Partition, PartitionId, Recall, WorkerIndex};
-use epochwright_snapshot::{Compaction, Error, ObjectStore, Part, Snapshots, TokioSpawner, Writer};
+use epochwright_snapshot::{
+    Compaction, Error, ObjectStore, Part, Snapshots, TokioSpawner, Values, Writer,
+};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{OnceCell, mpsc};
@@ -39,6 +41,8 @@ pub(super) struct Storage {
     recalls: Option<mpsc::UnboundedSender<Recall>>,
     loads: Vec<Task>,
     preload: Option<Task>,
+    values: Values,
+    fills: Vec<Task>,
     clean: Option<Task>,
 }
 
@@ -51,10 +55,24 @@ impl Storage {
     ) -> Self {
         let snapshots =
             Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), Default::default());
+        let values = snapshots.values();
         let snapshots = Claimed { snapshots, cluster: None, claim: Arc::default() };
         let patience = Patience(settings.retry_pause);
-        let (saver, recalls, loads, preload, clean) = Default::default();
-        Self { store, snapshots, inbox, patience, metrics, saver, recalls, loads, preload, clean }
+        let (saver, recalls, loads, preload, fills, clean) = Default::default();
+        Self {
+            store,
+            snapshots,
+            inbox,
+            patience,
+            metrics,
+            saver,
+            recalls,
+            loads,
+            preload,
+            values,
+            fills,
+            clean,
+        }
     }
 
     /// Asks whether the store answers at all.
@@ -111,6 +129,8 @@ impl Storage {
 
     pub(super) fn close(&mut self) {
         (self.saver, self.recalls) = (None, None);
+        self.fills.clear();
+        self.end_fills();
     }
 
     pub(super) fn load(&mut self, checkpoint: Checkpoint, partitions: Vec<PartitionId>) {
@@ -125,7 +145,9 @@ impl Storage {
                     inbox
                         .tell(
                             match patience
-                                .insist(|| async { snapshots.get().await?.load(from, &part).await })
+                                .insist(|| async {
+                                    snapshots.get().await?.load_lean(from, &part).await
+                                })
                                 .await
                             {
                                 Ok(partitions) => Event::Loaded { checkpoint, partitions },
@@ -174,6 +196,26 @@ impl Storage {
 
     pub(super) fn cancel_preload(&mut self) {
         self.preload = None;
+    }
+
+    pub(super) fn fill(&mut self, Fill { view, lane, checkpoint, wanted }: Fill) {
+        let (values, patience) = (self.values.clone(), self.patience);
+        self.fills.retain(|fill| !fill.is_finished());
+        self.fills.push(self.inbox.spawn(|inbox| async move {
+            let event = match patience.insist(|| values.read(&checkpoint, &wanted)).await {
+                Ok(found) => Event::Filled { view, lane, found },
+                Err(damage) => {
+                    let (checkpoint, detail) = (checkpoint.epoch, damage.to_string());
+                    Event::FillFailed { view, lane, checkpoint, detail }
+                }
+            };
+            inbox.tell(event).await;
+        }));
+    }
+
+    pub(super) fn end_fills(&mut self) {
+        let directories = std::mem::replace(&mut self.values, self.snapshots.snapshots.values());
+        self.inbox.runtime().spawn_blocking(|| drop(directories));
     }
 
     pub(super) fn discard(&self, partitions: Vec<Partition>) {

@@ -45,6 +45,8 @@ pub(crate) struct Process {
     liveness: RefCell<Liveness>,
     condition: Cell<Condition>,
     beat: Cell<u64>,
+    /// What it is in the middle of, each named as a crash now would be counted.
+    pub(crate) chores: RefCell<Vec<&'static str>>,
     conduct: Arc<Mutex<Conduct>>,
 }
 
@@ -86,6 +88,20 @@ impl Host {
         self.world.scheduler.spawn_in(scope, task(self.clone()));
     }
 
+    async fn during<T>(&self, chore: &'static str, work: impl Future<Output = T>) -> T {
+        struct Underway<'a>(&'a Process, &'static str);
+        impl Drop for Underway<'_> {
+            fn drop(&mut self) {
+                let mut chores = self.0.chores.borrow_mut();
+                let at = chores.iter().position(|chore| *chore == self.1).expect("it was added");
+                chores.swap_remove(at);
+            }
+        }
+        self.process.chores.borrow_mut().push(chore);
+        let _underway = Underway(&self.process, chore);
+        work.await
+    }
+
     fn now(&self) -> Now {
         let elapsed = self.world.scheduler.now();
         Now { elapsed, unix_micros: self.process.clock.get() + elapsed.as_micros() as u64 }
@@ -115,6 +131,7 @@ impl World {
             condition: Cell::default(),
             beat: Cell::default(),
             conduct: Arc::default(),
+            chores: RefCell::default(),
         });
         self.workers.borrow_mut().insert(index, Rc::clone(&process));
         if let Some(accusation) = self.breadcrumbs.borrow_mut().remove(&index) {
@@ -129,6 +146,7 @@ impl World {
     pub(crate) fn kill_worker(&self, index: usize, has_power: bool) {
         let Some(process) = self.live_worker(index) else { return };
         self.trace(format_args!("Worker({index}): dies"));
+        process.chores.borrow().iter().for_each(|crash| self.count(crash));
         process.scope.end();
         if let Some(running) = process.conduct.lock().last {
             self.breadcrumbs
@@ -285,6 +303,8 @@ impl Driver {
             }
             Effect::CancelPreload => self.errands.cancel_preload(),
             Effect::Exit => world.kill_worker(machine_of(&host.process.member), true),
+            Effect::Fill(fill) => self.errands.fill(host, fill),
+            Effect::EndFills => self.errands.end_fills(),
             Effect::LeaveView => {
                 self.shard_readers.renew();
                 self.errands.close();

@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use epochwright_cluster::worker::{Event, Horizon, Snapshot};
+use epochwright_cluster::worker::{Event, Fill, Horizon, Lane, Snapshot};
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
 use epochwright_engine::{Partition, PartitionId, Recall, WorkerIndex};
-use epochwright_snapshot::{Error, Snapshots, Writer};
+use epochwright_snapshot::{Error, Snapshots, Values, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -17,6 +17,7 @@ pub(super) struct Errands {
     snapshots: Snapshots,
     loads: Rc<Scope>,
     preloading: Rc<Scope>,
+    values: Values,
     /// All that belongs to the present view.
     writing: Rc<Scope>,
     saves: Option<mpsc::UnboundedSender<Snapshot>>,
@@ -25,8 +26,10 @@ pub(super) struct Errands {
 
 impl Errands {
     pub(super) fn new(Host { world, process }: &Host) -> Self {
+        let snapshots = world.snapshots(process.node, &process.scope);
         Self {
-            snapshots: world.snapshots(process.node, &process.scope),
+            values: snapshots.values(),
+            snapshots,
             loads: Scope::inside(&process.scope),
             preloading: Scope::inside(&process.scope),
             writing: Scope::inside(&process.scope),
@@ -42,7 +45,7 @@ impl Errands {
                 let checkpoint = from.epoch;
                 host.world.count("loads");
                 host.tell(
-                    match persist(&host, async || snapshots.load(&from, &share).await).await {
+                    match persist(&host, async || snapshots.load_lean(&from, &share).await).await {
                         Ok(partitions) => Event::Loaded { checkpoint, partitions },
                         Err(error) => Event::LoadFailed { checkpoint, detail: error.to_string() },
                     },
@@ -96,6 +99,30 @@ impl Errands {
         self.preloading.renew();
     }
 
+    pub(super) fn fill(&self, host: &Host, Fill { view, lane, checkpoint, wanted }: Fill) {
+        let values = self.values.clone();
+        host.spawn(&self.writing, async move |host| {
+            host.world.count(if lane == Lane::Urgent { "urgent fills" } else { "steady fills" });
+            // Long enough for the value to be overwritten, or its segment merged and deleted.
+            if host.world.one_in(16) {
+                host.world.linger(0..1000).await;
+            }
+            let reading = persist(&host, async || values.read(&checkpoint, &wanted).await);
+            host.tell(match host.during("crashes in a fill", reading).await {
+                Ok(found) => Event::Filled { view, lane, found },
+                Err(error) => {
+                    host.world.count("fills overtaken by clean-up");
+                    let (checkpoint, detail) = (checkpoint.epoch, error.to_string());
+                    Event::FillFailed { view, lane, checkpoint, detail }
+                }
+            });
+        });
+    }
+
+    pub(super) fn end_fills(&mut self) {
+        self.values = self.snapshots.values();
+    }
+
     pub(super) fn open(
         &mut self,
         host: &Host,
@@ -137,11 +164,13 @@ impl Errands {
     pub(super) fn close(&mut self) {
         self.writing.renew();
         (self.saves, self.recalls) = (None, None);
+        self.end_fills();
     }
 
     pub(super) fn retire(&self, host: &Host, horizon: Horizon) {
         let snapshots = self.snapshots.clone();
-        host.spawn(&host.process.scope, async move |Host { world, process }| {
+        host.spawn(&host.process.scope, async move |host| {
+            let Host { world, process } = &host;
             world.trace(format_args!(
                 "{:?}: retires up to {}",
                 process.node, horizon.checkpoint.epoch
@@ -154,7 +183,9 @@ impl Errands {
             if world.one_in(4) {
                 world.linger(0..3000).await;
             }
-            if snapshots.clean(&horizon.checkpoint).await.is_ok_and(|cleaned| cleaned.objects > 0) {
+            let cleaning =
+                host.during("crashes in a clean-up", snapshots.clean(&horizon.checkpoint));
+            if cleaning.await.is_ok_and(|cleaned| cleaned.objects > 0) {
                 world.count("clean-ups");
                 world.inspect_checkpoint();
             }
@@ -197,7 +228,7 @@ fn compact(host: &Host, scope: &Rc<Scope>, view: ViewNumber, writer: &Writer) {
                 compact(&host, &inner, view, &writer);
                 Ok(())
             };
-            report_damage(&host, view, merging.await);
+            report_damage(&host, view, host.during("crashes in a compaction", merging).await);
         });
     }
 }

@@ -1,0 +1,142 @@
+//! A large field's value, which may not have come from the store yet.
+//!
+//! A partition can be restored without its large values. Each is then a *cell*, which knows the
+//! value's length and hash and is filled once. All copies of a row share the cell, those kept for
+//! rollback included, and a write replaces it. So a value that arrives late cannot do harm: it
+//! fills a cell that nothing refers to any more.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Malformed;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Large {
+    Here(Arc<[u8]>),
+    Restored(Arc<Cell>),
+    /// In a copy of a row that was sent without it.
+    Elsewhere,
+}
+
+#[derive(Debug)]
+pub(crate) struct Cell {
+    summary: Summary,
+    value: OnceLock<Arc<[u8]>>,
+}
+
+/// All that an epoch's digest needs of a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Summary {
+    bytes: u32,
+    hash: u64,
+}
+
+impl Summary {
+    pub(crate) fn of(value: &[u8]) -> Self {
+        Self { bytes: value.len() as u32, hash: xxh3_64(value) }
+    }
+
+    pub(crate) fn encode(self) -> Vec<u8> {
+        [&self.bytes.to_le_bytes()[..], &self.hash.to_le_bytes()].concat()
+    }
+
+    pub(crate) fn decode(encoded: &[u8]) -> Result<Self, Malformed> {
+        let decode = || {
+            let (bytes, hash) = encoded.split_first_chunk()?;
+            let hash = u64::from_le_bytes(hash.try_into().ok()?);
+            Some(Self { bytes: u32::from_le_bytes(*bytes), hash })
+        };
+        decode().ok_or(Malformed("summary of a large field"))
+    }
+}
+
+impl Large {
+    pub(crate) fn awaiting(summary: Summary) -> Self {
+        Self::Restored(Arc::new(Cell { summary, value: OnceLock::new() }))
+    }
+
+    pub(crate) fn value(&self) -> Option<&Arc<[u8]>> {
+        match self {
+            Self::Here(value) => Some(value),
+            Self::Restored(cell) => cell.value.get(),
+            Self::Elsewhere => None,
+        }
+    }
+
+    /// The same whether or not the value has arrived. Only the entity's owner may ask.
+    pub(crate) fn summary(&self) -> Summary {
+        match self {
+            Self::Here(value) => Summary::of(value),
+            Self::Restored(cell) => cell.summary,
+            Self::Elsewhere => unreachable!("an owner's rows leave nothing out"),
+        }
+    }
+
+    /// `key` is asked for only if the value is still in the store.
+    pub(crate) fn absent(&self, key: impl FnOnce() -> Vec<u8>) -> Option<Absent> {
+        let Self::Restored(cell) = self else { return None };
+        let (summary, is_empty) = (cell.summary, cell.value.get().is_none());
+        is_empty.then(|| Absent { key: key().into(), summary, cell: Arc::downgrade(cell) })
+    }
+}
+
+/// A value that is absent differs from every other, so this may err towards "no".
+impl PartialEq for Large {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Elsewhere, Self::Elsewhere) => true,
+            (Self::Restored(a), Self::Restored(b)) if Arc::ptr_eq(a, b) => true,
+            _ => self.value().zip(other.value()).is_some_and(|(a, b)| Arc::ptr_eq(a, b) || a == b),
+        }
+    }
+}
+
+/// A large value that a partition was restored without.
+///
+/// While it [is wanted](Self::is_wanted), it is what the snapshot has under its key, at the oldest
+/// checkpoint that the partition can roll back to.
+#[derive(Clone, Debug)]
+pub struct Absent {
+    key: Arc<[u8]>,
+    summary: Summary,
+    cell: Weak<Cell>,
+}
+
+/// A value for an [`Absent`], which matches its hash.
+#[derive(Debug)]
+pub struct Found {
+    cell: Weak<Cell>,
+    value: Arc<[u8]>,
+}
+
+impl Absent {
+    /// Its key in a snapshot.
+    pub fn key(&self) -> &[u8] {
+        &self.key
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.summary.bytes as usize
+    }
+
+    /// Takes a copy of `value`, if it is the right one.
+    pub fn accept(&self, value: &[u8]) -> Option<Found> {
+        (Summary::of(value) == self.summary)
+            .then(|| Found { cell: self.cell.clone(), value: value.into() })
+    }
+
+    /// False once it has arrived, or has been overwritten for good.
+    pub fn is_wanted(&self) -> bool {
+        self.cell.upgrade().is_some_and(|cell| cell.value.get().is_none())
+    }
+}
+
+impl Found {
+    /// Call it between the engine's steps, so that one step sees one state.
+    pub fn fill(self) {
+        if let Some(cell) = self.cell.upgrade() {
+            cell.value.get_or_init(|| self.value);
+        }
+    }
+}
