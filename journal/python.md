@@ -81,10 +81,15 @@ credit is often preempted or slowed past that, so the promoter is treated as an 
 its sales are put off. "Rations off" is a throwaway build whose monitor's clock stands still. None
 of this has been measured on a quiet machine yet.
 
+The Rust Larkspur's cluster tests run unchanged against the Python one. One run of `chaos --replicated
+--rate 2000 --workers 4 --duration 60s` kept every promise, with 737,015 requests replayed.
+
 ## The clients
 
 The Python clients wrap the Rust one, so that there is one set of rules for retrying. Its thread
-never takes the interpreter's lock: one Python thread collects finished calls many at a time.
+never takes the interpreter's lock: one Python thread collects finished calls many at a time. From
+one Python thread, in single runs, a lone call took 3.4 ms, `queue` made 23,000 calls a second, and
+1,000 asyncio tasks 5,800. We have not looked into why the last is so much slower.
 
 One rule is easy to miss. `rejected` speaks only for one attempt, so after an attempt that may have
 arrived (say, just before a token was changed) the client reports an unknown outcome instead.
