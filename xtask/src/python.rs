@@ -24,6 +24,9 @@ pub(crate) fn test(quick: bool) -> anyhow::Result<()> {
     if quick {
         return tool(&["pytest", "-m", "not slow"]);
     }
+    if std::env::var_os("CHROMIUM").is_none() {
+        epochwright_local::tools::program("chromium", "chromium")?;
+    }
     tool(&["pytest"])?;
 
     let path = format!("{}/bin:{}", venv.display(), std::env::var("PATH")?);

@@ -14,6 +14,8 @@ pub enum Greeting {
     Gateway(GatewayId),
     /// The worker answers this frame, and each later one, with its incarnation.
     Probe,
+    /// The worker answers with one frame of [`Bulletin`](crate::Bulletin).
+    Bulletin,
 }
 
 impl Greeting {

@@ -1,6 +1,7 @@
 //! Views, placement, failure detection and recovery, with no IO.
 
 mod awake;
+mod bulletin;
 mod control;
 pub mod coordinator;
 mod docket;
@@ -13,6 +14,7 @@ mod placement;
 mod view;
 pub mod worker;
 
+pub use bulletin::{Bulletin, HotEntity, Recovery};
 pub use control::{Checkpoint, ControlLog, ControlRecord, Cut, Legacy};
 pub use docket::{Accusation, Docket, Offence, Rulings};
 pub use exchange::{Frame, Hop, Parcel, Routes, StepId};

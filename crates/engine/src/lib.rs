@@ -19,6 +19,7 @@ mod reply;
 mod request;
 mod row;
 mod run;
+mod sample;
 mod state;
 mod step;
 #[cfg(feature = "testing")]
@@ -41,6 +42,7 @@ pub use recall::{Recall, Retention};
 pub use reply::{Answer, Position, Reply};
 pub use request::{Batch, BatchWriter, Call, GatewayId, Request};
 pub use run::limits;
+pub use sample::Sample;
 pub use state::{IdHash, Partition, id_hash};
 pub use step::{Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
 

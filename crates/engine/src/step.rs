@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::transaction::Order;
-use crate::{Batch, GatewayId, Plan, RequestHash, Ruling};
+use crate::{Batch, GatewayId, Plan, RequestHash, Ruling, Sample};
 
 /// Epochs count from 1. Epoch 0 is the empty state before the first.
 pub type Epoch = u64;
@@ -118,4 +118,5 @@ pub struct Tally {
     pub serial: u64,
     /// How many transactions took 1, 2, ... epochs. The last entry also counts all longer ones.
     pub epochs_to_finish: [u64; 8],
+    pub samples: Vec<Sample>,
 }

@@ -26,6 +26,7 @@
 mod admission;
 mod canonical;
 mod command;
+mod console;
 mod control;
 mod dispatch;
 mod http;
@@ -75,6 +76,7 @@ pub async fn serve(
         admission: admission.clone(),
         metrics: metrics.clone(),
         control: control.clone(),
+        console: Default::default(),
         submit,
     };
 

@@ -50,7 +50,9 @@ pub(crate) async fn maintain(
 
 async fn keep(gateway: GatewayId, member: Member, events: mpsc::Sender<LinkEvent>) {
     loop {
-        match timeout(limits::SILENT_WORKER, dial(gateway, &member.address)).await {
+        match timeout(limits::SILENT_WORKER, dial(&Greeting::Gateway(gateway), &member.address))
+            .await
+        {
             Ok(Ok(link)) => {
                 let _ = events.send(LinkEvent::Changed).await;
                 let reason = relay(link, &events).await;
@@ -64,12 +66,12 @@ async fn keep(gateway: GatewayId, member: Member, events: mpsc::Sender<LinkEvent
 
 type Link = Framed<TcpStream, LengthDelimitedCodec>;
 
-async fn dial(gateway: GatewayId, address: &str) -> io::Result<Link> {
+pub(crate) async fn dial(greeting: &Greeting, address: &str) -> io::Result<Link> {
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     let codec = LengthDelimitedCodec::builder().max_frame_length(FRAME_BYTES).new_codec();
     let mut link = Framed::with_capacity(socket, codec, READ_BUFFER_BYTES);
-    link.send(Bytes::from(Greeting::Gateway(gateway).encode())).await?;
+    link.send(Bytes::from(greeting.encode())).await?;
     Ok(link)
 }
 

@@ -32,7 +32,7 @@ impl Metrics {
     pub(crate) fn new() -> Self {
         let replies = Labelled::default();
         let member = |outcome: Outcome| replies.get_or_create_owned(&[("outcome", outcome.name())]);
-        let seconds = || Histogram::new(exponential_buckets(0.0005, 2.0, 15));
+        let seconds = || Histogram::new(exponential_buckets(0.0005, std::f64::consts::SQRT_2, 29));
         Self {
             by_outcome: Outcome::ALL.map(member),
             replies,

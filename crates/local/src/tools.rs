@@ -1,9 +1,14 @@
-//! The git-ignored folder that Kafka and Ceph are installed into.
+//! Installing other people's programs: into a git-ignored folder, or from Debian's packages.
 
+use std::env;
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
 use tracing::info;
 
 #[derive(Clone, clap::Args)]
@@ -15,12 +20,12 @@ pub struct Tools {
 
 /// `.tools` in the checkout that the running program lies in, or else in the one that built it.
 pub fn default_dir() -> PathBuf {
-    let program = std::env::current_exe().unwrap_or_default();
+    let program = env::current_exe().unwrap_or_default();
     let built_in = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut folders = program.ancestors().chain(built_in.ancestors());
     match folders.find(|folder| folder.join("Cargo.lock").is_file()) {
         Some(checkout) => checkout.join(".tools"),
-        None => std::env::temp_dir().join("epochwright-tools"),
+        None => env::temp_dir().join("epochwright-tools"),
     }
 }
 
@@ -54,4 +59,42 @@ pub fn install(
         fs::rename(staging, &home)?;
     }
     Ok(home)
+}
+
+/// Finds a program, installing its Debian package if need be.
+pub fn program(name: &str, package: &str) -> anyhow::Result<PathBuf> {
+    let find = || {
+        // A node must also start with an empty environment.
+        let path = env::var_os("PATH").unwrap_or_default();
+        let folders = env::split_paths(&path).chain(["/usr/local/bin".into(), "/usr/bin".into()]);
+        folders.map(|folder| folder.join(name)).find(|candidate| candidate.is_file())
+    };
+    let advice =
+        || format!("`{name}` is needed and could not be installed; on Debian it is in {package}");
+    if find().is_none() {
+        for arguments in
+            [&["update"][..], &["install", "--yes", "--no-install-recommends", package]]
+        {
+            let mut apt = Command::new("apt-get");
+            apt.env("DEBIAN_FRONTEND", "noninteractive").args(["-o", "DPkg::Lock::Timeout=300"]);
+            run(&format!("installing {package}"), apt.args(arguments)).with_context(advice)?;
+        }
+    }
+    find().with_context(advice)
+}
+
+/// Runs `command`, showing its newest line of output, and its last ones if it fails.
+pub(crate) fn run(what: &str, command: &mut Command) -> anyhow::Result<()> {
+    info!("{what}");
+    let progress = ProgressBar::new_spinner();
+    progress.enable_steady_tick(Duration::from_millis(100));
+    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn()?;
+    let output = child.stdout.take().expect("stdout is piped");
+    let lines: Vec<_> = (BufReader::new(output).lines().map_while(Result::ok))
+        .inspect(|line| progress.set_message(line.chars().take(76).collect::<String>()))
+        .collect();
+    progress.finish_and_clear();
+    let last = &lines[lines.len().saturating_sub(20)..];
+    ensure!(child.wait()?.success(), "{what} failed:\n{}", last.join("\n"));
+    Ok(())
 }

@@ -18,6 +18,9 @@ struct Arguments {
     /// Append all output to this file
     #[arg(long, global = true, value_name = "FILE")]
     log_file: Option<PathBuf>,
+    /// Log one JSON object a line. RUST_LOG sets the level
+    #[arg(long, global = true, env = "EPOCHWRIGHT_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
+    log_json: bool,
 }
 
 #[derive(Subcommand)]
@@ -73,15 +76,19 @@ pub fn main_with(
         eprintln!("error: cannot write to {}: {error}", file.display());
         return ExitCode::FAILURE;
     }
-    tracing_subscriber::fmt()
+    let logger = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
         .with_ansi(std::io::stderr().is_terminal())
         .with_writer(std::io::stderr)
         // Reporting that a line could not be written, as on a full disk, would panic.
         .log_internal_errors(false)
         // It would report a failed write with `eprintln!`, which panics on a full disk.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    if arguments.log_json {
+        logger.json().flatten_event(true).init();
+    } else {
+        logger.init();
+    }
     match run(arguments.command, application) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

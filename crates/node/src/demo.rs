@@ -1,10 +1,11 @@
-//! The `demo` command: a short, checked ticket sale on a throwaway cluster.
+//! The `demo` command: a short, checked ticket sale on a throwaway cluster, which loses a worker.
 
 use std::ops::ControlFlow;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
-use epochwright_bench::{Display, Options, Report, Workload};
+use anyhow::ensure;
+use epochwright_bench::{Display, Options, Phase, Report, Workload};
 use epochwright_engine::Application;
 use epochwright_local::{Cluster, Interrupt, Program};
 
@@ -14,12 +15,14 @@ pub(crate) struct Args {
     #[arg(long)]
     rate: Option<u64>,
     /// How long the sale lasts
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "24s", value_parser = humantime::parse_duration)]
     duration: Duration,
 }
 
 /// Low enough to leave the sale's latency flat while the load generator shares the cores.
-const CALLS_PER_CORE: u64 = 250;
+const CALLS_PER_CORE: u64 = 2_500;
+
+const VICTIM: &str = "worker-1";
 
 pub(crate) fn run(args: &Args, application: &dyn Application) -> anyhow::Result<()> {
     let mut functions = application.functions().iter();
@@ -30,13 +33,16 @@ pub(crate) fn run(args: &Args, application: &dyn Application) -> anyhow::Result<
     );
     let interrupt = Interrupt::catch()?;
     let cores = std::thread::available_parallelism()?.get() as u64;
-    let workers = (cores / 2).clamp(2, 4).to_string();
+    let workers = (cores / 2).clamp(3, 8).to_string();
 
     eprintln!("Starting {workers} workers, with gateways, coordinators and a log...");
     let (dir, started) = (tempfile::tempdir()?, Instant::now());
-    let mut cluster = Cluster::start(Program::own()?, dir.path(), &["--workers", &workers])?;
+    let mut cluster =
+        Cluster::start(Program::own()?, dir.path(), &["--workers", &workers, "--no-restart"])?;
     let processes = cluster.manifest().processes.len();
     eprintln!("{processes} processes were ready after {:.1?}.", started.elapsed());
+
+    eprintln!("Watch the sale at {}/console", cluster.manifest().gateways[0]);
 
     let mut options = Options::new(cluster.manifest().gateways.clone());
     options.rate = args.rate.unwrap_or(CALLS_PER_CORE * cores.min(8));
@@ -46,7 +52,7 @@ pub(crate) fn run(args: &Args, application: &dyn Application) -> anyhow::Result<
          and every sale pays the same promoter.\n",
         options.rate
     );
-    let report = sell(options, &interrupt)?;
+    let report = sell(options, &mut cluster, &interrupt)?;
     cluster.stop()?;
 
     println!("{report}");
@@ -57,19 +63,34 @@ pub(crate) fn run(args: &Args, application: &dyn Application) -> anyhow::Result<
     Ok(())
 }
 
-/// Runs the sale on a thread of its own, so that Ctrl-C still gets the cluster cleaned up.
-fn sell(options: Options, interrupt: &Interrupt) -> anyhow::Result<Report> {
-    let sale = std::thread::spawn(move || {
-        let mut display = Display::new();
-        epochwright_bench::run(Workload::Sale, &options, move |progress| {
-            display.show(progress);
-            ControlFlow::Continue(())
-        })
-    });
-    while !sale.is_finished() {
-        if interrupt.comes_within(Duration::from_millis(50)) {
-            bail!("interrupted");
+/// Runs the sale on a thread of its own, so that Ctrl-C still gets the cluster cleaned up. A worker
+/// is dead for the middle third.
+fn sell(options: Options, cluster: &mut Cluster, interrupt: &Interrupt) -> anyhow::Result<Report> {
+    let (third, opened) = (options.duration / 3, Arc::new(OnceLock::new()));
+    let sale = std::thread::spawn({
+        let (opened, mut display) = (opened.clone(), Display::new());
+        move || {
+            epochwright_bench::run(Workload::Sale, &options, move |progress| {
+                if matches!(progress.phase, Phase::Load) {
+                    opened.get_or_init(Instant::now);
+                }
+                display.show(progress);
+                ControlFlow::Continue(())
+            })
         }
-    }
+    });
+    let wait_until = |time: Duration| {
+        while !sale.is_finished() && opened.get().is_none_or(|opened| opened.elapsed() < time) {
+            ensure!(!interrupt.comes_within(Duration::from_millis(50)), "interrupted");
+        }
+        Ok(())
+    };
+    wait_until(third)?;
+    cluster.kill(VICTIM)?;
+    eprintln!("\nKilled {VICTIM}. The others take over its partitions.");
+    wait_until(2 * third)?;
+    cluster.revive(VICTIM)?;
+    eprintln!("\nStarted {VICTIM} again. It gets its share back.");
+    wait_until(Duration::MAX)?;
     sale.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

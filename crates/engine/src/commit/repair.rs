@@ -174,6 +174,7 @@ impl Repair {
             };
             context.endings.push((identity, ending));
         }
+        context.tally.samples = self.timelines.sample(context.runner.stamp.seed);
         (self.timelines.settle(end), withdrawn)
     }
 

@@ -12,12 +12,12 @@ use std::collections::BinaryHeap;
 use serde::{Deserialize, Serialize};
 
 use super::Settled;
-use crate::RequestHash;
 use crate::key::{EntityKey, KeyMap};
 use crate::row::Row;
 use crate::run::Trace;
 use crate::state::State;
 use crate::transaction::{Handle, Order};
+use crate::{RequestHash, Sample};
 
 pub(super) type VisitId = u32;
 
@@ -159,6 +159,12 @@ impl Timelines {
 
     pub(super) fn base_of(&self, id: VisitId) -> &Row {
         &self.timelines[self.visits[id as usize].timeline as usize].base
+    }
+
+    pub(super) fn sample(&self, seed: u64) -> Vec<Sample> {
+        let visits = self.visits.iter().skip((seed % u64::from(Sample::ONE_IN)) as usize);
+        let key = |visit: &Visit| self.timelines.key(visit.timeline as usize).clone();
+        visits.step_by(Sample::ONE_IN as usize).map(key).map(Sample).collect()
     }
 
     /// Each entity as the transactions before `end` leave it.

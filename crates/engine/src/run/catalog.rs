@@ -25,7 +25,7 @@ impl Catalog {
             name_hash(entity, name)
         };
         for (id, function) in (0..).map(FunctionId).zip(functions) {
-            let other = types.insert(tag(&function.entity), &function.entity);
+            let other = types.insert(Self::tag(&function.entity), &function.entity);
             assert!(
                 other.is_none_or(|other| *other == function.entity),
                 "the entity types {other:?} and {:?} have the same hash; rename one",
@@ -33,7 +33,7 @@ impl Catalog {
             );
             by_name.insert_unique(hash(&id), id, hash);
         }
-        let functions = functions.iter().map(|f| (f.clone(), tag(&f.entity))).collect();
+        let functions = functions.iter().map(|f| (f.clone(), Self::tag(&f.entity))).collect();
         Self { functions, by_name }
     }
 
@@ -47,15 +47,15 @@ impl Catalog {
         self.functions.get(usize::from(id.0)).map(|(function, _)| function)
     }
 
+    pub(crate) fn tag(entity: &str) -> TypeTag {
+        FieldId::named(entity).0.to_le_bytes()
+    }
+
     /// The entity that `function` runs on when called with `key`.
     pub(crate) fn entity(&self, function: FunctionId, key: &str) -> EntityKey {
         let tag = self.functions.get(usize::from(function.0)).map(|(_, tag)| *tag);
         EntityKey::new(tag.unwrap_or_default(), key)
     }
-}
-
-fn tag(entity: &str) -> TypeTag {
-    FieldId::named(entity).0.to_le_bytes()
 }
 
 fn name_hash(entity: &str, name: &str) -> u64 {

@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 pub use token::Token;
 
 use crate::admission::Admission;
+use crate::console::Console;
 use crate::limits;
 use crate::metrics::Metrics;
 use crate::submission::Submission;
@@ -38,6 +39,7 @@ pub(crate) struct Front {
     pub(crate) admission: Arc<Admission>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) control: watch::Receiver<ControlLog>,
+    pub(crate) console: Console,
     pub(crate) submit: mpsc::Sender<Submission>,
 }
 

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use hyper::body::Incoming;
-use hyper::header::{ALLOW, HeaderName, HeaderValue};
+use hyper::header::{ALLOW, CONTENT_SECURITY_POLICY, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
@@ -17,7 +17,7 @@ use crate::control::Status;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Chunk, Client, Submission};
 use crate::validate::{Unchecked, Validator, check_id, make_id, utf8};
-use crate::{limits, metrics};
+use crate::{console, limits, metrics};
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const UNREADABLE_ID: &str = "a request ID must be UTF-8, given once, and percent-encoded in a path";
@@ -29,6 +29,9 @@ enum Route<'a> {
     Lookup(&'a str),
     Status,
     OpenApi,
+    Overview,
+    /// One of the console's files: its media type and its text.
+    File(&'static str, &'static str),
     Metrics,
     Health,
     Readiness,
@@ -40,11 +43,13 @@ impl<'a> Route<'a> {
             "/v1/batch" => Some(Self::Batch),
             "/v1/status" => Some(Self::Status),
             "/v1/openapi.json" => Some(Self::OpenApi),
+            "/v1/overview" => Some(Self::Overview),
             "/metrics" => Some(Self::Metrics),
             "/healthz" => Some(Self::Health),
             "/readyz" => Some(Self::Readiness),
             _ => (path.strip_prefix("/v1/call/").map(Self::Call))
-                .or_else(|| path.strip_prefix("/v1/requests/").map(Self::Lookup)),
+                .or_else(|| path.strip_prefix("/v1/requests/").map(Self::Lookup))
+                .or_else(|| console::file(path).map(|(kind, text)| Self::File(kind, text))),
         };
         route.ok_or_else(|| {
             let message = "there is no such path; try POST /v1/call/{entity}/{key}/{function}, \
@@ -92,7 +97,7 @@ impl Front {
         id: Option<&str>,
         body: &mut Incoming,
     ) -> Result<Response, Refusal> {
-        let open = matches!(route, Ok(Route::Health | Route::Readiness));
+        let open = matches!(route, Ok(Route::Health | Route::Readiness | Route::File(..)));
         if !open && self.token.as_ref().is_some_and(|token| !token.is_in(&head.headers)) {
             return Err(Refusal::UNAUTHORIZED);
         }
@@ -114,6 +119,15 @@ impl Front {
                 whole(StatusCode::OK, JSON, text)
             }
             Route::OpenApi => whole(StatusCode::OK, JSON, self.openapi.clone()),
+            Route::Overview => {
+                whole(StatusCode::OK, JSON, Box::pin(self.console.overview(&self.control)).await)
+            }
+            Route::File(kind, text) => {
+                let mut response = whole(StatusCode::OK, kind, text);
+                let policy = HeaderValue::from_static(console::POLICY);
+                response.headers_mut().insert(CONTENT_SECURITY_POLICY, policy);
+                response
+            }
             Route::Metrics => {
                 let text = self.metrics.render(&self.admission, &status());
                 whole(StatusCode::OK, metrics::CONTENT_TYPE, text)

@@ -10,6 +10,7 @@ use epochwright_cluster::worker::{Effect, Event, Now, Observation, Worker};
 use mio::{Events, Poll};
 use tokio::sync::mpsc::Receiver;
 
+use super::bulletin::Noticeboard;
 use super::gateways::Gateways;
 use super::guard::Guard;
 use super::inbox::{self, Arrival};
@@ -26,6 +27,7 @@ pub(super) struct Driver {
     pub(super) storage: Storage,
     pub(super) gateways: Gateways,
     pub(super) metrics: Metrics,
+    pub(super) noticeboard: Noticeboard,
     pub(super) pulse: Pulse,
     pub(super) guard: Arc<Guard>,
 }
@@ -62,6 +64,7 @@ impl Driver {
                 }
             }
             pulse.report(self.worker.condition());
+            self.noticeboard.worked(origin.elapsed() - woken.elapsed);
         }
     }
 
@@ -120,6 +123,7 @@ impl Driver {
     fn observe(&self, observation: &Observation) {
         self.metrics.record(observation);
         self.guard.observe(observation);
+        self.noticeboard.record(observation);
         match observation {
             Observation::View(view) => {
                 self.pulse.set_view(view);

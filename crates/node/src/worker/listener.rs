@@ -4,11 +4,12 @@ use std::io;
 use std::time::Duration;
 
 use epochwright_cluster::Greeting;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::bulletin::Noticeboard;
 use super::gateways::Gateways;
 use super::inbox::{Arrival, Inbox};
 use crate::pulse::Pulse;
@@ -18,7 +19,16 @@ const GREETING_WAIT: Duration = Duration::from_secs(5);
 /// The connections that may be waiting to greet.
 const STRANGERS: usize = 1024;
 
-pub(super) async fn accept(listener: TcpListener, inbox: Inbox, gateways: Gateways, pulse: Pulse) {
+/// Those who take connections.
+#[derive(Clone)]
+pub(super) struct Desk {
+    pub(super) inbox: Inbox,
+    pub(super) gateways: Gateways,
+    pub(super) pulse: Pulse,
+    pub(super) noticeboard: Noticeboard,
+}
+
+pub(super) async fn accept(listener: TcpListener, desk: Desk) {
     let mut strangers = JoinSet::new();
     loop {
         while strangers.try_join_next().is_some() {}
@@ -27,7 +37,7 @@ pub(super) async fn accept(listener: TcpListener, inbox: Inbox, gateways: Gatewa
         }
         match listener.accept().await {
             Ok((socket, from)) => {
-                let routed = route(socket, inbox.clone(), gateways.clone(), pulse.clone());
+                let routed = route(socket, desk.clone());
                 strangers.spawn(async move {
                     if let Err(error) = routed.await {
                         tracing::debug!(%from, %error, "dropped a connection before its greeting");
@@ -42,17 +52,18 @@ pub(super) async fn accept(listener: TcpListener, inbox: Inbox, gateways: Gatewa
     }
 }
 
-async fn route(
-    mut socket: TcpStream,
-    inbox: Inbox,
-    gateways: Gateways,
-    pulse: Pulse,
-) -> io::Result<()> {
+async fn route(mut socket: TcpStream, desk: Desk) -> io::Result<()> {
+    let Desk { inbox, gateways, pulse, noticeboard } = desk;
     socket.set_nodelay(true)?;
     match timeout(GREETING_WAIT, greeting(&mut socket)).await?? {
         Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_std()?)).await,
         Greeting::Gateway(gateway) => gateways.attach(gateway, socket),
         Greeting::Probe => pulse.answer_probes(socket),
+        Greeting::Bulletin => {
+            let bulletin = noticeboard.read().encode();
+            let frame = [&(bulletin.len() as u32).to_be_bytes()[..], &bulletin].concat();
+            timeout(GREETING_WAIT, socket.write_all(&frame)).await??;
+        }
     }
     Ok(())
 }

@@ -6,6 +6,7 @@
 //! - The *store threads* load, save and compact, so that none of that delays a reply.
 //! - The [`Pulse`] has a thread of its own, and so has the [`Guard`]'s watchdog.
 
+mod bulletin;
 mod driver;
 mod gateways;
 mod guard;
@@ -31,9 +32,11 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 
+use self::bulletin::Noticeboard;
 use self::driver::Driver;
 use self::gateways::Gateways;
 use self::guard::{Guard, Limits};
+use self::listener::Desk;
 use self::logs::Logs;
 use self::memory::MemoryArgs;
 use self::metrics::Metrics;
@@ -111,7 +114,14 @@ async fn serve(
     let (inbox, arrivals) = inbox::open(poll.registry())?;
     let pulse = Pulse::start(me.clone(), args.coordinators)?;
     let gateways = Gateways::start();
-    tokio::spawn(listener::accept(listener, inbox.clone(), gateways.clone(), pulse.clone()));
+    let noticeboard = Noticeboard::new(application.clone());
+    let desk = Desk {
+        inbox: inbox.clone(),
+        gateways: gateways.clone(),
+        pulse: pulse.clone(),
+        noticeboard: noticeboard.clone(),
+    };
+    tokio::spawn(listener::accept(listener, desk));
 
     let log = epochwright_log::connect(&args.log).await?;
     let guard = Guard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
@@ -144,6 +154,7 @@ async fn serve(
         storage,
         gateways,
         metrics,
+        noticeboard,
         pulse,
         guard,
     };

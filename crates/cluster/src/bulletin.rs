@@ -1,0 +1,57 @@
+//! What a worker tells the console about itself. Nothing depends on it.
+
+use std::time::Duration;
+
+use epochwright_engine::Malformed;
+use serde::{Deserialize, Serialize};
+
+use crate::ViewNumber;
+
+/// Counts are since the worker's process began.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Bulletin {
+    pub uptime_seconds: f64,
+    /// The time for which its engine had work.
+    pub busy_seconds: f64,
+    pub committed: u64,
+    pub aborted: u64,
+    pub epochs: u64,
+    pub steps: u64,
+    pub checkpoint_age_seconds: Option<f64>,
+    /// Its most visited entities in the last few seconds, hottest first.
+    pub hottest: Vec<HotEntity>,
+    /// The last few, oldest first.
+    pub recoveries: Vec<Recovery>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotEntity {
+    pub entity: String,
+    pub key: String,
+    /// Estimated from a sample.
+    pub visits_per_second: f64,
+}
+
+/// One worker's way into one view.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Recovery {
+    pub view: ViewNumber,
+    /// The worker's uptime when it was done.
+    pub at_seconds: f64,
+    /// Workers, by name, compared with the view before.
+    pub left: Vec<String>,
+    pub joined: Vec<String>,
+    pub rollback: Duration,
+    pub load: Duration,
+    pub replay: Duration,
+}
+
+impl Bulletin {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a vector takes any write")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        postcard::from_bytes(bytes).map_err(|_| Malformed("bulletin"))
+    }
+}

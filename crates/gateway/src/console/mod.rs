@@ -1,0 +1,86 @@
+//! The web console: its files, and the overview of the cluster that it polls.
+//!
+//! Workers are asked only while someone is looking, so an unwatched console costs nothing.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use epochwright_cluster::{Bulletin, ControlLog, Greeting, Member};
+use futures::TryStreamExt;
+use futures::future::join_all;
+use serde::Serialize;
+use tokio::sync::{Mutex, watch};
+use tokio::time::timeout;
+
+use crate::control::Status;
+use crate::links;
+
+/// A worker that takes longer is shown as not answering.
+const PATIENCE: Duration = Duration::from_millis(400);
+/// However many consoles are open, workers are asked no more often.
+const FRESH: Duration = Duration::from_millis(200);
+
+/// The page may load nothing from elsewhere, and may not be framed.
+pub(crate) const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
+
+/// The media type and the text of one of the console's files.
+pub(crate) fn file(path: &str) -> Option<(&'static str, &'static str)> {
+    const SCRIPT: &str = "text/javascript; charset=utf-8";
+    Some(match path {
+        "/" | "/console" => ("text/html; charset=utf-8", include_str!("index.html")),
+        "/console/style.css" => ("text/css; charset=utf-8", include_str!("style.css")),
+        "/console/page.js" => (SCRIPT, include_str!("page.js")),
+        "/console/overview.js" => (SCRIPT, include_str!("overview.js")),
+        "/console/chart.js" => (SCRIPT, include_str!("chart.js")),
+        "/console/forms.js" => (SCRIPT, include_str!("forms.js")),
+        _ => return None,
+    })
+}
+
+#[derive(Serialize)]
+struct Overview {
+    status: Status,
+    members: Vec<Examined>,
+}
+
+#[derive(Serialize)]
+struct Examined {
+    name: String,
+    address: String,
+    /// `None` if it did not answer.
+    bulletin: Option<Bulletin>,
+}
+
+#[derive(Default)]
+pub(crate) struct Console {
+    latest: Mutex<Option<(Instant, Bytes)>>,
+}
+
+impl Console {
+    /// As JSON.
+    pub(crate) async fn overview(&self, control: &watch::Receiver<ControlLog>) -> Bytes {
+        let mut latest = self.latest.lock().await;
+        if let Some((_, text)) = latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
+            return text.clone();
+        }
+        let (status, members) = {
+            let control = control.borrow();
+            (Status::of(&control), control.view().map(|view| view.members.clone()))
+        };
+        let members =
+            join_all(members.into_iter().flatten().map(|Member { name, address, .. }| async {
+                let bulletin = timeout(PATIENCE, examine(&address)).await.ok().and_then(Result::ok);
+                Examined { name, address, bulletin }
+            }));
+        let overview = Overview { status, members: members.await };
+        let text = Bytes::from(serde_json::to_vec(&overview).expect("a vector takes any write"));
+        *latest = Some((Instant::now(), text.clone()));
+        text
+    }
+}
+
+async fn examine(address: &str) -> io::Result<Bulletin> {
+    let frame = links::dial(&Greeting::Bulletin, address).await?.try_next().await?;
+    Bulletin::decode(&frame.ok_or(io::ErrorKind::UnexpectedEof)?).map_err(io::Error::other)
+}

@@ -1,0 +1,69 @@
+"""The gateway's console, in a real browser, on a real cluster."""
+
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from cluster import COMMAND, LARKSPUR, PATIENCE, Cluster, up
+from playwright.sync_api import Page, expect, sync_playwright
+
+pytestmark = pytest.mark.slow
+expect.set_options(timeout=PATIENCE * 1000)
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with up(LARKSPUR, tmp_path) as running:
+        yield running
+
+
+@pytest.fixture
+def page(cluster: Cluster) -> Iterator[Page]:
+    chromium = os.environ.get("CHROMIUM") or shutil.which("chromium")
+    assert chromium, "install Chromium, or name a browser in $CHROMIUM"
+    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=chromium) as browser:
+        page = browser.new_page()
+        trouble: list[object] = []
+        page.on("pageerror", lambda error: trouble.append(error))
+        page.on("request", lambda sent: sent.url.startswith(cluster.gateways[0]) or trouble.append(sent))
+        page.goto(f"{cluster.gateways[0]}/console")
+        yield page
+        assert not trouble
+
+
+def test_a_function_can_be_called_and_its_request_looked_up(page: Page) -> None:
+    form = page.locator("#call")
+    form.get_by_label("Function").select_option("wallet.deposit")
+    expect(form.get_by_label("Arguments")).to_have_value('{"amount":0}')
+    form.get_by_label("Key").fill("<b>ada/1</b>")
+    form.get_by_role("button").click()
+    expect(form.locator("output")).to_contain_text("bad_amount")
+
+    form.get_by_label("Arguments").fill('{"amount": 500}')
+    form.get_by_role("button").click()
+    expect(form.locator("output")).to_contain_text('"balance":500')
+    page.get_by_role("button", name="Look up").click()
+    expect(page.locator("#lookup output")).to_have_text(form.locator("output").inner_text())
+
+
+def test_a_sale_shows_its_promoter_and_a_death_is_obvious(cluster: Cluster, page: Page) -> None:
+    sale = ["sale", "--dir", str(cluster.folder), "--rate", "1k", "--duration", "60s"]
+    with subprocess.Popen([COMMAND, "bench", *sale]) as load:
+        try:
+            expect(page.get_by_role("status").first).to_have_text("Running on 3 workers")
+            expect(page.locator("#hottest td").first).to_contain_text("promoter/")
+
+            cluster.signal("worker-1", signal.SIGKILL)
+            expect(page.locator("#health.bad")).to_contain_text("without worker-1")
+            expect(page.locator(".worker.down")).to_contain_text("worker-1")
+            expect(page.locator("#recoveries")).to_contain_text("worker-1 left")
+
+            cluster.revive("worker-1")
+            expect(page.locator("#health")).to_have_text("Running on 3 workers")
+            expect(page.locator(".worker.down")).to_have_count(0)
+        finally:
+            load.kill()
