@@ -17,7 +17,7 @@ use epochwright_engine::{
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EPOCHS: u64 = 40;
-const FANS: u64 = 200_000;
+const FANS: u64 = 1_000_000;
 const TRADERS: u64 = 10_000;
 
 /// Entity, key, function and arguments.
