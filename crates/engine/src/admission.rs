@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::engine::Context;
 use crate::post::{Post, append, messages};
 use crate::recall::Recalls;
-use crate::state::State;
+use crate::state::{State, Work};
 use crate::transaction::{Handle, Identity, Order, PackedTransaction, Route};
 use crate::waiter::{Answers, Fingerprint, MOST_WAITERS, Waiter};
 use crate::{Answer, Batch, Call, Epoch, GatewayId, Request, RequestHash};
@@ -231,6 +231,7 @@ impl Requests {
 
         let mut reply = Vec::new();
         for ((hash, mut admitted), (_, fate)) in self.admitted.into_iter().zip(fates) {
+            state.charge(hash, Work::Request);
             let partition = state.partition_mut(hash);
             match fate {
                 Fate::Finished(answer) => {

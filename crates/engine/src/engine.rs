@@ -245,6 +245,11 @@ impl Engine {
         self.state.partitions_mut().for_each(|partition| partition.roll_back(epoch));
     }
 
+    /// How much work each partition has made since the last call, in units of no fixed size.
+    pub fn take_work(&mut self) -> Vec<(PartitionId, u64)> {
+        self.state.take_work()
+    }
+
     /// The memory held for rollback and for the next checkpoint.
     pub fn unsaved_bytes(&self) -> usize {
         self.partitions().map(Partition::unsaved_bytes).sum()

@@ -18,6 +18,7 @@ use crate::post::messages;
 use crate::row::Row;
 use crate::run::{Manner, Refusal, Run, Trace, Verdict};
 use crate::state::State;
+use crate::state::Work;
 use crate::transaction::{Handle, Order, PackedTransaction, Route, Transaction};
 
 /// How many entities a transaction touches, as a guess at how much room to reserve.
@@ -244,6 +245,7 @@ impl Repair {
         }
 
         context.tally.checks += 1;
+        context.state.charge(key.hash(), Work::Check);
         let (verdict, after) = context.runner.check(key, request, &visit.trace, before);
         if verdict != Verdict::Same {
             if is_local {
@@ -268,6 +270,7 @@ impl Repair {
         if attempt.status != Status::Running {
             return;
         }
+        context.state.charge(attempt.transaction.root.hash(), Work::Run);
         let (order, state, mut refused) =
             (attempt.transaction.identity.order, &*context.state, None);
         context.tally.runs += 1;

@@ -11,9 +11,11 @@ mod entities;
 mod old_ids;
 mod partition;
 mod replies;
+mod work;
 
 pub use old_ids::{IdHash, id_hash};
 pub use partition::Partition;
+pub(crate) use work::Work;
 
 use crate::key::EntityKey;
 use crate::row::Row;
@@ -25,16 +27,19 @@ pub(crate) struct State {
     pub(crate) placement: Placement,
     /// By ID.
     partitions: Vec<Option<Partition>>,
+    /// By partition, since it was last taken.
+    work: Vec<u64>,
 }
 
 impl State {
     pub(crate) fn new() -> Self {
-        Self { me: 0, placement: Placement::even(0, 1), partitions: Vec::new() }
+        Self { me: 0, placement: Placement::even(0, 1), partitions: Vec::new(), work: Vec::new() }
     }
 
     pub(crate) fn join(&mut self, me: WorkerIndex, placement: Placement) -> Vec<Partition> {
         let lost = |held: &mut Partition| placement.owners.get(held.id() as usize) != Some(&me);
         let lost = self.partitions.iter_mut().filter_map(|slot| slot.take_if(lost)).collect();
+        self.work = vec![0; placement.owners.len()];
         (self.me, self.placement) = (me, placement);
         lost
     }
@@ -108,6 +113,17 @@ impl State {
             freed += fullest.evict_replies(bytes - freed, count);
         }
         freed
+    }
+
+    /// Charges the partition of the entity or request ID with this hash.
+    pub(crate) fn charge(&mut self, hash: u64, work: Work) {
+        let id = self.partition_id(hash);
+        self.work[id as usize] += work as u64;
+    }
+
+    pub(crate) fn take_work(&mut self) -> Vec<(PartitionId, u64)> {
+        let taken = self.work.iter_mut().map(std::mem::take);
+        (0..).zip(taken).filter(|(_, work)| *work > 0).collect()
     }
 
     fn partition_id(&self, hash: u64) -> PartitionId {
