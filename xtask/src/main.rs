@@ -5,6 +5,7 @@ mod chart;
 mod compare;
 mod mutants;
 mod python;
+mod rescale;
 
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -29,6 +30,8 @@ enum Task {
     Chart(chart::Chart),
     /// Install the Python package into .venv, and run only its checks
     Python,
+    /// Time changes in the number of workers during a sale
+    Rescale(rescale::Rescale),
     /// Plant protocol bugs in a copy of the sources, and check that the simulator finds each
     Mutants,
 }
@@ -46,6 +49,7 @@ fn main() -> anyhow::Result<()> {
         Task::Python => python::test(false),
         Task::Mutants => mutants::run(),
         Task::Compare(comparison) => comparison.run(),
+        Task::Rescale(rescale) => rescale.run(),
         Task::Chart(chart) => chart.draw(),
     }
 }

@@ -36,6 +36,8 @@ pub struct Cut {
     pub application: u64,
     /// The most epochs that any transaction has taken in this view.
     pub most_epochs: u32,
+    /// How busy the workers have lately been, together, in thousandths of one worker's time.
+    pub busy_permille: u32,
     /// An earlier epoch that every partition has now persisted.
     pub checkpoint: Option<Checkpoint>,
     /// Empty without a checkpoint.

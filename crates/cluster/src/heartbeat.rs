@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochwright_engine::{Epoch, Malformed};
+use epochwright_engine::{Epoch, Malformed, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Member, ViewNumber};
@@ -59,6 +59,16 @@ pub struct Vitals {
     pub round_trip: Option<Duration>,
 }
 
+/// What a member had to do in the last second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub view: ViewNumber,
+    /// The share of the time that its engine was at work.
+    pub busy: f32,
+    /// The work a second that its partitions made, if any.
+    pub work: Vec<(PartitionId, f32)>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub member: Member,
@@ -66,6 +76,7 @@ pub struct Heartbeat {
     pub beat: u64,
     pub condition: Condition,
     pub vitals: Vitals,
+    pub load: Load,
     /// A member speaks of its neighbours, and a spare of every member.
     pub peers: Vec<Testimony>,
 }

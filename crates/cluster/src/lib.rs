@@ -19,7 +19,7 @@ pub use control::{Checkpoint, ControlLog, ControlRecord, Cut, Legacy};
 pub use docket::{Accusation, Docket, Offence, Rulings};
 pub use exchange::{Frame, Hop, Parcel, Routes, StepId};
 pub use greeting::Greeting;
-pub use heartbeat::{Activity, Condition, Heartbeat, Testimony, Vitals};
+pub use heartbeat::{Activity, Condition, Heartbeat, Load, Testimony, Vitals};
 pub use intent::Intent;
 pub use liveness::{Effort, Liveness, Service};
 pub use placement::next_view;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::awake::AwakeClock;
-use crate::{Condition, Heartbeat, Member, Routes, Testimony, View, Vitals};
+use crate::{Condition, Heartbeat, Load, Member, Routes, Testimony, View, Vitals};
 
 /// One pause is forgotten after this long, well before a coordinator would call it slowness.
 const RECENT: Duration = Duration::from_millis(1500);
@@ -70,6 +70,7 @@ pub struct Liveness {
     me: Member,
     clock: AwakeClock,
     beat: u64,
+    load: Load,
     watches: BTreeMap<u64, Watch>,
     reached: BTreeMap<Service, Duration>,
     work: Samples<Effort>,
@@ -84,6 +85,7 @@ impl Liveness {
             me,
             clock: AwakeClock::default(),
             beat: 0,
+            load: Load::default(),
             watches: BTreeMap::new(),
             reached: BTreeMap::new(),
             work: Samples::spanning(RECENT),
@@ -114,6 +116,10 @@ impl Liveness {
                 round_trips: Samples::spanning(RECENT),
             });
         }
+    }
+
+    pub fn set_load(&mut self, load: Load) {
+        self.load = load;
     }
 
     pub fn watched(&self) -> impl Iterator<Item = &Member> {
@@ -179,7 +185,14 @@ impl Liveness {
                 .checked_div(watch.round_trips.recent(now).count() as u32),
         });
         let (member, beat) = (self.me.clone(), self.beat);
-        Heartbeat { member, beat, condition, vitals, peers: peers.collect() }
+        Heartbeat {
+            member,
+            beat,
+            condition,
+            vitals,
+            load: self.load.clone(),
+            peers: peers.collect(),
+        }
     }
 
     /// Light work fits into short turns on a processor, so only the timers show the waits between.

@@ -59,6 +59,7 @@ impl Readers {
             digest: 0,
             application: 0,
             most_epochs: 0,
+            busy_permille: 0,
             checkpoint: Some(Checkpoint { epoch: epoch - 1, view }),
             legacy: self.whole.legacy(epoch),
         })

@@ -71,6 +71,7 @@ pub(crate) struct Status {
     pub(crate) view: u64,
     partitions: usize,
     max_epochs_to_finish: u32,
+    pub(crate) busy_workers: f64,
     pub(crate) workers: Vec<WorkerStatus>,
 }
 
@@ -95,6 +96,7 @@ impl Status {
             view: control.view_number(),
             partitions: view.map_or(0, |view| view.placement.owners.len()),
             max_epochs_to_finish: cut.map_or(0, |cut| cut.most_epochs),
+            busy_workers: cut.map_or(0.0, |cut| f64::from(cut.busy_permille) / 1000.0),
             workers: workers.filter(|worker| worker.partitions > 0).collect(),
         }
     }

@@ -63,6 +63,8 @@ impl Metrics {
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
+        let help = "Seconds a second that all engines together work: the signal to scale by";
+        registry.register("busy_workers", help, ConstGauge::new(status.busy_workers));
 
         let gateway = registry.sub_registry_with_prefix("gateway");
         gateway.register("replies", "Replies; a batch refused whole is one", self.replies.clone());

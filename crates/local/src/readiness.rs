@@ -20,7 +20,6 @@ pub(crate) struct Check {
 pub(crate) struct Status {
     pub epoch: u64,
     pub partitions: usize,
-    #[serde(default)]
     pub busy_workers: f64,
     pub workers: Vec<Owner>,
 }

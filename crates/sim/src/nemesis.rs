@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use epochwright_cluster::{ControlRecord, next_view};
+use epochwright_cluster::{ControlRecord, Intent, next_view};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -40,15 +40,17 @@ enum Fault {
     RestartAll,
     /// A view with no reason, since no answer may depend on a coordinator being right.
     Whim,
+    /// An intent with no reason, which shuffles the partitions and may be called ready too soon.
+    Shuffle,
 }
 
 use Fault::*;
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 19] = [
+const FAULTS: [Fault; 20] = [
     Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, Cut, Isolation,
     Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, Whim,
-    ShortOfMemory,
+    Shuffle, ShortOfMemory,
 ];
 
 /// Starts faults until `end`, and returns when all are over.
@@ -152,6 +154,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         (Move, _) => planned_move(world).await,
         (RestartAll, _) => restart_all(world).await,
         (Whim, _) => whim(world),
+        (Shuffle, _) => shuffle(world).await,
     }
 }
 
@@ -247,5 +250,18 @@ fn whim(world: &Rc<World>) {
         let view = next_view(world.log.borrow().control.view(), members, world.shape.partitions);
         let record = ControlRecord::View(view).encode().into();
         drop(world.append(Node::Coordinator(0), Stream::Control, record));
+    }
+}
+
+async fn shuffle(world: &Rc<World>) {
+    let Some(mut view) = world.log.borrow().control.view().cloned() else { return };
+    view.number += 1;
+    for owner in view.placement.owners.iter_mut().filter(|_| world.one_in(2)) {
+        *owner = world.below(view.members.len()) as u16;
+    }
+    for ready in [false, true] {
+        let record = ControlRecord::Intent(Intent { view: view.clone(), ready }).encode().into();
+        drop(world.append(Node::Coordinator(0), Stream::Control, record));
+        world.linger(0..500).await;
     }
 }

@@ -30,6 +30,8 @@ pub(crate) struct Shape {
     pub(crate) snapshots: epochwright_snapshot::Settings,
     pub(crate) batch_calls: usize,
     pub(crate) fault_gap_millis: usize,
+    /// Multiplies the time that workers say they have worked, so that placement goes by load.
+    pub(crate) exaggeration: u32,
     clients: usize,
     pub(crate) storm: Duration,
 }
@@ -71,6 +73,7 @@ impl Shape {
             snapshots: pick(dice, &[epochwright_snapshot::Settings::TINY, Default::default()]),
             batch_calls: pick(dice, &[1, 4, 12]),
             fault_gap_millis: pick(dice, &[400, 1200, 3000]),
+            exaggeration: pick(dice, &[1, 1000]),
             clients: pick(dice, &[2, 3, 5]),
             storm: millis(dice, &[3000, 5000, 8000]),
         }

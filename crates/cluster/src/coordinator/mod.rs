@@ -9,15 +9,17 @@
 //! 2. evicts members that peers cannot reach (`failure`), or that hold the rest up (`ailment`);
 //! 3. renews the view for a stranded member;
 //! 4. admits the spares that have been well for long enough (`probation`), and releases the members
-//!    that were told to stop, once cuts flow again. That can wait, so it is prepared first (`moves`).
+//!    that were told to stop, once cuts flow again. That can wait, so it is prepared first (`moves`);
+//! 5. moves partitions among the same members, in the same way, if that evens them out (`balance`).
 //!
 //! Two rules keep coordinators from fighting. Its own failure to hear a worker is never enough:
 //! it takes a witness, or a control log with no cuts. And a change is proposed only once it has been
 //! wanted without a break for a while, which is longer the more of the view it would throw away.
 //!
-//! Left out: placement by measured load.
+//! Left out: placement by the size of partitions, or by the speed of machines.
 
 mod ailment;
+mod balance;
 mod failure;
 mod moves;
 mod probation;
@@ -29,6 +31,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use self::ailment::Ailments;
+use self::balance::Balance;
+pub use self::balance::Imbalance;
 use self::moves::Moves;
 use self::probation::Probation;
 use self::roll::{Roll, Standing};
@@ -43,6 +47,9 @@ const MINORITY_DELAY: Duration = Duration::from_millis(600);
 const RENEWAL_DELAY: Duration = Duration::from_millis(150);
 /// Lets workers that were started or stopped together move together.
 const RESIZE_DELAY: Duration = Duration::from_millis(400);
+/// Even a prepared move has a price, so an imbalance must last.
+const RELIEF_DELAY: Duration = Duration::from_secs(10);
+const EVENING_DELAY: Duration = Duration::from_secs(20);
 /// Since the last spare arrived, if nobody said how many to expect.
 const FOUNDING_DELAY: Duration = Duration::from_secs(1);
 /// For expected workers that do not come, and for a cut from members that may still be alive.
@@ -78,6 +85,7 @@ pub enum Reason {
     Eviction(Vec<(String, Fault)>),
     Renewal,
     Resize,
+    Imbalance(Imbalance),
 }
 
 impl fmt::Display for Reason {
@@ -90,6 +98,8 @@ impl fmt::Display for Reason {
             }
             Self::Renewal => f.write_str("a member is stranded"),
             Self::Resize => f.write_str("workers are joining or leaving"),
+            Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),
+            Self::Imbalance(Imbalance::Counts) => f.write_str("equal counts would do again"),
         }
     }
 }
@@ -134,6 +144,7 @@ pub struct Coordinator {
     ailments: Ailments,
     probation: Probation,
     moves: Moves,
+    balance: Balance,
     /// The change that is wanted, and when it falls due.
     pending: Option<(Change, Duration)>,
 }
@@ -154,6 +165,7 @@ impl Coordinator {
             ailments: Ailments::default(),
             probation: Probation::default(),
             moves: Moves::default(),
+            balance: Balance::default(),
             pending: None,
         }
     }
@@ -178,6 +190,7 @@ impl Coordinator {
             ControlRecord::Intent(intent) => return self.moves.read(now, intent),
             ControlRecord::View(view) => {
                 self.moves = Moves::default();
+                self.balance.imbalance = None;
                 self.views_since_cut += 1;
                 self.pending = None;
                 self.probation.view_changed(now, view, is_news);
@@ -220,8 +233,14 @@ impl Coordinator {
             });
         }
         let (change, due) = self.pending.as_mut().filter(|(_, due)| *due <= now)?;
-        let plan = || next_view(self.log.view(), change.members.clone(), self.settings.partitions);
-        let record = if change.reason == Reason::Resize {
+        let plan = || match (&change.reason, self.log.view()) {
+            (Reason::Founding, view) | (_, view @ None) => {
+                next_view(view, change.members.clone(), self.settings.partitions)
+            }
+            (Reason::Imbalance(imbalance), Some(view)) => self.balance.remedy(view, *imbalance),
+            (_, Some(view)) => self.balance.plan(view, change.members.clone()),
+        };
+        let record = if matches!(change.reason, Reason::Resize | Reason::Imbalance(_)) {
             self.moves.pursue(now, &self.roll.standing(self.log.view()), &change.members, plan)?
         } else {
             *due = now + PROPOSAL_TIMEOUT;
@@ -245,12 +264,14 @@ impl Coordinator {
         if standing.heard.is_empty() {
             return self.founding(&standing);
         }
+        self.log.view().into_iter().for_each(|view| self.balance.examine(now, view, &standing));
         let failed = failure::find(&standing);
         let faults = if failed.is_empty() { ailing } else { failed };
         self.eviction(&standing, faults)
             .or_else(|| self.eviction(&standing, self.unheard_in_a_stall(now, &standing)))
             .or_else(|| self.renewal(&standing))
             .or_else(|| self.resize(&standing, ready))
+            .or_else(|| self.rebalance(&standing))
     }
 
     fn founding(&self, standing: &Standing<'_>) -> Option<Change> {
@@ -320,12 +341,22 @@ impl Coordinator {
         let staying = || standing.members.iter().filter(|member| !is_leaving(member));
         ready.retain(|spare| staying().all(|member| member.name != spare.name));
         let members = Vec::from_iter(staying().chain(ready).cloned());
-        let is_settled = self.views_since_cut == 0 && !failure::is_suspected(standing);
-        (is_settled && !members.is_empty() && members != standing.members).then_some(Change {
-            members,
-            reason: Reason::Resize,
-            delay: RESIZE_DELAY,
+        (self.is_settled(standing) && !members.is_empty() && members != standing.members)
+            .then_some(Change { members, reason: Reason::Resize, delay: RESIZE_DELAY })
+    }
+
+    fn rebalance(&self, standing: &Standing<'_>) -> Option<Change> {
+        let imbalance = self.balance.imbalance.filter(|_| self.is_settled(standing))?;
+        let delay = if imbalance == Imbalance::Load { RELIEF_DELAY } else { EVENING_DELAY };
+        Some(Change {
+            members: standing.members.to_vec(),
+            reason: Reason::Imbalance(imbalance),
+            delay,
         })
+    }
+
+    fn is_settled(&self, standing: &Standing<'_>) -> bool {
+        self.views_since_cut == 0 && !failure::is_suspected(standing)
     }
 
     /// Views that lead to no cut come ever more slowly, so that one of them gets time to recover.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Partition, PartitionId, Recall, Tally, WorkerIndex};
 
 use super::{Fill, PeerFrame, Replies, Snapshot};
-use crate::{Checkpoint, Member, View, ViewNumber};
+use crate::{Checkpoint, Load, Member, View, ViewNumber};
 
 pub enum Effect {
     /// Follow the control log from its first offset, in place of any earlier reader.
@@ -119,6 +119,7 @@ pub enum Observation {
         bytes: usize,
         old_ids: usize,
     },
+    Load(Load),
     Recovered(RecoveryTimes),
     /// The last large value that was absent has arrived.
     Filled {

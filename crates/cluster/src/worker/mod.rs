@@ -33,6 +33,7 @@ mod halt;
 mod history;
 mod holdings;
 mod intake;
+mod meter;
 mod preload;
 mod prospect;
 mod recovery;
@@ -60,6 +61,7 @@ use crate::{Activity, Condition, Member, ViewNumber};
 use departure::Departure;
 use history::{Entry, History};
 use holdings::Holdings;
+use meter::Meter;
 use preload::Preloads;
 use prospect::Prospect;
 use recovery::{Loading, Replaying};
@@ -102,6 +104,7 @@ struct Context {
     engine: Engine,
     history: History,
     prospect: Option<Prospect>,
+    meter: Meter,
     mailbox: Mailbox<StepFacts>,
     effects: VecDeque<Effect>,
 }
@@ -136,6 +139,7 @@ impl Worker {
             engine,
             history: History::default(),
             prospect: None,
+            meter: Meter::default(),
             mailbox: Mailbox::default(),
             effects: VecDeque::from([Effect::OpenControl]),
         };
@@ -179,6 +183,11 @@ impl Worker {
             return Err(halt.clone());
         }
         Ok([wake, self.depart()].into_iter().flatten().min())
+    }
+
+    /// Takes note of how long a call of `advance` took.
+    pub fn worked(&mut self, time: Duration) {
+        self.context.meter.worked += time;
     }
 
     pub fn next_effect(&mut self) -> Option<Effect> {

@@ -12,6 +12,7 @@ use epochwright_engine::{Epoch, EpochReport, Opening};
 use super::agenda::Agenda;
 use super::cadence::Cadence;
 use super::confirm::Unconfirmed;
+use super::meter::Meter;
 use super::prospect::Prospect;
 use super::scribe::Scribe;
 use super::seat::{Seat, Turn};
@@ -34,7 +35,8 @@ pub(super) struct Running {
 }
 
 impl Running {
-    pub(super) fn new(cx: &Context, seat: Seat, carried: u64) -> Self {
+    pub(super) fn new(cx: &mut Context, seat: Seat, carried: u64) -> Self {
+        Meter::restart(cx);
         Self {
             scribe: (seat.me == 0).then(|| Scribe::new(cx)),
             seat,
@@ -137,6 +139,7 @@ impl Running {
             ends,
             checkpoint: first && self.cadence.due(&cx.settings).is_some_and(|due| due <= now),
             applications: [cx.application].into(),
+            busy_permille: Meter::read(cx),
             saved: self.cadence.tell().into(),
             full: self.said_full,
         };
@@ -151,7 +154,7 @@ impl Running {
         let completed = self.cadence.completed(agenda, view.placement.workers);
         if let Some(scribe) = &mut self.scribe {
             let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: view.clone() });
-            scribe.append(cx, epoch, &agenda.ends, &report, checkpoint);
+            scribe.append(cx, epoch, agenda, &report, checkpoint);
             if let Some(next) = completed.and_then(|_| Prospect::due(cx, self.cadence.span(now))) {
                 scribe.append_view(cx, next);
             }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, EpochReport, Stamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::agenda::Agenda;
 use super::{Context, Effect, Horizon, Wake};
 use crate::{Checkpoint, ControlRecord, Cut, Intent, View, ViewNumber};
 
@@ -55,11 +56,11 @@ impl Scribe {
         &mut self,
         cx: &mut Context,
         epoch: Epoch,
-        ends: &[(u16, u64)],
+        agenda: &Agenda,
         report: &EpochReport,
         checkpoint: Option<Checkpoint>,
     ) {
-        for &(shard, end) in ends {
+        for &(shard, end) in &agenda.ends {
             self.ends[usize::from(shard)] = end;
         }
         self.most_epochs = self.most_epochs.max(report.most_epochs);
@@ -73,6 +74,7 @@ impl Scribe {
             digest: report.digest,
             application: cx.application,
             most_epochs: self.most_epochs,
+            busy_permille: agenda.busy_permille,
             legacy: checkpoint.as_ref().map(|_| cx.history.log().legacy(epoch)).unwrap_or_default(),
             checkpoint,
         };

@@ -1,5 +1,6 @@
 //! What coordinators make of each kind of trouble. Times are simulated milliseconds.
 
+mod balance;
 mod placement;
 mod rig;
 

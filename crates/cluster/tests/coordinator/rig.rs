@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{
-    Activity, Condition, ControlLog, ControlRecord, Cut, Effort, Intent, Liveness, Member, Service,
-    View,
+    Activity, Condition, ControlLog, ControlRecord, Cut, Effort, Intent, Liveness, Load, Member,
+    Service, View,
 };
 
 const TICK: Duration = Duration::from_millis(20);
@@ -46,6 +46,8 @@ pub(crate) struct Rig {
     view_began: Duration,
     pub(crate) intent: Option<Intent>,
     incarnations: u64,
+    /// By partition. An engine is always busy, or never, as this is set or not.
+    pub(crate) work: Option<Vec<f32>>,
 }
 
 impl Rig {
@@ -67,6 +69,7 @@ impl Rig {
             view_began: Duration::ZERO,
             intent: None,
             incarnations: 0,
+            work: None,
         }
     }
 
@@ -179,6 +182,16 @@ impl Rig {
         }
         worker.liveness.overslept(now, worker.oversleep);
         worker.liveness.coordinator_answered(now, Duration::from_millis(1) + worker.delay);
+        if let Some(view) = self.log.view()
+            && let Some(me) = view.index_of(&worker.member)
+        {
+            let owned = |work: &Vec<f32>| {
+                view.placement.owned_by(me).map(|id| (id, work[id as usize])).collect()
+            };
+            let (busy, work) =
+                self.work.as_ref().map(|work| (1.0, owned(work))).unwrap_or_default();
+            worker.liveness.set_load(Load { view: view.number, busy, work });
+        }
         let prepared = self.intent.as_ref().filter(|_| worker.preloads).map(Intent::fingerprint);
         let (view, leaving) = (worker.view, worker.leaving);
         let condition = Condition { view, activity, leaving, prepared, ..Condition::default() };
@@ -209,6 +222,7 @@ impl Rig {
                 digest: 0,
                 application: 0,
                 most_epochs: 1,
+                busy_permille: 0,
                 checkpoint: None,
                 legacy: Default::default(),
             }));

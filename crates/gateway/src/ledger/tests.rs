@@ -81,6 +81,7 @@ fn cut(ends: [u64; SHARDS as usize]) -> Cut {
         digest: 0,
         application: 0,
         most_epochs: 1,
+        busy_permille: 0,
         checkpoint: None,
         legacy: Default::default(),
     }

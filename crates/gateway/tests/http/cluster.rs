@@ -107,6 +107,7 @@ impl State {
             digest: 0,
             application: 0,
             most_epochs: 2,
+            busy_permille: 1500,
             checkpoint: Some(Checkpoint { epoch, view }),
             legacy: Default::default(),
         };

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::{
-    Activity, Condition, Effort, Greeting, Heartbeat, Liveness, Member, Service, View,
+    Activity, Condition, Effort, Greeting, Heartbeat, Liveness, Load, Member, Service, View,
 };
 use epochwright_log::{Log, Stream};
 use futures::{SinkExt, StreamExt};
@@ -96,6 +96,10 @@ impl Pulse {
             pingers.insert(peer.incarnation, pinger);
         }
         former.values().for_each(AbortHandle::abort);
+    }
+
+    pub(crate) fn set_load(&self, load: Load) {
+        self.shared.liveness.lock().set_load(load);
     }
 
     pub(crate) fn report(&self, condition: Condition) {

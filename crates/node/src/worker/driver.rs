@@ -57,7 +57,9 @@ impl Driver {
                 let Ok(arrival) = arrivals.try_recv() else { break };
                 self.receive(woken, arrival)?;
             }
-            wake = self.worker.advance(now(origin))?;
+            let began = now(origin);
+            wake = self.worker.advance(began)?;
+            self.worker.worked(origin.elapsed() - began.elapsed);
             while let Some(effect) = self.worker.next_effect() {
                 if self.carry_out(effect).is_break() {
                     return Ok(());
@@ -135,6 +137,7 @@ impl Driver {
                     "new view"
                 );
             }
+            Observation::Load(load) => self.pulse.set_load(load.clone()),
             Observation::Recovered(times) => tracing::info!(
                 view = times.view,
                 rollback = ?times.rollback,

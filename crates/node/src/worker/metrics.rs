@@ -34,6 +34,7 @@ struct Instruments {
     runs: Counter,
     serial: Counter,
     finished: By<Counter>,
+    busy: Gauge<f64, AtomicU64>,
     unsaved_bytes: Gauge,
     reply_bytes: Gauge,
     old_ids: Gauge,
@@ -73,6 +74,7 @@ impl Default for Metrics {
             runs: new(r, "runs", "Runs of whole transactions, discarded ones included"),
             serial: new(r, "serial", "Transactions that took the fallback"),
             finished: new(r, "finished", "Transactions, by the epochs that they took"),
+            busy: new(r, "busy", "The share of the last second that the engine worked"),
             unsaved_bytes: new(r, "unsaved_bytes", "Memory held for rollback and checkpoints"),
             reply_bytes: new(r, "reply_bytes", "Memory held for recent replies"),
             old_ids: new(r, "old_ids", "Request IDs whose replies are only in the store"),
@@ -116,6 +118,7 @@ impl Metrics {
                     m.finished.get_or_create(&[("epochs", epochs)]).inc_by(count);
                 }
             }
+            Observation::Load(load) => _ = m.busy.set(load.busy.into()),
             Observation::Confirmed { waited } => m.confirm_seconds.observe(waited.as_secs_f64()),
             Observation::Checkpoint(epoch) => {
                 m.checkpoint_epoch.set(*epoch as i64);

@@ -252,6 +252,7 @@ impl Driver {
             // Work takes time, in which several events can arrive.
             let work = Duration::from_micros(1 + world.below(100) as u64);
             scheduler.sleep(work * process.slowdown.get()).await;
+            self.worker.worked(work * world.shape.exaggeration);
             process.conduct.lock().last = None;
             while let Some(event) = event.take().or_else(|| events.try_recv().ok()) {
                 self.worker.handle(self.host.now(), event);
@@ -313,6 +314,9 @@ impl Driver {
             Effect::ClaimStore { .. } | Effect::Discard(_) => {}
             Effect::Observe(Observation::View(view)) => {
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
+            }
+            Effect::Observe(Observation::Load(load)) => {
+                host.process.liveness.borrow_mut().set_load(load);
             }
             Effect::Observe(Observation::Recovered(times)) => {
                 world.trace(format_args!("{node:?}: {times:?}"));

@@ -22,6 +22,11 @@ fn scale(cluster: &mut Cluster, workers: u16) {
     }
 }
 
+fn times_logged(cluster: &Cluster, node: &str, words: &str) -> usize {
+    let log = std::fs::read_to_string(cluster.dir().join(format!("logs/{node}.log")));
+    log.unwrap_or_default().matches(words).count()
+}
+
 /// Does `work` in the midst of a sale, whose every reply is then checked.
 fn during_a_sale(cluster: &mut Cluster, work: impl FnOnce(&mut Cluster)) {
     let mut options = Options::new(cluster.manifest().gateways.clone());
@@ -54,7 +59,43 @@ fn a_sale_stays_right_while_the_cluster_grows_and_shrinks() {
             scale(cluster, workers);
         }
     });
+    assert!(times_logged(&cluster, "worker-3", "preloading") > 0);
+    for coordinator in ["coordinator-0", "coordinator-1"] {
+        assert_eq!(times_logged(&cluster, coordinator, "(Dead)"), 0, "a worker left too soon");
+    }
     cluster.stop().unwrap();
+}
+
+#[test]
+fn a_sale_stays_right_when_either_side_of_a_move_crashes() {
+    let (_dir, mut cluster) = start(&["--workers", "2"]);
+    during_a_sale(&mut cluster, |cluster| {
+        // The new size, who takes partitions, and who crashes once that has begun.
+        for (workers, taker, victim) in [
+            (3, "worker-2", "worker-2"),
+            (4, "worker-3", "worker-0"),
+            (3, "worker-1", "worker-3"),
+            (2, "worker-1", "worker-1"),
+        ] {
+            let before = times_logged(cluster, taker, "preloading");
+            let mut scaling = cluster.scale(workers).unwrap();
+            let has_begun = || times_logged(cluster, taker, "preloading") > before;
+            eventually("a preload", || has_begun().then_some(()));
+            if cluster.manifest().process(victim).is_err() {
+                cluster.reread().unwrap();
+            }
+            cluster.kill(victim).unwrap();
+            assert!(scaling.wait().unwrap().success());
+            scale(cluster, workers);
+        }
+    });
+}
+
+#[test]
+fn the_last_worker_stops_when_told_to_though_nobody_takes_over() {
+    let (_dir, cluster) = start(&["--workers", "1", "--no-restart"]);
+    cluster.terminate("worker-0").unwrap();
+    eventually("its end", || cluster.pid("worker-0").err());
 }
 
 #[test]

@@ -4,19 +4,47 @@
 //! dealt to those below theirs. So nothing moves that need not, and a dead worker's partitions are
 //! loaded by as many survivors as possible at once. Only `quotas` knows what a fair share is.
 //!
+//! That goes by counts, and `by_load` by weights.
+//!
 //! Ownership follows a worker's name, so a restarted worker keeps its predecessor's partitions.
+
+mod by_load;
 
 use std::cmp::Reverse;
 
 use epochwright_engine::{Placement, WorkerIndex};
 
+pub(crate) use self::by_load::Takers;
 use crate::{Member, View};
 
 /// The view after `previous`, with these members. `partitions` matters only for the first view.
 ///
 /// # Panics
 /// If there are no members.
-pub fn next_view(previous: Option<&View>, mut members: Vec<Member>, partitions: u32) -> View {
+pub fn next_view(previous: Option<&View>, members: Vec<Member>, partitions: u32) -> View {
+    succeed(previous, members, partitions, |holders, workers| {
+        deal(holders, quotas(holders, workers))
+    })
+}
+
+/// `weights` are by partition, and above 0.
+pub(crate) fn next_view_by_load(
+    previous: &View,
+    members: Vec<Member>,
+    weights: &[f64],
+    takers: Takers,
+) -> View {
+    let place = |holders: &[_], workers| by_load::deal(holders, workers, weights, takers);
+    succeed(Some(previous), members, 0, place)
+}
+
+/// `place` is given the member that holds each partition, if any does, and the number of members.
+fn succeed(
+    previous: Option<&View>,
+    mut members: Vec<Member>,
+    partitions: u32,
+    place: impl FnOnce(&[Option<usize>], usize) -> Placement,
+) -> View {
     let before = previous.map_or(&[][..], |view| &view.members);
     arrange(&mut members, before);
     let heirs: Vec<Option<usize>> =
@@ -25,7 +53,7 @@ pub fn next_view(previous: Option<&View>, mut members: Vec<Member>, partitions: 
         Some(view) => view.placement.owners.iter().map(|old| heirs[usize::from(*old)]).collect(),
         None => vec![None; partitions as usize],
     };
-    let placement = deal(&holders, quotas(&holders, members.len()));
+    let placement = place(&holders, members.len());
     View { number: previous.map_or(0, |view| view.number) + 1, members, placement }
 }
 

@@ -1,0 +1,128 @@
+//! When placement goes by measured load rather than by counts.
+//!
+//! Equal counts are the rule, since hashing spreads most loads and memory goes by counts. Load
+//! decides only while some engine is busy, the heaviest share is well above the mean, and moving
+//! would lighten it. Counts are made equal again once that would do about as well.
+
+use std::time::Duration;
+
+use epochwright_engine::Placement;
+
+use super::roll::Standing;
+use crate::placement::{Takers, next_view_by_load};
+use crate::{Member, View, next_view};
+
+const SAMPLE_GAP: Duration = Duration::from_secs(1);
+/// The weight of each sample in the running averages.
+const SMOOTHING: f64 = 0.3;
+/// While every engine is busy for less of its time than this, balance does not matter.
+const BUSY: f64 = 0.25;
+/// What a partition weighs for its memory alone, next to the mean partition's load.
+const IDLE_WEIGHT: f64 = 0.05;
+
+// The heaviest share, in mean shares.
+const TOO_HEAVY: f64 = 1.2;
+const TOLERABLE: f64 = 1.1;
+const WORTHWHILE_GAIN: f64 = 0.1;
+
+/// What a placement with the same members could do better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Imbalance {
+    Load,
+    Counts,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Balance {
+    next_sample: Duration,
+    /// By partition.
+    work: Vec<f64>,
+    busiest: f64,
+    /// In this view, as of the last sample.
+    pub(super) imbalance: Option<Imbalance>,
+}
+
+impl Balance {
+    pub(super) fn examine(&mut self, now: Duration, view: &View, standing: &Standing<'_>) {
+        let loads = || standing.heard.iter().map(|member| &member.load);
+        let is_whole =
+            loads().filter(|load| load.view == view.number).count() == view.members.len();
+        if now < self.next_sample || !is_whole {
+            return;
+        }
+        self.next_sample = now + SAMPLE_GAP;
+        let busiest = loads().map(|load| load.busy).fold(0.0, f32::max);
+        self.busiest += SMOOTHING * (f64::from(busiest) - self.busiest);
+        self.work.resize(view.placement.owners.len(), 0.0);
+        self.work.iter_mut().for_each(|work| *work *= 1.0 - SMOOTHING);
+        for &(partition, work) in loads().flat_map(|load| &load.work) {
+            if let Some(average) = self.work.get_mut(partition as usize) {
+                *average += SMOOTHING * f64::from(work);
+            }
+        }
+        self.imbalance = self.diagnose(view);
+    }
+
+    /// The view after `view`, in which only newcomers take partitions from those who stay.
+    pub(super) fn plan(&self, view: &View, members: Vec<Member>) -> View {
+        let weights = self.weights(view);
+        let by_count = next_view(Some(view), members.clone(), 0);
+        let by_load = next_view_by_load(view, members, &weights, Takers::Newcomers);
+        let keeps_counts = has_equal_counts(&view.placement)
+            && !(self.is_busy() && relieves(&by_load, &by_count, &weights));
+        if keeps_counts { by_count } else { by_load }
+    }
+
+    pub(super) fn remedy(&self, view: &View, imbalance: Imbalance) -> View {
+        let members = view.members.clone();
+        match imbalance {
+            Imbalance::Load => {
+                next_view_by_load(view, members, &self.weights(view), Takers::Anyone)
+            }
+            Imbalance::Counts => next_view(Some(view), members, 0),
+        }
+    }
+
+    fn diagnose(&self, view: &View) -> Option<Imbalance> {
+        let weights = self.weights(view);
+        let [by_load, by_count] =
+            [Imbalance::Load, Imbalance::Counts].map(|it| self.remedy(view, it));
+        if !has_equal_counts(&view.placement)
+            && heaviest(&by_count, &weights) <= heaviest(&by_load, &weights).max(TOLERABLE)
+        {
+            return Some(Imbalance::Counts);
+        }
+        (self.is_busy() && relieves(&by_load, view, &weights)).then_some(Imbalance::Load)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.busiest >= BUSY && self.work.iter().any(|work| *work > 0.0)
+    }
+
+    fn weights(&self, view: &View) -> Vec<f64> {
+        if !self.is_busy() {
+            return vec![1.0; view.placement.owners.len()];
+        }
+        let mean = self.work.iter().sum::<f64>() / self.work.len() as f64;
+        self.work.iter().map(|work| work / mean + IDLE_WEIGHT).collect()
+    }
+}
+
+fn relieves(better: &View, worse: &View, weights: &[f64]) -> bool {
+    heaviest(worse, weights) > TOO_HEAVY.max(heaviest(better, weights) + WORTHWHILE_GAIN)
+}
+
+/// In mean shares.
+fn heaviest(view: &View, weights: &[f64]) -> f64 {
+    let mut shares = vec![0.0; view.members.len()];
+    for (owner, weight) in view.placement.owners.iter().zip(weights) {
+        shares[usize::from(*owner)] += weight;
+    }
+    shares.iter().copied().fold(0.0, f64::max) * shares.len() as f64 / weights.iter().sum::<f64>()
+}
+
+fn has_equal_counts(placement: &Placement) -> bool {
+    let mut counts = vec![0; placement.workers.into()];
+    placement.owners.iter().for_each(|owner| counts[usize::from(*owner)] += 1);
+    counts.iter().max().zip(counts.iter().min()).is_none_or(|(most, fewest)| most - fewest <= 1)
+}

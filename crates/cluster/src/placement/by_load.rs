@@ -1,0 +1,93 @@
+//! Shares of equal weight, where partitions weigh differently.
+//!
+//! Partitions without a holder go, heaviest first, to whoever has least. Then those who may take
+//! more take from whoever has most, each time the partition that best evens the two out, so that few
+//! move.
+
+use epochwright_engine::{Placement, WorkerIndex};
+
+/// Memory goes by counts, so nobody is given more than this many times an equal count.
+const MOST_PARTITIONS: f64 = 1.25;
+/// A difference between two workers, in mean shares, that is not worth a move.
+const SLACK: f64 = 0.05;
+
+/// Who may be given a partition that has a holder.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Takers {
+    Newcomers,
+    Anyone,
+}
+
+#[derive(Clone, Default)]
+struct Share {
+    weight: f64,
+    /// With their weights, lightest first.
+    partitions: Vec<(f64, usize)>,
+}
+
+pub(super) fn deal(
+    holders: &[Option<usize>],
+    workers: usize,
+    weights: &[f64],
+    takers: Takers,
+) -> Placement {
+    let mut partitions = Vec::from_iter(weights.iter().copied().zip(0..));
+    partitions.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let mut shares = vec![Share::default(); workers];
+    for &partition in &partitions {
+        holders[partition.1].into_iter().for_each(|holder| shares[holder].add(partition));
+    }
+    let everyone = Vec::from_iter(0..workers);
+    let mut may_take = everyone.clone();
+    may_take.retain(|worker| takers == Takers::Anyone || shares[*worker].partitions.is_empty());
+
+    let most = (MOST_PARTITIONS * holders.len() as f64 / workers as f64).ceil() as usize;
+    let lightest = |shares: &[Share], among: &[usize]| {
+        let with_room = among.iter().copied().filter(|w| shares[*w].partitions.len() < most);
+        with_room.min_by(|a, b| shares[*a].weight.total_cmp(&shares[*b].weight))
+    };
+    for &orphan in partitions.iter().rev().filter(|(_, id)| holders[*id].is_none()) {
+        let heir = lightest(&shares, &everyone).expect("there is room for every partition");
+        shares[heir].add(orphan);
+    }
+
+    // Every move lowers the sum of the squares of the shares' weights, so this ends.
+    let slack = SLACK * weights.iter().sum::<f64>() / workers as f64;
+    while let Some(taker) = lightest(&shares, &may_take) {
+        let offers = (0..workers).filter_map(|giver| {
+            let gap = shares[giver].weight - shares[taker].weight;
+            Some((gap, giver, shares[giver].offer(gap, slack)?))
+        });
+        let Some((_, giver, place)) = offers.max_by(|a, b| a.0.total_cmp(&b.0)) else { break };
+        let partition = shares[giver].remove(place);
+        shares[taker].add(partition);
+    }
+
+    let mut owners = vec![0; holders.len()];
+    for (worker, share) in shares.iter().enumerate() {
+        share.partitions.iter().for_each(|(_, id)| owners[*id] = worker as WorkerIndex);
+    }
+    Placement { workers: workers as u16, owners }
+}
+
+impl Share {
+    fn add(&mut self, partition: (f64, usize)) {
+        self.weight += partition.0;
+        self.partitions.insert(self.lighter_than(partition.0), partition);
+    }
+
+    fn remove(&mut self, place: usize) -> (f64, usize) {
+        self.weight -= self.partitions[place].0;
+        self.partitions.remove(place)
+    }
+
+    /// The place of the partition to give to someone who has `gap` less, if any is worth moving.
+    fn offer(&self, gap: f64, slack: f64) -> Option<usize> {
+        let place = self.lighter_than(gap / 2.0).saturating_sub(1);
+        self.partitions.get(place).filter(|(weight, _)| weight + slack < gap).map(|_| place)
+    }
+
+    fn lighter_than(&self, weight: f64) -> usize {
+        self.partitions.partition_point(|(other, _)| *other < weight)
+    }
+}

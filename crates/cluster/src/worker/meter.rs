@@ -1,0 +1,39 @@
+//! How busy this worker is, and with which partitions.
+
+use std::time::Duration;
+
+use super::{Context, Effect, Observation};
+use crate::Load;
+
+const WINDOW: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Meter {
+    since: Duration,
+    pub(super) worked: Duration,
+    /// In the last whole window, which may have been in an earlier view.
+    busy_permille: u32,
+}
+
+impl Meter {
+    /// A recovery's work says nothing about the load.
+    pub(super) fn restart(cx: &mut Context) {
+        cx.engine.take_work();
+        (cx.meter.since, cx.meter.worked) = (cx.now.elapsed, Duration::ZERO);
+    }
+
+    /// Returns the thousandths of its time that this worker has lately been busy.
+    pub(super) fn read(cx: &mut Context) -> u32 {
+        let (meter, now) = (&mut cx.meter, cx.now.elapsed);
+        if now - meter.since >= WINDOW {
+            let seconds = (now - std::mem::replace(&mut meter.since, now)).as_secs_f32();
+            let busy = (std::mem::take(&mut meter.worked).as_secs_f32() / seconds).min(1.0);
+            meter.busy_permille = (busy * 1000.0) as u32;
+            let rate = |(partition, work)| (partition, work as f32 / seconds);
+            let work = cx.engine.take_work().into_iter().map(rate).collect();
+            let load = Load { view: cx.history.view_number(), busy, work };
+            cx.effects.push_back(Effect::Observe(Observation::Load(load)));
+        }
+        meter.busy_permille
+    }
+}
