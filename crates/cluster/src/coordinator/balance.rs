@@ -23,7 +23,8 @@ const IDLE_WEIGHT: f64 = 0.05;
 // The heaviest share, in mean shares.
 const TOO_HEAVY: f64 = 1.2;
 const TOLERABLE: f64 = 1.1;
-const WORTHWHILE_GAIN: f64 = 0.1;
+/// A move must leave no more than this part of the heaviest share.
+const WORTHWHILE: f64 = 0.9;
 
 /// What a placement with the same members could do better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,7 +110,7 @@ impl Balance {
 }
 
 fn relieves(better: &View, worse: &View, weights: &[f64]) -> bool {
-    heaviest(worse, weights) > TOO_HEAVY.max(heaviest(better, weights) + WORTHWHILE_GAIN)
+    heaviest(worse, weights) > TOO_HEAVY.max(heaviest(better, weights) / WORTHWHILE)
 }
 
 /// In mean shares.

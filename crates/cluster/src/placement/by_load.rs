@@ -7,7 +7,7 @@
 use epochwright_engine::{Placement, WorkerIndex};
 
 /// Memory goes by counts, so nobody is given more than this many times an equal count.
-const MOST_PARTITIONS: f64 = 1.25;
+const MOST_PARTITIONS: f64 = 1.2;
 /// A difference between two workers, in mean shares, that is not worth a move.
 const SLACK: f64 = 0.05;
 
@@ -41,7 +41,8 @@ pub(super) fn deal(
     let mut may_take = everyone.clone();
     may_take.retain(|worker| takers == Takers::Anyone || shares[*worker].partitions.is_empty());
 
-    let most = (MOST_PARTITIONS * holders.len() as f64 / workers as f64).ceil() as usize;
+    let most = (MOST_PARTITIONS * holders.len() as f64 / workers as f64) as usize;
+    let most = most.max(holders.len().div_ceil(workers));
     let lightest = |shares: &[Share], among: &[usize]| {
         let with_room = among.iter().copied().filter(|w| shares[*w].partitions.len() < most);
         with_room.min_by(|a, b| shares[*a].weight.total_cmp(&shares[*b].weight))
