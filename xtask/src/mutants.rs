@@ -44,6 +44,14 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/docket.rs", "if *on_trial && earlier.is_some() && ", "if ")],
     },
     Mutant {
+        bug: "a preload that lags skips a checkpoint",
+        edits: &[(
+            "snapshot/src/delta.rs",
+            "try_join_all(manifests).await?) {",
+            "try_join_all(manifests).await?).rev().take(1) {",
+        )],
+    },
+    Mutant {
         bug: "a late proposal counts as a view",
         edits: &[("cluster/src/control.rs", "= view.number == self.view_number() + 1", "= true")],
     },

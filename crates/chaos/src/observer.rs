@@ -14,6 +14,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Status {
     pub view: u64,
     pub checkpoint_epoch: u64,
+    pub busy_workers: f64,
     pub workers: Vec<Share>,
 }
 
@@ -28,6 +29,16 @@ impl Status {
     pub(crate) fn balance(&self) -> [u32; 2] {
         let shares = || self.workers.iter().map(|worker| worker.partitions);
         [shares().min(), shares().max()].map(Option::unwrap_or_default)
+    }
+
+    /// Counts are within one of each other. Only a busy cluster may place by load instead, and even
+    /// then nobody owns more than a fifth above the mean.
+    pub(crate) fn is_fair(&self) -> bool {
+        let [fewest, most] = self.balance();
+        let all: u32 = self.workers.iter().map(|worker| worker.partitions).sum();
+        let mean = f64::from(all) / self.workers.len() as f64;
+        most - fewest <= 1
+            || (self.busy_workers >= 0.25 && f64::from(most) <= (1.2 * mean).max(mean.ceil()))
     }
 
     pub(crate) fn lists(&self, worker: &str) -> bool {

@@ -58,9 +58,7 @@ impl Evidence {
             }
             match round.comeback {
                 Comeback::NotAwaited => {}
-                Comeback::Whole { balance: [fewest, most], .. } if most - fewest <= 1 => {
-                    self.comebacks += 1;
-                }
+                Comeback::Whole { is_fair: true, .. } => self.comebacks += 1,
                 Comeback::Whole { .. } | Comeback::Never => self.failed_comebacks += 1,
             }
         }

@@ -33,7 +33,7 @@ pub(crate) struct Round {
 #[derive(Clone, Copy)]
 pub(crate) enum Comeback {
     NotAwaited,
-    Whole { after: Duration, balance: [u32; 2] },
+    Whole { after: Duration, is_fair: bool },
     Never,
 }
 
@@ -85,7 +85,7 @@ impl Round {
         let is_whole = || testbed.observer.status().workers.len() == workers;
         self.comeback = if testbed.wait_until(REJOIN_PATIENCE, is_whole)? {
             let after = self.healing.after.elapsed().unwrap_or_default();
-            Comeback::Whole { after, balance: testbed.observer.status().balance() }
+            Comeback::Whole { after, is_fair: testbed.observer.status().is_fair() }
         } else {
             testbed.say("not every worker has come back");
             Comeback::Never
