@@ -15,9 +15,9 @@ pub(crate) const MOST_WORKERS: u16 = 900;
 
 // Shares of a worker's time. Workers wait for each other at every step and serve sockets too, so
 // they are saturated long before 1.
-const TOO_BUSY: f64 = 0.45;
-const TARGET: f64 = 0.3;
-const TOO_IDLE: f64 = 0.15;
+const TOO_BUSY: f64 = 0.35;
+const TARGET: f64 = 0.25;
+const TOO_IDLE: f64 = 0.12;
 
 const GROW_AFTER: Duration = Duration::from_secs(5);
 const SHRINK_AFTER: Duration = Duration::from_secs(20);
@@ -104,8 +104,8 @@ mod tests {
     #[test]
     fn only_sustained_load_changes_the_size() {
         assert_eq!(sizes(&[(3, 3.9), (1, 1.0), (3, 3.9), (100, 0.0)]), [4]);
-        assert_eq!(sizes(&[(100, 2.3), (15, 0.0), (100, 2.3)]), [4, 8]);
-        assert_eq!(sizes(&[(10, 2.3), (10, 7.0), (100, 1.4), (100, 0.0)]), [4, 8, 12, 5, 4]);
+        assert_eq!(sizes(&[(100, 1.9), (15, 0.0), (100, 1.9)]), [4, 8]);
+        assert_eq!(sizes(&[(10, 1.9), (10, 7.0), (100, 1.2), (100, 0.0)]), [4, 8, 12, 5, 4]);
     }
 
     #[test]

@@ -283,7 +283,11 @@ impl Coordinator {
         // Evicted spares may be the losing side of a split, behind a firewall that refuses.
         let is_fresh_start = standing.members.iter().all(is_refused)
             && !members.iter().any(|member| self.probation.was_evicted(member));
+        // No recovery needs time if another process has the address of every member.
+        let is_replaced = |old: &Member| members.iter().any(|new| new.address == old.address);
+        let is_over = standing.members.iter().all(|old| is_refused(old) && is_replaced(old));
         let delay = match self.settings.expected_workers {
+            _ if !is_fresh_start && is_over => FOUNDING_PATIENCE,
             _ if !is_fresh_start => self.backed_off(FOUNDING_PATIENCE),
             Some(expected) if members.len() >= expected => EVICTION_DELAY,
             Some(_) => FOUNDING_PATIENCE,

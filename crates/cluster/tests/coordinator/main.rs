@@ -206,6 +206,17 @@ fn workers_that_all_want_to_leave_stay_until_someone_can_take_over() {
 }
 
 #[test]
+fn a_last_member_that_restarts_is_not_waited_for_however_many_views_have_failed() {
+    let mut rig = Rig::running(2);
+    rig.workers[0].stuck = Some(Activity::Stranded);
+    rig.separate(&[Worker(0)], &[Worker(1)]);
+    assert!(rig.run(5000) > 3);
+    rig.kill(0);
+    rig.start(0);
+    assert_eq!((rig.run(3500), rig.members()), (1, vec![0, 1]));
+}
+
+#[test]
 fn a_stranded_worker_gets_new_views_ever_more_slowly() {
     let mut rig = Rig::running(3);
     rig.workers[1].stuck = Some(Activity::Stranded);
