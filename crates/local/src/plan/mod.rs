@@ -146,12 +146,14 @@ impl Planner<'_> {
     fn worker(&mut self, index: u16, storage: &Storage, coordinators: &str) -> anyhow::Result<()> {
         let name = format!("worker-{index}");
         let listen = self.free_address(&name, 1)?.to_string();
+        let metrics = self.free_address(&name, 1)?.to_string();
         #[rustfmt::skip]
         let words = [
             "worker", "--name", &name, "--listen", &listen, "--log", &storage.log,
-            "--store", &storage.store, "--coordinators", coordinators,
+            "--store", &storage.store, "--coordinators", coordinators, "--metrics-listen", &metrics,
         ];
-        self.add(&name, Role::Worker, &words, Some("--data-dir"));
+        let worker = self.add(&name, Role::Worker, &words, Some("--data-dir"));
+        worker.metrics = Some(format!("http://{metrics}/metrics"));
         Ok(())
     }
 
@@ -161,9 +163,9 @@ impl Planner<'_> {
             let name = format!("gateway-{index}");
             let listen = self.address(&name, port).to_string();
             let words = ["gateway", "--listen", &listen, "--log", &storage.log];
-            self.add(&name, Role::Gateway, &words, None);
             let url = format!("http://{listen}");
             let count = shape.partitions.min(self.args.workers.fewest.into()) as usize;
+            self.add(&name, Role::Gateway, &words, None).metrics = Some(format!("{url}/metrics"));
             self.checks.push(Check::answers(&name, format!("{url}/readyz")));
             self.checks.push(Check::workers(&url, count));
             urls.push(url);
@@ -172,7 +174,13 @@ impl Planner<'_> {
     }
 
     /// Adds a node. One that keeps data is told its folder with the option `dir_option`.
-    fn add(&mut self, name: &str, role: Role, words: &[&str], dir_option: Option<&str>) {
+    fn add(
+        &mut self,
+        name: &str,
+        role: Role,
+        words: &[&str],
+        dir_option: Option<&str>,
+    ) -> &mut Process {
         let log_file = folder::logs(self.dir).join(format!("{name}.log"));
         let mut command = self.program.words();
         command.extend(words.iter().map(|&word| word.to_owned()));
@@ -183,8 +191,17 @@ impl Planner<'_> {
         });
         command.extend(["--log-file".to_owned(), log_file.display().to_string()]);
         let namespace = self.host(name).and_then(|host| host.namespace.clone());
-        let name = name.to_owned();
-        self.processes.push(Process { name, role, pid: 0, command, data_dir, log_file, namespace });
+        let (name, pid, metrics) = (name.to_owned(), 0, None);
+        self.processes.push_mut(Process {
+            name,
+            role,
+            pid,
+            command,
+            data_dir,
+            log_file,
+            namespace,
+            metrics,
+        })
     }
 
     /// An address for a node that needs `ports` ports in a row.
