@@ -99,6 +99,9 @@ pub fn main_with(
 }
 
 fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()> {
+    if matches!(command, Command::Worker(_) | Command::Gateway(_) | Command::Bench(_)) {
+        crate::heap::tend()?;
+    }
     match command {
         Command::Demo(args) => crate::demo::run(&args, &*application),
         Command::Ceph(node) => epochwright_local::ceph::run(&node),

@@ -4,6 +4,7 @@ mod ask;
 mod cli;
 mod coordinator;
 mod demo;
+mod heap;
 mod pulse;
 mod worker;
 

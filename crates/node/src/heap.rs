@@ -1,0 +1,87 @@
+//! Keeps page faults off the threads that calls wait for.
+//!
+//! The first touch of a page is slow, above all in a virtual machine, whose host must find the
+//! memory first. A worker's state grows all the time, and one worker's fault stops every worker. So:
+//!
+//! - A thread touches the memory that the allocator will hand out next, before it does.
+//! - Freed memory is kept while the process is busy, and given back once it has become quiet.
+
+#![allow(unsafe_code, reason = "the allocator and the kernel have only C interfaces for this")]
+
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_option_set_default, mi_option_t};
+use nix::libc::{MADV_POPULATE_WRITE, madvise};
+use nix::time::{ClockId, clock_gettime};
+
+const PAGE_BYTES: usize = 4 << 10;
+/// Nearly one of the chunks that mimalloc gives over to blocks of one size, so only a chunk that is
+/// wholly free has room for it.
+const PROBE_BYTES: usize = 31 << 20;
+/// The reserve is this share of the process, since tables grow by doubling.
+const RESERVE_DIVISOR: usize = 4;
+const MOST_PROBES: usize = 8;
+const TICK: Duration = Duration::from_millis(100);
+
+/// A process is quiet if it has used less than a tenth of a core for this long.
+const QUIET: Duration = Duration::from_secs(5);
+
+/// `mi_option_purge_delay`, which the bindings do not name.
+const PURGE_DELAY: mi_option_t = 15;
+const A_DAY_IN_MILLIS: std::ffi::c_long = 86_400_000;
+
+/// Looks after the heap for as long as the process lives.
+pub(crate) fn tend() -> io::Result<()> {
+    // SAFETY: It sets one integer, and no other thread has been started yet.
+    unsafe { mi_option_set_default(PURGE_DELAY, A_DAY_IN_MILLIS) };
+    let work = || {
+        let mut was_busy = false;
+        loop {
+            let (began, used) = (Instant::now(), processor_time());
+            while began.elapsed() < QUIET {
+                thread::sleep(TICK);
+                touch_ahead();
+            }
+            let is_busy = processor_time() - used > QUIET / 10;
+            if std::mem::replace(&mut was_busy, is_busy) && !is_busy {
+                give_back();
+            }
+        }
+    };
+    thread::Builder::new().name("heap".into()).spawn(work).map(drop)
+}
+
+/// Finds the next free memory by allocating it, and frees it before touching it, so that no other
+/// thread is pushed past it meanwhile.
+fn touch_ahead() {
+    let count = (resident_bytes() / RESERVE_DIVISOR / PROBE_BYTES).min(MOST_PROBES);
+    // SAFETY: Each block is freed once, and never read or written. Populating a range changes
+    // none of its contents, whoever owns it by then, and fails harmlessly if it is not mapped.
+    unsafe {
+        let probes = Vec::from_iter((0..count).map(|_| mi_malloc(PROBE_BYTES)));
+        probes.iter().for_each(|&probe| mi_free(probe));
+        for probe in probes {
+            let page = probe.map_addr(|address| address - address % PAGE_BYTES);
+            // In pieces, because the kernel holds up changes to the address space meanwhile.
+            for offset in (0..PROBE_BYTES).step_by(2 << 20) {
+                madvise(page.wrapping_byte_add(offset), 2 << 20, MADV_POPULATE_WRITE);
+            }
+        }
+    }
+}
+
+/// Returns all free memory to the system.
+pub(crate) fn give_back() {
+    // SAFETY: Any thread may call it at any time.
+    unsafe { mi_collect(true) };
+}
+
+fn resident_bytes() -> usize {
+    let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0) * PAGE_BYTES
+}
+
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
+}
