@@ -6,6 +6,8 @@
 //!    └──────────┴───────────┴──────────┘           failed or stalled; passed over; replies overdue
 //! ```
 //!
+//! Calls to a crowded entity are first `Held` at its turnstile, as a submission of their own.
+//!
 //! At the deadline the client is told `retry`. A submission that is then waiting in the log stays
 //! here until it is executed, because it is still work that newer calls must wait behind.
 
@@ -23,12 +25,14 @@ use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
 use crate::shards::{Fate, Place, Shards};
 use crate::submission::Submission;
+use crate::turnstiles::Turnstiles;
 
 /// A ticket is a submission's number times this, plus the call's index in it.
 const TICKETS_EACH: u64 = limits::SUBMISSION_CALLS as u64;
 
 #[derive(Clone, Copy)]
 enum Stage {
+    Held,
     Queued,
     Appending,
     Logged(Place),
@@ -40,6 +44,8 @@ struct Pending {
     stage: Stage,
     unanswered: usize,
     arrived: Instant,
+    /// When it passed the turnstiles.
+    entered: Instant,
     /// When it was last put in a record.
     sent: Instant,
     /// Nobody is waiting for its replies any more.
@@ -77,6 +83,7 @@ pub(crate) struct Ledger {
     admission: Arc<Admission>,
     metrics: Arc<Metrics>,
     governor: Governor,
+    turnstiles: Turnstiles,
     shards: Shards,
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
@@ -104,6 +111,7 @@ impl Ledger {
             admission,
             metrics,
             governor: Governor::default(),
+            turnstiles: Turnstiles::new(),
             shards: Shards::new(shards, gateway.0 as usize, now),
             pending: BTreeMap::new(),
             next_number: 0,
@@ -115,22 +123,54 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn submit(&mut self, submission: Submission, now: Instant) {
-        let mut pending = Pending {
+    pub(crate) fn submit(&mut self, mut submission: Submission, now: Instant) {
+        while let Some(turnstile) =
+            { submission.calls.turnstiles().find(|at| self.turnstiles.is_crowded(*at)) }
+        {
+            let mut crowd = submission.split_off(turnstile, &self.admission);
+            if self.turnstiles.wait(turnstile, self.next_number, crowd.calls.len(), now) {
+                // A line must not fill the backlog that everybody shares.
+                crowd.backlog.set(0);
+                self.hold(crowd, now);
+            } else {
+                crowd.refuse(&Refusal::OVERLOADED, &self.metrics);
+            }
+        }
+        if submission.calls.len() > 0 {
+            let number = self.hold(submission, now);
+            self.release(number, now);
+        }
+    }
+
+    fn hold(&mut self, submission: Submission, now: Instant) -> u64 {
+        let pending = Pending {
             unanswered: submission.calls.len(),
             submission,
-            stage: Stage::Queued,
+            stage: Stage::Held,
             arrived: now,
+            entered: now,
             sent: now,
             abandoned: false,
         };
-        self.queue.push(self.next_number, &mut pending);
         self.pending.insert(self.next_number, pending);
         self.next_number += 1;
+        self.next_number - 1
+    }
+
+    /// Lets a held submission go on, unless it has been given up.
+    fn release(&mut self, number: u64, now: Instant) {
+        let Some(pending) = self.pending.get_mut(&number) else { return };
+        pending.submission.calls.turnstiles().for_each(|at| self.turnstiles.enter(at));
+        pending.submission.backlog.set(pending.unanswered);
+        pending.entered = now;
+        self.queue.push(number, pending);
     }
 
     /// A record to append now, and its shard. The outcome goes to [`appended`](Self::appended).
     pub(crate) fn next_record(&mut self, now: Instant) -> Option<(u16, Vec<u8>)> {
+        while let Some(number) = self.turnstiles.next() {
+            self.release(number, now);
+        }
         let full = self.queue.bytes >= limits::RECORD_BYTES;
         if self.queue.sizes.is_empty() || (!full && self.shards.spaced_until(now).is_some()) {
             return None;
@@ -198,7 +238,8 @@ impl Ledger {
             return false;
         }
         let Submission { calls, client, .. } = &mut pending.submission;
-        let Some(id) = calls.answer(index as usize) else { return false };
+        let Some((id, turnstile)) = calls.answer(index as usize) else { return false };
+        self.turnstiles.leave(turnstile);
         if !pending.abandoned {
             if !client.has_lines() {
                 client.expect(pending.unanswered);
@@ -248,6 +289,7 @@ impl Ledger {
             let stalled = self.shards.newly_stalled(now);
             self.send_again(stalled, "append_stalled");
             let longest_wait = self.sweep(now);
+            self.turnstiles.adjust(longest_wait, now);
             self.governor.adjust(longest_wait, &self.admission, now);
         }
     }
@@ -257,6 +299,11 @@ impl Ledger {
         let mut longest_wait = Duration::ZERO;
         self.pending.retain(|number, pending| {
             let doubt = match pending.stage {
+                Stage::Held if now - pending.arrived < limits::WAITING_IN_LINE => return true,
+                Stage::Held => {
+                    pending.submission.refuse(&Refusal::OVERLOADED, &self.metrics);
+                    return false;
+                }
                 Stage::Queued | Stage::Appending => None,
                 Stage::Logged(place) => match self.shards.fate(place, now) {
                     Fate::Waiting => None,
@@ -276,7 +323,7 @@ impl Ledger {
                 self.queue.push(*number, pending);
             }
             if !matches!(pending.stage, Stage::Executed(_)) {
-                longest_wait = longest_wait.max(now - pending.arrived);
+                longest_wait = longest_wait.max(now - pending.entered);
             }
             if !pending.abandoned && now - pending.arrived >= limits::DEADLINE {
                 pending.submission.refuse(&Refusal::UNAVAILABLE, &self.metrics);
@@ -285,6 +332,7 @@ impl Ledger {
             pending.abandoned |= pending.submission.client.is_gone();
             let over = pending.abandoned && !matches!(pending.stage, Stage::Logged(_));
             if over {
+                pending.submission.calls.turnstiles().for_each(|at| self.turnstiles.leave(at));
                 self.queue.remove(*number);
             }
             !over

@@ -38,6 +38,7 @@ mod openapi;
 mod outcome;
 mod shards;
 mod submission;
+mod turnstiles;
 mod validate;
 
 use std::sync::Arc;

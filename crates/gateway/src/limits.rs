@@ -36,12 +36,19 @@ pub(crate) const CONGESTED_BACKLOG: Duration = Duration::from_millis(500);
 pub(crate) const CONGESTION_ENDS: Duration = Duration::from_secs(2);
 pub(crate) const LEAST_BACKLOG_CALLS: usize = 1000;
 
+// Crowds at one entity: see `turnstiles`.
+pub(crate) const FIRST_WINDOW_CALLS: usize = 4096;
+pub(crate) const LEAST_WINDOW_CALLS: usize = 128;
+pub(crate) const LINE_CALLS: usize = 3 * BATCH_LINES;
+pub(crate) const WAITING_IN_LINE: Duration = Duration::from_secs(3);
+
 // The way to the log and back.
 pub(crate) const SUBMISSION_CALLS: usize = 1024;
 pub(crate) const SUBMISSION_BYTES: usize = 256 * KIB;
 pub(crate) const RECORD_BYTES: usize = 512 * KIB;
-/// The least time between two appends, while one is in flight.
-pub(crate) const APPEND_SPACING: Duration = Duration::from_millis(2);
+/// The bounds on the time between two appends, while one is in flight.
+pub(crate) const LEAST_SPACING: Duration = Duration::from_millis(2);
+pub(crate) const MOST_SPACING: Duration = Duration::from_millis(6);
 /// How long replies wait for the rest of their submission, to leave in one write.
 pub(crate) const REPLY_LINGER: Duration = Duration::from_millis(1);
 pub(crate) const CHUNK_BYTES: usize = 128 * KIB;

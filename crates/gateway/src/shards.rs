@@ -2,7 +2,8 @@
 //!
 //! A shard has at most one of this gateway's appends in flight. So a slow log makes records larger,
 //! not more, and a frozen shard traps one record and is then passed over. With nothing in flight a
-//! record leaves at once; otherwise appends are spaced, because each costs the log an fsync.
+//! record leaves at once; otherwise appends are spaced, because each costs the log an fsync:
+//! by half of what one takes, so that a log that is short of fsyncs is asked for fewer.
 
 use std::time::{Duration, Instant};
 
@@ -70,7 +71,8 @@ impl Shards {
 
     /// When a record that is not full may leave, if that is not yet.
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {
-        let until = self.last_append + limits::APPEND_SPACING;
+        let spacing = (self.usual_latency / 2).clamp(limits::LEAST_SPACING, limits::MOST_SPACING);
+        let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
 

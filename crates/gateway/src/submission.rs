@@ -9,6 +9,7 @@ use crate::admission::{Admission, Charge};
 use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::Refusal;
+use crate::turnstiles::Turnstile;
 
 /// Calls from one HTTP request, packed into two allocations.
 #[derive(Default)]
@@ -23,6 +24,7 @@ struct Entry {
     bounds: [u32; 4],
     /// `None` for a lookup.
     function: Option<FunctionId>,
+    turnstile: Turnstile,
     answered: bool,
 }
 
@@ -33,7 +35,10 @@ impl Calls {
 
     pub(crate) fn lookup(id: &str) -> Self {
         let end = id.len() as u32;
-        let entry = Entry { bounds: [0, end, end, end], function: None, answered: false };
+        // A lookup enters no entity, so any turnstile will do.
+        let turnstile = rand::random();
+        let entry =
+            Entry { bounds: [0, end, end, end], function: None, turnstile, answered: false };
         Self { text: id.to_owned(), entries: vec![entry] }
     }
 
@@ -43,6 +48,7 @@ impl Calls {
         id: &str,
         key: &str,
         function: FunctionId,
+        turnstile: Turnstile,
         write_arguments: impl FnOnce(&mut String) -> Result<(), Refusal>,
     ) -> Result<(), Refusal> {
         let start = self.text.len();
@@ -50,7 +56,7 @@ impl Calls {
         let arguments = self.text.len();
         write_arguments(&mut self.text).inspect_err(|_| self.text.truncate(start))?;
         let bounds = [start, start + id.len(), arguments, self.text.len()].map(|at| at as u32);
-        self.entries.push(Entry { bounds, function: Some(function), answered: false });
+        self.entries.push(Entry { bounds, function: Some(function), turnstile, answered: false });
         Ok(())
     }
 
@@ -66,11 +72,28 @@ impl Calls {
         self.text.len()
     }
 
-    /// Marks a call as answered and returns its ID, the first time.
-    pub(crate) fn answer(&mut self, index: usize) -> Option<&str> {
+    /// Marks a call as answered and returns its ID and turnstile, the first time.
+    pub(crate) fn answer(&mut self, index: usize) -> Option<(&str, Turnstile)> {
         let entry = self.entries.get_mut(index).filter(|entry| !entry.answered)?;
         entry.answered = true;
-        Some(&self.text[entry.bounds[0] as usize..entry.bounds[1] as usize])
+        Some((&self.text[entry.bounds[0] as usize..entry.bounds[1] as usize], entry.turnstile))
+    }
+
+    /// Those of the calls that have no answer yet.
+    pub(crate) fn turnstiles(&self) -> impl Iterator<Item = Turnstile> {
+        self.entries.iter().filter(|entry| !entry.answered).map(|entry| entry.turnstile)
+    }
+
+    /// Moves the calls for one turnstile out.
+    fn extract(&mut self, turnstile: Turnstile) -> Self {
+        let mut taken = Self::default();
+        for entry in self.entries.extract_if(.., |entry| entry.turnstile == turnstile) {
+            let (start, new_start) = (entry.bounds[0], taken.text.len() as u32);
+            taken.text.push_str(&self.text[start as usize..entry.bounds[3] as usize]);
+            let bounds = entry.bounds.map(|at| at - start + new_start);
+            taken.entries.push(Entry { bounds, ..entry });
+        }
+        taken
     }
 
     /// The calls that have no answer yet. A call's ticket is `first_ticket` plus its index.
@@ -116,6 +139,12 @@ impl Submission {
         let bytes = calls.text.capacity() + calls.entries.capacity() * size_of::<Entry>();
         let backlog = admitted.split_off(calls.len());
         Self { calls, client, backlog, _memory: admission.backlog_bytes.charge(bytes) }
+    }
+
+    /// Makes a submission of its own of the calls for one turnstile.
+    pub(crate) fn split_off(&mut self, turnstile: Turnstile, admission: &Admission) -> Self {
+        let client = Client::new(self.client.sender.clone(), admission);
+        Self::new(self.calls.extract(turnstile), client, &mut self.backlog, admission)
     }
 
     /// Tells the client about every call that has no answer yet.

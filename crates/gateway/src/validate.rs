@@ -9,11 +9,13 @@ use hyper::StatusCode;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::canonical::{Canonicalizer, Invalid};
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::Calls;
+use crate::turnstiles::Turnstile;
 
 /// The functions that clients may call.
 pub(crate) struct Catalog {
@@ -90,7 +92,8 @@ impl<'a> Validator<'a> {
             return Err(Refusal::too_large("a key", limits::KEY_BYTES, "bytes"));
         }
         let function = self.catalog.find(entity, name)?;
-        calls.push(id, key, function, |text| {
+        let turnstile = xxh3_64_with_seed(key.as_bytes(), xxh3_64(entity.as_bytes())) as Turnstile;
+        calls.push(id, key, function, turnstile, |text| {
             let start = text.len();
             self.canonicalizer.write(arguments, text).map_err(|Invalid { problem, at }| {
                 Refusal::bad_request(format!("at byte {at} of the arguments: {problem}"))

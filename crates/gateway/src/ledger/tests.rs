@@ -60,7 +60,8 @@ fn submit(
 ) -> bool {
     let Ok(mut admitted) = ledger.admission.admit(count) else { return false };
     let mut calls = Calls::default();
-    (0..count).for_each(|_| calls.push("i", "k", FunctionId(0), |_| Ok(())).unwrap());
+    (0..count)
+        .for_each(|_| calls.push("i", "k", FunctionId(0), rand::random(), |_| Ok(())).unwrap());
     let client = Client::new(to.clone(), &ledger.admission);
     ledger.submit(Submission::new(calls, client, &mut admitted, &ledger.admission), now);
     true
@@ -240,7 +241,7 @@ fn a_lone_call_leaves_at_once_and_those_behind_it_leave_together() {
         submit(&mut ledger, 1, &client, now);
         assert!(ledger.next_record(now).is_none());
     }
-    assert_eq!(ledger.wake_at(now), now + limits::APPEND_SPACING);
+    assert_eq!(ledger.wake_at(now), now + limits::LEAST_SPACING);
     assert_eq!(tickets(ledger.next_record(ledger.wake_at(now)).unwrap().1).len(), 3);
 }
 
