@@ -5,9 +5,12 @@
 //!
 //! - A thread touches the memory that the allocator will hand out next, before it does.
 //! - Freed memory is kept while the process is busy, and given back once it has become quiet.
+//!
+//! Both cost memory, so both stop well short of the process's limit.
 
 #![allow(unsafe_code, reason = "the allocator and the kernel have only C interfaces for this")]
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -31,6 +34,13 @@ const QUIET: Duration = Duration::from_secs(5);
 const PURGE_DELAY: mi_option_t = 15;
 const A_DAY_IN_MILLIS: std::ffi::c_long = 86_400_000;
 
+/// The most memory that the process may use.
+static LIMIT: AtomicU64 = AtomicU64::new(u64::MAX);
+
+pub(crate) fn respect(limit: u64) {
+    LIMIT.store(limit, Relaxed);
+}
+
 /// Looks after the heap for as long as the process lives.
 pub(crate) fn tend() -> io::Result<()> {
     // SAFETY: It sets one integer, and no other thread has been started yet.
@@ -41,7 +51,11 @@ pub(crate) fn tend() -> io::Result<()> {
             let (began, used) = (Instant::now(), processor_time());
             while began.elapsed() < QUIET {
                 thread::sleep(TICK);
-                touch_ahead();
+                match resident_bytes() {
+                    used if used as u64 > LIMIT.load(Relaxed) / 3 * 2 => give_back(),
+                    used if used as u64 > LIMIT.load(Relaxed) / 2 => {}
+                    used => touch_ahead(used / RESERVE_DIVISOR),
+                }
             }
             let is_busy = processor_time() - used > QUIET / 10;
             if std::mem::replace(&mut was_busy, is_busy) && !is_busy {
@@ -54,8 +68,8 @@ pub(crate) fn tend() -> io::Result<()> {
 
 /// Finds the next free memory by allocating it, and frees it before touching it, so that no other
 /// thread is pushed past it meanwhile.
-fn touch_ahead() {
-    let count = (resident_bytes() / RESERVE_DIVISOR / PROBE_BYTES).min(MOST_PROBES);
+fn touch_ahead(bytes: usize) {
+    let count = (bytes / PROBE_BYTES).min(MOST_PROBES);
     // SAFETY: Each block is freed once, and never read or written. Populating a range changes
     // none of its contents, whoever owns it by then, and fails harmlessly if it is not mapped.
     unsafe {
@@ -72,7 +86,7 @@ fn touch_ahead() {
 }
 
 /// Returns all free memory to the system.
-pub(crate) fn give_back() {
+fn give_back() {
     // SAFETY: Any thread may call it at any time.
     unsafe { mi_collect(true) };
 }

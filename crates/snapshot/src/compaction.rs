@@ -44,7 +44,7 @@ impl Writer {
 
         // Kinds grow and die at different rates, so they do not share objects.
         tasks.sort_by_key(|task| task.stack.kind);
-        let limit = self.snapshots.settings.slice_bytes;
+        let limit = self.snapshots.settings.merged_bytes();
         let kinds = tasks.chunk_by(|a, b| a.stack.kind == b.stack.kind);
         let waiting = kinds.flat_map(|tasks| pack(tasks.to_vec(), limit, Task::bytes)).collect();
         Some(Compaction { writer: self.clone(), lane, job, next_part: 0, waiting, running: None })
@@ -52,6 +52,12 @@ impl Writer {
 }
 
 impl Compaction {
+    /// About what the first step will read.
+    pub fn step_bytes(&self) -> u64 {
+        let first = self.waiting.front().into_iter().flatten().map(Task::bytes).sum::<u64>();
+        first.min(self.writer.snapshots.settings.merged_bytes())
+    }
+
     /// Reads, merges and stores about one slice. Returns the bytes read, by which the caller sets
     /// the pace, or `None` once the job is done. After a transient error, call it again.
     pub async fn step(&mut self) -> Result<Option<u64>, Error> {
@@ -90,7 +96,11 @@ impl Group {
     async fn prepare(writer: &Writer, tasks: &[Task]) -> Result<Self, Error> {
         let tasks = worth_merging(writer, tasks.to_vec()).await?;
         let stacks = tasks.iter().map(|task| &task.inputs[..]).collect();
-        let batches = writer.snapshots.batches(stacks).await?.into();
+        let batches = writer
+            .snapshots
+            .batches(stacks, writer.snapshots.settings.merged_bytes())
+            .await?
+            .into();
         Ok(Self { outputs: vec![Vec::new(); tasks.len()], tasks, batches })
     }
 

@@ -37,7 +37,10 @@ impl Snapshots {
             }
         }
         let ids = Vec::from_iter(stacks.keys());
-        let slices = self.batches(stacks.values().map(Vec::as_slice).collect()).await?.concat();
+        let slices = self
+            .batches(stacks.values().map(Vec::as_slice).collect(), self.settings.slice_bytes)
+            .await?
+            .concat();
         let mut delta: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for slice in self.fill(slices).await? {
             delta.entry(ids[slice.stack].partition).or_default().push(slice);

@@ -125,7 +125,7 @@ impl Snapshots {
             stacks.extend(wanted_by::<S>(kinds));
             partition_of.resize(stacks.len(), *id);
         }
-        let batches = stream::iter(self.batches(stacks).await?);
+        let batches = stream::iter(self.batches(stacks, self.settings.slice_bytes).await?);
         let mut batches = pin!(batches.map(|batch| self.fill(batch)).buffered(BATCHES_AHEAD));
 
         let mut sinks: BTreeMap<_, _> = group.iter().map(|(id, _)| (*id, S::empty(*id))).collect();

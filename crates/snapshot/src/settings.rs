@@ -5,7 +5,7 @@
 pub struct Settings {
     /// The unit of checksums, and the least that a lookup reads.
     pub block_bytes: u64,
-    /// How much is read and merged at a time, and so the size of a compaction's objects.
+    /// How much a load reads and merges at a time.
     pub slice_bytes: u64,
     /// The small segments of this many checkpoints are merged at once.
     pub sweep_checkpoints: usize,
@@ -23,6 +23,11 @@ impl Settings {
     /// For tests and simulation: a few hundred bytes of state reach every path.
     pub const TINY: Self =
         Self { block_bytes: 48, slice_bytes: 2048, sweep_checkpoints: 2, fan_in: 2 };
+
+    /// The size of a compaction's objects. Appends wait while one is written to a disk they share.
+    pub(crate) fn merged_bytes(&self) -> u64 {
+        self.slice_bytes / 4
+    }
 
     /// Below this, a request costs more than its bytes.
     pub(crate) fn small_bytes(&self) -> u64 {

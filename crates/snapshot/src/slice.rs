@@ -55,10 +55,15 @@ pub(crate) fn pack<T>(items: Vec<T>, limit: u64, bytes: impl Fn(&T) -> u64) -> V
 
 impl Snapshots {
     /// The slices of `stacks`, in order, in batches that are each worth one [`fill`](Self::fill).
-    pub(crate) async fn batches(&self, stacks: Vec<&[Segment]>) -> Result<Vec<Vec<Slice>>, Error> {
-        let sliced = try_join_all((0..stacks.len()).map(|i| self.slices(i, stacks[i]))).await?;
+    pub(crate) async fn batches(
+        &self,
+        stacks: Vec<&[Segment]>,
+        limit: u64,
+    ) -> Result<Vec<Vec<Slice>>, Error> {
+        let sliced =
+            try_join_all((0..stacks.len()).map(|i| self.slices(i, stacks[i], limit))).await?;
         let slices = sliced.into_iter().flatten().collect();
-        Ok(pack(slices, self.settings.slice_bytes, Slice::bytes))
+        Ok(pack(slices, limit, Slice::bytes))
     }
 
     /// Fetches the pieces that are not yet in memory.
@@ -72,8 +77,12 @@ impl Snapshots {
         Ok(batch)
     }
 
-    async fn slices(&self, stack: usize, segments: &[Segment]) -> Result<Vec<Slice>, Error> {
-        let limit = self.settings.slice_bytes;
+    async fn slices(
+        &self,
+        stack: usize,
+        segments: &[Segment],
+        limit: u64,
+    ) -> Result<Vec<Slice>, Error> {
         if block_bytes(segments) <= limit {
             let pieces = segments.iter().map(|s| Piece { extent: s.blocks(), bytes: Bytes::new() });
             return Ok(vec![Slice {

@@ -15,6 +15,7 @@ mod listener;
 mod logs;
 mod memory;
 mod metrics;
+mod pace;
 mod peers;
 mod storage;
 

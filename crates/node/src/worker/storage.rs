@@ -17,9 +17,8 @@ use tokio::time::sleep;
 
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
+use super::pace::Pace;
 
-/// What one compaction may read in a second.
-const COMPACTION_BYTES: f64 = 64e6;
 /// A load is made in parts, so that one that is long is seen to make progress, and an outage does
 /// not undo all of it.
 const PARTITIONS_IN_A_PART: usize = 64;
@@ -100,7 +99,8 @@ impl Storage {
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         let patience = self.patience;
         let saver = self.inbox.spawn(|inbox| async move {
-            let saver = Saver { view, patience, metrics, inbox };
+            let pace = Pace::new(me, view.placement.workers);
+            let saver = Saver { view, pace, patience, metrics, inbox };
             let serving = async {
                 let snapshots = patience.insist(|| snapshots.get()).await?;
                 let resume = || snapshots.resume(&saver.view, me, from.as_ref());
@@ -255,6 +255,7 @@ impl Claimed {
 /// Stores one view's snapshots, compacts them as they pile up, and finds old replies in them.
 struct Saver {
     view: View,
+    pace: Pace,
     patience: Patience,
     metrics: Metrics,
     inbox: Inbox,
@@ -287,6 +288,7 @@ impl Saver {
                     let Some(snapshot) = snapshot else { return Ok(()) };
                     let (epoch, began) = (snapshot.epoch(), Instant::now());
                     let staged = writer.stage(epoch, snapshot.into_changes()).await;
+                    sleep(self.pace.before_checkpoint(staged.bytes())).await;
                     self.patience.insist(|| staged.store()).await?;
                     self.metrics.saved(staged.bytes() as u64, began.elapsed());
                     self.inbox.tell(Event::Saved { view: self.view.number, epoch }).await;
@@ -294,19 +296,27 @@ impl Saver {
                 Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked")?,
             }
             while let Some(compaction) = writer.compaction() {
-                compactions.spawn(compact(compaction, self.patience, self.metrics.clone()));
+                let (pace, metrics) = (self.pace.clone(), self.metrics.clone());
+                compactions.spawn(compact(compaction, pace, self.patience, metrics));
             }
         }
     }
 }
 
-async fn compact(mut job: Compaction, patience: Patience, metrics: Metrics) -> Result<(), Error> {
+async fn compact(
+    mut job: Compaction,
+    pace: Pace,
+    patience: Patience,
+    metrics: Metrics,
+) -> Result<(), Error> {
+    // Every worker finds its compactions due at the same checkpoint.
+    sleep(pace.after_merging(job.step_bytes())).await;
     loop {
         match job.step().await {
             Ok(None) => return Ok(()),
             Ok(Some(bytes)) => {
                 metrics.compacted(bytes);
-                sleep(Duration::from_secs_f64(bytes as f64 / COMPACTION_BYTES)).await;
+                sleep(pace.after_merging(bytes)).await;
             }
             Err(error) if error.is_transient() => sleep(patience.0).await,
             Err(damage) => return Err(damage),

@@ -1,0 +1,48 @@
+//! Spreads a cluster's writes to the store over time.
+//!
+//! Workers move in lockstep, so left alone they would all write at the same moment. Where the store
+//! shares disks or a network with the log, every append waits behind such a burst.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use epochwright_engine::WorkerIndex;
+use parking_lot::Mutex;
+
+/// Workers take turns to store a checkpoint, as if the store took this many bytes a second.
+const TURN_BYTES: f64 = 100e6;
+/// All turns begin within this time, since what is not yet stored may have to be replayed.
+const TURNS: Duration = Duration::from_millis(250);
+
+/// A compaction may read this many times as fast as checkpoints are written, and so keeps up.
+const COMPACTION_FACTOR: f64 = 3.0;
+const LEAST_COMPACTION_BYTES: f64 = 12e6;
+
+#[derive(Clone)]
+pub(super) struct Pace {
+    me: WorkerIndex,
+    workers: u16,
+    /// When the last checkpoint came, and the bytes a second that checkpoints have lately had.
+    recent: Arc<Mutex<(Instant, f64)>>,
+}
+
+impl Pace {
+    pub(super) fn new(me: WorkerIndex, workers: u16) -> Self {
+        Self { me, workers, recent: Arc::new(Mutex::new((Instant::now(), 0.0))) }
+    }
+
+    /// How long a checkpoint of this size waits for this worker's turn.
+    pub(super) fn before_checkpoint(&self, bytes: usize) -> Duration {
+        let (last, rate) = &mut *self.recent.lock();
+        let gap = std::mem::replace(last, Instant::now()).elapsed().max(TURNS);
+        *rate += (bytes as f64 / gap.as_secs_f64() - *rate) / 4.0;
+        let turn = Duration::from_secs_f64(bytes as f64 / TURN_BYTES);
+        turn.min(TURNS / self.workers.into()) * self.me.into()
+    }
+
+    /// How long a compaction rests for having read so much. Chance keeps the workers out of step.
+    pub(super) fn after_merging(&self, bytes: u64) -> Duration {
+        let rate = (self.recent.lock().1 * COMPACTION_FACTOR).max(LEAST_COMPACTION_BYTES);
+        Duration::from_secs_f64(bytes as f64 / rate * rand::random_range(0.0..2.0))
+    }
+}
