@@ -3,6 +3,7 @@
 
 mod chart;
 mod compare;
+mod figures;
 mod mutants;
 mod python;
 mod rescale;
@@ -24,6 +25,8 @@ enum Task {
         #[arg(long)]
         quick: bool,
     },
+    /// Measure the speed targets
+    Figures(figures::Figures),
     /// Time this checkout and a rival in turns, and print a table
     Compare(compare::Comparison),
     /// Draw an SVG from the JSON that `bench` prints
@@ -48,6 +51,7 @@ fn main() -> anyhow::Result<()> {
         Task::Test { quick } => test(quick),
         Task::Python => python::test(false),
         Task::Mutants => mutants::run(),
+        Task::Figures(figures) => figures.run(),
         Task::Compare(comparison) => comparison.run(),
         Task::Rescale(rescale) => rescale.run(),
         Task::Chart(chart) => chart.draw(),
