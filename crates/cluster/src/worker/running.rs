@@ -27,6 +27,8 @@ pub(super) struct Running {
     /// Each with the time when it finished.
     unconfirmed: VecDeque<(Unconfirmed, Duration)>,
     last_start: Duration,
+    /// How long an epoch has lately waited for its cut.
+    usual_wait: Duration,
     /// The transactions that the last epoch left to the next, in the whole cluster.
     carried: u64,
     /// Whether this worker, and whether any, said in the last epoch that it is full.
@@ -43,6 +45,7 @@ impl Running {
             cadence: Cadence::default(),
             unconfirmed: VecDeque::new(),
             last_start: cx.now.elapsed,
+            usual_wait: Duration::ZERO,
             carried,
             said_full: false,
             anyone_full: false,
@@ -80,6 +83,7 @@ impl Running {
             let (outcome, finished) = self.unconfirmed.pop_front().expect("it has a front");
             cx.effects.extend(outcome.confirm(counted)?);
             let waited = cx.now.elapsed - finished;
+            self.usual_wait = (self.usual_wait * 7 + waited) / 8;
             cx.effects.push_back(Effect::Observe(Observation::Confirmed { waited }));
         }
         Ok(self.unconfirmed.len() < before)
@@ -110,7 +114,9 @@ impl Running {
         if cx.mailbox.has_begun(self.seat.view.number, self.seat.epoch() + 1) {
             return Some(cx.now.elapsed);
         }
-        let soonest = self.last_start + settings.epoch_gap;
+        // Cuts that come faster than the log takes them only wait for each other.
+        let gap = (self.usual_wait / 2).clamp(settings.epoch_gap, settings.epoch_gap * 4);
+        let soonest = self.last_start + gap;
         let has_input = !self.anyone_full && !self.seat.intake.is_empty();
         if has_input
             || cx.engine.has_recalled()

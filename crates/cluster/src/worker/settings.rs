@@ -7,6 +7,7 @@ use epochwright_engine::{Epoch, Retention};
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The least time between the starts of two epochs, so that light load is not all overhead.
+    /// A slow log stretches it, up to four times.
     pub epoch_gap: Duration,
     /// An idle cluster runs an empty epoch this often. Its cut shows that the view is alive.
     pub idle_epoch_gap: Duration,

@@ -39,8 +39,15 @@ const CLUSTER_ID: &str = "epochwright-kafka-logA";
 
 const ADMISSION: &str = "admission.json";
 
-const JVM_OPTIONS: [&str; 5] =
-    ["-Xms512m", "-Xmx1g", "-XX:+UseZGC", "-XX:-UsePerfData", "-XX:+ExitOnOutOfMemoryError"];
+const JVM_OPTIONS: [&str; 7] = [
+    "-Xms512m",
+    "-Xmx1g",
+    "-XX:SoftMaxHeapSize=512m",
+    "-XX:+AlwaysPreTouch",
+    "-XX:+UseZGC",
+    "-XX:-UsePerfData",
+    "-XX:+ExitOnOutOfMemoryError",
+];
 
 #[derive(Clone, clap::Args)]
 pub struct KafkaArgs {

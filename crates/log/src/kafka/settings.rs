@@ -51,6 +51,7 @@ pub(super) fn producer(brokers: &str) -> ClientConfig {
     config
         .set("enable.idempotence", "true")
         .set("acks", "all")
+        .set("compression.type", "lz4")
         .set("linger.ms", "0")
         .set("batch.size", MAX_RECORD_BYTES.to_string())
         // A broker serves a connection's requests one at a time, so a second one would only queue.

@@ -13,8 +13,8 @@ use crate::address::Setback;
 
 const REPLICAS: usize = 3;
 
-/// A trim frees whole segments only, and a restart after a crash rereads the newest one.
-const SEGMENT_BYTES: usize = 128 << 20;
+/// As small as can be: a trim deletes whole segments, and a disk that discards them stalls meanwhile.
+const SEGMENT_BYTES: usize = MAX_MESSAGE_BYTES;
 
 enum Need {
     Exactly(&'static str),
