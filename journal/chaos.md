@@ -1,0 +1,87 @@
+# Chaos on real processes
+
+The simulator runs the protocol, but not sockets, Kafka, Ceph or the launchers that bring their
+replicas back. `chaos` covers those, and doubles as the failover benchmark.
+
+## Decisions
+
+**Hold a fault until commits resume.** If a fault is healed after a few seconds, a cluster that never
+replaces a worker passes. So each round works out whether what is left should be enough, and if so
+heals nothing until commits flow or 30 s have passed.
+
+**Time from a call first sent after the fault, and take the longest gap too.** Either alone flatters.
+A worker cut from the log "resumed" in 89 ms, because the others' shards went on for a moment, and
+then nothing committed for 1.7 s.
+
+**The command moves itself into a nameless network namespace**, which routes between one namespace
+for each node. A bridge and rules on the machine's own network would need cleaning up after a kill;
+these end with the process. The price is that Kafka and Ceph must be installed before it moves.
+
+**Delay is a TUN device and a queue.** The test machine's kernel has neither netem nor nftables'
+`queue`. A routing rule sends one node's packets into the device, and a thread writes them back
+100 ms later. That is 30 lines, where `wirefilter` would need two more packages and two daemons a link.
+
+**An old disk is a copy from before the load**, taken while the node is frozen. As a run goes on, the
+same copy comes to predate restarts, wipes and trims, which are different cases for Kafka and Ceph.
+
+**Each timed trial has its own load**, so the wait for a replica to catch up is in nobody's timeline.
+
+## Can it fail?
+
+With a planted bug, replies that leave before their cut counts, a run of 40 s failed: three requests
+were ordered after ones sent later. That is all that it saw, since the new view ran nearly the same
+input and got the same answers. Chaos is weak on narrow races, which are the simulator's job.
+
+## Timed faults
+
+One run each, of a debug build, on 32 cores that other work kept at a load average of 60 to 140. So
+detection times mean something, and the rest is an upper bound. `sale` at the rate shown; R is Kafka
+and Ceph. Times are in seconds.
+
+| fault | cluster | evicted after | resumed | longest gap | target |
+|---|---|---|---|---|---|
+| kill a worker | R, 8 workers, 10k | 0.17 | 1.4 | 0.9 | 2 |
+| kill a second one during recovery | 4, 5k | 0.14 | 0.5 | 0.6 | 2 |
+| kill a coordinator and a worker | 4, 10k | 0.46 | 1.5 | 1.6 | 2 |
+| freeze a worker | R, 8, 10k | 0.90 | 1.6 | 1.3 | 3 |
+| cut a worker off | R, 8, 10k | 0.91 | 1.9 | 1.6 | 3 |
+| the same, outgoing / incoming only | 4, 5k | 0.94 / 0.88 | 1.8 / 1.5 | 1.6 / 1.4 | 3 |
+| cut between two workers | 4, 5k | 0.92 | 1.5 | 1.5 | 3 |
+| cut a worker from the log | 4, 5k | 2.2 | 0.1 | 1.7 | 3 |
+| cut a worker from the store | R, 4, 10k | 5.4 | 0.1 | 2.9 | 3 |
+| a tenth of the processor | 4, 5k | 4.1, once in 25 s | 0.3 | 0.4 | 10 |
+| 100 ms of delay | 4, 5k | 3.8, once in 25 s | 0.8 | 0.8 | 10 |
+| no fault, one hot key (`floor`) | 4, 20k | never | | 0.3 | |
+| coordinators dead / frozen for 60 s | 4, 10k | never | | 0.2 / 0.2 | no pause |
+| a gateway killed / frozen / cut off | 4, 10k | never | | 0.2 / 0.1 / 0.05 | no pause |
+| a log replica killed / frozen | R, 8, 10k | never | 1.2 / 1.1 | 1.1 / 1.0 | 5 |
+| the same, wiped / cut off | R, 4, 10k | never | 1.1 / 2.2 | 1.1 / 1.8 | 5 |
+| the same, with an old disk | R, 4, 4k | never | 2.7 | 2.5 | 5 |
+| a store replica killed / frozen | R, 8, 10k | never | | 0.03 / 0.2 | no pause |
+| the same, wiped / old disk / cut off | R, 4, 4k | never | | 0.1 / 0.3 / 0.1 | no pause |
+| the whole store down for 20 s | R, 4, 10k | never | | 0.1 | no pause |
+
+After two log replicas were restarted, commits took 7.5 s to resume, and after a kill of everything
+12.9 s on Kafka and Ceph, and about 0.5 s on the embedded log and store.
+
+Two trials missed their 2 s: killing two workers (3.4 s) and wiping one (2.3 s), under `mixed` at 10k.
+That cluster was overloaded before the fault, with a p99 of 4.9 and 6.7 s. The evictions took 0.3 and
+0.2 s. Recovery replays as fast as the cluster runs, so it needs spare capacity.
+
+## What it found
+
+No wrong answer. These cost time, and are not fixed:
+
+- **A worker that no gateway reaches is never evicted.** Its peers, the log and the store all find it
+  well. For the 40 s of such a cut, the calls whose IDs it owns got only `retry`, and the rest
+  committed with gaps of up to 2.5 s. Evicting it is easy, but gateways dial only members, so as a
+  spare it could not show that it was better, and would come and go.
+- **A cut from the store is found slowly, and then costs the most.** No checkpoint completes in the
+  5.4 s that it takes, so all of that is replayed. At a higher rate this will miss its target first.
+- **Taking a worker back paused everyone while it loaded**: 3.0 s, after a run that had stored 6
+  million replies. Views that are prepared in advance have since been added.
+- **A frozen gateway shows in the p99 (7 s) though commits never pause.** Only the client's timeout
+  frees the calls that it holds.
+
+The measuring was wrong twice. The p99 "before" a fault included calls that were still in flight when
+it struck, and the gap "after healing" included the outage that the healing ended.
