@@ -1,4 +1,5 @@
-//! Charts of committed calls' latency, from files with one line of `bench`'s JSON for each run.
+//! Charts of committed calls' latency, from files with one line of `bench`'s JSON for each run,
+//! and of restore times, from the lines of the snapshot crate's `restore` example.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -40,6 +41,8 @@ enum Axis {
     Load,
     /// The --timeline of the file's last run
     Time,
+    /// Not latency but the time of a restore, with a point for each sample
+    Checkpoints,
 }
 
 impl Chart {
@@ -52,13 +55,18 @@ impl Chart {
                 let points = self.against.points(&runs, &format!("{latency}_ms"));
                 ensure!(!points.is_empty(), "{} has no commits, or no --timeline", file.display());
                 let name = file.file_stem().unwrap_or_default().display();
-                lines.push((format!("{name}, {latency}"), points));
+                let label = match self.against {
+                    Axis::Checkpoints => name.to_string(),
+                    Axis::Load | Axis::Time => format!("{name}, {latency}"),
+                };
+                lines.push((label, points));
             }
         }
         let all = || lines.iter().flat_map(|(_, points)| points);
         let right = all().map(|point| point.0).fold(0.0, f64::max) * 1.02;
         let top = all().map(|point| point.1).fold(10.0, f64::max) * 2.0;
 
+        let (across, up) = self.against.captions();
         let canvas = SVGBackend::new(&self.output, (800, 420)).into_drawing_area();
         canvas.fill(&WHITE)?;
         let mut chart = ChartBuilder::on(&canvas)
@@ -71,14 +79,14 @@ impl Chart {
             .configure_mesh()
             .max_light_lines(0)
             .label_style(("sans-serif", 15))
-            .x_desc(if self.against == Axis::Load { "calls offered a second" } else { "seconds" })
-            .y_desc("latency of committed calls, ms")
+            .x_desc(across)
+            .y_desc(up)
             .x_label_formatter(&|x| if *x < 1e4 { format!("{x}") } else { format!("{}k", x / 1e3) })
             .y_label_formatter(&|y| format!("{y:.0}"))
             .draw()?;
         for ((name, points), colour) in lines.into_iter().zip(COLOURS.iter().cycle()) {
             let pen = colour.stroke_width(2);
-            let dots = if self.against == Axis::Load { 3 } else { 0 };
+            let dots = if self.against == Axis::Time { 0 } else { 3 };
             chart
                 .draw_series(LineSeries::new(points, pen).point_size(dots))?
                 .label(name)
@@ -95,6 +103,14 @@ impl Chart {
 }
 
 impl Axis {
+    fn captions(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Load => ("calls offered a second", "latency of committed calls, ms"),
+            Self::Time => ("seconds", "latency of committed calls, ms"),
+            Self::Checkpoints => ("checkpoints", "time of a restore, ms"),
+        }
+    }
+
     fn points(self, runs: &[Value], latency: &str) -> Vec<(f64, f64)> {
         let point = |x: &Value, y: &Value| {
             Some((x.as_f64()?, y.as_f64().filter(|&millis| millis > 0.0)?.max(1.0)))
@@ -103,6 +119,10 @@ impl Axis {
             Self::Load => runs
                 .iter()
                 .filter_map(|run| point(&run["rate"], &run["committed"][latency]))
+                .collect(),
+            Self::Checkpoints => runs
+                .iter()
+                .filter_map(|sample| point(&sample["checkpoints"], &sample["restore_ms"]))
                 .collect(),
             Self::Time => {
                 let timeline = runs.last().and_then(|run| run["timeline"].as_array());

@@ -4,6 +4,7 @@
 mod chart;
 mod compare;
 mod figures;
+mod large;
 mod mutants;
 mod python;
 mod rescale;
@@ -29,6 +30,8 @@ enum Task {
     Figures(figures::Figures),
     /// Time this checkout and a rival in turns, and print a table
     Compare(compare::Comparison),
+    /// Measure what large state costs, in parts of a few minutes
+    Large(large::Large),
     /// Draw an SVG from the JSON that `bench` prints
     Chart(chart::Chart),
     /// Install the Python package into .venv, and run only its checks
@@ -54,6 +57,7 @@ fn main() -> anyhow::Result<()> {
         Task::Figures(figures) => figures.run(),
         Task::Compare(comparison) => comparison.run(),
         Task::Rescale(rescale) => rescale.run(),
+        Task::Large(large) => large.run(),
         Task::Chart(chart) => chart.draw(),
     }
 }

@@ -23,6 +23,7 @@ const START_PATIENCE: Duration = Duration::from_secs(600);
 pub struct Cluster {
     program: Program,
     dir: PathBuf,
+    environment: Vec<(String, String)>,
     ports: Lease,
     up: Option<Child>,
     manifest: Manifest,
@@ -36,10 +37,24 @@ impl Cluster {
         dir: &Path,
         options: &[&str],
     ) -> anyhow::Result<Self> {
+        Self::start_with(program, dir, options, &[])
+    }
+
+    /// The same, with these variables added to the environment of `up`, and so of its nodes.
+    pub fn start_with(
+        program: impl Into<Program>,
+        dir: &Path,
+        options: &[&str],
+        environment: &[(&str, &str)],
+    ) -> anyhow::Result<Self> {
         fs::create_dir_all(dir)?;
         let mut cluster = Self {
             program: program.into(),
             dir: dir.canonicalize()?,
+            environment: environment
+                .iter()
+                .map(|&(name, value)| (name.into(), value.into()))
+                .collect(),
             ports: Lease::acquire()?,
             up: None,
             manifest: Manifest { gateways: Vec::new(), processes: Vec::new() },
@@ -61,6 +76,7 @@ impl Cluster {
             .args(["up", "--port", &self.ports.first.to_string(), "--dir"])
             .arg(&self.dir)
             .args(options)
+            .envs(self.environment.iter().cloned())
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)

@@ -8,6 +8,7 @@
 //! each sample the partitions are also written afresh, and the two copies are loaded in turn.
 //! `bare` is a load that builds nothing, `writes` is the bytes stored for each byte changed, and
 //! `space` is the most that the store has held since the last sample, over the live bytes now.
+//! That table goes to stderr, and lines for `cargo xtask chart checkpoints` to stdout.
 #![allow(clippy::disallowed_methods)]
 
 use std::sync::Arc;
@@ -39,7 +40,7 @@ struct Args {
     partitions: u32,
     /// Load only the share that one of this many workers would take over.
     #[arg(long, default_value_t = 1)]
-    survivors: usize,
+    survivors: u32,
     #[arg(long, default_value_t = 5000)]
     checkpoints: u64,
     #[arg(long, default_value_t = 5)]
@@ -78,7 +79,7 @@ impl Args {
                 let number = if fill { n } else { random.random_range(0..among) };
                 let mut value = vec![0; bytes];
                 random.fill(&mut value[..]);
-                let field = if prefix.starts_with('f') { "\0\0\0\0" } else { "" };
+                let field = if prefix.starts_with(['f', 'h']) { "\0\0\0\0" } else { "" };
                 changes.put(format!("{prefix}{number:016x}{field}").as_bytes(), &value);
             }
         };
@@ -93,6 +94,7 @@ impl Args {
             Workload::Profiles => {
                 write("ew", 70, wallets, 10);
                 write("fw", 2, wallets, 30_000);
+                write("hw", 2, wallets, 12);
             }
             Workload::NewProfiles => write("fw", 10, u64::MAX, 30_000),
         }
@@ -203,6 +205,11 @@ impl Run {
         let [(bare, _), (fresh_bare, _)] = self.time::<Discard>([aged, &fresh]).await?;
         self.delete_all("v000002").await?;
         println!(
+            r#"{{"checkpoints":{},"restore_ms":{:.1}}}"#,
+            aged.epoch,
+            time.as_secs_f64() * 1e3
+        );
+        eprintln!(
             "{:>10} {:>8.1} {time:>9.1?} {fresh_time:>9.1?} {:>6.2} {bare:>9.1?} {fresh_bare:>9.1?} \
              {gets:>6} {fresh_gets:>6} {:>7.2} {:>6.2}",
             aged.epoch,
@@ -227,7 +234,7 @@ async fn main() -> Result<()> {
         snapshots: Snapshots::new(store.clone(), Arc::new(TokioSpawner), settings),
         store,
         view: View { number: 1, members: vec![], placement: Placement::even(args.partitions, 1) },
-        loaded: (0..args.partitions).step_by(args.survivors).collect(),
+        loaded: (0..args.partitions.div_ceil(args.survivors)).collect(),
     };
     let at = |epoch| Checkpoint { epoch, view: run.view.clone() };
     // A little off the round numbers, so as to land at different points between two sweeps.
@@ -238,7 +245,7 @@ async fn main() -> Result<()> {
     let mut random = SmallRng::seed_from_u64(1);
     let (mut changed, mut most_stored) = (0, 0);
     let (mut staging, mut compacting) = (Duration::ZERO, Duration::ZERO);
-    println!(
+    eprintln!(
         "checkpoint  live MB   restore     fresh  ratio      bare     fresh   GETs  fresh  writes  space"
     );
     for epoch in 1..=args.checkpoints + args.samples {
@@ -267,6 +274,6 @@ async fn main() -> Result<()> {
         compacting += start.elapsed();
     }
     let each = |total: Duration| total / (args.checkpoints + args.samples) as u32;
-    println!("a checkpoint: {:.1?} encoding, {:.1?} compacting", each(staging), each(compacting));
+    eprintln!("a checkpoint: {:.1?} encoding, {:.1?} compacting", each(staging), each(compacting));
     run.delete_all("v").await
 }

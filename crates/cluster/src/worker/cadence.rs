@@ -21,6 +21,8 @@ pub(super) struct Cadence {
     changed: bool,
     /// A planned change of view is waiting for a young checkpoint.
     pub(super) hurried: bool,
+    /// Input is waiting for a checkpoint to free some worker's unsaved state.
+    pub(super) pressed: bool,
 }
 
 /// This worker's part of the checkpoint in flight.
@@ -35,7 +37,7 @@ impl Cadence {
     /// When to take the next, unless one is in flight.
     pub(super) fn due(&self, settings: &Settings) -> Option<Duration> {
         let gap = if self.changed { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
-        let gap = if self.hurried { gap.min(settings.handover_gap) } else { gap };
+        let gap = if self.hurried || self.pressed { gap.min(settings.handover_gap) } else { gap };
         self.flight.is_none().then(|| self.last_taken.map_or(Duration::ZERO, |last| last + gap))
     }
 

@@ -173,6 +173,7 @@ impl Running {
             cx.engine.checkpoint(epoch)
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
+        self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, changes);
         self.unconfirmed.push_back((outcome, now));
         let recalls = cx.engine.take_recalls();

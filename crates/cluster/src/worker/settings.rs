@@ -33,6 +33,8 @@ pub struct Settings {
     /// How often the logs and the store are cleaned, each time up to the newest checkpoint of the
     /// time before.
     pub retire_gap: Duration,
+    /// The most that one compaction may read in a second. At zero there are none.
+    pub compaction_rate: f64,
     /// How much of the large values that a load left out is asked for at a time.
     pub fill_bytes: usize,
     /// The same in a second, apart from those that transactions are waiting for.
@@ -59,6 +61,7 @@ impl Default for Settings {
             unsaved_bytes: 1 << 30,
             retention: Retention::default(),
             retire_gap: Duration::from_secs(2),
+            compaction_rate: f64::INFINITY,
             fill_bytes: 8 << 20,
             fill_rate: 64e6,
             retry_pause: Duration::from_millis(50),

@@ -22,6 +22,7 @@ mod storage;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use epochwright_cluster::Member;
@@ -76,6 +77,13 @@ pub(crate) struct WorkerArgs {
     memory: MemoryArgs,
     #[command(flatten)]
     limits: Limits,
+    /// The time between checkpoints, which is about what a recovery replays [default: 500ms]
+    #[arg(long, env = "EPOCHWRIGHT_CHECKPOINT_GAP", value_parser = humantime::parse_duration)]
+    checkpoint_gap: Option<Duration>,
+    /// The most megabytes that a compaction may read in a second. At 0 none runs, and the store
+    /// grows and recovery slows without limit [default: enough to keep up]
+    #[arg(long, env = "EPOCHWRIGHT_COMPACTION_RATE", value_name = "MB")]
+    compaction_rate: Option<u32>,
     /// Go on from a replay that differs from the first run, up to the epoch that its error names.
     /// Replies already given for the replayed epochs may no longer hold
     #[arg(long, env = "EPOCHWRIGHT_ACCEPT_REPLAY_THROUGH", value_name = "EPOCH")]
@@ -129,6 +137,9 @@ async fn serve(
     let mut settings =
         Settings { accept_replay_through: args.accept_replay_through, ..Settings::default() };
     settings.retention.reply_bytes = args.memory.reply_bytes();
+    settings.checkpoint_gap = args.checkpoint_gap.unwrap_or(settings.checkpoint_gap);
+    settings.compaction_rate =
+        args.compaction_rate.map_or(settings.compaction_rate, |mb| f64::from(mb) * 1e6);
     store_threads.spawn(memory::watch(args.memory.limit(), inbox.clone(), metrics.clone()));
     let storage = Storage::new(store, inbox.on(store_threads), &settings, metrics.clone());
     pulse.watch_log(Arc::clone(&log));

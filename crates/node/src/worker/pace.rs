@@ -22,13 +22,19 @@ const LEAST_COMPACTION_BYTES: f64 = 12e6;
 pub(super) struct Pace {
     me: WorkerIndex,
     workers: u16,
+    most_compaction_bytes: f64,
     /// When the last checkpoint came, and the bytes a second that checkpoints have lately had.
     recent: Arc<Mutex<(Instant, f64)>>,
 }
 
 impl Pace {
-    pub(super) fn new(me: WorkerIndex, workers: u16) -> Self {
-        Self { me, workers, recent: Arc::new(Mutex::new((Instant::now(), 0.0))) }
+    pub(super) fn new(me: WorkerIndex, workers: u16, most_compaction_bytes: f64) -> Self {
+        Self {
+            me,
+            workers,
+            most_compaction_bytes,
+            recent: Arc::new(Mutex::new((Instant::now(), 0.0))),
+        }
     }
 
     /// How long a checkpoint of this size waits for this worker's turn.
@@ -40,9 +46,14 @@ impl Pace {
         turn.min(TURNS / self.workers.into()) * self.me.into()
     }
 
+    pub(super) fn allows_merging(&self) -> bool {
+        self.most_compaction_bytes > 0.0
+    }
+
     /// How long a compaction rests for having read so much. Chance keeps the workers out of step.
     pub(super) fn after_merging(&self, bytes: u64) -> Duration {
         let rate = (self.recent.lock().1 * COMPACTION_FACTOR).max(LEAST_COMPACTION_BYTES);
+        let rate = rate.min(self.most_compaction_bytes);
         Duration::from_secs_f64(bytes as f64 / rate * rand::random_range(0.0..2.0))
     }
 }

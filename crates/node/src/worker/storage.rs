@@ -33,6 +33,7 @@ pub(super) struct Storage {
     snapshots: Claimed,
     inbox: Inbox,
     patience: Patience,
+    compaction_rate: f64,
     metrics: Metrics,
     /// This view's.
     saver: Option<(Task, mpsc::Sender<Snapshot>)>,
@@ -63,6 +64,7 @@ impl Storage {
             snapshots,
             inbox,
             patience,
+            compaction_rate: settings.compaction_rate,
             metrics,
             saver,
             recalls,
@@ -97,9 +99,9 @@ impl Storage {
         let (recalls, asked) = mpsc::unbounded_channel();
         self.recalls = Some(recalls);
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
-        let patience = self.patience;
+        let (patience, compaction_rate) = (self.patience, self.compaction_rate);
         let saver = self.inbox.spawn(|inbox| async move {
-            let pace = Pace::new(me, view.placement.workers);
+            let pace = Pace::new(me, view.placement.workers, compaction_rate);
             let saver = Saver { view, pace, patience, metrics, inbox };
             let serving = async {
                 let snapshots = patience.insist(|| snapshots.get()).await?;
@@ -295,7 +297,9 @@ impl Saver {
                 }
                 Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked")?,
             }
-            while let Some(compaction) = writer.compaction() {
+            while self.pace.allows_merging()
+                && let Some(compaction) = writer.compaction()
+            {
                 let (pace, metrics) = (self.pace.clone(), self.metrics.clone());
                 compactions.spawn(compact(compaction, pace, self.patience, metrics));
             }

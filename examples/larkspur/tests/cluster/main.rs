@@ -5,6 +5,7 @@ mod chaos;
 mod client;
 mod clients;
 mod memory;
+mod profiles;
 mod sale;
 mod scale;
 mod up;

@@ -1,0 +1,89 @@
+//! One run of `bench` on a cluster of its own, with the workers' counters sampled throughout.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, ensure};
+use epochwright_local::Cluster;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::Large;
+use super::samples::{Sampler, Samples};
+
+pub(super) struct Run {
+    pub cluster: Cluster,
+    bench: Child,
+    sampler: Sampler,
+    set_up: Duration,
+    results: PathBuf,
+    /// After the cluster, so that it is dropped later.
+    _folder: TempDir,
+}
+
+pub(super) struct Finished {
+    /// What `bench` printed.
+    pub report: Value,
+    pub samples: Samples,
+    pub set_up: Duration,
+    /// When the load began and ended.
+    pub span: [SystemTime; 2],
+}
+
+impl Run {
+    /// Returns within a few seconds of the load's start. `settings` go to the nodes' environment.
+    pub(super) fn start(
+        large: &Large,
+        bench: &str,
+        settings: &[(&str, &str)],
+    ) -> anyhow::Result<Self> {
+        let Large { workers, partitions, partition_mb, .. } = large;
+        let mut up = format!("--no-restart --workers {workers} --partitions {partitions}");
+        if !large.unreplicated {
+            let gib = 16 + 3 * partitions * partition_mb / 1000;
+            up += &format!(" --replicated --store-gib {gib}");
+        }
+        let (program, folder) = (large.program.as_ref().expect("it was built"), TempDir::new()?);
+        let up = Vec::from_iter(up.split(' '));
+        let cluster = Cluster::start_with(program, folder.path(), &up, settings)?;
+        let sampler = Sampler::start(cluster.manifest());
+
+        eprintln!("\n$ larkspur bench {bench}");
+        let (mut command, began) = (Command::new(program), Instant::now());
+        command.arg("bench").args(bench.split(' ')).args(["--timeline", "50ms", "--dir"]);
+        command.arg(folder.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut bench = command.spawn()?;
+        let progress = BufReader::new(bench.stderr.take().expect("it is piped"));
+        let mut lines = progress.lines().map_while(Result::ok).inspect(|line| eprintln!("{line}"));
+        lines.find(|line| line.starts_with("Calling"));
+        std::thread::spawn(move || lines.count());
+        let (set_up, results) = (began.elapsed(), large.results.clone());
+        Ok(Self { cluster, bench, sampler, set_up, results, _folder: folder })
+    }
+
+    pub(super) fn finish(self, name: &str) -> anyhow::Result<Finished> {
+        let output = self.bench.wait_with_output()?;
+        ensure!(output.status.success(), "`bench` failed");
+        let path = self.results.join(format!("{name}.jsonl"));
+        File::options().create(true).append(true).open(path)?.write_all(&output.stdout)?;
+
+        let report: Value = serde_json::from_slice(&output.stdout)?;
+        let figure = |name| report[name].as_f64().with_context(|| format!("no {name} in a report"));
+        let began =
+            SystemTime::UNIX_EPOCH + Duration::from_secs_f64(figure("started_at_unix_ms")? / 1e3);
+        let span = [began, began + Duration::from_secs_f64(figure("duration_s")?)];
+        Ok(Finished { report, samples: self.sampler.finish(), set_up: self.set_up, span })
+    }
+}
+
+impl Finished {
+    /// How much a counter grew over all workers, in all but the first second of the load, which
+    /// still stores the end of the set-up.
+    pub(super) fn growth(&self, counter: &str) -> f64 {
+        let [began, ended] = self.span;
+        self.samples.growths(counter, began + Duration::from_secs(1), ended).sum()
+    }
+}
