@@ -34,6 +34,9 @@ worst worker, from one run, before large values were loaded lazily:
 | 6 to 3, prepared | 1.6 s | 2 ms | 7 | 10 ms |
 | 3 to 2, by a kill | | 144 ms | 106 | 199 ms |
 
+Later, 8 to 12 to 6 workers with 32 partitions of 56 MB, at 20,000 a second, refused nothing. The
+longest gap of the whole run was 114 ms, and the slowest commit around a move took 216 ms.
+
 On Kafka and Ceph, with 32 partitions of 10 MB and 30,000 a second, the machine was overwhelmed: the
 median commit took 209 ms. Going from 8 workers to 12 to 6 moved 8 and 14 partitions, the fewest that
 keep counts within one, and refused nothing. But the longest gaps were 440 and 300 ms. The delta took
