@@ -1,5 +1,6 @@
 //! The promises of `Log`. Each check starts from an empty log and uses a stream of its own.
 
+use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -93,6 +94,29 @@ async fn a_trim_is_exact(log: &dyn Log, other: &dyn Log, stream: Stream) {
     log.trim(stream, 10).await.unwrap();
     assert_eq!(other.bounds(stream).await, Ok(10..10));
     assert_eq!(log.append(stream, numbered(10)).await, Ok(10));
+}
+
+/// `folder` holds one replica. Space comes back a whole segment at a time, and Kafka's are 128 MiB.
+pub(crate) async fn a_trim_frees_disk(address: &LogAddress, folder: &Path) {
+    let (log, megabyte) = (connect(address).await.unwrap(), Bytes::from(vec![7; 1 << 20]));
+    for _ in 0..140 {
+        log.append(Stream::Shard(0), megabyte.clone()).await.unwrap();
+    }
+    let full = disk_bytes(folder);
+    log.trim(Stream::Shard(0), 139).await.unwrap();
+    let freed = async {
+        while disk_bytes(folder) + (100 << 20) > full {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(90), freed).await.expect("the space never came back");
+}
+
+fn disk_bytes(path: &Path) -> u64 {
+    match path.read_dir() {
+        Ok(entries) => entries.flatten().map(|entry| disk_bytes(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
 }
 
 /// If the reader buffered without bound, it would have everything before the trim.

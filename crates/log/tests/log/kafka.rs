@@ -46,6 +46,13 @@ async fn conforms_and_refuses_unsafe_topics() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_trim_gives_disk_space_back() {
+    let cluster = KafkaCluster::start().await;
+    conformance::a_trim_frees_disk(&cluster.address("test"), &cluster.folder(0)).await;
+}
+
 async fn cluster_under_traffic() -> (KafkaCluster, Traffic) {
     let cluster = KafkaCluster::start().await;
     let traffic = Traffic::start(&cluster.address("test")).await;

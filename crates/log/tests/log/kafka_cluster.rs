@@ -65,7 +65,7 @@ impl KafkaCluster {
         ClientConfig::new().set("bootstrap.servers", self.brokers.join(",")).create().unwrap()
     }
 
-    fn folder(&self, node: usize) -> PathBuf {
+    pub(crate) fn folder(&self, node: usize) -> PathBuf {
         self.dir.path().join(format!("kafka-{node}"))
     }
 

@@ -47,6 +47,8 @@ use self::storage::Storage;
 use crate::pulse::Pulse;
 
 const STORE_THREADS: usize = 2;
+/// For merging, and for a folder's files. Each costs megabytes of memory.
+const BLOCKING_STORE_THREADS: usize = 24;
 
 #[derive(clap::Args)]
 pub(crate) struct WorkerArgs {
@@ -95,6 +97,7 @@ pub(crate) fn run(args: WorkerArgs, application: Arc<dyn Application>) -> anyhow
     let quick = Builder::new_current_thread().enable_all().build()?;
     let store = Builder::new_multi_thread()
         .worker_threads(STORE_THREADS)
+        .max_blocking_threads(BLOCKING_STORE_THREADS)
         .thread_name("store")
         .enable_all()
         .build()?;

@@ -9,6 +9,8 @@ mod s3;
 
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
+
 pub use address::StoreAddress;
 
 use crate::{ObjectStore, Spawner};
@@ -35,6 +37,11 @@ pub struct TokioSpawner;
 
 impl Spawner for TokioSpawner {
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
-        tokio::task::spawn_blocking(work);
+        // Every thread that allocates keeps megabytes of its own, long after a load is over.
+        static TURNS: Semaphore = Semaphore::const_new(8);
+        tokio::spawn(async {
+            let _turn = TURNS.acquire().await;
+            tokio::task::spawn_blocking(work).await
+        });
     }
 }
