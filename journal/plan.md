@@ -21,7 +21,8 @@ be a time. Keeping one slow entity from delaying everyone needs exactly a time.
 ## Choice
 
 The third. The cut is written after the epoch has run in any case, so the plan costs no extra append.
-It is empty for all of Larkspur's ordinary traffic, and two or three bytes for each exception.
+It is empty for Larkspur's ordinary traffic, and two or three bytes for each exception, a
+[repeated ID](replies.md) among them.
 
 A replay is given the plan, may not add to it, and must reach the same digest by whatever route its
 own placement allows. `crates/engine/tests/serializable.rs` records random applications on 1, 3 or 8

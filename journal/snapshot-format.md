@@ -32,8 +32,8 @@ These choices came from reasoning. Their alternatives were not built.
 - **No compression.** Most of the bytes are profiles, which do not compress, and entries are read in
   place. Key prefixes are not shared either. That is untried, and might help replies.
 
-The index can find one field or one reply with one ranged GET, and readers ignore whatever follows
-it, so a filter can go there. Nothing uses either yet.
+The index can find one field or one reply with one ranged GET. Replies are found that way, and a load
+reads only a block of their IDs' hashes: see [replies.md](replies.md).
 
 ## Reading in few requests
 

@@ -17,20 +17,20 @@ const RELIEVED_PERCENT: u64 = 80;
 #[derive(clap::Args)]
 pub(super) struct MemoryArgs {
     /// Near this much memory, new calls get `retry` [default: the cgroup's limit, or the machine's]
-    #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_MEMORY_LIMIT_MIB")]
-    memory_limit_mib: Option<u32>,
+    #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_MEMORY_LIMIT")]
+    memory_limit: Option<u32>,
     /// Memory for recent replies. Older ones are fetched from the store when asked for
-    #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_REPLY_MEMORY_MIB", default_value_t = 128)]
-    reply_memory_mib: u32,
+    #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_REPLY_MEMORY", default_value_t = 128)]
+    reply_memory: u32,
 }
 
 impl MemoryArgs {
     pub(super) fn reply_bytes(&self) -> usize {
-        (self.reply_memory_mib as usize) << 20
+        (self.reply_memory as usize) << 20
     }
 
     pub(super) fn limit(&self) -> Option<u64> {
-        let given = self.memory_limit_mib.map(|mib| u64::from(mib) << 20);
+        let given = self.memory_limit.map(|mib| u64::from(mib) << 20);
         given.or_else(|| {
             cgroup_limit().into_iter().chain(figure("/proc/meminfo", "MemTotal:")).min()
         })

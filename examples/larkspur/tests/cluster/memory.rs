@@ -31,7 +31,7 @@ fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store
 
     cluster.kill("worker-0").unwrap();
     let command = &cluster.manifest().process("worker-0").unwrap().command;
-    let cramped = ["--memory-limit-mib", "1"];
+    let cramped = ["--memory-limit", "1"];
     let mut worker = Command::new(&command[0]).args(&command[1..]).args(cramped).spawn().unwrap();
     assert_eq!(sorted(client.batch(&deposits(1))), first);
     assert!(client.batch(&deposits(2)).iter().all(|reply| reply["error"]["code"] == "id_reused"));
