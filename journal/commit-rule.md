@@ -86,6 +86,8 @@ of an entity, and it gets at least three rounds of those in each epoch. So, coun
 ## Wrong guesses
 
 - We expected skewed transfers with tight funds to need the serial phase every epoch, and planned a
-  mode that would skip repair for them. They settle in 9 steps, so it was never built.
+  mode that would skip repair for them. They settle in 9 steps, so it was never built. That
+  holds only for epochs of this size: with 20,000 calls in an epoch they took 21 steps and 7 runs a call,
+  so a backlog must be worked off in small epochs.
 - We expected to need Aria's trick of placing aborted transactions first. With bots on one seat the
   seat's owner runs them all in one pass anyway.

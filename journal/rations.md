@@ -15,7 +15,9 @@ its result is used, since every worker then spends a ration on it and its owner 
 
 Three details came from asking what would happen to the promoter, which must never be rationed:
 
-- The first 5 µs of each turn are free. A credit takes a tenth of that, so no number of them counts.
+- The first 30 µs of each turn are free, so no number of credits counts. It was 5 µs, until a promoter
+  written in Python came close to that: offered 100,000 purchases a second, the cluster committed 13,900,
+  against 83,800 with no rations, because every purchase that was put off had to run again.
 - The clock is wall time, because reading CPU time is a system call. A preempted worker would blame
   whichever entity was running. We first capped each turn at half a ration, but the promoter's owner
   spends most of its time in the promoter: two preemptions would have shed a whole epoch's purchases.

@@ -116,7 +116,8 @@ impl Requests {
         context: &mut Context,
     ) -> Self {
         let mut arrivals: Vec<Arrival> = messages(parcels).map(|(_, arrival)| arrival).collect();
-        arrivals.sort_unstable_by_key(|arrival| arrival.slot);
+        // Each parcel is mostly in order, which the stable sort makes use of.
+        arrivals.sort_by_key(|arrival| arrival.slot);
         let mut requests = Self {
             epoch,
             admitted: Vec::with_capacity(arrivals.len()),
@@ -130,6 +131,7 @@ impl Requests {
         }
         // In a loop of its own, so that the cache misses overlap.
         let hashes = Vec::from_iter(arrivals.iter().map(|a| RequestHash::of(a.request.id).0));
+        context.state.warm_replies(hashes.iter().copied());
         let maybe_old = Vec::from_iter(hashes.iter().map(|&hash| {
             context.state.partition(hash).may_have_evicted(hash)
                 || hash.checked_rem(door.mistake_one_in) == Some(0)
@@ -226,9 +228,10 @@ impl Requests {
         mut fates: Vec<(u32, Fate)>,
         state: &mut State,
     ) -> Vec<(GatewayId, Bytes)> {
-        fates.sort_unstable_by_key(|(index, _)| *index);
+        fates.sort_by_key(|(index, _)| *index);
         assert!(fates.iter().map(|(index, _)| *index).eq(0..self.admitted.len() as u32));
 
+        state.warm_replies(self.admitted.iter().map(|(hash, _)| *hash));
         let mut reply = Vec::new();
         for ((hash, mut admitted), (_, fate)) in self.admitted.into_iter().zip(fates) {
             state.charge(hash, Work::Request);

@@ -36,10 +36,11 @@ enum Message<'a> {
 /// `entities` gives each one that may have changed, as it was and as it is.
 pub(crate) fn close<'a>(
     epoch: Epoch,
-    entities: impl Iterator<Item = (&'a EntityKey, &'a Row, &'a Row)>,
+    entities: impl Iterator<Item = (&'a EntityKey, &'a Row, &'a Row)> + Clone,
     context: &mut Context,
 ) {
     let Context { state, post, endings, tally, .. } = context;
+    state.warm(&Vec::from_iter(entities.clone().map(|(key, ..)| key.hash())));
     let mut digest =
         entities.map(|(key, old, new)| state.write(key, old, new)).fold(0, u64::wrapping_add);
     let mut encoded = Vec::new();

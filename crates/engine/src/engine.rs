@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::admission::{self, Door, Requests};
 use crate::closing::{self, Ending};
-use crate::commit::{self, Commit, Footprints};
+use crate::commit::{self, Commit, Experience};
 use crate::plan::Directions;
 use crate::post::Post;
 use crate::recall::Recalls;
@@ -24,7 +24,7 @@ const CATCH_UP_BYTES: usize = 32 << 10;
 pub struct Engine {
     state: State,
     runner: Runner,
-    footprints: Footprints,
+    experience: Experience,
     retention: Retention,
     /// The memory that recent replies took after the last epoch.
     reply_bytes: usize,
@@ -56,7 +56,7 @@ pub(crate) struct Context<'a> {
     pub(crate) state: &'a mut State,
     pub(crate) runner: &'a mut Runner,
     pub(crate) post: &'a mut Post,
-    pub(crate) footprints: &'a mut Footprints,
+    pub(crate) experience: &'a mut Experience,
     pub(crate) directions: &'a Directions,
     /// The transactions whose fate this worker has decided.
     pub(crate) endings: &'a mut Vec<(Identity, Ending)>,
@@ -71,7 +71,7 @@ impl Engine {
         Self {
             state: State::new(),
             runner,
-            footprints: Footprints::new(),
+            experience: Experience::default(),
             retention: Retention::default(),
             reply_bytes: 0,
             recalls: Recalls::default(),
@@ -154,12 +154,12 @@ impl Engine {
     pub fn step(&mut self, inbox: Inbox) -> Progress {
         let (phase, mut running) = self.running.take().expect("a running epoch");
         let RunningEpoch { epoch, directions, endings, tally } = &mut running;
-        let Self { state, runner, footprints, recalls, retention, .. } = self;
+        let Self { state, runner, experience, recalls, retention, .. } = self;
         let Inbox { parcels, facts } = inbox;
         let mut post = Post::new(state.placement.workers);
         tally.steps += 1;
         let context =
-            &mut Context { state, runner, post: &mut post, footprints, directions, endings, tally };
+            &mut Context { state, runner, post: &mut post, experience, directions, endings, tally };
         let phase = match phase {
             Phase::Distributing => {
                 context.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
@@ -171,11 +171,10 @@ impl Engine {
                 Phase::Dispatching(requests)
             }
             Phase::Dispatching(requests) => {
-                Phase::Committing(requests, Box::new(Commit::start(&parcels, context)))
+                Phase::Committing(requests, Box::new(Commit::start(*epoch, &parcels, context)))
             }
             Phase::Committing(requests, mut commit) => {
                 if commit.step(&parcels, &facts, context) {
-                    closing::close(*epoch, commit.entities(), context);
                     closing::report_dropped(&requests.dropped, context.post);
                     Phase::Closing(requests)
                 } else {

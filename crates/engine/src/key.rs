@@ -114,12 +114,7 @@ impl<V> KeyMap<V> {
         self.entries.iter_mut().map(|(_, value)| value)
     }
 
-    pub(crate) fn map<W>(self, mut change: impl FnMut(V) -> W) -> KeyMap<W> {
-        let entries = self.entries.into_iter().map(|(key, value)| (key, change(value)));
-        KeyMap { entries: entries.collect(), index: self.index }
-    }
-
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &(EntityKey, V)> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &(EntityKey, V)> + Clone {
         self.entries.iter()
     }
 }

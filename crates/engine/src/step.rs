@@ -40,6 +40,8 @@ pub struct Facts {
     pub(crate) unsettled: Option<Order>,
     /// Some transaction is waiting for the serial phase.
     pub(crate) serial: bool,
+    /// Some visit did not stand.
+    pub(crate) corrected: bool,
     /// Some worker is near its memory limit.
     pub(crate) short_of_memory: bool,
     pub(crate) digest: u64,
@@ -53,6 +55,7 @@ impl Facts {
         self.stamp = self.stamp.or(other.stamp);
         self.unsettled = self.unsettled.into_iter().chain(other.unsettled).min();
         self.serial |= other.serial;
+        self.corrected |= other.corrected;
         self.short_of_memory |= other.short_of_memory;
         self.digest = self.digest.wrapping_add(other.digest);
         self.carried += other.carried;

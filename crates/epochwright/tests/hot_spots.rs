@@ -54,6 +54,11 @@ impl Node {
         self.entity::<Node>(to).add(1)
     }
 
+    pub fn pay_in_vain(&mut self, to: &str) -> Result<()> {
+        self.entity::<Node>(to).add(1)?;
+        self.entity::<Node>(&format!("guard of {}", self.key())).refuse()
+    }
+
     /// Each call needs the whole of the one before.
     pub fn entangle(&mut self, other: &str) -> Result<u64> {
         self.value = self.entity::<Node>(other).mix(self.value)?;
@@ -117,6 +122,8 @@ struct Cluster {
     carried: u64,
     /// The last epoch's time, had the workers run side by side.
     took: Duration,
+    /// Made in the last epoch.
+    checks: u64,
 }
 
 impl Cluster {
@@ -125,7 +132,18 @@ impl Cluster {
         let engines = Lockstep::new(&application, &Placement::even(64, 8), || Box::new(Watch));
         let (writer, (rulings, replies, log, took)) =
             (BatchWriter::new(GatewayId(0)), Default::default());
-        Self { application, engines, writer, rulings, tickets: 0, replies, log, carried: 0, took }
+        Self {
+            application,
+            engines,
+            writer,
+            rulings,
+            tickets: 0,
+            replies,
+            log,
+            carried: 0,
+            checks: 0,
+            took,
+        }
     }
 
     fn send(&mut self, key: impl ToString, function: &str, arguments: &str) -> u64 {
@@ -161,6 +179,7 @@ impl Cluster {
             self.replies.insert(ticket, (outcome, self.engines.epoch));
         }
         (input.replay, self.carried) = (Some(reports[0].plan.clone()), reports[0].carried);
+        self.checks = reports.iter().map(|report| report.tally.checks).sum();
         self.log.push((input, reports[0].digest));
         reports[0].tally.steps
     }
@@ -194,6 +213,25 @@ fn any_number_of_credits_to_one_account_take_five_steps() {
     let total = cluster.send("promoter", "get", "{}");
     assert_eq!(cluster.epoch(), 5);
     cluster.committed(total, 5_000, 1);
+}
+
+#[test]
+fn credits_are_checked_once_although_others_are_taken_back() {
+    let mut cluster = Cluster::new();
+    for _ in 0..3 {
+        for payer in 0..1_000 {
+            cluster.send(
+                payer,
+                if payer % 50 == 0 { "pay_in_vain" } else { "pay" },
+                r#"{"to":"promoter"}"#,
+            );
+        }
+        assert_eq!(cluster.epoch(), 7);
+    }
+    assert!(cluster.checks < 1_100, "{}", cluster.checks);
+    let total = cluster.send("promoter", "get", "{}");
+    cluster.finish();
+    cluster.committed(total, 3 * 980, 4);
 }
 
 #[test]

@@ -26,26 +26,29 @@
 //! Everything here but the order is a heuristic, and may depend on placement and clocks: who was
 //! moved in the order goes into the [`Plan`](crate::Plan).
 
+mod agenda;
 mod copies;
 mod repair;
 mod serial;
 mod timelines;
 
+use std::collections::BTreeMap;
+
+use agenda::Agenda;
 use bytes::Bytes;
 use copies::Copies;
 use repair::{Repair, Stage};
 use serde::{Deserialize, Serialize};
-pub(crate) use serial::Footprints;
 use serial::Serial;
 
-use crate::Facts;
-use crate::closing::Ending;
+use crate::closing::{Ending, close};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::post::messages;
 use crate::row::{PackedRow, Row};
 use crate::run::{Need, Refusal};
 use crate::transaction::{Identity, Order, PackedTransaction, Route};
+use crate::{Epoch, Facts, RequestHash};
 
 /// A round is two steps: visits out, corrections back.
 const REPAIR_STEPS: u32 = 12;
@@ -105,59 +108,76 @@ struct Settled {
     row: Row,
 }
 
+/// What one epoch's commit leaves to the next. It is only ever used for guessing.
+#[derive(Default)]
+pub(crate) struct Experience {
+    /// What each transaction that was carried over had touched, so that one round can fetch it all.
+    footprints: BTreeMap<RequestHash, Vec<(EntityKey, Need)>>,
+    /// The first round made corrections.
+    corrected: bool,
+}
+
 pub(crate) struct Commit {
+    epoch: Epoch,
     phase: Phase,
-    /// Empty until repair has ended.
-    entities: KeyMap<Settled>,
 }
 
 enum Phase {
     Repair { repair: Repair, steps: u32 },
-    Serial(Serial),
+    Serial { serial: Serial, entities: KeyMap<Settled> },
 }
 
 impl Commit {
     /// Takes the transactions whose roots this worker owns, and runs them for the first time.
-    pub(crate) fn start(parcels: &[Bytes], context: &mut Context) -> Self {
+    pub(crate) fn start(epoch: Epoch, parcels: &[Bytes], context: &mut Context) -> Self {
         let mut repair = Repair::new(parcels, context.state);
         repair.step(&[], Self::stage(0, context), context);
-        Self { phase: Phase::Repair { repair, steps: 1 }, entities: KeyMap::default() }
+        Self { epoch, phase: Phase::Repair { repair, steps: 1 } }
     }
 
-    /// Returns whether the epoch's outcome is known.
+    /// Returns whether it has closed the epoch.
     pub(crate) fn step(&mut self, parcels: &[Bytes], facts: &Facts, context: &mut Context) -> bool {
         match &mut self.phase {
             Phase::Repair { repair, steps } => {
+                if *steps == 2 {
+                    context.experience.corrected = facts.corrected;
+                }
                 if facts.unsettled.is_some() && *steps < REPAIR_STEPS + DRAIN_STEPS {
                     repair.step(parcels, Self::stage(*steps, context), context);
                     *steps += 1;
                     return false;
                 }
-                let withdrawn;
-                (self.entities, withdrawn) =
+                let (timelines, withdrawn) =
                     std::mem::take(repair).settle(facts.unsettled, context);
+                let rows = timelines.rows(facts.unsettled.unwrap_or(Order::MAX));
                 if facts.unsettled.is_none() && !facts.serial {
+                    close(self.epoch, rows, context);
                     return true;
                 }
-                self.phase = Phase::Serial(Serial::start(withdrawn, context));
+                let mut entities = KeyMap::default();
+                for (key, base, row) in rows {
+                    entities.push(key.clone(), Settled { base: base.clone(), row: row.clone() });
+                }
+                self.phase = Phase::Serial { serial: Serial::start(withdrawn, context), entities };
                 false
             }
-            Phase::Serial(serial) => {
-                serial.step(parcels, &mut self.entities, context);
+            Phase::Serial { serial, entities } => {
+                serial.step(parcels, entities, context);
+                if facts.unsettled.is_none() {
+                    let rows = entities.iter().map(|(key, Settled { base, row })| (key, base, row));
+                    close(self.epoch, rows, context);
+                }
                 facts.unsettled.is_none()
             }
         }
     }
 
-    /// Each entity that may have changed, as it was and as it is.
-    pub(crate) fn entities(&self) -> impl Iterator<Item = (&EntityKey, &Row, &Row)> {
-        self.entities.iter().map(|(key, entity)| (key, &entity.base, &entity.row))
-    }
-
     fn stage(steps: u32, context: &Context) -> Stage {
         match steps {
             _ if context.directions.is_replay() => Stage::Replaying,
-            _ if steps < REPAIR_STEPS => Stage::Repairing,
+            // Visits arrive in step 1, their corrections in step 2, and retractions in step 3.
+            1 | 2 if context.experience.corrected => Stage::Postponing,
+            ..REPAIR_STEPS => Stage::Repairing,
             _ => Stage::Draining,
         }
     }

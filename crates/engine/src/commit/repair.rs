@@ -4,13 +4,10 @@
 //! Each step does both in one pass, in order of transaction. So whatever needs only this worker is
 //! right at once, and on a single worker repair is just a serial run.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use bytes::Bytes;
 
 use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
-use super::{Copies, EPOCHS_BEFORE_RESCUE, MOST_EPOCHS_WAITING, Message, Settled, copies, wire};
+use super::{Agenda, Copies, EPOCHS_BEFORE_RESCUE, MOST_EPOCHS_WAITING, Message, copies, wire};
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
@@ -26,6 +23,9 @@ const USUAL_VISITS: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
+    /// As `Repairing`, but the visits to crowded entities are not checked yet. Corrections
+    /// elsewhere are about to take some of them back, which would mean checking the rest again.
+    Postponing,
     Repairing,
     /// A transaction that would need another round withdraws.
     Draining,
@@ -63,7 +63,7 @@ pub(super) struct Repair {
     /// In order, so that an index is also a priority.
     attempts: Vec<Attempt>,
     /// Those that must run again.
-    agenda: BinaryHeap<Reverse<u32>>,
+    agenda: Agenda<u32>,
     /// Those that wait for copies.
     waiting: Vec<u32>,
     /// The first that only the serial phase may run, in a replay, where the order cannot change.
@@ -77,7 +77,7 @@ impl Repair {
     pub(super) fn new(parcels: &[Bytes], state: &State) -> Self {
         let mut arrivals: Vec<PackedTransaction> =
             messages(parcels).map(|(_, packed)| packed).collect();
-        arrivals.sort_unstable_by_key(|packed| packed.identity.order);
+        arrivals.sort_by_key(|packed| packed.identity.order);
         state.warm(&Vec::from_iter(arrivals.iter().map(|packed| EntityKey::hash_of(packed.root))));
         let mut repair = Self {
             attempts: Vec::with_capacity(arrivals.len()),
@@ -103,6 +103,7 @@ impl Repair {
     }
 
     pub(super) fn step(&mut self, parcels: &[Bytes], stage: Stage, context: &mut Context) {
+        self.timelines.postpone_crowds(stage == Stage::Postponing);
         self.receive(parcels, context);
         for index in std::mem::take(&mut self.waiting) {
             let mut needs = self.attempts[index as usize].run.needs();
@@ -114,7 +115,7 @@ impl Repair {
             }
         }
         loop {
-            let next = self.agenda.peek().map(|&Reverse(index)| index);
+            let next = self.agenda.first();
             let order = next.map_or(Order::MAX, |index| self.order(index));
             match (self.timelines.next_stale(order), next) {
                 (Some(visit), _) => self.check(visit, stage, context),
@@ -136,17 +137,18 @@ impl Repair {
         first_waiting
             .into_iter()
             .chain(self.obstacle)
+            .chain(self.timelines.first_postponed())
             .for_each(|order| context.post.unsettled(order));
         context.post.facts.serial = self.any_withdrawn;
     }
 
-    /// Ends repair. Returns this worker's entities as the settled transactions leave them, and its
-    /// other transactions, each with its last run.
+    /// Ends repair. Returns this worker's timelines, and its transactions that have not settled,
+    /// each with its last run.
     pub(super) fn settle(
         self,
         unsettled: Option<Order>,
         context: &mut Context,
-    ) -> (KeyMap<Settled>, Vec<(Transaction, Run)>) {
+    ) -> (Timelines, Vec<(Transaction, Run)>) {
         let (end, mut withdrawn) = (unsettled.unwrap_or(Order::MAX), Vec::new());
         context.endings.reserve(self.attempts.len());
         let mut has_rescued = false;
@@ -176,7 +178,7 @@ impl Repair {
             context.endings.push((identity, ending));
         }
         context.tally.samples = self.timelines.sample(context.runner.stamp.seed);
-        (self.timelines.settle(end), withdrawn)
+        (self.timelines, withdrawn)
     }
 
     fn receive(&mut self, parcels: &[Bytes], context: &mut Context) {
@@ -253,6 +255,7 @@ impl Repair {
             }
             let row = before.pack(self.timelines.base_of(id));
             context.post.send(worker, &Message::Correction(wire(key), index, row));
+            context.post.facts.corrected = true;
             context.post.unsettled(order);
         }
         let keeps_effects = match verdict {
@@ -355,7 +358,7 @@ impl Repair {
 
     fn enqueue(&mut self, index: u32) {
         if !std::mem::replace(&mut self.attempts[index as usize].queued, true) {
-            self.agenda.push(Reverse(index));
+            self.agenda.push(index);
         }
     }
 

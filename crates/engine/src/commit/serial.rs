@@ -5,13 +5,11 @@
 //! same entities ask for what they will need once it has finished. Others overtake it, except in a
 //! replay, where the order is given.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::{Copies, MOST_EPOCHS_WAITING, Message, Settled, copies, wire};
-use crate::RequestHash;
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
@@ -32,9 +30,6 @@ const PATIENCE_EPOCHS: u32 = 256;
 const MOST_CARRIED: usize = 4096;
 /// A transaction that has lacked something in this many runs is probably in a loop.
 const RUNS_BEFORE_GUESSING: u32 = 1;
-
-/// What each transaction that was carried over had touched, so that one round can fetch it all.
-pub(crate) type Footprints = BTreeMap<RequestHash, Vec<(EntityKey, Need)>>;
 
 struct Queued {
     transaction: Transaction,
@@ -61,14 +56,14 @@ pub(super) struct Serial {
 impl Serial {
     /// Sends the withdrawn transactions to the serial worker, and has their entities follow.
     pub(super) fn start(withdrawn: Vec<(Transaction, Run)>, context: &mut Context) -> Self {
-        let Context { state, post, directions, footprints, .. } = context;
+        let Context { state, post, directions, experience, .. } = context;
         let mut fetch = |key: &EntityKey, need| {
             let owner = state.owner(key.hash());
             if owner != directions.serial_worker {
                 post.send(owner, &Message::Fetch(wire(key), need));
             }
         };
-        for (key, need) in std::mem::take(*footprints).into_values().flatten() {
+        for (key, need) in std::mem::take(&mut experience.footprints).into_values().flatten() {
             fetch(&key, need);
         }
         for (transaction, run) in &withdrawn {
@@ -225,7 +220,7 @@ impl Serial {
                 context.endings.push((identity, Ending::Shed));
             } else {
                 let footprint = run.footprint().map(|(key, need)| (key.clone(), need));
-                context.footprints.insert(identity.request, footprint.collect());
+                context.experience.footprints.insert(identity.request, footprint.collect());
                 context.endings.push((identity, Ending::Carried(Route::Serial)));
             }
         }

@@ -6,12 +6,9 @@
 //! A timeline is a linked list with a cursor. Each step works through it in ascending order, so even
 //! a hot entity's costs constant time for each visit.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use serde::{Deserialize, Serialize};
 
-use super::Settled;
+use super::Agenda;
 use crate::key::{EntityKey, KeyMap};
 use crate::row::Row;
 use crate::run::Trace;
@@ -20,6 +17,9 @@ use crate::transaction::{Handle, Order};
 use crate::{RequestHash, Sample};
 
 pub(super) type VisitId = u32;
+
+/// So many visits make an entity crowded, unless it is the root of a transaction.
+const CROWD: u32 = 64;
 
 /// Who visits.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ struct Timeline {
     base: Row,
     /// Any of its visits, near where the last search ended.
     cursor: Option<VisitId>,
+    visits: u32,
+    is_root: bool,
 }
 
 #[derive(Default)]
@@ -63,7 +65,9 @@ pub(super) struct Timelines {
     timelines: KeyMap<Timeline>,
     visits: Vec<Visit>,
     /// The visits that have been stale.
-    agenda: BinaryHeap<Reverse<(Order, VisitId)>>,
+    agenda: Agenda<(Order, VisitId)>,
+    /// Stale visits to crowded entities that are being kept off the agenda.
+    postponed: Option<Vec<(Order, VisitId)>>,
 }
 
 /// Where a transaction stands in one timeline.
@@ -76,8 +80,8 @@ struct Place {
 
 impl Timelines {
     pub(super) fn with_capacity(visits: usize) -> Self {
-        let (timelines, agenda) = (KeyMap::with_capacity(visits), BinaryHeap::new());
-        Self { timelines, visits: Vec::with_capacity(visits), agenda }
+        let timelines = KeyMap::with_capacity(visits);
+        Self { timelines, visits: Vec::with_capacity(visits), ..Self::default() }
     }
 
     pub(super) fn base(&mut self, key: &EntityKey, state: &State) -> &Row {
@@ -105,6 +109,7 @@ impl Timelines {
             Some(id) => id,
             None => self.link(&place, visitor),
         };
+        self.timelines[place.timeline].is_root |= trace.is_empty();
         let visit = &mut self.visits[id as usize];
         (visit.visitor, visit.trace) = (visitor, trace);
         match after {
@@ -142,12 +147,29 @@ impl Timelines {
     /// Takes the first stale visit off the agenda, if it comes before `order`.
     pub(super) fn next_stale(&mut self, order: Order) -> Option<VisitId> {
         loop {
-            let &Reverse((_, id)) = self.agenda.peek().filter(|first| first.0.0 < order)?;
+            let (place, id) = self.agenda.first().filter(|(first, _)| *first < order)?;
             self.agenda.pop();
-            if self.visits[id as usize].stale {
-                return Some(id);
+            let visit = &self.visits[id as usize];
+            let Timeline { visits, is_root, .. } = self.timelines[visit.timeline as usize];
+            match &mut self.postponed {
+                _ if !visit.stale => {}
+                Some(postponed) if visits >= CROWD && !is_root => postponed.push((place, id)),
+                _ => return Some(id),
             }
         }
+    }
+
+    /// Starts or stops passing over the stale visits to crowded entities.
+    pub(super) fn postpone_crowds(&mut self, postpone: bool) {
+        if postpone {
+            self.postponed.get_or_insert_default();
+        } else {
+            self.postponed.take().into_iter().flatten().for_each(|visit| self.agenda.push(visit));
+        }
+    }
+
+    pub(super) fn first_postponed(&self) -> Option<Order> {
+        self.postponed.iter().flatten().map(|(order, _)| *order).min()
     }
 
     /// A visit, with its entity and the row that it finds.
@@ -167,20 +189,24 @@ impl Timelines {
         visits.step_by(Sample::ONE_IN as usize).map(key).map(Sample).collect()
     }
 
-    /// Each entity as the transactions before `end` leave it.
-    pub(super) fn settle(self, end: Order) -> KeyMap<Settled> {
-        let mut visits = self.visits;
-        self.timelines.map(|Timeline { base, cursor }| {
-            let row = match walk(&visits, cursor, end).0 {
-                Some(last) => std::mem::take(&mut visits[last as usize].after),
-                None => base.clone(),
-            };
-            Settled { base, row }
+    /// Each entity as the epoch found it, and as the transactions before `end` leave it.
+    pub(super) fn rows(
+        &self,
+        end: Order,
+    ) -> impl Iterator<Item = (&EntityKey, &Row, &Row)> + Clone {
+        self.timelines.iter().map(move |(key, Timeline { base, cursor, .. })| {
+            let last = walk(&self.visits, *cursor, end).0;
+            (key, base, last.map_or(base, |last| &self.visits[last as usize].after))
         })
     }
 
     fn open(&mut self, key: &EntityKey, state: &State) -> usize {
-        self.timelines.find_or_push(key, || Timeline { base: state.read(key), cursor: None })
+        self.timelines.find_or_push(key, || Timeline {
+            base: state.read(key),
+            cursor: None,
+            visits: 0,
+            is_root: false,
+        })
     }
 
     fn seek(&mut self, key: &EntityKey, order: Order, state: &State) -> Place {
@@ -215,6 +241,7 @@ impl Timelines {
         self.join(place.previous, Some(id));
         self.join(Some(id), place.next);
         self.timelines[place.timeline].cursor = Some(id);
+        self.timelines[place.timeline].visits += 1;
         id
     }
 
@@ -231,7 +258,7 @@ impl Timelines {
         if let Some(id) = visit
             && !std::mem::replace(&mut self.visits[id as usize].stale, true)
         {
-            self.agenda.push(Reverse((self.visits[id as usize].visitor.order, id)));
+            self.agenda.push((self.visits[id as usize].visitor.order, id));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::key::{EntityKey, KeyMap};
 
 /// Shorter turns are free, because cheap calls are limited at the gateway however many they are.
-const FREE: Duration = Duration::from_micros(5);
+const FREE: Duration = Duration::from_micros(30);
 const RATION: Duration = Duration::from_millis(6);
 /// How much work may wait for one entity on one worker.
 const BACKLOG: Duration = Duration::from_millis(250);

@@ -11,11 +11,14 @@ mod entities;
 mod old_ids;
 mod partition;
 mod replies;
+mod table;
 mod work;
 
 pub use old_ids::{IdHash, id_hash};
 pub use partition::Partition;
 pub(crate) use work::Work;
+
+use std::hint::black_box;
 
 use crate::key::EntityKey;
 use crate::row::Row;
@@ -80,12 +83,18 @@ impl State {
         self.partition(key.hash()).read(key)
     }
 
-    /// Pulls the entities with these hashes into the processor's cache. Finding one takes three
+    /// Pulls the entities with these hashes into the processor's cache. Finding one takes two
     /// dependent reads of memory; in loops this short, those of many entities overlap.
     pub(crate) fn warm(&self, hashes: &[u64]) {
-        let found: Vec<_> = hashes.iter().map(|&hash| self.partition(hash).locate(hash)).collect();
-        let ends = found.into_iter().flatten().map(|bytes| bytes[0] ^ bytes[bytes.len() - 1]);
-        std::hint::black_box(ends.fold(0, u8::wrapping_add));
+        let tables = || hashes.iter().map(|&hash| (&self.partition(hash).entities, hash));
+        black_box(tables().fold(false, |any, (entities, hash)| any ^ entities.touch(hash)));
+        let found = Vec::from_iter(tables().filter_map(|(entities, hash)| entities.locate(hash)));
+        black_box(found.iter().fold(0, |any, bytes| any ^ bytes[0] ^ bytes[bytes.len() - 1]));
+    }
+
+    /// The same for the replies to these request IDs.
+    pub(crate) fn warm_replies(&self, hashes: impl Iterator<Item = u64>) {
+        black_box(hashes.fold(false, |any, hash| any ^ self.partition(hash).replies.touch(hash)));
     }
 
     /// Writes an entity if it has changed, and returns its share of the epoch's digest.
@@ -127,7 +136,7 @@ impl State {
     }
 
     fn partition_id(&self, hash: u64) -> PartitionId {
-        // The middle bits, because a partition's hash tables use the highest and the lowest.
+        // The middle bits, because a partition's tables use the lowest, and an epoch's the highest.
         let middle = u64::from((hash >> 24) as u32);
         ((middle * self.placement.owners.len() as u64) >> 32) as PartitionId
     }

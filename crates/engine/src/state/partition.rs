@@ -46,8 +46,8 @@ struct Undo {
 /// One partition's entities, replies and carried transactions. It can be built on any thread.
 pub struct Partition {
     id: PartitionId,
-    entities: Entities,
-    replies: Replies,
+    pub(super) entities: Entities,
+    pub(super) replies: Replies,
     old_ids: OldIds,
     pub(crate) carried: Vec<Admitted>,
     /// The large values that it was restored without. Some may have arrived since.
@@ -63,8 +63,8 @@ impl Partition {
     pub fn empty(id: PartitionId) -> Self {
         Self {
             id,
-            entities: Entities::default(),
-            replies: Replies::new(),
+            entities: Entities::new(id),
+            replies: Replies::new(id),
             old_ids: OldIds::default(),
             carried: Vec::new(),
             absent: Vec::new(),
@@ -163,10 +163,6 @@ impl Partition {
 
     pub(crate) fn read(&self, key: &EntityKey) -> Row {
         self.entities.read(key)
-    }
-
-    pub(super) fn locate(&self, hash: u64) -> Option<&[u8]> {
-        self.entities.locate(hash)
     }
 
     pub(crate) fn write(&mut self, key: &EntityKey, old: &Row, new: &Row) {

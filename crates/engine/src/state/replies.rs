@@ -4,15 +4,17 @@
 //! newest chunks away, and eviction takes the oldest replies, one at a time.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 
-use hashbrown::HashTable;
 use serde_bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::table::{Hashed, Table};
+
 /// A chunk is closed at this size, so that growing one never copies much.
 const CHUNK_BYTES: usize = 64 << 10;
-/// About what a reply takes in the index, whose tables are between a quarter and half full.
-const INDEX_BYTES: usize = 40;
+/// About what a reply takes in the index, whose tables are about half full.
+const INDEX_BYTES: usize = 24;
 
 /// Chunks are numbered in order, and the numbers wrap around.
 pub(super) type Mark = u32;
@@ -21,16 +23,24 @@ pub(super) type Mark = u32;
 struct Place {
     hash: u32,
     chunk: Mark,
-    offset: u32,
+    /// Counted from 1, which leaves room to mark a slot as empty.
+    offset: NonZeroU32,
 }
 
-/// A hash table looks at both ends of a hash.
-fn spread(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+impl Place {
+    fn new(hash: u64, chunk: Mark, offset: usize) -> Self {
+        Self { hash: hash as u32, chunk, offset: NonZeroU32::MIN.saturating_add(offset as u32) }
+    }
+}
+
+impl Hashed for Place {
+    fn hash(&self) -> u32 {
+        self.hash
+    }
 }
 
 pub(super) struct Replies {
-    index: HashTable<Place>,
+    index: Table<Place>,
     /// Never empty.
     chunks: VecDeque<Vec<u8>>,
     /// The number of the first chunk, and how much of it has been evicted.
@@ -40,9 +50,9 @@ pub(super) struct Replies {
 }
 
 impl Replies {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(stagger: u32) -> Self {
         Self {
-            index: HashTable::new(),
+            index: Table::new(stagger),
             chunks: [Vec::new()].into(),
             first: 0,
             evicted: 0,
@@ -55,9 +65,12 @@ impl Replies {
     }
 
     pub(super) fn get(&self, hash: u64, id: &[u8]) -> Option<&[u8]> {
-        let hash = hash as u32;
-        let is_it = |place: &Place| place.hash == hash && self.at(place).0 == id;
-        Some(self.at(self.index.find(spread(hash), is_it)?).1)
+        let found = self.index.find(hash as u32, |place| self.at(place).0 == id)?;
+        Some(self.at(&self.index[found]).1)
+    }
+
+    pub(super) fn touch(&self, hash: u64) -> bool {
+        self.index.touch(hash as u32)
     }
 
     pub(super) fn insert(&mut self, hash: u64, id: &[u8], reply: &[u8]) {
@@ -68,8 +81,7 @@ impl Replies {
         let offset = chunk.len();
         crate::post::append(chunk, &(Bytes::new(id), Bytes::new(reply)));
         self.bytes += chunk.len() - offset;
-        let place = Place { hash: hash as u32, chunk: number, offset: offset as u32 };
-        self.index.insert_unique(spread(place.hash), place, |place| spread(place.hash));
+        self.index.insert(Place::new(hash, number, offset));
     }
 
     /// Returns a mark that [`truncate`](Self::truncate) can go back to.
@@ -106,9 +118,6 @@ impl Replies {
         if self.evicted == self.chunks[0].len() {
             self.chunks.pop_front();
             (self.first, self.evicted) = (self.first.wrapping_add(1), 0);
-            if self.index.len() < self.index.capacity() / 8 {
-                self.index.shrink_to(2 * self.index.len(), |place| spread(place.hash));
-            }
         }
         Some(hash)
     }
@@ -124,9 +133,9 @@ impl Replies {
         let ((id, _), rest) =
             postcard::take_from_bytes::<(&[u8], &[u8])>(bytes).expect("a chunk holds entries");
         let (hash, length) = (xxh3_64(id), bytes.len() - rest.len());
-        let place = Place { hash: hash as u32, chunk, offset: offset as u32 };
-        let found = self.index.find_entry(spread(place.hash), |other| *other == place);
-        found.ok().expect("every entry is in the index").remove();
+        let place = Place::new(hash, chunk, offset);
+        let found = self.index.find(place.hash, |other| *other == place);
+        self.index.remove(found.expect("every entry is in the index"));
         self.bytes -= length;
         (hash, offset + length)
     }
@@ -140,7 +149,7 @@ impl Replies {
     }
 
     fn at(&self, place: &Place) -> (&[u8], &[u8]) {
-        postcard::from_bytes(&self.chunk(place.chunk)[place.offset as usize..])
+        postcard::from_bytes(&self.chunk(place.chunk)[place.offset.get() as usize - 1..])
             .expect("the index points at entries")
     }
 }
