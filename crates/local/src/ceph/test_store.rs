@@ -158,3 +158,25 @@ impl Drop for Node {
         let _ = self.kill();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn a_dead_replica_is_marked_down_however_many_were_retired() {
+        let mut store = TestStore::start().unwrap();
+        store.await_caught_up().unwrap();
+        // Each disk that is lost leaves such an id behind.
+        for _ in 0..10 {
+            store.toolbox.ask(&["osd", "new", &uuid::Uuid::new_v4().to_string()]);
+        }
+        store.kill("osd-0").unwrap();
+        let is_marked_down = || {
+            let counts = store.toolbox.ask(&["osd", "stat"]);
+            serde_json::from_str::<serde_json::Value>(&counts).unwrap()["num_up_osds"] == 2
+        };
+        assert!(wait_until(Duration::from_secs(30), is_marked_down));
+    }
+}
