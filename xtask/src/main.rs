@@ -104,10 +104,7 @@ fn cargo(arguments: &str) -> anyhow::Result<()> {
 }
 
 fn cargo_in(folder: &Path, arguments: &str) -> anyhow::Result<()> {
-    println!("\n$ cargo {arguments}");
-    let mut command = Command::new("cargo");
-    command.current_dir(folder).args(arguments.split(' '));
-    run(Command::new("cargo").args(arguments.split(' ')))
+    run(Command::new("cargo").current_dir(folder).args(arguments.split(' ')))
 }
 
 fn run(command: &mut Command) -> anyhow::Result<()> {
