@@ -70,7 +70,26 @@ That cluster was overloaded before the fault, with a p99 of 4.9 and 6.7 s. The e
 
 ## What it found
 
-No wrong answer. These cost time, and are not fixed:
+No wrong answer, and one broken promise.
+
+| random faults | rounds | requests checked | longest wait for a commit |
+|---|---|---|---|
+| 5 minutes, embedded, 4k calls a second | 36 | 3.1 million | 3.7 s |
+| 8 minutes, Kafka and Ceph, 2k | 35 | 2.5 million | 9.7 s |
+| 30 minutes, Kafka and Ceph, 2k | 130 | 7.4 million | **42 s**, twice |
+
+**After eight lost disks, Ceph stopped noticing dead replicas.** In the 27th and 30th minutes a worker
+and a store replica failed together, and the survivors waited for the store until the replica was
+started again. The other replicas had reported it dead within 5 s, and the monitors ignored them. A
+wiped replica returns under a new id, and we keep the old id so that it is never reused. Ceph marks
+nobody down while under 30% of its ids are up, and 3 of 11 is 27%. We now set that ratio to 0.
+`a_dead_replica_is_marked_down_however_many_were_retired` fails without the setting. No short run
+could have found this.
+
+The long run's next worst waits were 21, 16 and 13 s, each after a kill of everything. One round of a
+wiped log replica, with all coordinators dead, waited 9 s where the target is 5; we do not know why.
+
+These cost time, and are not fixed:
 
 - **A worker that no gateway reaches is never evicted.** Its peers, the log and the store all find it
   well. For the 40 s of such a cut, the calls whose IDs it owns got only `retry`, and the rest
