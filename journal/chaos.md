@@ -86,8 +86,9 @@ nobody down while under 30% of its ids are up, and 3 of 11 is 27%. We now set th
 `a_dead_replica_is_marked_down_however_many_were_retired` fails without the setting. No short run
 could have found this.
 
-The long run's next worst waits were 21, 16 and 13 s, each after a kill of everything. One round of a
-wiped log replica, with all coordinators dead, waited 9 s where the target is 5; we do not know why.
+The long run's next worst waits were 21, 16 and 13 s, each after a kill of everything. One round began
+while two log replicas were still starting, and so was charged 9 s: the third, with no majority, still
+listed them as in sync. `chaos` now also waits until each of them listens.
 
 These cost time, and are not fixed:
 

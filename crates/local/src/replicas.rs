@@ -1,6 +1,6 @@
 //! Asking the Kafka and Ceph of a running cluster whether each replica has everything.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 
 use crate::ceph::{Toolbox, all_caught_up};
@@ -13,10 +13,16 @@ pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
         let mut words = manifest.with_role(role).next()?.command.iter();
         words.find(|word| *word == name).and_then(|_| words.next())
     };
-    let log = option(Role::Log, "--peers").is_none_or(|peers| Check::kafka_in_sync(peers).holds());
+    let log = option(Role::Log, "--peers").is_none_or(|peers| kafka_caught_up(peers));
     let store = option(Role::Store, "--monitors").zip(option(Role::Store, "--tools"));
     log && store.is_none_or(|(monitors, tools)| {
         let monitors: Vec<SocketAddr> = monitors.split(',').flat_map(str::parse).collect();
         Toolbox::open(tools.as_ref(), dir, &monitors).is_ok_and(|toolbox| all_caught_up(&toolbox))
     })
+}
+
+/// A broker that has lost its majority goes on listing its dead peers as in sync.
+fn kafka_caught_up(peers: &str) -> bool {
+    peers.split(',').all(|peer| TcpStream::connect(peer).is_ok())
+        && Check::kafka_in_sync(peers).holds()
 }
