@@ -1,11 +1,13 @@
 //! Charts of committed calls' latency, from files with one line of `bench`'s JSON for each run,
-//! and of restore times, from the lines of the snapshot crate's `restore` example.
+//! of restore times, from the lines of the snapshot crate's `restore` example, and of the sizes that
+//! `cargo xtask large whole-sale` records.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
+use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
 use plotters::prelude::*;
 use serde_json::Value;
 
@@ -18,6 +20,12 @@ const COLOURS: [RGBColor; 6] = [
     RGBColor(230, 159, 0),
     RGBColor(80, 80, 80),
 ];
+
+/// A name and its points.
+type Line = (String, Vec<(f64, f64)>);
+
+/// A long timeline is drawn as the worst of each so-manyth of it.
+const MOST_POINTS: usize = 1200;
 
 #[derive(Args)]
 pub(crate) struct Chart {
@@ -36,16 +44,24 @@ pub(crate) struct Chart {
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum Axis {
+pub(crate) enum Axis {
     /// A point for each run, and for each trial of a --find-rate
     Load,
     /// The --timeline of the file's last run
     Time,
     /// Not latency but the time of a restore, with a point for each sample
     Checkpoints,
+    /// Not latency but gigabytes, against time
+    Size,
 }
 
 impl Chart {
+    pub(crate) fn new(against: Axis, title: &str, files: Vec<PathBuf>, output: PathBuf) -> Self {
+        let latency = if against == Axis::Time { &["p99", "p50"][..] } else { &["p99"] };
+        let latency = latency.iter().map(ToString::to_string).collect();
+        Self { against, files, output, title: title.into(), latency }
+    }
+
     pub(crate) fn draw(&self) -> anyhow::Result<()> {
         let mut lines = Vec::new();
         for file in &self.files {
@@ -56,16 +72,29 @@ impl Chart {
                 ensure!(!points.is_empty(), "{} has no commits, or no --timeline", file.display());
                 let name = file.file_stem().unwrap_or_default().display();
                 let label = match self.against {
-                    Axis::Checkpoints => name.to_string(),
+                    Axis::Checkpoints | Axis::Size => name.to_string(),
                     Axis::Load | Axis::Time => format!("{name}, {latency}"),
                 };
                 lines.push((label, points));
             }
         }
-        let all = || lines.iter().flat_map(|(_, points)| points);
-        let right = all().map(|point| point.0).fold(0.0, f64::max) * 1.02;
-        let top = all().map(|point| point.1).fold(10.0, f64::max) * 2.0;
+        let top = lines.iter().flat_map(|line| &line.1).map(|point| point.1).fold(0.0, f64::max);
+        match self.against {
+            Axis::Size => self.plot(lines, 0.0..top * 1.1, SeriesLabelPosition::UpperLeft),
+            _ => {
+                let scale = (1.0..top.max(10.0) * 2.0).log_scale();
+                self.plot(lines, scale, SeriesLabelPosition::LowerRight)
+            }
+        }
+    }
 
+    fn plot(
+        &self,
+        lines: Vec<Line>,
+        scale: impl AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64>>,
+        legend: SeriesLabelPosition,
+    ) -> anyhow::Result<()> {
+        let right = lines.iter().flat_map(|line| &line.1).map(|point| point.0).fold(0.0, f64::max);
         let (across, up) = self.against.captions();
         let canvas = SVGBackend::new(&self.output, (800, 420)).into_drawing_area();
         canvas.fill(&WHITE)?;
@@ -74,7 +103,7 @@ impl Chart {
             .margin(16)
             .x_label_area_size(45)
             .y_label_area_size(65)
-            .build_cartesian_2d(0.0..right, (1.0..top).log_scale())?;
+            .build_cartesian_2d(0.0..right * 1.02, scale)?;
         chart
             .configure_mesh()
             .max_light_lines(0)
@@ -86,7 +115,7 @@ impl Chart {
             .draw()?;
         for ((name, points), colour) in lines.into_iter().zip(COLOURS.iter().cycle()) {
             let pen = colour.stroke_width(2);
-            let dots = if self.against == Axis::Time { 0 } else { 3 };
+            let dots = if matches!(self.against, Axis::Time | Axis::Size) { 0 } else { 3 };
             chart
                 .draw_series(LineSeries::new(points, pen).point_size(dots))?
                 .label(name)
@@ -94,7 +123,7 @@ impl Chart {
         }
         chart
             .configure_series_labels()
-            .position(SeriesLabelPosition::LowerRight)
+            .position(legend)
             .label_font(("sans-serif", 15))
             .background_style(WHITE.mix(0.8))
             .draw()?;
@@ -108,6 +137,7 @@ impl Axis {
             Self::Load => ("calls offered a second", "latency of committed calls, ms"),
             Self::Time => ("seconds", "latency of committed calls, ms"),
             Self::Checkpoints => ("checkpoints", "time of a restore, ms"),
+            Self::Size => ("seconds", "GB"),
         }
     }
 
@@ -127,10 +157,16 @@ impl Axis {
             Self::Time => {
                 let timeline = runs.last().and_then(|run| run["timeline"].as_array());
                 let intervals = timeline.into_iter().flatten();
-                intervals
-                    .filter_map(|interval| point(&interval["at_s"], &interval[latency]))
-                    .collect()
+                let all: Vec<_> =
+                    intervals.filter_map(|it| point(&it["at_s"], &it[latency])).collect();
+                let worst =
+                    |some: &[(f64, f64)]| some.iter().copied().max_by(|a, b| a.1.total_cmp(&b.1));
+                all.chunks(all.len().div_ceil(MOST_POINTS).max(1)).filter_map(worst).collect()
             }
+            Self::Size => runs
+                .iter()
+                .filter_map(|it| Some((it["at_s"].as_f64()?, it["bytes"].as_f64()? / 1e9)))
+                .collect(),
         };
         points.sort_by(|a, b| a.0.total_cmp(&b.0));
         points

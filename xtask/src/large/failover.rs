@@ -14,17 +14,17 @@ const ROUND: Duration = Duration::from_secs(45);
 const CALM: Duration = Duration::from_secs(5);
 /// Longer than the cycle of checkpoints and sweeps.
 const RANDOM_MILLIS: u64 = 5000;
-const AWAY: Duration = Duration::from_secs(20);
-const P99_TARGET_MS: f64 = 100.0;
+pub(super) const AWAY: Duration = Duration::from_secs(20);
+pub(super) const P99_TARGET_MS: f64 = 100.0;
 
-struct Kill {
+pub(super) struct Kill {
     at: SystemTime,
     /// Until a gateway showed a view without the victim.
     detection: Duration,
 }
 
 pub(super) fn measure(large: &Large) -> anyhow::Result<Vec<String>> {
-    let load = large.load("250k", large.rounds * ROUND.as_secs());
+    let load = large.load(250_000, large.rounds * ROUND.as_secs());
     let mut run = Run::start(large, &format!("sale {} {load}", large.wallets(PROFILE_BYTES)), &[])?;
     let (began, mut kills) = (Instant::now(), Vec::new());
     for round in 0..large.rounds as u32 {
@@ -37,23 +37,26 @@ pub(super) fn measure(large: &Large) -> anyhow::Result<Vec<String>> {
         run.cluster.revive(&victim)?;
     }
 
-    let done = run.finish("failover")?;
+    Ok(table(&kills, &run.finish("failover")?))
+}
+
+pub(super) fn table(kills: &[Kill], done: &Finished) -> Vec<String> {
     let mut table = heading(
         "p99 before | without commits | detection | rollback | load | replay | \
          large values all in | p99 under 100 ms after | p99 from 10 s on",
     );
-    table.extend(kills.iter().map(|kill| row(kill, &done)));
+    table.extend(kills.iter().map(|kill| row(kill, done)));
     let refused = &done.report["refused"];
     table.push(format!(
         "\nAll in milliseconds. Rollback and load are the slowest worker's; replay is the quickest's,\n\
-         since the others' includes waiting for that load. Each p99 is the worst of its 50 ms\n\
-         intervals. {refused} calls were refused, and the set-up took {:.0?}.",
+         since the others' includes waiting for that load. Each p99 is that of the worst\n\
+         interval. {refused} calls were refused, and the set-up took {:.0?}.",
         done.set_up
     ));
-    Ok(table)
+    table
 }
 
-fn kill(run: &Run, victim: &str) -> anyhow::Result<Kill> {
+pub(super) fn kill(run: &Run, victim: &str) -> anyhow::Result<Kill> {
     let url = format!("{}/v1/status", run.cluster.manifest().gateways[0]);
     let is_member = || samples::get(&url).is_none_or(|it| it.contains(&format!("\"{victim}\"")));
     ensure!(is_member(), "{victim} had no partitions, so the cluster was not at full strength");

@@ -6,6 +6,8 @@
 mod failover;
 mod run;
 mod samples;
+mod sizes;
+mod whole_sale;
 
 use std::path::PathBuf;
 
@@ -21,15 +23,16 @@ pub(crate) struct Large {
     part: Part,
     #[arg(long, default_value_t = 8)]
     workers: u16,
-    #[arg(long, default_value_t = 32)]
-    partitions: u64,
+    /// [default: 32, and 1024 for `whole-sale`]
+    #[arg(long)]
+    partitions: Option<u64>,
     /// Megabytes of 30 KB profiles in each partition. Ceph needs about four times the total on disk
     #[arg(long, default_value_t = 300)]
     partition_mb: u64,
-    /// Calls a second [default: 250k, and 175k for `latency`]
+    /// Calls a second [default: 250000, and 175000 for `latency`]
     #[arg(long)]
-    rate: Option<String>,
-    /// The length of each load [default: 15 for `cost`, 60 for `latency`]
+    rate: Option<u64>,
+    /// The length of each load [default: 15 for `cost`, 60 for `latency`, 1200 for `whole-sale`]
     #[arg(long)]
     seconds: Option<u64>,
     /// How many workers `failover` kills, or how many turns each contender has in the other parts
@@ -54,6 +57,8 @@ enum Part {
     Failover,
     /// `sale` without profiles: as usual, without compaction, and without checkpoints
     Latency,
+    /// Twenty minutes of `sale` in waves, with two kills, and charts. It needs about 70 GB of disk
+    WholeSale,
 }
 
 impl Large {
@@ -67,19 +72,24 @@ impl Large {
             Part::Cost => self.cost()?,
             Part::Failover => failover::measure(&self)?,
             Part::Latency => self.latency()?,
+            Part::WholeSale => whole_sale::measure(&self)?,
         };
         println!("\n{}", table.join("\n"));
         Ok(())
     }
 
+    fn partitions(&self) -> u64 {
+        self.partitions.unwrap_or(if matches!(self.part, Part::WholeSale) { 1024 } else { 32 })
+    }
+
     /// The options of `bench` that fill the partitions, given profiles of the usual size.
     fn wallets(&self, profile_bytes: u64) -> String {
-        let fans = (self.partitions * self.partition_mb * 1_000_000 / PROFILE_BYTES).max(1000);
+        let fans = (self.partitions() * self.partition_mb * 1_000_000 / PROFILE_BYTES).max(1000);
         format!("--fans {fans} --all-fans --profile-bytes {profile_bytes}")
     }
 
-    fn load(&self, usual_rate: &str, usual_seconds: u64) -> String {
-        let rate = self.rate.as_deref().unwrap_or(usual_rate);
+    fn load(&self, usual_rate: u64, usual_seconds: u64) -> String {
+        let rate = self.rate.unwrap_or(usual_rate);
         format!("--rate {rate} --duration {}s", self.seconds.unwrap_or(usual_seconds))
     }
 
@@ -89,7 +99,7 @@ impl Large {
              snapshot bytes each | compacted bytes each | workers' memory, MB",
         );
         for bytes in (0..self.rounds).flat_map(|_| [0, PROFILE_BYTES]) {
-            let bench = format!("all-buy {} {}", self.wallets(bytes), self.load("250k", 15));
+            let bench = format!("all-buy {} {}", self.wallets(bytes), self.load(250_000, 15));
             let done = Run::start(self, &bench, &[])?.finish(&format!("profiles of {bytes}"))?;
             let each = |figure| done.growth(figure) / done.growth(samples::COMMITTED);
             table.push(format!(
@@ -118,7 +128,7 @@ impl Large {
              snapshots, MB | compacted, MB | write amplification",
         );
         for (name, settings) in (0..self.rounds).flat_map(|_| CONTENDERS) {
-            let bench = format!("sale {}", self.load("175k", 60));
+            let bench = format!("sale {}", self.load(175_000, 60));
             let done = Run::start(self, &bench, settings)?.finish(name)?;
             let committed = &done.report["committed"];
             let [saved, compacted] =

@@ -14,8 +14,13 @@ use tempfile::TempDir;
 use super::Large;
 use super::samples::{Sampler, Samples};
 
+/// Each replica is a sparse file, which takes only what it holds.
+const STORE_GIB: u64 = 64;
+
 pub(super) struct Run {
     pub cluster: Cluster,
+    /// When the load began, to within a second.
+    pub began: Instant,
     bench: Child,
     sampler: Sampler,
     set_up: Duration,
@@ -40,11 +45,10 @@ impl Run {
         bench: &str,
         settings: &[(&str, &str)],
     ) -> anyhow::Result<Self> {
-        let Large { workers, partitions, partition_mb, .. } = large;
+        let (workers, partitions) = (large.workers, large.partitions());
         let mut up = format!("--no-restart --workers {workers} --partitions {partitions}");
         if !large.unreplicated {
-            let gib = 16 + 3 * partitions * partition_mb / 1000;
-            up += &format!(" --replicated --store-gib {gib}");
+            up += &format!(" --replicated --store-gib {STORE_GIB}");
         }
         let (program, folder) = (large.program.as_ref().expect("it was built"), TempDir::new()?);
         let up = Vec::from_iter(up.split(' '));
@@ -52,23 +56,26 @@ impl Run {
         let sampler = Sampler::start(cluster.manifest());
 
         eprintln!("\n$ larkspur bench {bench}");
-        let (mut command, began) = (Command::new(program), Instant::now());
+        let (mut command, launched) = (Command::new(program), Instant::now());
         command.arg("bench").args(bench.split(' ')).args(["--timeline", "50ms", "--dir"]);
         command.arg(folder.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut bench = command.spawn()?;
         let progress = BufReader::new(bench.stderr.take().expect("it is piped"));
         let mut lines = progress.lines().map_while(Result::ok).inspect(|line| eprintln!("{line}"));
-        lines.find(|line| line.starts_with("Calling"));
+        let seconds =
+            |line: String| line.strip_prefix("Calling, ")?.split(' ').next()?.parse().ok();
+        let under_way = lines.find_map(seconds).context("the load did not begin")?;
+        let began = Instant::now() - Duration::from_secs(under_way);
         std::thread::spawn(move || lines.count());
-        let (set_up, results) = (began.elapsed(), large.results.clone());
-        Ok(Self { cluster, bench, sampler, set_up, results, _folder: folder })
+        let (set_up, results) = (began - launched, large.results.clone());
+        Ok(Self { cluster, began, bench, sampler, set_up, results, _folder: folder })
     }
 
     pub(super) fn finish(self, name: &str) -> anyhow::Result<Finished> {
         let output = self.bench.wait_with_output()?;
-        ensure!(output.status.success(), "`bench` failed");
         let path = self.results.join(format!("{name}.jsonl"));
         File::options().create(true).append(true).open(path)?.write_all(&output.stdout)?;
+        ensure!(output.status.success(), "`bench` failed");
 
         let report: Value = serde_json::from_slice(&output.stdout)?;
         let figure = |name| report[name].as_f64().with_context(|| format!("no {name} in a report"));

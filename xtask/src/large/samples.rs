@@ -12,6 +12,7 @@ pub(super) const SNAPSHOTS: &str = "snapshot_seconds_count";
 pub(super) const SNAPSHOT_BYTES: &str = "snapshot_bytes_total";
 pub(super) const COMPACTED_BYTES: &str = "compacted_bytes_total";
 pub(super) const MEMORY_BYTES: &str = "memory_bytes";
+pub(super) const STORE_BYTES: &str = "store_bytes";
 /// Not a metric, but the kernel's count for the worker's first process.
 pub(super) const PROCESSOR_SECONDS: &str = "processor_seconds";
 
@@ -19,7 +20,7 @@ const PERIOD: Duration = Duration::from_millis(250);
 const TICKS_IN_A_SECOND: f64 = 100.0;
 
 /// One worker's figures by name. It is empty if the worker did not answer.
-type Figures = BTreeMap<String, f64>;
+pub(super) type Figures = BTreeMap<String, f64>;
 
 /// In order of time, with the figures of each worker.
 pub(super) struct Samples(Vec<(SystemTime, Vec<Figures>)>);
@@ -75,9 +76,9 @@ pub(super) fn get(url: &str) -> Option<String> {
     config.build().call().ok()?.body_mut().read_to_string().ok()
 }
 
-fn read(worker: &Process) -> Option<Figures> {
+pub(super) fn read(worker: &Process) -> Option<Figures> {
     let page = get(worker.metrics.as_ref()?)?;
-    let figures = page.lines().filter_map(|line| {
+    let figures = page.lines().filter(|line| !line.contains("_bucket")).filter_map(|line| {
         let (name, value) = line.strip_prefix("epochwright_worker_")?.rsplit_once(' ')?;
         Some((name.to_owned(), value.parse().ok()?))
     });

@@ -45,6 +45,7 @@ struct Instruments {
     snapshot_bytes: Counter,
     snapshot_seconds: Histogram,
     compacted_bytes: Counter,
+    store_bytes: Gauge,
     recoveries: Counter,
     recovery_seconds: By<Counter<f64, AtomicU64>>,
     diverged: Family<[(&'static str, String); 1], Counter>,
@@ -85,6 +86,7 @@ impl Default for Metrics {
             snapshot_bytes: new(r, "snapshot_bytes", "Bytes stored for checkpoints"),
             snapshot_seconds: add(r, "snapshot_seconds", "The time to store each", seconds()),
             compacted_bytes: new(r, "compacted_bytes", "Bytes read by compaction"),
+            store_bytes: new(r, "store_bytes", "The whole store, at this worker's last clean-up"),
             recoveries: new(r, "recoveries", "Views in which this worker began to run"),
             recovery_seconds: new(r, "recovery_seconds", "The time that took, by phase"),
             diverged: new(r, "diverged", "Repeated runs that came out differently, by function"),
@@ -162,6 +164,10 @@ impl Metrics {
 
     pub(super) fn compacted(&self, bytes: u64) {
         self.0.compacted_bytes.inc_by(bytes);
+    }
+
+    pub(super) fn cleaned(&self, found_bytes: u64) {
+        self.0.store_bytes.set(found_bytes as i64);
     }
 
     pub(super) fn serve(

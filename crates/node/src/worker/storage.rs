@@ -229,10 +229,11 @@ impl Storage {
         if self.clean.as_ref().is_some_and(|clean| !clean.is_finished()) {
             return;
         }
-        let snapshots = self.snapshots.clone();
+        let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         self.clean = Some(self.inbox.spawn(|_| async move {
-            if let Err(error) = async { snapshots.get().await?.clean(&oldest_kept).await }.await {
-                tracing::warn!(%error, "cannot clean the store for now");
+            match async { snapshots.get().await?.clean(&oldest_kept).await }.await {
+                Ok(cleaned) => metrics.cleaned(cleaned.bytes + cleaned.kept_bytes),
+                Err(error) => tracing::warn!(%error, "cannot clean the store for now"),
             }
         }));
     }
