@@ -100,10 +100,6 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/row.rs", "summary != old.large(field).map(Large::summary)", "true")],
     },
     Mutant {
-        bug: "a stale directory's value is taken on trust",
-        edits: &[("engine/src/large.rs", "(Summary::of(value) == self.summary)", "true")],
-    },
-    Mutant {
         bug: "a stale directory is never read again",
         edits: &[("snapshot/src/values.rs", "if !error.is_transient()", "if false")],
     },

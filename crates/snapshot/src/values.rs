@@ -3,7 +3,8 @@
 //! Each large value has a block to itself, so the indexes of a stack make a *directory* that finds
 //! any of them with one ranged read. Nothing is pinned against compaction and clean-up. Instead the
 //! caller names the newest announced checkpoint, which still has every value that is wanted. An
-//! older directory is used for as long as its objects exist and give values with the right hashes.
+//! older directory is used for as long as its objects exist. Each value is checked against the hash
+//! that its partition was loaded with.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -111,7 +111,7 @@ impl Large {
                 each(samples::PROCESSOR_SECONDS) * 1e6,
                 each(samples::SNAPSHOT_BYTES),
                 each(samples::COMPACTED_BYTES),
-                done.samples.most(samples::MEMORY_BYTES) / 1e6,
+                done.samples.sum(samples::MEMORY_BYTES, done.span[1]) / 1e6,
             ));
         }
         Ok(table)

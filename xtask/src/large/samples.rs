@@ -59,15 +59,19 @@ impl Samples {
         from: SystemTime,
         to: SystemTime,
     ) -> impl Iterator<Item = f64> {
-        let at = |time| &self.0[self.0.partition_point(|(at, _)| *at <= time).saturating_sub(1)].1;
         let value = move |figures: &Figures| figures.get(counter).copied().unwrap_or(0.0);
-        at(from).iter().zip(at(to)).map(move |(old, new)| (value(new) - value(old)).max(0.0))
+        self.at(from)
+            .iter()
+            .zip(self.at(to))
+            .map(move |(old, new)| (value(new) - value(old)).max(0.0))
     }
 
-    /// The highest that a gauge's sum over the workers has been.
-    pub(super) fn most(&self, gauge: &str) -> f64 {
-        let sums = self.0.iter().map(|(_, all)| all.iter().filter_map(|it| it.get(gauge)).sum());
-        sums.fold(0.0, f64::max)
+    pub(super) fn sum(&self, gauge: &str, time: SystemTime) -> f64 {
+        self.at(time).iter().filter_map(|figures| figures.get(gauge)).sum()
+    }
+
+    fn at(&self, time: SystemTime) -> &[Figures] {
+        &self.0[self.0.partition_point(|(at, _)| *at <= time).saturating_sub(1)].1
     }
 }
 
