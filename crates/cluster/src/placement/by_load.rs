@@ -2,7 +2,8 @@
 //!
 //! Partitions without a holder go, heaviest first, to whoever has least. Then those who may take
 //! more take from whoever has most, each time the partition that best evens the two out, so that few
-//! move.
+//! move. Orphans of about the usual weight are then as good as each other, so each heir gets
+//! neighbours among them, which load in fewer requests.
 
 use epochwright_engine::{Placement, WorkerIndex};
 
@@ -10,6 +11,8 @@ use epochwright_engine::{Placement, WorkerIndex};
 const MOST_PARTITIONS: f64 = 1.2;
 /// A difference between two workers, in mean shares, that is not worth a move.
 const SLACK: f64 = 0.05;
+/// A weight within this factor of the median is usual.
+const USUAL: f64 = 1.25;
 
 /// Who may be given a partition that has a holder.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,10 +50,21 @@ pub(super) fn deal(
         let with_room = among.iter().copied().filter(|w| shares[*w].partitions.len() < most);
         with_room.min_by(|a, b| shares[*a].weight.total_cmp(&shares[*b].weight))
     };
+    let median = partitions[partitions.len() / 2].0;
+    let (mut planned, mut heirs, mut usual) = (shares.clone(), Vec::new(), Vec::new());
     for &orphan in partitions.iter().rev().filter(|(_, id)| holders[*id].is_none()) {
-        let heir = lightest(&shares, &everyone).expect("there is room for every partition");
-        shares[heir].add(orphan);
+        let heir = lightest(&planned, &everyone).expect("there is room for every partition");
+        planned[heir].add(orphan);
+        if (median / USUAL..median * USUAL).contains(&orphan.0) {
+            heirs.push(heir);
+            usual.push(orphan);
+        } else {
+            shares[heir].add(orphan);
+        }
     }
+    heirs.sort_unstable();
+    usual.sort_unstable_by_key(|(_, id)| *id);
+    heirs.into_iter().zip(usual).for_each(|(heir, orphan)| shares[heir].add(orphan));
 
     // Every move lowers the sum of the squares of the shares' weights, so this ends.
     let slack = SLACK * weights.iter().sum::<f64>() / workers as f64;

@@ -3,6 +3,7 @@
 //! Each member has a quota. It keeps what it had, up to that quota, and whatever is left over is
 //! dealt to those below theirs. So nothing moves that need not, and a dead worker's partitions are
 //! loaded by as many survivors as possible at once. Only `quotas` knows what a fair share is.
+//! Each taker gets neighbours, whose snapshots lie side by side and so share requests to the store.
 //!
 //! That goes by counts, and `by_load` by weights.
 //!
@@ -22,8 +23,9 @@ use crate::{Member, View};
 /// # Panics
 /// If there are no members.
 pub fn next_view(previous: Option<&View>, members: Vec<Member>, partitions: u32) -> View {
-    succeed(previous, members, partitions, |holders, workers| {
-        deal(holders, quotas(holders, workers))
+    succeed(previous, members, partitions, |holders, workers| match previous {
+        Some(_) => deal(holders, quotas(holders, workers)),
+        None => Placement::even(partitions, workers as u16),
     })
 }
 
@@ -92,9 +94,8 @@ fn deal(holders: &[Option<usize>], mut room: Vec<usize>) -> Placement {
         fits
     };
     let kept: Vec<Option<usize>> = holders.iter().map(|holder| holder.filter(&mut take)).collect();
-    let mut turns = (0..workers).cycle();
     let owners = kept.into_iter().map(|keeper| {
-        let owner = keeper.or_else(|| turns.find(&mut take));
+        let owner = keeper.or_else(|| (0..workers).find(&mut take));
         owner.expect("the quotas add up to the number of partitions") as WorkerIndex
     });
     Placement { workers: workers as u16, owners: owners.collect() }

@@ -16,6 +16,16 @@ fn count(view: &View, member: &Member) -> usize {
     owners(view).filter(|owner| *owner == member).count()
 }
 
+#[test]
+fn each_heir_gets_neighbours_among_a_dead_workers_partitions() {
+    let before = next_view(None, (0..8).map(member).collect(), 1024);
+    let after = next_view(Some(&before), (1..8).map(member).collect(), 0);
+    let orphans = owners(&before).zip(owners(&after)).filter(|(old, _)| **old == member(0));
+    let mut heirs = Vec::from_iter(orphans.map(|(_, heir)| heir));
+    heirs.dedup();
+    assert_eq!(heirs.len(), 7);
+}
+
 proptest! {
     #[test]
     fn any_change_of_members(
