@@ -32,7 +32,12 @@ def application(entities: Iterable[type[Entity]], version: str) -> _native.Appli
     _ambient.guard()
     sys.setrecursionlimit(max(sys.getrecursionlimit(), _RECURSION_LIMIT))
     natives = [function.native for function in functions]
-    return _native.Application(version, natives, to_json(_describe(functions)), _explain, _report)
+    fields = {
+        name: [member for member in vars(entity).values() if isinstance(member, _native.Field)]
+        for name, entity in by_name.items()
+    }
+    description = to_json(_describe(functions))
+    return _native.Application(version, natives, fields, description, _explain, _report)
 
 
 def is_entity_type(thing: object) -> bool:

@@ -18,7 +18,7 @@ from . import _ambient, _native
 from ._application import application, is_entity_type, log
 from ._entity import Entity
 
-_NEED_AN_APPLICATION = {"up", "worker", "gateway", "demo", "chaos", "openapi", "version"}
+_NEED_AN_APPLICATION = {"up", "upgrade", "worker", "gateway", "demo", "chaos", "openapi", "version"}
 _MAY_HAVE_DOCSTRING = (ast.Module, ast.ClassDef, ast.FunctionDef)
 
 

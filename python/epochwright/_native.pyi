@@ -47,6 +47,7 @@ class Application:
         self,
         version: str,
         functions: list[Function],
+        fields: dict[str, list[Field]],
         description: bytes,
         explain: Callable[[BaseException], tuple[str, str, bool]],
         report: Callable[[str, BaseException], None],

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwright_engine::{Description, FunctionId, Invocation, Json, Scope, Stop};
+use epochwright_engine::{Description, FieldId, FunctionId, Invocation, Json, Scope, Stop};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
 
-use crate::field::Fields;
+use crate::field::{Field, Fields};
 use crate::frame::Frame;
 use crate::function::Function;
 use crate::interpreter::attach;
@@ -29,6 +29,8 @@ pub(crate) struct Functions {
     last_reports: Vec<Mutex<Option<Instant>>>,
     /// By the address of the function's object.
     ids: BTreeMap<usize, FunctionId>,
+    /// By entity type.
+    fields: BTreeMap<String, Vec<Py<Field>>>,
     /// From an exception to its abort's code and message, and whether it is a mistake.
     explain: Py<PyAny>,
     /// Logs an exception with its traceback.
@@ -41,6 +43,7 @@ impl Application {
     fn new(
         version: String,
         functions: Vec<Py<Function>>,
+        fields: BTreeMap<String, Vec<Py<Field>>>,
         description: &[u8],
         explain: Py<PyAny>,
         report: Py<PyAny>,
@@ -57,6 +60,7 @@ impl Application {
             last_reports: functions.iter().map(|_| Mutex::default()).collect(),
             ids: addresses.zip((0..count).map(FunctionId)).collect(),
             functions,
+            fields,
             explain,
             report,
         })))
@@ -118,6 +122,12 @@ impl epochwright_engine::Application for Functions {
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {
         let function = self.functions[usize::from(function.0)].get();
         attach(|py| function.parse(py, arguments).map(drop))
+    }
+
+    fn check_field(&self, entity: &str, id: FieldId, value: &[u8]) -> Result<(), String> {
+        let mut fields = self.fields.get(entity).into_iter().flatten().map(Py::get);
+        let field = fields.find(|field| field.id == id.0);
+        field.map_or(Ok(()), |field| attach(|py| field.check(py, value)))
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {

@@ -17,7 +17,7 @@ use crate::frame::Frame;
 pub(crate) struct Field {
     name: String,
     #[pyo3(get)]
-    id: u32,
+    pub(crate) id: u32,
     /// Encoded, so that each run gets a default of its own.
     default: Py<PyBytes>,
     /// Its type allows no change in place, however deep.
@@ -69,6 +69,13 @@ impl Field {
 }
 
 impl Field {
+    pub(crate) fn check(&self, py: Python<'_>, stored: &[u8]) -> Result<(), String> {
+        let decoded = self.decode.call1(py, (PyBytes::new(py, stored),)).map(drop);
+        decoded.map_err(|error| {
+            format!("its field `{}` does not fit the new type ({})", self.name, error.value(py))
+        })
+    }
+
     fn check_owner(&self, frame: &Frame<'_>, entity: &Bound<'_, PyAny>) -> Result<(), Stop> {
         let message = || format!("`{}` was used while another entity's function ran", self.name);
         if entity.is(frame.entity) { Ok(()) } else { Err(Stop::abort("bad_field", message())) }

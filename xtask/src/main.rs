@@ -8,6 +8,7 @@ mod large;
 mod mutants;
 mod python;
 mod rescale;
+mod tutorial;
 
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -36,6 +37,8 @@ enum Task {
     Chart(chart::Chart),
     /// Install the Python package into .venv, and run only its checks
     Python,
+    /// Follow docs/tutorial.md in an empty folder
+    Tutorial,
     /// Time changes in the number of workers during a sale
     Rescale(rescale::Rescale),
     /// Plant protocol bugs in a copy of the sources, and check that the simulator finds each
@@ -53,6 +56,7 @@ fn main() -> anyhow::Result<()> {
     match task {
         Task::Test { quick } => test(quick),
         Task::Python => python::test(false),
+        Task::Tutorial => python::install().and_then(|_| tutorial::follow()),
         Task::Mutants => mutants::run(),
         Task::Figures(figures) => figures.run(),
         Task::Compare(comparison) => comparison.run(),
@@ -73,6 +77,7 @@ fn test(quick: bool) -> anyhow::Result<()> {
     cargo("test --workspace --locked --no-fail-fast")?;
     python::test(quick)?;
     if !quick {
+        tutorial::follow()?;
         let tools = tools::default_dir();
         kafka::install(&tools)?;
         ceph::install(&tools)?;

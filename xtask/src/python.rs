@@ -1,23 +1,32 @@
 //! The Python package's checks, on the package as pip installs it.
 
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Context;
 
 use crate::run;
 
-pub(crate) fn test(quick: bool) -> anyhow::Result<()> {
+/// Returns the virtual environment.
+pub(crate) fn install() -> anyhow::Result<PathBuf> {
     let venv = std::path::absolute(".venv")?;
     if !venv.join("bin/pip").exists() {
         run(Command::new("python3").args(["-m", "venv"]).arg(&venv))
             .context("the Python package needs Python 3.11 or later, with its `venv` module")?;
     }
-    let tool = |line: &[&str]| {
-        run(Command::new(venv.join("bin").join(line[0])).args(&line[1..]).current_dir("python"))
-    };
     // The same profile as the Rust tests, so that most of their build serves again.
     let profile = "build-args=--profile=dev --locked";
-    tool(&["pip", "install", "--quiet", ".[dev]", "--config-settings", profile])?;
+    run_from(&venv, &["pip", "install", "--quiet", ".[dev]", "--config-settings", profile])?;
+    Ok(venv)
+}
+
+fn run_from(venv: &Path, line: &[&str]) -> anyhow::Result<()> {
+    run(Command::new(venv.join("bin").join(line[0])).args(&line[1..]).current_dir("python"))
+}
+
+pub(crate) fn test(quick: bool) -> anyhow::Result<()> {
+    let venv = install()?;
+    let tool = |line: &[&str]| run_from(&venv, line);
     tool(&["ruff", "format", "--check"])?;
     tool(&["ruff", "check"])?;
     tool(&["mypy"])?;

@@ -7,6 +7,7 @@
 //! - A cut counts if it was made in the newest view and names the last cut that counted.
 //! - An accusation counts if it is news to the [`Docket`].
 //! - An intent counts if its view would. It decides nothing.
+//! - A hold always counts, and decides nothing either.
 //!
 //! The log is only ever trimmed up to a cut that counted and announced a checkpoint. Such a cut
 //! repeats its view, the cluster's identity and the docket, so a reader can start there. For the
@@ -16,7 +17,7 @@ use epochwright_engine::{Epoch, Malformed, Plan, Stamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Accusation, Docket, Intent, Rulings, View, ViewNumber};
+use crate::{Accusation, Docket, Hold, Intent, Rulings, View, ViewNumber};
 
 const FORMAT: u8 = 1;
 
@@ -38,6 +39,8 @@ pub struct Cut {
     pub most_epochs: u32,
     /// How busy the workers have lately been, together, in thousandths of one worker's time.
     pub busy_permille: u32,
+    /// Every worker is under a [`Hold`], and all that has run is in an announced checkpoint.
+    pub resting: bool,
     /// An earlier epoch that every partition has now persisted.
     pub checkpoint: Option<Checkpoint>,
     /// Empty without a checkpoint.
@@ -71,6 +74,7 @@ pub enum ControlRecord {
     Cut(Cut),
     Accusation(Accusation),
     Intent(Intent),
+    Hold(Hold),
 }
 
 impl ControlRecord {
@@ -119,6 +123,7 @@ impl ControlLog {
                 counts
             }
             ControlRecord::Intent(intent) => intent.view.number == self.view_number() + 1,
+            ControlRecord::Hold(_) => true,
             ControlRecord::Cut(cut) => {
                 match (&self.view, &cut.checkpoint) {
                     (None, Some(anchor)) if offset > 0 => self.view = Some(anchor.view.clone()),

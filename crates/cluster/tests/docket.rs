@@ -60,6 +60,7 @@ impl Readers {
             application: 0,
             most_epochs: 0,
             busy_permille: 0,
+            resting: false,
             checkpoint: Some(Checkpoint { epoch: epoch - 1, view }),
             legacy: self.whole.legacy(epoch),
         })

@@ -58,6 +58,11 @@ pub trait Application: Send + Sync {
     /// Says what to fix if `arguments`, a JSON object, do not fit the function.
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String>;
 
+    /// Says which field cannot take `value`, and why. One that this version lacks takes anything.
+    fn check_field(&self, _entity: &str, _field: FieldId, _value: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Runs a function. It may panic: the engine catches that.
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop>;
 }

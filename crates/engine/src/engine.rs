@@ -112,6 +112,10 @@ impl Engine {
         self.state.partitions()
     }
 
+    pub fn application(&self) -> &dyn Application {
+        &*self.runner.application
+    }
+
     /// Starts an epoch, and takes its first step.
     pub fn begin(&mut self, opening: Opening) -> Outbox {
         assert!(self.running.is_none(), "an epoch began while another was running");

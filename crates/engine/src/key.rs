@@ -44,6 +44,10 @@ impl EntityKey {
         &self.bytes
     }
 
+    pub(crate) fn tag(&self) -> TypeTag {
+        *self.bytes.first_chunk().expect("a key starts with its type")
+    }
+
     /// The key as the application knows it.
     pub(crate) fn name(&self) -> &str {
         str::from_utf8(&self.bytes[size_of::<TypeTag>()..]).expect("keys are made from strings")

@@ -25,6 +25,7 @@ mod step;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;
+mod vet;
 mod waiter;
 
 pub use application::{
@@ -45,6 +46,7 @@ pub use run::limits;
 pub use sample::Sample;
 pub use state::{IdHash, Partition, id_hash};
 pub use step::{Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
+pub use vet::{Unreadable, vet};
 
 /// Bytes that are not what their format says they should be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

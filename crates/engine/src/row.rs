@@ -84,6 +84,19 @@ impl Row {
         }
     }
 
+    /// Every field that was written. The large ones must be here.
+    pub(crate) fn fields(&self) -> impl Iterator<Item = (FieldId, &[u8])> {
+        let mut rest = &self.small[..];
+        let small = std::iter::from_fn(move || {
+            let (&[a, b, c, d, length], values) = rest.split_first_chunk()?;
+            let value;
+            (value, rest) = values.split_at(length.into());
+            Some((FieldId(u32::from_le_bytes([a, b, c, d])), value))
+        });
+        let large = self.large_fields().iter();
+        small.chain(large.map(|(id, large)| (*id, &large.value().expect("a whole row")[..])))
+    }
+
     pub(crate) fn large_fields(&self) -> &[(FieldId, Large)] {
         self.large.as_deref().map_or(&[], Vec::as_slice)
     }

@@ -3,7 +3,7 @@
 use std::any::{TypeId, type_name};
 
 use epochwright_engine::{
-    Description, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
+    Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
 };
 use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
@@ -23,6 +23,8 @@ pub struct Declaration {
     pub run: fn(Invocation<'_>) -> Result<Json>,
 }
 
+type FieldCheck = fn(u32, &[u8]) -> Result<(), String>;
+
 /// The entity types that one cluster runs. Made by [`application!`](crate::application!).
 pub struct Application {
     release: String,
@@ -30,6 +32,7 @@ pub struct Application {
     version: String,
     /// Each type, with the ID of its first function.
     types: Vec<(TypeId, u16)>,
+    field_checks: Vec<(&'static str, FieldCheck)>,
     /// These two are indexed by function ID.
     functions: Vec<Function>,
     declarations: Vec<&'static Declaration>,
@@ -43,6 +46,7 @@ impl Application {
             fingerprint: 0,
             version: release.into(),
             types: Vec::new(),
+            field_checks: Vec::new(),
             functions: Vec::new(),
             declarations: Vec::new(),
         }
@@ -60,6 +64,7 @@ impl Application {
             E::NAME
         );
         self.types.push((TypeId::of::<E>(), self.functions.len() as u16));
+        self.field_checks.push((E::NAME, E::check_field));
         for declaration in E::DECLARATIONS {
             let Declaration { name, internal, .. } = *declaration;
             self.functions.push(Function { entity: E::NAME.into(), name: name.into(), internal });
@@ -67,16 +72,21 @@ impl Application {
         }
         assert!(u16::try_from(self.functions.len()).is_ok(), "the limit is 65,535 functions");
 
-        for code in [E::FIELDS_FINGERPRINT, E::FUNCTIONS_FINGERPRINT] {
-            self.fingerprint = xxh3_64_with_seed(E::NAME.as_bytes(), self.fingerprint ^ code);
-        }
+        self.with_code(E::NAME, E::FIELDS_FINGERPRINT).with_code(E::NAME, E::FUNCTIONS_FINGERPRINT)
+    }
+
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_code(mut self, name: &str, fingerprint: u64) -> Self {
+        self.fingerprint = xxh3_64_with_seed(name.as_bytes(), self.fingerprint ^ fingerprint);
         self.version = format!("{}+{:016x}", self.release, self.fingerprint);
         self
     }
 
     /// Replaces the whole version, for instance with a commit hash. Call it last.
     ///
-    /// The default notices changes only inside `#[entity]` and `#[functions]` blocks.
+    /// The default notices changes in the calling crate's `src` folder and in the entity types' own
+    /// blocks, but not in other dependencies.
     #[must_use]
     pub fn with_version(mut self, version: impl Into<String>) -> Self {
         self.version = version.into();
@@ -122,6 +132,11 @@ impl epochwright_engine::Application for Application {
             let Function { entity, name, .. } = &self.functions[usize::from(function.0)];
             format!("{problem}; {entity}.{name} takes {{{}}}", declaration.parameters.join(", "))
         })
+    }
+
+    fn check_field(&self, entity: &str, field: FieldId, value: &[u8]) -> Result<(), String> {
+        let found = self.field_checks.iter().find(|(name, _)| *name == entity);
+        found.map_or(Ok(()), |(_, check)| check(field.0, value))
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {

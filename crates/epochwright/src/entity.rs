@@ -45,6 +45,9 @@ pub trait Entity: Sized + 'static {
     }
 
     #[doc(hidden)]
+    fn check_field(id: u32, value: &[u8]) -> Result<(), String>;
+
+    #[doc(hidden)]
     fn unread() -> Self;
 
     #[doc(hidden)]

@@ -150,6 +150,12 @@ impl<T: Storable, const ID: u32> DerefMut for Field<T, ID> {
     }
 }
 
+/// Whether `bytes` can be read as the field `name`, of type `T`.
+pub fn check_field<T: Storable>(name: &str, bytes: &[u8]) -> Result<(), String> {
+    let decoded = rmp_serde::from_slice::<T>(bytes).map(drop);
+    decoded.map_err(|error| format!("its field `{name}` does not fit the new type ({error})"))
+}
+
 pub const fn field_id(name: &str) -> u32 {
     FieldId::named(name).0
 }

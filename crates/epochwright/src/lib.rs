@@ -100,13 +100,14 @@ const SCRATCH_BYTES: usize = 128;
 /// What the macros expand to. Not for use by hand.
 #[doc(hidden)]
 pub mod glue {
+    pub use epochwright_macros::sources_fingerprint;
     pub use epochwright_node::main;
     pub use mimalloc::MiMalloc;
     pub use {schemars, serde};
 
     pub use crate::application::{Declaration, run};
     pub use crate::arguments::{Arguments, parse};
-    pub use crate::field::{Field, collides, field_id};
+    pub use crate::field::{Field, check_field, collides, field_id};
     pub use crate::frame::Context;
     pub use crate::route::Route;
     pub use crate::schema::{Described, Probe, Undescribed, signature};
@@ -117,7 +118,9 @@ pub mod glue {
 #[macro_export]
 macro_rules! application {
     ($($entity:ty),+ $(,)?) => {
-        $crate::Application::new(::core::env!("CARGO_PKG_VERSION"))$(.with::<$entity>())+
+        $crate::Application::new(::core::env!("CARGO_PKG_VERSION"))
+            .with_code("", $crate::glue::sources_fingerprint!())
+            $(.with::<$entity>())+
     };
 }
 

@@ -12,6 +12,11 @@ use tokio::sync::watch;
 
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(250);
 
+/// Keeps `control` up with the log, for ever.
+pub async fn follow_control(log: Arc<dyn Log>, control: watch::Sender<ControlLog>) {
+    follow(log, control, watch::Sender::default()).await;
+}
+
 /// `members` changes with each view, and `control` with each record that counts.
 pub(crate) async fn follow(
     log: Arc<dyn Log>,
@@ -54,7 +59,7 @@ async fn read_from_start(
     let mut announced = 0;
     loop {
         if let Some(view) = control.borrow().view().filter(|view| view.number != announced) {
-            tracing::info!(view = view.number, workers = view.members.len(), "following a view");
+            tracing::debug!(view = view.number, workers = view.members.len(), "following a view");
             announced = view.number;
             members.send_replace(view.members.clone());
         }

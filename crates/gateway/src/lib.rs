@@ -50,6 +50,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 pub use command::Args;
+pub use control::follow_control;
 pub use http::Token;
 pub use openapi::openapi;
 

@@ -122,6 +122,11 @@ impl Cluster {
         Ok(command.spawn()?)
     }
 
+    /// What later runs of `up` and `scale` start.
+    pub fn set_program(&mut self, program: impl Into<Program>) {
+        self.program = program.into();
+    }
+
     pub fn reread(&mut self) -> anyhow::Result<&Manifest> {
         self.manifest = Manifest::read(&self.dir)?.context("the cluster is not running")?;
         Ok(&self.manifest)

@@ -1,18 +1,23 @@
 //! Turning a signal into a chance to clean up.
 
+use std::io::IsTerminal;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-/// Records SIGTERM or SIGINT, which then no longer end the process.
+pub(crate) fn is_interactive() -> bool {
+    std::io::stdin().is_terminal()
+}
+
+/// Records SIGTERM, SIGINT or the loss of its terminal, which then no longer end the process.
 pub struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
     pub fn catch() -> std::io::Result<Self> {
         let received = Arc::new(AtomicBool::new(false));
-        for signal in [SIGTERM, SIGINT] {
+        for signal in [SIGTERM, SIGINT].into_iter().chain(is_interactive().then_some(SIGHUP)) {
             signal_hook::flag::register(signal, received.clone())?;
         }
         Ok(Self(received))

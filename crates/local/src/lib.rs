@@ -3,7 +3,7 @@
 //! [`up`] turns a folder and a few options into a plan, which gives every node a name, an address
 //! and a command line. A supervisor runs those commands and restarts the ones that die. Once calls
 //! can commit, the [`Manifest`] is published as `cluster.json`. From then on [`scale`], or the load,
-//! may change the number of workers.
+//! may change the number of workers, and an upgrade may [`relaunch`] them.
 //!
 //! Invariants:
 //! - A node is nothing but its command line. Whoever runs it, from anywhere, gets the same node,
@@ -25,7 +25,9 @@ mod plan;
 mod ports;
 mod program;
 mod readiness;
+pub mod relaunch;
 mod replicas;
+mod requests;
 pub mod scale;
 mod size;
 mod supervisor;
@@ -37,4 +39,5 @@ pub use census::redirect_output;
 pub use cluster::Cluster;
 pub use interrupt::Interrupt;
 pub use manifest::{Manifest, Process, Role};
+pub use ports::Lease;
 pub use program::Program;

@@ -1,6 +1,7 @@
 //! `cluster.json`: what a running cluster tells the outside about itself.
 
 use std::io;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -8,6 +9,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{read_json, write_json};
+use crate::interrupt;
 
 const FILE_NAME: &str = "cluster.json";
 
@@ -79,6 +81,12 @@ impl Manifest {
 }
 
 impl Process {
+    /// The value of an option such as `--log` in its command.
+    pub fn option(&self, name: &str) -> anyhow::Result<&str> {
+        let value = self.command.iter().skip_while(|word| *word != name).nth(1);
+        value.map(String::as_str).with_context(|| format!("{} has no {name}", self.name))
+    }
+
     pub(crate) fn spawn(&self) -> anyhow::Result<std::process::Child> {
         // `ip netns exec` execs its argument, so the child is still the node itself.
         let prefix = self.namespace.iter().flat_map(|name| ["ip", "netns", "exec", name]);
@@ -87,7 +95,12 @@ impl Process {
         // The node opens this file itself, but not before it has parsed its command line.
         let log = std::fs::File::options().create(true).append(true).open(&self.log_file);
         let log = log.with_context(|| format!("cannot open {}", self.log_file.display()))?;
-        Command::new(program)
+        let mut command = Command::new(program);
+        if interrupt::is_interactive() {
+            // Ctrl-C is for `up` alone, which stops the nodes in good order.
+            command.process_group(0);
+        }
+        command
             .args(words)
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)

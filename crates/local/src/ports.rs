@@ -56,7 +56,7 @@ impl Ports {
 /// A range of ports that no other test or demo on this machine gets while the lease is held.
 ///
 /// That a port is free now is not enough: it is also free while its node is dead.
-pub(crate) struct Lease {
+pub struct Lease {
     pub first: u16,
     _lock: File,
 }
@@ -66,7 +66,7 @@ impl Lease {
     const POOL: Range<u16> = 13_000..16_000;
     const SIZE: u16 = 100;
 
-    pub(crate) fn acquire() -> anyhow::Result<Self> {
+    pub fn acquire() -> anyhow::Result<Self> {
         let try_lease = |first: u16| {
             let file = std::env::temp_dir().join(format!("epochwright-ports-{first}.lock"));
             let lock = File::create(file).ok()?;

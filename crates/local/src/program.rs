@@ -4,10 +4,12 @@ use std::ffi::OsStr;
 use std::process::Command;
 use std::sync::OnceLock;
 
+use serde::{Deserialize, Serialize};
+
 static OWN: OnceLock<Program> = OnceLock::new();
 
 /// A binary's path, or an interpreter's with what it needs to find the application.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
     pub path: String,
     pub arguments: Vec<String>,

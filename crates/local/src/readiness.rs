@@ -19,6 +19,7 @@ pub(crate) struct Check {
 #[derive(Deserialize)]
 pub(crate) struct Status {
     pub epoch: u64,
+    pub view: u64,
     pub partitions: usize,
     pub busy_workers: f64,
     pub workers: Vec<Owner>,

@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use tracing::{info, warn};
 
 use crate::manifest::{Process, Role};
-use crate::{census, folder};
+use crate::{Program, census, folder};
 
 const FIRST_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_secs(3);
@@ -36,6 +36,8 @@ struct Node {
     process: Process,
     state: State,
     early_deaths: u32,
+    /// It could not be started, or its last process ended by itself.
+    gave_up: bool,
     duty: Duty,
 }
 
@@ -77,7 +79,13 @@ impl Supervisor {
         let child = process.spawn()?;
         process.pid = child.id();
         let state = State::Child { child, since: Instant::now() };
-        self.nodes.push(Node { process, state, early_deaths: 0, duty: Duty::Serving });
+        self.nodes.push(Node {
+            process,
+            state,
+            early_deaths: 0,
+            gave_up: false,
+            duty: Duty::Serving,
+        });
         Ok(())
     }
 
@@ -113,6 +121,36 @@ impl Supervisor {
             node.signal(Signal::SIGTERM);
             node.signal(Signal::SIGCONT);
         }
+    }
+
+    pub(crate) fn serving(&self, role: Role) -> Vec<String> {
+        let counts = |node: &&Node| node.process.role == role && node.duty == Duty::Serving;
+        self.nodes.iter().filter(counts).map(|node| node.process.name.clone()).collect()
+    }
+
+    /// Takes effect on each node when it next starts.
+    pub(crate) fn change_program(&mut self, from: &Program, to: &Program) {
+        for node in &mut self.nodes {
+            node.process.command.splice(..from.words().len(), to.words());
+        }
+    }
+
+    /// Kills all these nodes, and then starts them again.
+    pub(crate) fn relaunch(&mut self, names: &[String]) {
+        let named = |node: &&mut Node| names.contains(&node.process.name);
+        let mut nodes = Vec::from_iter(self.nodes.iter_mut().filter(named));
+        nodes.iter_mut().for_each(|node| node.signal(Signal::SIGKILL));
+        nodes.iter_mut().for_each(|node| node.await_exit());
+        for node in nodes {
+            node.early_deaths = 0;
+            node.restart();
+        }
+    }
+
+    /// One of these nodes that could not be started, or stopped by itself. A kill is no failure.
+    pub(crate) fn first_failed(&self, names: &[String]) -> Option<&Process> {
+        let failed = self.nodes.iter().filter(|node| node.gave_up || node.early_deaths >= FAILING);
+        failed.map(|node| &node.process).find(|process| names.contains(&process.name))
     }
 
     pub(crate) fn is_anyone_leaving(&self) -> bool {
@@ -175,6 +213,14 @@ impl Node {
         }
     }
 
+    fn await_exit(&mut self) {
+        if let State::Child { child, .. } = &mut self.state {
+            let _ = child.wait();
+        } else if let Err(error) = census::kill_all(&self.process.log_file) {
+            warn!("{error:#}");
+        }
+    }
+
     fn signal(&mut self, signal: Signal) {
         if self.is_running() {
             census::signal(self.process.pid, signal);
@@ -210,6 +256,7 @@ impl Node {
                 if let Ok(Some(status)) = child.try_wait() {
                     warn!("{name} died ({status}); its log is {}", log_file.display());
                     let early = since.elapsed() < STEADY;
+                    self.gave_up = status.code().is_some();
                     self.bury(early);
                 }
             }
@@ -239,7 +286,9 @@ impl Node {
     }
 
     fn restart(&mut self) {
-        match self.process.spawn() {
+        let spawned = self.process.spawn();
+        self.gave_up = spawned.is_err();
+        match spawned {
             Ok(child) => {
                 info!("restarted {}, as process {}", self.process.name, child.id());
                 self.process.pid = child.id();

@@ -11,10 +11,10 @@ use tracing::{info, warn};
 
 use crate::folder::{self, Folder};
 use crate::interrupt::Interrupt;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Process};
 use crate::plan::{Host, Plan};
 use crate::readiness::Check;
-use crate::scale::Requests;
+use crate::requests::Requests;
 use crate::size::{Autoscaler, Size};
 use crate::supervisor::Supervisor;
 use crate::tools::Tools;
@@ -56,8 +56,9 @@ pub struct UpArgs {
     pub(crate) hosts: Vec<Host>,
 }
 
-/// Runs a cluster until SIGTERM or SIGINT.
-pub fn run(args: &UpArgs) -> anyhow::Result<()> {
+/// Runs a cluster until SIGTERM or SIGINT. Then `settle`, which is shown a live worker, gets a
+/// chance to end it on a checkpoint.
+pub fn run(args: &UpArgs, settle: impl FnOnce(&Process)) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let dir = folder.path();
     Manifest::withdraw(dir)?;
@@ -87,6 +88,10 @@ pub fn run(args: &UpArgs) -> anyhow::Result<()> {
         let autoscaler = Autoscaler::within(args.workers);
         let workforce = Workforce::new(plan.recruiter, requests, autoscaler, gateways, restart);
         keep_running(&mut supervisor, workforce, manifest, dir, restart, &interrupt);
+        let live = supervisor.workers(false);
+        if let Some(worker) = supervisor.processes().iter().find(|node| live.contains(&node.name)) {
+            settle(worker);
+        }
     }
     info!("stopping");
     Ok(Manifest::withdraw(dir)?)
@@ -148,7 +153,7 @@ fn keep_running(
             unpublished = published.is_err();
         }
         if !unpublished {
-            workforce.tend(supervisor);
+            workforce.tend(supervisor, interrupt);
         }
     }
 }

@@ -1,6 +1,7 @@
-//! Changing the number of workers of a running cluster, when asked to or when the load says so.
+//! Changing the number of workers of a running cluster, when asked to or when the load says so, or
+//! their program.
 //!
-//! All that it takes is to start workers, or to send them SIGTERM. The cluster moves the partitions
+//! All that the first takes is to start workers, or to send them SIGTERM. The cluster moves the partitions
 //! by itself, and the gateways' status shows when it has. One change is made at a time.
 
 use std::time::{Duration, Instant};
@@ -8,9 +9,11 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use tracing::{info, warn};
 
+use crate::Interrupt;
 use crate::plan::Recruiter;
 use crate::readiness::Status;
-use crate::scale::{Caller, Requests};
+use crate::relaunch::Relaunch;
+use crate::requests::{Caller, Request, Requests};
 use crate::size::Autoscaler;
 use crate::supervisor::Supervisor;
 
@@ -26,6 +29,8 @@ pub(crate) struct Workforce<'a> {
     origin: Instant,
     last_reading: Instant,
     resizing: Option<Resizing>,
+    /// Kept back until `cluster.json` shows the new processes.
+    upgraded: Option<(Caller, anyhow::Result<()>)>,
 }
 
 struct Resizing {
@@ -44,12 +49,24 @@ impl<'a> Workforce<'a> {
         restart: bool,
     ) -> Self {
         let (origin, last_reading, resizing) = (Instant::now(), Instant::now(), None);
-        Self { recruiter, requests, autoscaler, gateways, restart, origin, last_reading, resizing }
+        Self {
+            recruiter,
+            requests,
+            autoscaler,
+            gateways,
+            restart,
+            origin,
+            last_reading,
+            resizing,
+            upgraded: None,
+        }
     }
 
     /// Call it only while `cluster.json` is up to date, since it may tell a caller so.
-    pub(crate) fn tend(&mut self, supervisor: &mut Supervisor) {
-        if let Some(mut resizing) = self.resizing.take() {
+    pub(crate) fn tend(&mut self, supervisor: &mut Supervisor, interrupt: &Interrupt) {
+        if let Some((caller, outcome)) = self.upgraded.take() {
+            caller.answer(&outcome);
+        } else if let Some(mut resizing) = self.resizing.take() {
             if self.has_moved(&mut resizing, supervisor) {
                 resizing.end(&Ok(()));
             } else if resizing.began.elapsed() > PATIENCE {
@@ -58,8 +75,17 @@ impl<'a> Workforce<'a> {
             } else {
                 self.resizing = Some(resizing);
             }
-        } else if let Some((workers, caller)) = self.requests.take() {
-            self.begin(supervisor, workers, Some(caller));
+        } else if let Some((request, caller)) = self.requests.take() {
+            match request {
+                Request::Scale(workers) => self.begin(supervisor, workers, Some(caller)),
+                // The workers rest only for as long as the caller lives.
+                Request::Upgrade(_) if !caller.is_there() => {}
+                Request::Upgrade(next) => {
+                    let (gateways, restart) = (&self.gateways, self.restart);
+                    let mut relaunch = Relaunch { supervisor, gateways, interrupt, restart };
+                    self.upgraded = Some((caller, relaunch.run(self.recruiter.program(), next)));
+                }
+            }
         } else if let Some(workers) = self.size_for_the_load(supervisor) {
             self.begin(supervisor, workers, None);
         }

@@ -32,6 +32,13 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
             #vis #ident: ::epochwright::glue::Field<#ty, { ::epochwright::glue::field_id(#name) }>
         }
     });
+    let field_checks = fields.iter().zip(&names).map(|(syn::Field { ty, .. }, name)| {
+        quote_spanned! {ty.span()=>
+            if id == const { ::epochwright::glue::field_id(#name) } {
+                return ::epochwright::glue::check_field::<#ty>(#name, value);
+            }
+        }
+    });
     let collision_checks = idents.iter().zip(&names).map(|(ident, name)| {
         let message =
             format!("`{name}` is stored under the same hash as another field; rename one");
@@ -52,6 +59,12 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
         impl ::epochwright::Entity for #ident {
             const NAME: &'static str = #name;
             const FIELDS_FINGERPRINT: u64 = #fingerprint;
+
+            #[allow(unused_variables)]
+            fn check_field(id: u32, value: &[u8]) -> ::core::result::Result<(), ::std::string::String> {
+                #(#field_checks)*
+                ::core::result::Result::Ok(())
+            }
 
             fn unread() -> Self {
                 Self {

@@ -1,5 +1,8 @@
 //! A hash of source code that ignores its layout and its comments.
 
+use std::fs;
+use std::path::Path;
+
 use proc_macro2::{TokenStream, TokenTree};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -7,6 +10,20 @@ pub(crate) fn fingerprint(code: TokenStream) -> u64 {
     let mut hasher = Xxh3::new();
     absorb(code, &mut hasher);
     hasher.digest()
+}
+
+/// The same for all the Rust files under `folder`, wherever that lies.
+pub(crate) fn of_folder(folder: &Path) -> u64 {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let hashes = entries.filter_map(|entry| {
+        let path = entry.path();
+        if entry.file_type().ok()?.is_dir() {
+            return Some(of_folder(&path));
+        }
+        path.extension().filter(|extension| *extension == "rs")?;
+        Some(fingerprint(fs::read_to_string(path).ok()?.parse().ok()?))
+    });
+    hashes.fold(0, u64::wrapping_add)
 }
 
 fn absorb(code: TokenStream, hasher: &mut Xxh3) {

@@ -30,6 +30,14 @@ pub fn value(options: TokenStream, item: TokenStream) -> TokenStream {
     value::expand(item.into()).unwrap_or_else(|e| e.into_compile_error()).into()
 }
 
+/// A hash of the calling crate's `src` folder. A change to any of its modules expands this again.
+#[proc_macro]
+pub fn sources_fingerprint(_: TokenStream) -> TokenStream {
+    let package = std::env::var_os("CARGO_MANIFEST_DIR").map(std::path::PathBuf::from);
+    let hash = package.map_or(0, |package| fingerprint::of_folder(&package.join("src")));
+    quote::quote!(#hash).into()
+}
+
 #[cfg(test)]
 mod tests {
     use proc_macro2::TokenStream;

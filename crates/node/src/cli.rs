@@ -31,6 +31,8 @@ enum Command {
     Up(epochwright_local::up::UpArgs),
     /// Change the number of workers of a cluster that `up` is running
     Scale(epochwright_local::scale::ScaleArgs),
+    /// Have this version of the application take over a running cluster
+    Upgrade(crate::upgrade::Args),
     /// Run the embedded log's server
     Log(epochwright_log::embedded::ServerArgs),
     /// Serve the HTTP API
@@ -81,8 +83,6 @@ pub fn main_with(
         .with_ansi(std::io::stderr().is_terminal())
         .with_writer(std::io::stderr)
         // Reporting that a line could not be written, as on a full disk, would panic.
-        .log_internal_errors(false)
-        // It would report a failed write with `eprintln!`, which panics on a full disk.
         .log_internal_errors(false);
     if arguments.log_json {
         logger.json().flatten_event(true).init();
@@ -105,7 +105,8 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
     match command {
         Command::Demo(args) => crate::demo::run(&args, &*application),
         Command::Ceph(node) => epochwright_local::ceph::run(&node),
-        Command::Up(args) => epochwright_local::up::run(&args),
+        Command::Up(args) => epochwright_local::up::run(&args, crate::upgrade::settle),
+        Command::Upgrade(args) => crate::upgrade::run(args, &*application),
         Command::Scale(args) => epochwright_local::scale::run(&args),
         Command::Log(args) => Ok(epochwright_log::embedded::serve(args)?),
         Command::Gateway(args) => args.run(application),

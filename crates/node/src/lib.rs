@@ -6,6 +6,7 @@ mod coordinator;
 mod demo;
 mod heap;
 mod pulse;
+mod upgrade;
 mod worker;
 
 pub use cli::{main, main_with};

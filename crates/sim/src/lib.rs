@@ -22,6 +22,7 @@ mod network;
 mod scenario;
 mod scheduler;
 mod store;
+mod upgrade;
 mod worker;
 mod world;
 

@@ -137,7 +137,7 @@ impl World {
                     "accusations"
                 });
             }
-            ControlRecord::Intent(_) => {}
+            ControlRecord::Intent(_) | ControlRecord::Hold(_) => {}
             ControlRecord::Cut(cut) => {
                 let (view, epoch, ends) = (cut.view, cut.epoch, &cut.ends);
                 let checkpoint = cut.checkpoint.as_ref().map(|checkpoint| checkpoint.epoch);

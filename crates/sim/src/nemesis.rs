@@ -38,6 +38,8 @@ enum Fault {
     /// Workers start, or are told to stop, and often one side crashes in mid-move.
     Move,
     RestartAll,
+    /// Another version takes over, and often the operator dies or dawdles halfway.
+    Upgrade,
     /// A view with no reason, since no answer may depend on a coordinator being right.
     Whim,
     /// An intent with no reason, which shuffles the partitions and may be called ready too soon.
@@ -47,10 +49,10 @@ enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 20] = [
+const FAULTS: [Fault; 21] = [
     Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, Cut, Isolation,
     Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, Whim,
-    Shuffle, ShortOfMemory,
+    Shuffle, ShortOfMemory, Upgrade,
 ];
 
 /// Starts faults until `end`, and returns when all are over.
@@ -153,6 +155,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         (Resize, _) => resize(world, world.size.get().max(3) - 2 + world.below(5)),
         (Move, _) => planned_move(world).await,
         (RestartAll, _) => restart_all(world).await,
+        (Upgrade, _) => crate::upgrade::upgrade(world).await,
         (Whim, _) => whim(world),
         (Shuffle, _) => shuffle(world).await,
     }

@@ -19,11 +19,13 @@ use crate::network::Network;
 use crate::scenario::Shape;
 use crate::scheduler::Scheduler;
 use crate::store::Objects;
+use crate::upgrade::Releases;
 use crate::{Counts, Run, coordinator, worker};
 
 pub(crate) struct World {
     pub(crate) shape: Shape,
     pub(crate) application: Arc<RandomApplication>,
+    pub(crate) releases: Releases,
     pub(crate) scheduler: Scheduler,
     pub(crate) dice: RefCell<Dice>,
     pub(crate) network: RefCell<Network>,
@@ -52,6 +54,7 @@ impl World {
             size: shape.workers.into(),
             shape,
             application: Arc::new(RandomApplication::new(dice.roll())),
+            releases: Releases::default(),
             scheduler: Scheduler::new(spawner),
             dice: dice.into(),
             network: RefCell::default(),

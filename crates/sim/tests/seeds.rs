@@ -44,6 +44,9 @@ fn two_thousand_seeds_keep_every_promise() {
         "replies: short of memory",
         "replies: set aside",
         "requests that took effect late",
+        "upgrades",
+        "upgrades given up",
+        "upgrades taken back",
         "urgent fills",
         "views ignored",
     ] {

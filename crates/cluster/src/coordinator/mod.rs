@@ -186,7 +186,7 @@ impl Coordinator {
             return;
         }
         match record {
-            ControlRecord::Accusation(_) => return,
+            ControlRecord::Accusation(_) | ControlRecord::Hold(_) => return,
             ControlRecord::Intent(intent) => return self.moves.read(now, intent),
             ControlRecord::View(view) => {
                 self.moves = Moves::default();

@@ -26,6 +26,8 @@ pub(super) struct Agenda {
     pub(super) applications: BTreeSet<u64>,
     /// How many workers have stored their part of the checkpoint in flight.
     pub(super) saved: u16,
+    /// How many workers are under a hold, and so give no input.
+    pub(super) held: u16,
     /// The sum of the workers' meters.
     pub(super) busy_permille: u32,
     /// Some worker holds too much unsaved state, so the next epoch takes no input.
@@ -40,6 +42,7 @@ impl Merge for StepFacts {
         ours.checkpoint |= theirs.checkpoint;
         ours.applications.extend(&theirs.applications);
         ours.busy_permille += theirs.busy_permille;
+        ours.held += theirs.held;
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
     }

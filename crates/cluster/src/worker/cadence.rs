@@ -19,7 +19,7 @@ pub(super) struct Cadence {
     last_taken: Option<Duration>,
     taken_before: Option<Duration>,
     changed: bool,
-    /// A planned change of view is waiting for a young checkpoint.
+    /// A planned change of view, or a hold, is waiting for a young checkpoint.
     pub(super) hurried: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
     pub(super) pressed: bool,
@@ -39,6 +39,11 @@ impl Cadence {
         let gap = if self.changed { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
         let gap = if self.hurried || self.pressed { gap.min(settings.handover_gap) } else { gap };
         self.flight.is_none().then(|| self.last_taken.map_or(Duration::ZERO, |last| last + gap))
+    }
+
+    /// Whether everything that has run is in an announced checkpoint.
+    pub(super) fn is_settled(&self) -> bool {
+        self.last_taken.is_some() && !self.changed && self.flight.is_none()
     }
 
     pub(super) fn note_changes(&mut self) {

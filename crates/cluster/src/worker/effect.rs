@@ -53,10 +53,12 @@ pub enum Effect {
     Save(Snapshot),
     /// Look for these IDs' replies in this view's snapshots.
     Recall(Vec<Recall>),
-    /// Load partitions without their large values. Loads outlive the view that asked for them.
+    /// Load partitions, without their large values unless `whole`. Loads outlive the view that
+    /// asked for them.
     Load {
         checkpoint: Checkpoint,
         partitions: Vec<PartitionId>,
+        whole: bool,
     },
     CancelLoads,
     Fill(Fill),

@@ -1,6 +1,6 @@
 //! The reasons for which a worker stops, where going on could give a wrong answer.
 
-use epochwright_engine::Epoch;
+use epochwright_engine::{Epoch, Unreadable};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Halt {
@@ -17,8 +17,8 @@ pub enum Halt {
 
     #[error(
         "epoch {epoch} has to be replayed, but it ran with another version of the application \
-         than this one ({version}). Start the previous version, stop the traffic, wait two \
-         seconds for a checkpoint, and then change versions. If that cannot be done, \
+         than this one ({version}). Start the previous version again, and then change versions \
+         with the upgrade command, or after a clean stop. If that cannot be done, \
          `--accept-replay-through {last}` on every worker goes on, but replies given since the last \
          checkpoint may then no longer hold"
     )]
@@ -26,9 +26,12 @@ pub enum Halt {
 
     #[error(
         "other workers run another version of the application than this one ({version}). All \
-         need the same build: to change it, stop the traffic and then every worker"
+         need the same build: to change it, use the `upgrade` command"
     )]
     MixedVersions { version: String },
+
+    #[error("{0}. Nothing has been written, so the previous version can be started again")]
+    Unreadable(#[from] Unreadable),
 
     #[error(
         "the input log has {found} shards, but the cuts in its control log have {logged}. Give \

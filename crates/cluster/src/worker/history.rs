@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use epochwright_engine::Epoch;
 
 use super::{Halt, Horizon};
-use crate::{Checkpoint, ControlLog, ControlRecord, Cut, Intent, View, ViewNumber};
+use crate::{Checkpoint, ControlLog, ControlRecord, Cut, Hold, Intent, View, ViewNumber};
 
 #[derive(Default)]
 pub(super) struct History {
@@ -32,6 +32,7 @@ impl Counted {
 pub(super) enum Entry {
     View,
     Intent(Intent),
+    Hold(Hold),
     Announcement(Epoch),
     Other,
 }
@@ -57,6 +58,7 @@ impl History {
             ControlRecord::View(_) => return Ok(Entry::View),
             ControlRecord::Accusation(_) => return Ok(Entry::Other),
             ControlRecord::Intent(intent) => return Ok(Entry::Intent(intent)),
+            ControlRecord::Hold(hold) => return Ok(Entry::Hold(hold)),
         };
         let (epoch, announced) = (cut.epoch, cut.checkpoint.as_ref().map(|c| c.epoch));
         assert!(self.cuts.back().is_none_or(|last| last.0.epoch + 1 == epoch), "a gap in the cuts");

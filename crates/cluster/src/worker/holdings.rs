@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use epochwright_engine::{Epoch, Partition, PartitionId};
+use epochwright_engine::{Epoch, Partition, PartitionId, vet};
 
 use super::preload::Preloads;
 use super::seat::Seat;
-use super::{Context, Effect, Observation};
+use super::{Context, Effect, Halt, Observation};
 
 #[derive(Default)]
 pub(super) struct Holdings {
@@ -15,6 +15,8 @@ pub(super) struct Holdings {
     loading: BTreeSet<PartitionId>,
     /// The owned partitions that the engine lacks.
     lacking: BTreeSet<PartitionId>,
+    /// The owned partitions that another version stored, and this one has yet to read through.
+    unvetted: Vec<PartitionId>,
     loaded: u64,
 }
 
@@ -27,7 +29,7 @@ impl Holdings {
         self.lacking.len()
     }
 
-    /// How many partitions have ever been installed.
+    /// How many partitions have ever been installed or vetted.
     pub(super) fn loaded(&self) -> u64 {
         self.loaded
     }
@@ -46,6 +48,7 @@ impl Holdings {
         discard(cx, given_up);
 
         self.lacking = placement.owned_by(seat.me).collect();
+        self.unvetted = placement.owned_by(seat.me).filter(|_| cx.inherits()).collect();
         for partition in cx.engine.partitions() {
             self.lacking.remove(&partition.id());
         }
@@ -59,7 +62,8 @@ impl Holdings {
         let partitions = Vec::from_iter(self.lacking.difference(&self.loading).copied());
         if !partitions.is_empty() {
             self.loading.extend(&partitions);
-            cx.effects.push_back(Effect::Load { checkpoint: checkpoint.clone(), partitions });
+            let (checkpoint, whole) = (checkpoint.clone(), cx.inherits());
+            cx.effects.push_back(Effect::Load { checkpoint, partitions, whole });
         }
     }
 
@@ -77,6 +81,16 @@ impl Holdings {
             }
         }
         discard(cx, unwanted);
+    }
+
+    /// Vets one partition, once none is lacking. Returns false if none was left. No cut is made
+    /// without every member, so a version that fails here has written nothing.
+    pub(super) fn vet_next(&mut self, cx: &Context) -> Result<bool, Halt> {
+        let Some(id) = self.unvetted.pop() else { return Ok(false) };
+        let partition = cx.engine.partitions().find(|partition| partition.id() == id);
+        vet(cx.engine.application(), partition.expect("none is lacking"))?;
+        self.loaded += 1;
+        Ok(true)
     }
 
     /// A checkpoint that this worker took has been announced.

@@ -5,7 +5,8 @@
 //!
 //! 1. *Called*: it drops unconfirmed work and rolls back, in memory, to the newest checkpoint.
 //! 2. *Loading*: it fetches the partitions that it lacks, as of that checkpoint. Their large
-//!    values follow during the next two phases.
+//!    values follow during the next two phases. If another version of the application stored
+//!    them, it fetches them whole, and makes sure that it can read every field.
 //! 3. *Replaying*: with its peers it runs every cut since then again, and checks each digest.
 //! 4. *Running*: they agree on new epochs, which worker 0 appends as cuts.
 //!
@@ -46,7 +47,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochwright_engine::{Engine, Epoch};
-use xxhash_rust::xxh3::xxh3_64;
 
 pub use agenda::{PeerFrame, StepFacts};
 pub use backfill::{Fill, Lane};
@@ -57,7 +57,7 @@ pub use halt::Halt;
 pub use settings::Settings;
 
 use crate::exchange::Mailbox;
-use crate::{Activity, Condition, Member, ViewNumber};
+use crate::{Activity, Condition, Hold, Member, ViewNumber, version_hash};
 use departure::Departure;
 use history::{Entry, History};
 use holdings::Holdings;
@@ -104,9 +104,23 @@ struct Context {
     engine: Engine,
     history: History,
     prospect: Option<Prospect>,
+    /// When the last [`Hold`] that binds this version lapses.
+    held_until: Duration,
     meter: Meter,
     mailbox: Mailbox<StepFacts>,
     effects: VecDeque<Effect>,
+}
+
+impl Context {
+    fn is_held(&self) -> bool {
+        self.now.elapsed < self.held_until
+    }
+
+    /// Whether another version of the application took the newest checkpoint.
+    fn inherits(&self) -> bool {
+        let taken = self.history.counted(self.history.base());
+        taken.is_some_and(|counted| counted.cut().application != self.application)
+    }
 }
 
 enum Phase {
@@ -132,13 +146,14 @@ impl Worker {
     pub fn new(identity: Identity, settings: Settings, mut engine: Engine) -> Self {
         engine.retain(settings.retention);
         let context = Context {
-            application: xxh3_64(identity.application_version.as_bytes()),
+            application: version_hash(&identity.application_version),
             identity,
             settings,
             now: Now::default(),
             engine,
             history: History::default(),
             prospect: None,
+            held_until: Duration::ZERO,
             meter: Meter::default(),
             mailbox: Mailbox::default(),
             effects: VecDeque::from([Effect::OpenControl]),
@@ -245,7 +260,7 @@ impl Worker {
                 let loading = Loading::begin(cx, &mut self.holdings, &mut self.preloads)?;
                 Ok((Phase::Loading(Box::new(loading)), Some(cx.now.elapsed)))
             }
-            Phase::Loading(loading) => Ok(loading.advance(cx, &self.holdings)),
+            Phase::Loading(loading) => loading.advance(cx, &mut self.holdings),
             Phase::Replaying(replaying) => replaying.advance(cx),
             Phase::Running(mut running) => {
                 let wake = running.advance(cx)?;
@@ -347,7 +362,10 @@ impl Worker {
                     self.holdings.release(cx, checkpoint);
                 }
             }
-            Entry::Other => {}
+            Entry::Hold(hold) if hold.successor != Some(cx.application) => {
+                cx.held_until = cx.now.elapsed + Hold::LAPSE;
+            }
+            Entry::Hold(_) | Entry::Other => {}
         }
         Ok(())
     }

@@ -88,8 +88,8 @@ impl Preloads {
                 self.spoilt = Some(preload.at.epoch);
                 if preload.is_claimed {
                     let checkpoint = preload.behind.last().unwrap_or(&preload.at).clone();
-                    cx.effects
-                        .push_back(Effect::Load { checkpoint, partitions: preload.ids.clone() });
+                    let (partitions, whole) = (preload.ids.clone(), cx.inherits());
+                    cx.effects.push_back(Effect::Load { checkpoint, partitions, whole });
                 }
                 self.current = None;
             }

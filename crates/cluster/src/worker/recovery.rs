@@ -46,11 +46,18 @@ impl Loading {
         Ok(Self { seat, began: cx.now.elapsed, rolled_back: None, partitions: holdings.lacking() })
     }
 
-    pub(super) fn advance(mut self: Box<Self>, cx: &Context, holdings: &Holdings) -> (Phase, Wake) {
+    pub(super) fn advance(
+        mut self: Box<Self>,
+        cx: &Context,
+        holdings: &mut Holdings,
+    ) -> Result<(Phase, Wake), Halt> {
         let now = cx.now.elapsed;
         let rolled_back = *self.rolled_back.get_or_insert(now);
         if holdings.lacking() > 0 {
-            return (Phase::Loading(self), None);
+            return Ok((Phase::Loading(self), None));
+        }
+        if holdings.vet_next(cx)? {
+            return Ok((Phase::Loading(self), Some(now)));
         }
         let last = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         let times = RecoveryTimes {
@@ -62,7 +69,7 @@ impl Loading {
             replayed_epochs: last - self.seat.epoch(),
         };
         let replaying = Replaying { seat: self.seat, last, carried: 0, began: now, times };
-        (Phase::Replaying(Box::new(replaying)), Some(now))
+        Ok((Phase::Replaying(Box::new(replaying)), Some(now)))
     }
 }
 

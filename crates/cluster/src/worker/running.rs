@@ -1,8 +1,8 @@
 //! New epochs: when one starts, what goes into it, and what becomes of its results.
 //!
 //! No worker leads. Whoever has a reason starts the next epoch, and the others join when they see
-//! its first frame. Reasons are input, carried transactions, old replies from the store, and news
-//! about a checkpoint.
+//! its first frame. Reasons are input, carried transactions, old replies from the store, news
+//! about a checkpoint, and a hold that has not yet brought the view to rest.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub(super) struct Running {
     /// Whether this worker, and whether any, said in the last epoch that it is full.
     said_full: bool,
     anyone_full: bool,
+    /// What the last epoch's cut said.
+    resting: bool,
 }
 
 impl Running {
@@ -49,6 +51,7 @@ impl Running {
             carried,
             said_full: false,
             anyone_full: false,
+            resting: false,
         }
     }
 
@@ -68,7 +71,8 @@ impl Running {
             return Ok(Some(cx.now.elapsed));
         }
         let now = cx.now.elapsed;
-        self.cadence.hurried = cx.prospect.as_ref().is_some_and(|it| it.ready_for(now).is_some());
+        self.cadence.hurried = cx.prospect.as_ref().is_some_and(|it| it.ready_for(now).is_some())
+            || (cx.is_held() && !self.cadence.is_settled());
         let retry = self.scribe.as_mut().and_then(|scribe| scribe.advance(cx));
         Ok([retry, self.execute(cx)?].into_iter().flatten().min())
     }
@@ -117,7 +121,7 @@ impl Running {
         // Cuts that come faster than the log takes them only wait for each other.
         let gap = (self.usual_wait / 2).clamp(settings.epoch_gap, settings.epoch_gap * 4);
         let soonest = self.last_start + gap;
-        let has_input = !self.anyone_full && !self.seat.intake.is_empty();
+        let has_input = self.takes_input(cx) && !self.seat.intake.is_empty();
         if has_input
             || cx.engine.has_recalled()
             || self.carried > 0
@@ -130,15 +134,20 @@ impl Running {
             self.cadence.has_news().then(|| self.last_start + settings.news_delay),
             self.cadence.due(settings).filter(|_| first),
             first.then(|| self.last_start + settings.idle_epoch_gap),
+            (first && cx.is_held() && !self.resting).then(|| self.last_start + settings.news_delay),
         ];
         chores.into_iter().flatten().min().map(|at| at.max(soonest))
+    }
+
+    fn takes_input(&self, cx: &Context) -> bool {
+        !self.anyone_full && !cx.is_held()
     }
 
     fn begin_epoch(&mut self, cx: &mut Context) {
         let (now, epoch) = (cx.now.elapsed, self.seat.epoch() + 1);
         let first = self.scribe.is_some();
         let (shards, ends) =
-            if self.anyone_full { Default::default() } else { self.seat.intake.take_share(cx) };
+            if self.takes_input(cx) { self.seat.intake.take_share(cx) } else { Default::default() };
         self.last_start = now;
         self.said_full = is_full(cx);
         let agenda = Agenda {
@@ -146,6 +155,7 @@ impl Running {
             checkpoint: first && self.cadence.due(&cx.settings).is_some_and(|due| due <= now),
             applications: [cx.application].into(),
             busy_permille: Meter::read(cx),
+            held: cx.is_held().into(),
             saved: self.cadence.tell().into(),
             full: self.said_full,
         };
@@ -158,15 +168,16 @@ impl Running {
     fn finish_epoch(&mut self, cx: &mut Context, report: EpochReport, agenda: &Agenda) {
         let (now, epoch, view) = (cx.now.elapsed, self.seat.epoch(), &self.seat.view);
         let completed = self.cadence.completed(agenda, view.placement.workers);
+        if !agenda.ends.is_empty() || self.carried > 0 {
+            self.cadence.note_changes();
+        }
+        self.resting = agenda.held == view.placement.workers && self.cadence.is_settled();
         if let Some(scribe) = &mut self.scribe {
             let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: view.clone() });
-            scribe.append(cx, epoch, agenda, &report, checkpoint);
+            scribe.append(cx, epoch, agenda, &report, checkpoint, self.resting);
             if let Some(next) = completed.and_then(|_| Prospect::due(cx, self.cadence.span(now))) {
                 scribe.append_view(cx, next);
             }
-        }
-        if !agenda.ends.is_empty() || self.carried > 0 {
-            self.cadence.note_changes();
         }
         let changes = agenda.checkpoint.then(|| {
             self.cadence.taken(epoch, now);

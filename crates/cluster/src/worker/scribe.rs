@@ -59,6 +59,7 @@ impl Scribe {
         agenda: &Agenda,
         report: &EpochReport,
         checkpoint: Option<Checkpoint>,
+        resting: bool,
     ) {
         for &(shard, end) in &agenda.ends {
             self.ends[usize::from(shard)] = end;
@@ -75,6 +76,7 @@ impl Scribe {
             application: cx.application,
             most_epochs: self.most_epochs,
             busy_permille: agenda.busy_permille,
+            resting,
             legacy: checkpoint.as_ref().map(|_| cx.history.log().legacy(epoch)).unwrap_or_default(),
             checkpoint,
         };

@@ -223,6 +223,7 @@ impl Rig {
                 application: 0,
                 most_epochs: 1,
                 busy_permille: 0,
+                resting: false,
                 checkpoint: None,
                 legacy: Default::default(),
             }));

@@ -7,6 +7,7 @@
 //! | `start W.. [version=] [stride=] [unsaved=]` | start workers, as new incarnations |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `intend W.. [ready=]` | append an intent for that view |
+//! | `make-way VERSION` | append a hold on all other versions |
 //! | `dismiss W..` | tell workers to stop |
 //! | `call ID.. [shard=]` | append one record of calls |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
@@ -51,6 +52,7 @@ impl Runner for World {
             ("intend", names) => {
                 self.intend(names, arguments.lookup_parse("ready")?.unwrap_or(false))
             }
+            ("make-way", [version]) => self.make_way(version),
             ("dismiss", names) => names.iter().for_each(|name| self.dismiss(name)),
             ("call", ids) => self.call(arguments.lookup_parse("shard")?.unwrap_or(0), ids),
             ("run", []) => self.pass(10),
@@ -95,6 +97,7 @@ scenarios! {
     trimming
     divergence
     versions
+    upgrade
     damaged_input
     damaged_store
 }

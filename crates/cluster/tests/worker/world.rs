@@ -10,7 +10,8 @@ use epochwright_cluster::worker::{
     Effect, Event, Identity, Now, Observation, Settings, Snapshot, Worker,
 };
 use epochwright_cluster::{
-    Checkpoint, ControlLog, ControlRecord, Intent, Member, ViewNumber, next_view,
+    Checkpoint, ControlLog, ControlRecord, Hold, Intent, Member, ViewNumber, next_view,
+    version_hash,
 };
 use epochwright_engine::{
     Answer, Application, BatchWriter, Call, Engine, Epoch, GatewayId, Partition, PartitionId,
@@ -92,6 +93,11 @@ impl World {
         let members = names.iter().map(|name| self.members[*name].clone()).collect();
         let view = next_view(self.decided.view(), members, PARTITIONS);
         self.append(ControlRecord::Intent(Intent { view, ready }).encode().into());
+    }
+
+    pub(crate) fn make_way(&mut self, version: &str) {
+        let hold = Hold { successor: Some(version_hash(version)) };
+        self.append(ControlRecord::Hold(hold).encode().into());
     }
 
     pub(crate) fn dismiss(&mut self, name: &str) {
@@ -217,7 +223,9 @@ impl World {
                 self.node(name).saving = (view.number, from);
             }
             Effect::Save(snapshot) => self.save(name, snapshot),
-            Effect::Load { checkpoint, partitions } => self.load(name, &checkpoint, &partitions),
+            Effect::Load { checkpoint, partitions, .. } => {
+                self.load(name, &checkpoint, &partitions)
+            }
             Effect::Preload { ticket, checkpoint, partitions } => {
                 self.say(
                     name,
@@ -266,6 +274,7 @@ impl World {
         self.control.records.push(bytes);
         let counts = self.decided.accept(offset as u64, &record);
         let line = match record {
+            ControlRecord::Hold(_) => "hold".into(),
             ControlRecord::View(view) => {
                 let owners = view.placement.owners.iter();
                 let owners = Vec::from_iter(owners.map(|&i| &*view.members[usize::from(i)].name));
@@ -278,11 +287,12 @@ impl World {
             ControlRecord::Cut(cut) => {
                 let news = cut.checkpoint.map(|c| format!(", announces checkpoint {}", c.epoch));
                 format!(
-                    "cut {} of view {}, ends {:?}{}",
+                    "cut {} of view {}, ends {:?}{}{}",
                     cut.epoch,
                     cut.view,
                     cut.ends,
-                    news.unwrap_or_default()
+                    news.unwrap_or_default(),
+                    if cut.resting { ", resting" } else { "" }
                 )
             }
         };

@@ -37,9 +37,11 @@ impl Catalog {
         Self { functions, by_name }
     }
 
+    /// A function that clients may call. The gateway that let the call in may be of another version.
     pub(crate) fn find(&self, entity: &str, name: &str) -> FunctionId {
-        let named =
-            |id: &FunctionId| self.get(*id).is_some_and(|f| f.entity == entity && f.name == name);
+        let named = |id: &FunctionId| {
+            self.get(*id).is_some_and(|f| f.entity == entity && f.name == name && !f.internal)
+        };
         self.by_name.find(name_hash(entity, name), named).copied().unwrap_or(Self::MISSING)
     }
 

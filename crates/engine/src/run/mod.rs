@@ -54,7 +54,7 @@ pub(crate) type Outcome = Result<Json, Box<Abort>>;
 
 /// The application, and what running it needs.
 pub(crate) struct Runner {
-    application: Arc<dyn Application>,
+    pub(crate) application: Arc<dyn Application>,
     pub(crate) catalog: Catalog,
     pub(crate) monitor: Box<dyn Monitor>,
     decoded: DecodedFields,

@@ -86,6 +86,10 @@ impl Entities {
         first
     }
 
+    pub(super) fn rows(&self) -> impl Iterator<Item = (EntityKey, Row)> {
+        self.table.iter().map(|entity| (EntityKey::from_bytes(entity.parts().0), entity.row()))
+    }
+
     pub(super) fn fingerprint(&self) -> u64 {
         let digest = |entity: &Entity| {
             entity.row().digest(&Row::default(), EntityKey::hash_of(entity.parts().0))

@@ -165,6 +165,10 @@ impl Partition {
         self.entities.read(key)
     }
 
+    pub(crate) fn rows(&self) -> impl Iterator<Item = (EntityKey, Row)> {
+        self.entities.rows()
+    }
+
     pub(crate) fn write(&mut self, key: &EntityKey, old: &Row, new: &Row) {
         let undo = self.undo.back_mut().expect("an installed partition");
         if self.entities.write(key, new, self.generation) {

@@ -83,6 +83,7 @@ fn cut(ends: [u64; SHARDS as usize]) -> Cut {
         application: 0,
         most_epochs: 1,
         busy_permille: 0,
+        resting: false,
         checkpoint: None,
         legacy: Default::default(),
     }

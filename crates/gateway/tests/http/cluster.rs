@@ -108,6 +108,7 @@ impl State {
             application: 0,
             most_epochs: 2,
             busy_permille: 1500,
+            resting: false,
             checkpoint: Some(Checkpoint { epoch, view }),
             legacy: Default::default(),
         };

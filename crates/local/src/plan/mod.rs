@@ -107,6 +107,10 @@ impl<'a> Plan<'a> {
 }
 
 impl Recruiter<'_> {
+    pub(crate) fn program(&mut self) -> &mut Program {
+        &mut self.planner.program
+    }
+
     pub(crate) fn next_worker(&mut self) -> anyhow::Result<Process> {
         self.planner.worker(self.planned, &self.storage, &self.coordinators)?;
         self.planned += 1;

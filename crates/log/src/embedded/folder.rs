@@ -12,6 +12,9 @@ use super::frame;
 use super::stream_files::StreamFiles;
 use crate::Stream;
 
+/// Of every file in the folder. It is kept in a file of its own, whose form never changes.
+const FORMAT: u8 = 1;
+
 /// What is fixed when a log is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Identity {
@@ -43,8 +46,13 @@ impl Folder {
                 StreamFiles::create(&path.join(stream.to_string()))?;
             }
             sync_parent(&path.canonicalize()?)?;
-            sync_parent(&identity_path)?;
+            save(&path.join("format"), &FORMAT)?;
             save(&identity_path, &Identity { nonce: rand::random(), shards })?;
+        }
+        let format: u8 = load(&path.join("format"))?;
+        if format != FORMAT {
+            let problem = format!("it has format {format}, and this version reads format {FORMAT}");
+            return Err(io::Error::new(ErrorKind::InvalidData, problem));
         }
         Ok(Folder { path: path.to_owned(), identity: load(&identity_path)?, _lock: lock })
     }

@@ -95,7 +95,9 @@ impl Driver {
             Effect::OpenSnapshots { view, me, from } => self.storage.open(view, me, from),
             Effect::Save(snapshot) => self.storage.save(snapshot),
             Effect::Recall(recalls) => self.storage.recall(recalls),
-            Effect::Load { checkpoint, partitions } => self.storage.load(checkpoint, partitions),
+            Effect::Load { checkpoint, partitions, whole } => {
+                self.storage.load(checkpoint, partitions, whole);
+            }
             Effect::CancelLoads => self.storage.cancel_loads(),
             Effect::Preload { ticket, checkpoint, partitions } => {
                 tracing::info!(partitions = partitions.len(), "preloading");

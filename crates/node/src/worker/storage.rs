@@ -135,7 +135,12 @@ impl Storage {
         self.end_fills();
     }
 
-    pub(super) fn load(&mut self, checkpoint: Checkpoint, partitions: Vec<PartitionId>) {
+    pub(super) fn load(
+        &mut self,
+        checkpoint: Checkpoint,
+        partitions: Vec<PartitionId>,
+        whole: bool,
+    ) {
         let (snapshots, patience) = (self.snapshots.clone(), self.patience);
         self.loads.retain(|load| !load.is_finished());
         self.loads.push(self.inbox.spawn(|inbox| async move {
@@ -144,21 +149,19 @@ impl Storage {
             let loading = stream::iter(parts).for_each_concurrent(PARTS_AT_ONCE, |part| {
                 let inbox = &inbox;
                 async move {
-                    inbox
-                        .tell(
-                            match patience
-                                .insist(|| async {
-                                    snapshots.get().await?.load_lean(from, &part).await
-                                })
-                                .await
-                            {
-                                Ok(partitions) => Event::Loaded { checkpoint, partitions },
-                                Err(damage) => {
-                                    Event::LoadFailed { checkpoint, detail: damage.to_string() }
-                                }
-                            },
-                        )
-                        .await;
+                    let load = || async {
+                        let snapshots = snapshots.get().await?;
+                        if whole {
+                            snapshots.load(from, &part).await
+                        } else {
+                            snapshots.load_lean(from, &part).await
+                        }
+                    };
+                    let event = match patience.insist(load).await {
+                        Ok(partitions) => Event::Loaded { checkpoint, partitions },
+                        Err(damage) => Event::LoadFailed { checkpoint, detail: damage.to_string() },
+                    };
+                    inbox.tell(event).await;
                 }
             });
             loading.await;

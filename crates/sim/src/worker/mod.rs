@@ -11,12 +11,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_cluster::worker::{Effect, Event, Identity, Now, Observation, Worker};
+use epochwright_cluster::worker::{Effect, Event, Halt, Identity, Now, Observation, Worker};
 use epochwright_cluster::{
     Accusation, Condition, ControlRecord, Liveness, Member, Offence, ViewNumber,
 };
 use epochwright_engine::testing::Dice;
-use epochwright_engine::{Application, Engine, Running};
+use epochwright_engine::{Engine, Running};
 use futures::StreamExt;
 use futures::channel::mpsc;
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ use self::snapshots::Errands;
 use crate::log::{Stream, Trimmed};
 use crate::network::Node;
 use crate::scheduler::Scope;
+use crate::upgrade::go_back;
 use crate::world::World;
 
 /// What the rest of the world can see of it, and do to it.
@@ -209,7 +210,7 @@ impl Driver {
         let Host { world, process } = &host;
         let identity = Identity {
             member: process.member.clone(),
-            application_version: world.application.version().into(),
+            application_version: world.releases.running(),
             shards: world.shape.shards,
             seed: world.dice.borrow_mut().roll(),
         };
@@ -233,6 +234,7 @@ impl Driver {
         loop {
             let wake = match self.worker.advance(self.host.now()) {
                 Ok(wake) => wake,
+                Err(Halt::ReplayOfOtherVersion { epoch, .. }) => return go_back(&world, epoch),
                 Err(halt) => return world.fail(format!("{:?} halted: {halt}", process.node)),
             };
             let offence = process.conduct.lock().offence;
@@ -292,8 +294,8 @@ impl Driver {
             Effect::OpenSnapshots { view, me, from } => self.errands.open(host, view, me, from),
             Effect::Save(snapshot) => self.errands.save(snapshot),
             Effect::Recall(recalls) => self.errands.recall(recalls),
-            Effect::Load { checkpoint, partitions } => {
-                self.errands.load(host, checkpoint, partitions);
+            Effect::Load { checkpoint, partitions, whole } => {
+                self.errands.load(host, checkpoint, partitions, whole);
             }
             Effect::CancelLoads => self.errands.cancel_loads(),
             Effect::Preload { ticket, checkpoint, partitions } => {

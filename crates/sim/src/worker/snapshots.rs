@@ -38,18 +38,29 @@ impl Errands {
         }
     }
 
-    pub(super) fn load(&self, host: &Host, from: Checkpoint, wanted: Vec<PartitionId>) {
+    pub(super) fn load(
+        &self,
+        host: &Host,
+        from: Checkpoint,
+        wanted: Vec<PartitionId>,
+        whole: bool,
+    ) {
         for share in wanted.chunks(1 + host.world.below(wanted.len())) {
             let (snapshots, from, share) = (self.snapshots.clone(), from.clone(), share.to_vec());
             host.spawn(&self.loads, async move |host| {
                 let checkpoint = from.epoch;
                 host.world.count("loads");
-                host.tell(
-                    match persist(&host, async || snapshots.load_lean(&from, &share).await).await {
-                        Ok(partitions) => Event::Loaded { checkpoint, partitions },
-                        Err(error) => Event::LoadFailed { checkpoint, detail: error.to_string() },
-                    },
-                );
+                let load = async || {
+                    if whole {
+                        snapshots.load(&from, &share).await
+                    } else {
+                        snapshots.load_lean(&from, &share).await
+                    }
+                };
+                host.tell(match persist(&host, load).await {
+                    Ok(partitions) => Event::Loaded { checkpoint, partitions },
+                    Err(error) => Event::LoadFailed { checkpoint, detail: error.to_string() },
+                });
             });
         }
     }

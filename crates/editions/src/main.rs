@@ -1,0 +1,95 @@
+//! Three versions of one application. The program's file name says which it is.
+
+#![allow(unreachable_pub)]
+
+use epochwright::application;
+
+mod first {
+    use epochwright::{entity, functions};
+
+    #[entity]
+    pub struct Counter {
+        count: u64,
+        note: String,
+    }
+
+    #[functions]
+    impl Counter {
+        pub fn add(&mut self) -> (u64, u8) {
+            self.count += 1;
+            (self.count, 1)
+        }
+
+        pub fn annotate(&mut self, note: String) {
+            self.note = note;
+        }
+
+        pub fn retired(&self) {}
+
+        pub fn hidden(&self) {}
+
+        pub fn changed(&self) {}
+    }
+}
+
+/// Adds a field, and breaks three functions' callers.
+mod second {
+    use epochwright::{entity, functions};
+
+    #[entity]
+    pub struct Counter {
+        recent: u64,
+        note: String,
+        count: u64,
+    }
+
+    #[functions]
+    impl Counter {
+        pub fn add(&mut self) -> (u64, u8) {
+            self.count += 1;
+            self.recent += 1;
+            (self.count, 2)
+        }
+
+        pub fn recent(&self) -> u64 {
+            self.recent
+        }
+
+        #[internal]
+        pub fn hidden(&self) {}
+
+        pub fn changed(&self, by: u8) -> u8 {
+            by
+        }
+    }
+}
+
+/// Cannot read a note.
+mod flawed {
+    use epochwright::{entity, functions};
+
+    #[entity]
+    pub struct Counter {
+        count: u64,
+        note: u64,
+    }
+
+    #[functions]
+    impl Counter {
+        pub fn add(&mut self) -> (u64, u8) {
+            self.count += 1 + self.note;
+            (self.count, 3)
+        }
+    }
+}
+
+fn main() -> std::process::ExitCode {
+    let program = std::env::current_exe().unwrap_or_default();
+    epochwright::main!(
+        application = match program.file_name().and_then(|name| name.to_str()) {
+            Some("second") => application!(second::Counter),
+            Some("flawed") => application!(flawed::Counter),
+            _ => application!(first::Counter),
+        }
+    )
+}

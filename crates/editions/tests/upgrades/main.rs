@@ -1,0 +1,114 @@
+//! Changes of version on real processes, under load.
+
+mod rig;
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::rig::{OPTIONS, Rig, eventually};
+
+const COMPLAINT: &str = "`counter/ada`: its field `note` does not fit";
+
+/// Long enough to be a large value, which an ordinary load leaves for later.
+fn annotate(rig: &Rig) {
+    let reply = rig.client.call("note", "ada", "annotate", &json!({"note": "n".repeat(1000)}));
+    assert_eq!(reply["outcome"], "committed");
+}
+
+#[test]
+fn the_new_version_takes_over_and_every_call_counts_once() {
+    let mut rig = Rig::start();
+    annotate(&rig);
+    let load = rig.client.load();
+    println!("{}", rig.upgrade("second").unwrap());
+    let [(1, _), (2, recent)] = load.finish()[..] else { panic!("the versions did not follow") };
+    assert_eq!(rig.client.call("recent", "busy", "recent", &json!({}))["result"], recent);
+    assert_eq!(rig.client.add("probe-0", "quiet"), (1, 1), "a reply outlives its version");
+
+    // Workers that start later are of the new version too.
+    assert!(rig.cluster.scale(3).unwrap().wait().unwrap().success());
+    let second = rig.program("second");
+    assert!(rig.cluster.reread().unwrap().processes.iter().all(|node| second == node.command[0]));
+
+    assert!(rig.upgrade("second").unwrap().contains("already"));
+    rig.upgrade("first").unwrap();
+    assert_eq!(rig.client.add("back", "ada"), (1, 1));
+}
+
+#[test]
+fn state_that_cannot_be_read_stops_the_upgrade_before_it_begins() {
+    let rig = Rig::start();
+    annotate(&rig);
+    let (load, worker) = (rig.client.load(), rig.cluster.pid("worker-0").unwrap());
+    drop(rig.hold("second"));
+    let error = rig.upgrade("flawed").unwrap_err();
+    assert!(error.contains(COMPLAINT), "{error}");
+    // It also shows that a hold lapses when its upgrade is killed.
+    assert!(matches!(load.finish()[..], [(1, _)]));
+    assert_eq!(rig.cluster.pid("worker-0").unwrap(), worker);
+}
+
+#[test]
+fn workers_that_cannot_read_the_state_write_nothing() {
+    let rig = Rig::start();
+    annotate(&rig);
+    let load = rig.client.load();
+    let upgrade = rig.hold("second");
+    for mut worker in rig.replace_workers("flawed") {
+        assert!(!eventually("it to stop", || worker.0.try_wait().unwrap()).success());
+    }
+    assert!(rig.worker_logs().contains(COMPLAINT));
+    drop(upgrade);
+    let _workers = rig.replace_workers("first");
+    assert!(matches!(load.finish()[..], [(1, _)]));
+}
+
+#[test]
+fn up_goes_back_if_the_new_workers_do_not_start() {
+    let rig = Rig::start();
+    let load = rig.client.load();
+    let mut upgrade = std::process::Command::new(rig.program("second"));
+    rig.cluster.freeze("log-0").unwrap();
+    upgrade.args(["upgrade", "--dir"]).arg(rig.cluster.dir()).stderr(std::process::Stdio::piped());
+    let upgrade = upgrade.spawn().unwrap();
+    let has_started = || fs::read_dir(format!("/proc/{}/task", upgrade.id())).unwrap().nth(1);
+    eventually("its threads", has_started).unwrap();
+    // The command is running, but nothing else can be started from its program.
+    fs::remove_file(rig.program("second")).unwrap();
+    rig.cluster.thaw("log-0").unwrap();
+
+    let error = String::from_utf8(upgrade.wait_with_output().unwrap().stderr).unwrap();
+    assert!(error.contains("gone back to the previous program"), "{error}");
+    assert!(matches!(load.finish()[..], [(1, _)]));
+}
+
+#[test]
+fn calls_that_waited_for_functions_that_have_changed_are_aborted() {
+    let rig = Rig::start();
+    let (mut upgrade, _said) = rig.hold("second");
+    let calls = [
+        ("retired", "unknown_function"),
+        ("hidden", "unknown_function"),
+        ("changed", "unreadable_arguments"),
+    ];
+    for (function, _) in calls {
+        assert_eq!(rig.client.attempt(function, "ada", function, &json!({})), None);
+    }
+    let _workers = rig.replace_workers("second");
+    assert!(upgrade.0.wait().unwrap().success());
+    for (function, code) in calls {
+        let reply = rig.client.call(function, "ada", function, &json!({}));
+        assert!(reply["outcome"] == "aborted" && reply.to_string().contains(code), "{reply}");
+    }
+}
+
+#[test]
+fn a_cluster_that_was_stopped_under_load_starts_with_another_version() {
+    let mut rig = Rig::start();
+    let load = rig.client.load();
+    rig.cluster.stop().unwrap();
+    rig.cluster.set_program(&rig.program("second"));
+    rig.cluster.start_again(OPTIONS).unwrap();
+    assert!(matches!(load.finish()[..], [(1, _), (2, _)]));
+}

@@ -1,0 +1,166 @@
+//! A cluster of the first edition, and clients that count.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Lines};
+use std::path::PathBuf;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use epochwright_local::{Cluster, Process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const OPTIONS: &[&str] = &["--workers", "2", "--partitions", "8", "--no-restart"];
+
+pub(crate) struct Rig {
+    pub cluster: Cluster,
+    pub client: Client,
+    dir: TempDir,
+}
+
+/// A process that ends with the test.
+pub(crate) struct Started(pub Child);
+
+impl Drop for Started {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+impl Rig {
+    pub(crate) fn start() -> Self {
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        for edition in ["first", "second", "flawed"] {
+            fs::hard_link(env!("CARGO_BIN_EXE_editions"), dir.path().join(edition)).unwrap();
+        }
+        let cluster = Cluster::start(&dir.path().join("first"), dir.path(), OPTIONS).unwrap();
+        Self { client: Client(cluster.manifest().gateways[0].clone()), cluster, dir }
+    }
+
+    pub(crate) fn program(&self, edition: &str) -> PathBuf {
+        self.dir.path().join(edition)
+    }
+
+    pub(crate) fn process(&self, name: &str) -> &Process {
+        self.cluster.manifest().process(name).unwrap()
+    }
+
+    /// What it printed, or its error.
+    pub(crate) fn upgrade(&self, edition: &str) -> Result<String, String> {
+        let mut command = Command::new(self.program(edition));
+        let output = command.args(["upgrade", "--dir"]).arg(self.dir.path()).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    }
+
+    /// Begins an upgrade as for separate nodes, and waits until the workers are at rest.
+    pub(crate) fn hold(&self, edition: &str) -> (Started, Lines<BufReader<ChildStdout>>) {
+        let mut command = Command::new(self.program(edition));
+        command.arg("upgrade").stdout(Stdio::piped());
+        for option in ["--log", "--store"] {
+            command.args([option, self.process("worker-0").option(option).unwrap()]);
+        }
+        let mut upgrade = Started(command.spawn().unwrap());
+        let mut said = BufReader::new(upgrade.0.stdout.take().unwrap()).lines();
+        assert!(said.any(|line| line.unwrap().contains("at rest")));
+        (upgrade, said)
+    }
+
+    pub(crate) fn replace_workers(&self, edition: &str) -> [Started; 2] {
+        let names = ["worker-0", "worker-1"];
+        names.iter().for_each(|name| self.cluster.kill(name).unwrap());
+        names.map(|name| {
+            let arguments = &self.process(name).command[1..];
+            Started(Command::new(self.program(edition)).args(arguments).spawn().unwrap())
+        })
+    }
+
+    pub(crate) fn worker_logs(&self) -> String {
+        let log = |name| fs::read_to_string(&self.process(name).log_file).unwrap();
+        log("worker-0") + &log("worker-1")
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Client(String);
+
+impl Client {
+    /// Sends a call once, and returns its reply if that is final.
+    pub(crate) fn attempt(
+        &self,
+        id: &str,
+        key: &str,
+        function: &str,
+        args: &Value,
+    ) -> Option<Value> {
+        let call =
+            json!({"id": id, "entity": "counter", "key": key, "function": function, "args": args});
+        let config = ureq::Agent::config_builder().proxy(None);
+        let http: ureq::Agent = config.timeout_global(Some(Duration::from_secs(1))).build().into();
+        let mut response = http.post(format!("{}/v1/batch", self.0)).send(call.to_string()).ok()?;
+        let reply: Value = response.body_mut().read_to_string().ok()?.parse().ok()?;
+        (reply["outcome"] != "retry").then_some(reply)
+    }
+
+    pub(crate) fn call(&self, id: &str, key: &str, function: &str, args: &Value) -> Value {
+        eventually("a final reply", || self.attempt(id, key, function, args))
+    }
+
+    /// The count, and the edition that raised it.
+    pub(crate) fn add(&self, id: &str, key: &str) -> (u64, u8) {
+        let reply = self.call(id, key, "add", &json!({}));
+        serde_json::from_value(reply["result"].clone()).unwrap_or_else(|_| panic!("{reply}"))
+    }
+
+    /// Starts clients that add to one counter without a break.
+    pub(crate) fn load(&self) -> Load {
+        let stop = Arc::new(AtomicBool::new(false));
+        let run = |n| {
+            let (client, stop) = (self.clone(), Arc::clone(&stop));
+            thread::spawn(move || {
+                let turns = (0..).take_while(|_| !stop.load(Ordering::Relaxed));
+                turns.map(|turn| client.add(&format!("{n}-{turn}"), "busy")).collect()
+            })
+        };
+        let load = Load { client: self.clone(), clients: (0..8).map(run).collect(), stop };
+        let mut probes = (0..).map(|n| self.add(&format!("probe-{n}"), "quiet"));
+        probes.nth(10);
+        load
+    }
+}
+
+pub(crate) struct Load {
+    client: Client,
+    clients: Vec<JoinHandle<Vec<(u64, u8)>>>,
+    stop: Arc<AtomicBool>,
+}
+
+impl Load {
+    /// Checks that every call counted once. Returns the editions in order, each with its calls.
+    pub(crate) fn finish(self) -> Vec<(u8, usize)> {
+        self.stop.store(true, Ordering::Relaxed);
+        let mut results = Vec::from_iter(self.clients.into_iter().flat_map(|c| c.join().unwrap()));
+        results.push(self.client.add("last", "busy"));
+        results.sort_unstable();
+        assert!(
+            results.iter().map(|(count, _)| *count).eq(1..=results.len() as u64),
+            "{results:?}"
+        );
+        results.chunk_by(|a, b| a.1 == b.1).map(|run| (run[0].1, run.len())).collect()
+    }
+}
+
+pub(crate) fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(outcome) = attempt() {
+            return outcome;
+        }
+        assert!(start.elapsed() < PATIENCE, "waited {PATIENCE:?} for {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}

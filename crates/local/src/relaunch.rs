@@ -1,0 +1,89 @@
+//! `up`'s part in an upgrade: to run its nodes from another program, once the workers are at rest.
+//!
+//! All workers change at once, since two versions cannot share an epoch. If one of the new ones stops
+//! before they have run an epoch, all go back. Gateways follow one by one, so that none lets in a
+//! call that only the new workers know. The other nodes run none of the application, and change
+//! when they next start.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::bail;
+use tracing::info;
+
+use crate::readiness::{Check, Status};
+use crate::requests::Request;
+use crate::supervisor::Supervisor;
+use crate::{Interrupt, Program, Role, folder};
+
+const TICK: Duration = Duration::from_millis(10);
+
+/// Has the `up` in `dir` change to this process's own program, and waits until it has.
+pub fn request(dir: &Path) -> anyhow::Result<()> {
+    Request::Upgrade(Program::own()?).make(dir)
+}
+
+pub(crate) struct Relaunch<'a> {
+    pub(crate) supervisor: &'a mut Supervisor,
+    pub(crate) gateways: &'a [String],
+    pub(crate) interrupt: &'a Interrupt,
+    pub(crate) restart: bool,
+}
+
+impl Relaunch<'_> {
+    /// Leaves `program` as the one that the nodes then run.
+    pub(crate) fn run(&mut self, program: &mut Program, next: Program) -> anyhow::Result<()> {
+        info!("changing to {}", next.words().join(" "));
+        let workers = self.supervisor.workers(self.restart);
+        let view = self.status().map_or(0, |status| status.view);
+        self.supervisor.change_program(program, &next);
+        self.supervisor.relaunch(&workers);
+        let mut first_seen = None;
+        let failure = self.await_nodes(&workers, |this| {
+            let status = this.status().filter(|status| status.view > view);
+            status.is_some_and(|now| now.epoch > *first_seen.get_or_insert(now.epoch))
+        })?;
+        if let Some(failure) = failure {
+            self.supervisor.change_program(&next, program);
+            self.supervisor.relaunch(&workers);
+            bail!("the workers have gone back to the previous program, because {failure}");
+        }
+        *program = next;
+
+        for (name, url) in self.supervisor.serving(Role::Gateway).into_iter().zip(self.gateways) {
+            let ready = Check::answers(&name, format!("{url}/readyz"));
+            let gateway = [name];
+            self.supervisor.relaunch(&gateway);
+            if let Some(failure) = self.await_nodes(&gateway, |_| ready.holds())? {
+                bail!("the workers run the new program, but {failure}");
+            }
+        }
+        Ok(())
+    }
+
+    fn status(&self) -> Option<Status> {
+        self.gateways.iter().find_map(|url| Status::of(url))
+    }
+
+    /// Says so if one fails instead. There is no deadline, because the workers may have much to load.
+    fn await_nodes(
+        &mut self,
+        names: &[String],
+        mut are_ready: impl FnMut(&Self) -> bool,
+    ) -> anyhow::Result<Option<String>> {
+        while !are_ready(self) {
+            if let Some(node) = self.supervisor.first_failed(names) {
+                return Ok(Some(format!(
+                    "{} stopped; {}",
+                    node.name,
+                    folder::tail(&node.log_file)
+                )));
+            }
+            if self.interrupt.comes_within(TICK) {
+                bail!("the cluster is stopping");
+            }
+            self.supervisor.tend(true);
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,179 @@
+//! The `upgrade` command, which the new version runs.
+//!
+//! 1. It reads the stored state through, while the old version serves.
+//! 2. It puts a [`Hold`] on every version but its own, and waits for the workers to come to rest.
+//! 3. `up`, or the operator, replaces the workers. Calls wait in the log.
+//! 4. The first cut of the new version ends it.
+//!
+//! No answer depends on any of this. The new workers themselves refuse state that they cannot read
+//! and epochs that another version ran, before they write anything; this sees to it that they need not.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use epochwright_cluster::{ControlLog, ControlRecord, Cut, Hold, version_hash};
+use epochwright_engine::{Application, Partition, vet};
+use epochwright_local::{Manifest, Process, Role, relaunch};
+use epochwright_log::{Log, LogAddress, Stream};
+use epochwright_snapshot::{Snapshots, StoreAddress, TokioSpawner};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+/// For a first checkpoint, and for the workers to come to rest. Calls wait during the second.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// The same when `up` is stopping, which must not hang on a cluster in trouble.
+const PATIENCE_IN_STOPPING: Duration = Duration::from_secs(3);
+/// Each part is read from the newest checkpoint, so that clean-up does not overtake it.
+const PARTITIONS_IN_A_PART: usize = 32;
+const ATTEMPTS: u32 = 5;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The folder that `up` is running in
+    #[arg(long, default_value = "data")]
+    dir: PathBuf,
+    /// For nodes that were started separately: their log. You replace them when told to
+    #[arg(long, requires = "store", conflicts_with = "dir")]
+    log: Option<LogAddress>,
+    /// And their store
+    #[arg(long, requires = "log")]
+    store: Option<StoreAddress>,
+    /// Only check that this version can read the stored state
+    #[arg(long)]
+    check: bool,
+}
+
+pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<()> {
+    let (log, store, dir) = if let (Some(log), Some(store)) = (args.log, args.store) {
+        (log, store, None)
+    } else {
+        let manifest = Manifest::read(&args.dir)?.with_context(|| {
+            format!("no cluster is running in {}; just run `up` there", args.dir.display())
+        })?;
+        let worker = manifest.with_role(Role::Worker).next().context("it has no workers")?;
+        let store = worker.option("--store")?.parse().map_err(anyhow::Error::msg)?;
+        (worker.option("--log")?.parse()?, store, Some(args.dir))
+    };
+    let runtime = Runtime::new()?;
+    let outcome = runtime.block_on(async {
+        let cluster = timeout(PATIENCE, Cluster::watch(&log)).await;
+        let cluster = cluster.context("the log does not answer, or has no checkpoint yet")??;
+        cluster.vet(&store, application).await.context("nothing was changed")?;
+        println!("Version {} can read the stored state.", application.version());
+        if args.check { Ok(()) } else { cluster.hand_over(application.version(), dir).await }
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Brings the cluster of this worker to rest, so that any version can start it again.
+pub(crate) fn settle(worker: &Process) {
+    let settling = async {
+        let cluster = Cluster::watch(&worker.option("--log")?.parse()?).await?;
+        cluster.holding(Hold { successor: None }, cluster.rest()).await;
+        anyhow::Ok(())
+    };
+    let settled = Runtime::new().is_ok_and(|runtime| {
+        let outcome = runtime.block_on(async { timeout(PATIENCE_IN_STOPPING, settling).await });
+        runtime.shutdown_background();
+        matches!(outcome, Ok(Ok(())))
+    });
+    if !settled {
+        tracing::warn!("stopping without a last checkpoint; start this same version next time");
+    }
+}
+
+struct Cluster {
+    log: Arc<dyn Log>,
+    control: watch::Receiver<ControlLog>,
+}
+
+impl Cluster {
+    /// Returns once it has read of a checkpoint.
+    async fn watch(address: &LogAddress) -> anyhow::Result<Self> {
+        let log = epochwright_log::connect(address).await?;
+        let (follower, mut control) = watch::channel(ControlLog::default());
+        tokio::spawn(epochwright_gateway::follow_control(Arc::clone(&log), follower));
+        control.wait_for(|control| control.checkpoint().is_some()).await?;
+        Ok(Self { log, control })
+    }
+
+    async fn vet(&self, store: &StoreAddress, application: &dyn Application) -> anyhow::Result<()> {
+        let store = epochwright_snapshot::open(store)?;
+        let snapshots = Snapshots::new(store, Arc::new(TokioSpawner), Default::default());
+        let newest = || self.control.borrow().checkpoint().cloned().context("the log was replaced");
+        let ids = Vec::from_iter(0..newest()?.view.placement.owners.len() as u32);
+        for part in ids.chunks(PARTITIONS_IN_A_PART) {
+            let mut loaded = snapshots.load::<Partition>(&newest()?, part).await;
+            for _ in 1..ATTEMPTS {
+                if loaded.is_err() {
+                    loaded = snapshots.load(&newest()?, part).await;
+                }
+            }
+            let partitions = loaded.context("the newest checkpoint cannot be read")?;
+            partitions.iter().try_for_each(|partition| vet(application, partition))?;
+        }
+        Ok(())
+    }
+
+    async fn hand_over(&self, version: &str, dir: Option<PathBuf>) -> anyhow::Result<()> {
+        let (ours, began) = (version_hash(version), Instant::now());
+        if self.control.borrow().last_cut().is_some_and(|cut| cut.application == ours) {
+            println!("The workers run it already.");
+            return Ok(());
+        }
+        let replacing = async {
+            if timeout(PATIENCE, self.rest()).await.is_err() {
+                bail!("the workers did not reach a checkpoint, and will carry on; see their logs");
+            }
+            let taken_over = async {
+                self.next_cut(|cut| cut.application == ours).await;
+                println!("It has taken over. Calls waited for {:.2?}.", began.elapsed());
+                Ok(())
+            };
+            if let Some(dir) = dir {
+                let relaunched = async { spawn_blocking(move || relaunch::request(&dir)).await? };
+                return tokio::try_join!(taken_over, relaunched).map(drop);
+            }
+            println!(
+                "The workers are at rest, and calls are waiting. Kill every worker, and then start \
+                 them with this version. To let them carry on instead, end this command."
+            );
+            taken_over.await.inspect(|()| println!("Now replace the gateways, one at a time."))
+        };
+        self.holding(Hold { successor: Some(ours) }, replacing).await
+    }
+
+    async fn holding<T>(&self, hold: Hold, work: impl Future<Output = T>) -> T {
+        tokio::select! {
+            never = self.repeat(hold) => match never {},
+            done = work => done,
+        }
+    }
+
+    async fn repeat(&self, hold: Hold) -> Infallible {
+        loop {
+            // If it fails, the next one makes up for it.
+            drop(self.log.append(Stream::Control, ControlRecord::Hold(hold).encode().into()));
+            sleep(Hold::REPEAT).await;
+        }
+    }
+
+    async fn rest(&self) {
+        self.next_cut(|cut| cut.resting).await;
+    }
+
+    /// An older cut may be left from another hold, which has lapsed.
+    async fn next_cut(&self, is_wanted: impl Fn(&Cut) -> bool) {
+        let mut control = self.control.clone();
+        let known = control.borrow().last_cut().map_or(0, |cut| cut.epoch);
+        let is_next = |cut: &Cut| cut.epoch > known && is_wanted(cut);
+        let found = control.wait_for(|control| control.last_cut().is_some_and(is_next)).await;
+        found.expect("the follower never ends");
+    }
+}

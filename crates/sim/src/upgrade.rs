@@ -1,0 +1,76 @@
+//! An operator who changes the application's version. All versions behave alike, so that one oracle
+//! judges them; what is tested is that a resting cut keeps its promise, and that a botched upgrade
+//! can be taken back.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use epochwright_cluster::{ControlRecord, Hold, version_hash};
+use epochwright_engine::Epoch;
+
+use crate::log::Stream;
+use crate::nemesis::resize;
+use crate::network::Node;
+use crate::world::World;
+
+#[derive(Default)]
+pub(crate) struct Releases {
+    running: Cell<u32>,
+    newest: Cell<u32>,
+    /// The last cut that the operator saw resting. No version may stumble over any up to it.
+    rested: Cell<Epoch>,
+}
+
+impl Releases {
+    pub(crate) fn running(&self) -> String {
+        self.running.get().to_string()
+    }
+}
+
+fn hash(release: u32) -> u64 {
+    version_hash(&release.to_string())
+}
+
+pub(crate) async fn upgrade(world: &Rc<World>) {
+    let releases = &world.releases;
+    releases.newest.update(|newest| newest + 1);
+    let next = releases.newest.get();
+    let hold = ControlRecord::Hold(Hold { successor: Some(hash(next)) }).encode();
+    let resting = || world.log.borrow().control.last_cut().filter(|c| c.resting).map(|c| c.epoch);
+
+    let dies = world.scheduler.now() + world.millis(0..if world.one_in(3) { 200 } else { 4000 });
+    let rested = loop {
+        drop(world.append(Node::Coordinator(0), Stream::Control, hold.clone().into()));
+        world.linger(0..200).await;
+        match resting() {
+            Some(epoch) => break epoch,
+            None if world.scheduler.now() > dies => return world.count("upgrades given up"),
+            None => {}
+        }
+    };
+    releases.rested.set(rested);
+    if world.one_in(2) {
+        // Often for so long that the hold lapses.
+        world.linger(1900..3000).await;
+    }
+    world.count("upgrades");
+    switch(world, next);
+}
+
+/// Does as a worker advises that cannot replay `epoch`.
+pub(crate) fn go_back(world: &Rc<World>, epoch: Epoch) {
+    if epoch <= world.releases.rested.get() {
+        return world.fail(format!("epoch {epoch} must be replayed, though the view came to rest"));
+    }
+    world.count("upgrades taken back");
+    let ran = world.log.borrow().control.last_cut().map(|cut| cut.application);
+    let previous = (0..=world.releases.newest.get()).find(|&release| Some(hash(release)) == ran);
+    switch(world, previous.expect("some release made the last cut"));
+}
+
+fn switch(world: &Rc<World>, release: u32) {
+    let size = world.size.get();
+    resize(world, 0);
+    world.releases.running.set(release);
+    resize(world, size);
+}
