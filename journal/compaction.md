@@ -13,6 +13,9 @@ profiles, with 70 balances and two profiles rewritten at each checkpoint:
 | 4,000 | 8,027 | 671 ms | not run | 17 | 137 ms | 138 ms | 0.99 |
 | 5,000 | 10,032 | 650 ms | not run | 21 | 80 ms | 81 ms | 0.98 |
 
+A later run is drawn in [docs/restore.svg](../docs/restore.svg). From a folder, its ten samples up to
+5,010 checkpoints were 0.65 to 1.20 times fresh; on Ceph, three up to 3,003 were 0.83 to 1.23.
+
 "Fresh" is the same state written as one checkpoint (5 GETs; 13 to 23 ms from a folder). The aims
 are a restore within 1.25 times that, a store of about twice the live data, and few bytes rewritten.
 
@@ -67,11 +70,12 @@ the most runs that a stack can have. Sweeping every 16 checkpoints cut the write
 
 - For one partition the ratio does not grow with the checkpoints, but the noise is wider than the
   margin to 1.25, so that figure needs a quiet machine. A test holds the bytes read under 1.25 times.
-- **Many small partitions miss it.** They take 170 to 290 GETs where a fresh copy takes 39. With
-  compaction off it was 890 ms, or 10 times fresh, after only 242 checkpoints.
+- **Many small partitions missed it.** They took 170 to 290 GETs where a fresh copy took 39. With
+  compaction off it was 890 ms, or 10 times fresh, after only 242 checkpoints. The cure was in
+  placement: see [loading.md](loading.md#neighbours).
 - Rewritten profiles cost 8 writes each. That is the price of allowing only 15% of garbage.
 - The peak of 2.2 comes just after a full merge, while the older checkpoint still names its inputs.
-- What compaction does to the latency of calls is not measured here.
+- What compaction does to the latency of calls is not measured here; `cargo xtask large latency` does that.
 
 ## Clean-up
 
@@ -84,6 +88,9 @@ jobs one by one: a single mark would let one long merge hold back the garbage of
 A property test runs all of this against plain maps. Views change at any moment, evicted workers go
 on storing, merging and cleaning, and PUTs and DELETEs are lost, unanswered or late. It caught each
 of seven planted bugs, four of them in the rule above.
+
+The simulator aims half of its crashes at a worker's compactions, clean-ups and fills. In 2,048 seeds,
+1,204 came in the middle of a compaction, and 370 in the middle of a clean-up.
 
 One real fault came from a test that deleted 900 profiles and then went quiet. The sweep waited for
 eight checkpoints with writes, which never came, so the profiles stayed in the store. Now a sweep
