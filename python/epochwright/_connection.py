@@ -24,9 +24,15 @@ _Open = dict[int, tuple[Future[Any], Callable[[str], Any]]]
 
 
 class Connection:
-    def __init__(self, gateways: str | Sequence[str], token: str | None, timeout: float) -> None:
+    def __init__(
+        self,
+        gateways: str | Sequence[str],
+        token: str | None,
+        ca: str | os.PathLike[str] | None,
+        timeout: float,
+    ) -> None:
         urls = gateways.split(",") if isinstance(gateways, str) else list(gateways)
-        self.native = _native.Connection(urls, token, timedelta(seconds=timeout))
+        self.native = _native.Connection(urls, token, ca and os.fspath(ca), timedelta(seconds=timeout))
         self._process = os.getpid()
         self._tickets = itertools.count()
         self._open: _Open = {}

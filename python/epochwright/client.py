@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from os import PathLike
 from typing import Any, Literal, Self, TypeVar, overload
 
 import msgspec
@@ -62,6 +63,7 @@ class Client:
     """A blocking client. Threads may share one, and their calls then share batches.
 
     It tries a call for `timeout` seconds, before it raises `OutcomeUnknown`.
+    For https it trusts the certificates in the file `ca`, or else the system's.
     """
 
     def __init__(
@@ -69,9 +71,10 @@ class Client:
         gateways: str | Sequence[str] = _LOCAL_GATEWAY,
         *,
         token: str | None = None,
+        ca: str | PathLike[str] | None = None,
         timeout: float = 30,
     ) -> None:
-        self._connection = Connection(gateways, token, timeout)
+        self._connection = Connection(gateways, token, ca, timeout)
 
     @overload
     def entity(self, entity: type[E], key: str, *, id: str | None = None) -> E: ...
@@ -115,9 +118,10 @@ class AsyncClient:
         gateways: str | Sequence[str] = _LOCAL_GATEWAY,
         *,
         token: str | None = None,
+        ca: str | PathLike[str] | None = None,
         timeout: float = 30,
     ) -> None:
-        self._connection = Connection(gateways, token, timeout)
+        self._connection = Connection(gateways, token, ca, timeout)
         # Waiting here keeps the connection from ever blocking the event loop.
         self._room = asyncio.Semaphore(OPEN_QUESTIONS)
 

@@ -3,6 +3,7 @@
 //! Its thread never enters the interpreter. Answers wait in a queue, which one Python thread
 //! empties, many at a time. The Python side bounds how many questions are open.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use epochwright::client::{Call, Client, Error, Options};
@@ -30,11 +31,16 @@ pub(crate) struct Connection {
 #[pymethods]
 impl Connection {
     #[new]
-    fn new(gateways: Vec<String>, token: Option<String>, timeout: Duration) -> PyResult<Self> {
+    fn new(
+        gateways: Vec<String>,
+        token: Option<String>,
+        ca: Option<PathBuf>,
+        timeout: Duration,
+    ) -> PyResult<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let client = {
             let _inside = runtime.enter();
-            Client::with_options(gateways, Options { token, timeout }).map_err(misuse)?
+            Client::with_options(gateways, Options { token, ca, timeout }).map_err(misuse)?
         };
         let (sender, answers) = mpsc::unbounded_channel();
         Ok(Self { runtime, client, sender: Mutex::new(Some(sender)), answers: answers.into() })

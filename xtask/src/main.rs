@@ -9,6 +9,7 @@ mod mutants;
 mod python;
 mod rescale;
 mod tutorial;
+mod tls;
 
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -33,6 +34,8 @@ enum Task {
     Compare(compare::Comparison),
     /// Measure what large state costs, in parts of a few minutes
     Large(large::Large),
+    /// Measure the processor time that TLS and tokens add to a call
+    Tls(tls::Tls),
     /// Draw an SVG from the JSON that `bench` prints
     Chart(chart::Chart),
     /// Install the Python package into .venv, and run only its checks
@@ -62,6 +65,7 @@ fn main() -> anyhow::Result<()> {
         Task::Compare(comparison) => comparison.run(),
         Task::Rescale(rescale) => rescale.run(),
         Task::Large(large) => large.run(),
+        Task::Tls(tls) => tls.run(),
         Task::Chart(chart) => chart.draw(),
     }
 }

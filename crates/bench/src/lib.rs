@@ -25,6 +25,7 @@ mod review;
 mod run;
 mod schedule;
 mod search;
+mod target;
 mod watcher;
 mod wire;
 mod workload;

@@ -18,9 +18,12 @@ pub struct Options {
     /// Take the gateways from the cluster.json in this folder
     #[arg(long, conflicts_with = "gateways")]
     pub dir: Option<PathBuf>,
-    /// The bearer token, if the cluster wants one
-    #[arg(long, env = "EPOCHWRIGHT_TOKEN", hide_env_values = true)]
-    pub token: Option<String>,
+    /// A file with the bearer token, if the cluster wants one [default: $EPOCHWRIGHT_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+    /// The certificate to trust for https [default: that of --dir]
+    #[arg(long, env = "EPOCHWRIGHT_CA", value_name = "FILE")]
+    pub ca: Option<PathBuf>,
 
     /// Calls a second, over all parts. Any count may end in k or M
     #[arg(long, default_value = "10k", value_parser = count::<u64>)]
@@ -163,29 +166,6 @@ impl Options {
             "give every part the same --run and --seed, and a --history file of its own"
         );
         Ok(())
-    }
-
-    pub(crate) fn gateway_urls(&self) -> anyhow::Result<Vec<String>> {
-        #[derive(Deserialize)]
-        struct Cluster {
-            gateways: Vec<String>,
-        }
-        let urls = match &self.dir {
-            None => self.gateways.clone(),
-            Some(dir) => {
-                let path = dir.join("cluster.json");
-                let json = std::fs::read(&path).with_context(|| {
-                    format!("cannot read {}; `up` writes it once it is ready", path.display())
-                })?;
-                serde_json::from_slice::<Cluster>(&json)?.gateways
-            }
-        };
-        ensure!(!urls.is_empty(), "name the cluster with --dir or --gateways");
-        for url in &urls {
-            let valid = url.starts_with("http://") && url.parse::<hyper::Uri>().is_ok();
-            ensure!(valid, "`{url}` is not a gateway's address, such as http://127.0.0.1:7400");
-        }
-        Ok(urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect())
     }
 }
 

@@ -19,6 +19,7 @@ use crate::progress::{Phase, Progress};
 use crate::report::Report;
 use crate::review::review;
 use crate::schedule::Schedule;
+use crate::target::Target;
 use crate::watcher::Watcher;
 use crate::wire::Wire;
 use crate::workload::{Footprint, Script, Workload};
@@ -43,7 +44,7 @@ pub fn run(
     let history_file = history_file.transpose()?;
     let sender = Arc::new(Sender {
         options: options.clone(),
-        gateways: options.gateway_urls()?,
+        target: Target::of(options)?,
         wire: Wire::new(&run),
         clock: Clock::start(),
         tally: Tally::default(),

@@ -123,7 +123,7 @@ impl Fault {
     }
 
     pub(crate) fn needs_network(&self) -> bool {
-        let nobody = Manifest { gateways: Vec::new(), processes: Vec::new() };
+        let nobody = Manifest::default();
         (self.harms)(&Cast { manifest: &nobody, turn: 0 }).iter().any(Harm::needs_network)
     }
 }

@@ -57,7 +57,8 @@ impl Network {
         }
         delay::start(MTU)?;
         ip(&format!("link set lo up\nroute add default dev {} table {DETOUR}", delay::LINK))?;
-        let mut options = Vec::new();
+        // The namespaces are beyond loopback, but nothing outside them can connect.
+        let mut options = vec!["--insecure".to_owned()];
         for node in &self.nodes {
             let (namespace, link, address) = (namespace(node), self.link(node), self.address(node));
             ip(&format!(

@@ -1,12 +1,13 @@
 //! Which gateway to try next, and when.
 
 use std::error::Error as _;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
-use reqwest::{Method, Response, StatusCode, Url};
+use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, Problem};
@@ -38,6 +39,7 @@ impl Gateways {
     pub(crate) fn new(
         urls: impl IntoIterator<Item: AsRef<str>>,
         token: Option<String>,
+        ca: Option<&Path>,
     ) -> Result<Self, Error> {
         let all = urls.into_iter().map(|url| Gateway::new(url.as_ref()));
         let all = all.collect::<Result<Vec<_>, _>>()?;
@@ -52,7 +54,9 @@ impl Gateways {
             headers.insert(AUTHORIZATION, value);
         }
         let mut http = reqwest::Client::builder().default_headers(headers).no_proxy();
-        if all.iter().all(|gateway| gateway.url.scheme() == "http") {
+        if let Some(file) = ca {
+            http = http.tls_certs_only(certificates(file)?);
+        } else if all.iter().all(|gateway| gateway.url.scheme() == "http") {
             // The system's certificates take time to load, and a small container has none.
             http = http.tls_certs_only([]);
         }
@@ -173,6 +177,14 @@ impl Attempt<'_> {
         let origin = self.gateway.url.origin().ascii_serialization();
         *self.gateways.last_trouble.lock() = format!("{origin}: {cause}");
     }
+}
+
+fn certificates(file: &Path) -> Result<Vec<Certificate>, Error> {
+    let unusable =
+        |reason: String| Error::Usage(format!("cannot trust {}: {reason}", file.display()));
+    let pem = std::fs::read(file).map_err(|error| unusable(error.to_string()))?;
+    let all = Certificate::from_pem_bundle(&pem).ok().filter(|all| !all.is_empty());
+    all.ok_or_else(|| unusable("it holds no PEM certificates".into()))
 }
 
 fn root_cause(error: &reqwest::Error) -> String {

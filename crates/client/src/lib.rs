@@ -19,6 +19,7 @@ mod call;
 mod gateways;
 mod reply;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,13 +44,15 @@ const QUEUED_CALLS: usize = 10_000;
 pub struct Options {
     /// The cluster's bearer token, if it has one.
     pub token: Option<String>,
+    /// A PEM file with the certificates to trust for `https`, in place of the system's.
+    pub ca: Option<PathBuf>,
     /// How long to keep trying before giving up with [`Error::Unknown`].
     pub timeout: Duration,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { token: None, timeout: Duration::from_secs(30) }
+        Self { token: None, ca: None, timeout: Duration::from_secs(30) }
     }
 }
 
@@ -69,9 +72,9 @@ impl Client {
 
     pub fn with_options(
         gateways: impl IntoIterator<Item: AsRef<str>>,
-        Options { token, timeout }: Options,
+        Options { token, ca, timeout }: Options,
     ) -> Result<Self, Error> {
-        let gateways = Arc::new(Gateways::new(gateways, token)?);
+        let gateways = Arc::new(Gateways::new(gateways, token, ca.as_deref())?);
         let (queue, queued) = mpsc::channel(QUEUED_CALLS);
         tokio::spawn(batch::dispatch(queued, gateways.clone()));
         Ok(Self { gateways, queue, timeout })

@@ -44,6 +44,7 @@ mod validate;
 use std::sync::Arc;
 
 use epochwright_engine::{Application, GatewayId};
+use epochwright_link::Links;
 use epochwright_log::Log;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
@@ -51,7 +52,7 @@ use tokio::task::JoinSet;
 
 pub use command::Args;
 pub use control::follow_control;
-pub use http::Token;
+pub use http::{Access, serve_metrics};
 pub use openapi::openapi;
 
 use crate::admission::Admission;
@@ -64,7 +65,8 @@ pub async fn serve(
     listener: TcpListener,
     application: Arc<dyn Application>,
     log: impl Future<Output = Arc<dyn Log>>,
-    token: Option<Token>,
+    access: Access,
+    workers: Links,
 ) {
     let gateway = GatewayId(rand::random());
     let admission = Arc::new(Admission::new());
@@ -74,11 +76,11 @@ pub async fn serve(
     let front = http::Front {
         catalog: validate::Catalog::new(application.clone()),
         openapi: openapi(&*application).into(),
-        token,
+        access,
         admission: admission.clone(),
         metrics: metrics.clone(),
         control: control.clone(),
-        console: Default::default(),
+        console: console::Console::new(workers.clone()),
         submit,
     };
 
@@ -91,7 +93,7 @@ pub async fn serve(
     let now = std::time::Instant::now();
     let ledger = Ledger::new(gateway, application, log.shards(), admission, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
-    tasks.spawn(links::maintain(gateway, view, report));
+    tasks.spawn(links::maintain(workers, gateway, view, report));
     tasks.spawn(Dispatcher { ledger, log, submissions, links, control, metrics }.run());
 
     // None of them ends by itself, and a gateway that lacks one must not look healthy.

@@ -9,8 +9,8 @@ use std::io;
 use bytes::Bytes;
 use epochwright_cluster::{Greeting, Member};
 use epochwright_engine::GatewayId;
+use epochwright_link::{Link, Links};
 use futures::{SinkExt, TryStreamExt};
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -29,6 +29,7 @@ pub(crate) enum LinkEvent {
 }
 
 pub(crate) async fn maintain(
+    workers: Links,
     gateway: GatewayId,
     mut view: watch::Receiver<Vec<Member>>,
     events: mpsc::Sender<LinkEvent>,
@@ -41,18 +42,19 @@ pub(crate) async fn maintain(
         departed.for_each(|(_, link)| link.abort());
         while tasks.try_join_next().is_some() {}
         for member in members {
-            let link = |member: &Member| tasks.spawn(keep(gateway, member.clone(), events.clone()));
+            let link = |member: &Member| {
+                tasks.spawn(keep(workers.clone(), gateway, member.clone(), events.clone()))
+            };
             links.entry(member).or_insert_with_key(link);
         }
         let _ = events.send(LinkEvent::Changed).await;
     }
 }
 
-async fn keep(gateway: GatewayId, member: Member, events: mpsc::Sender<LinkEvent>) {
+async fn keep(workers: Links, gateway: GatewayId, member: Member, events: mpsc::Sender<LinkEvent>) {
+    let greeting = Greeting::Gateway(gateway);
     loop {
-        match timeout(limits::SILENT_WORKER, dial(&Greeting::Gateway(gateway), &member.address))
-            .await
-        {
+        match timeout(limits::SILENT_WORKER, dial(&workers, &greeting, &member.address)).await {
             Ok(Ok(link)) => {
                 let _ = events.send(LinkEvent::Changed).await;
                 let reason = relay(link, &events).await;
@@ -64,11 +66,14 @@ async fn keep(gateway: GatewayId, member: Member, events: mpsc::Sender<LinkEvent
     }
 }
 
-type Link = Framed<TcpStream, LengthDelimitedCodec>;
+type Frames = Framed<Link, LengthDelimitedCodec>;
 
-pub(crate) async fn dial(greeting: &Greeting, address: &str) -> io::Result<Link> {
-    let socket = TcpStream::connect(address).await?;
-    socket.set_nodelay(true)?;
+pub(crate) async fn dial(
+    workers: &Links,
+    greeting: &Greeting,
+    address: &str,
+) -> io::Result<Frames> {
+    let socket = workers.dial(address).await?;
     let codec = LengthDelimitedCodec::builder().max_frame_length(FRAME_BYTES).new_codec();
     let mut link = Framed::with_capacity(socket, codec, READ_BUFFER_BYTES);
     link.send(Bytes::from(greeting.encode())).await?;
@@ -76,7 +81,7 @@ pub(crate) async fn dial(greeting: &Greeting, address: &str) -> io::Result<Link>
 }
 
 /// Passes frames on until the link fails, and says how it did.
-async fn relay(mut link: Link, events: &mpsc::Sender<LinkEvent>) -> io::Error {
+async fn relay(mut link: Frames, events: &mpsc::Sender<LinkEvent>) -> io::Error {
     loop {
         let received = link.read_buffer().len();
         match timeout(limits::SILENT_WORKER, link.try_next()).await {

@@ -62,6 +62,21 @@ impl Refusal {
         "unauthorized",
         "send this cluster's token in the header `Authorization: Bearer <token>`",
     );
+    pub(crate) const NOT_AN_ADMINISTRATOR: Self = Self::fixed(
+        StatusCode::FORBIDDEN,
+        "forbidden",
+        "this token is for calls only; send the administration token",
+    );
+    pub(crate) const OTHER_SITE: Self = Self::fixed(
+        StatusCode::FORBIDDEN,
+        "forbidden",
+        "a page from another site may not use this cluster; call it from that site's server",
+    );
+    pub(crate) const OTHER_HOST: Self = Self::fixed(
+        StatusCode::FORBIDDEN,
+        "forbidden",
+        "without a token, this cluster answers only to `localhost` and to IP addresses",
+    );
     pub(crate) const BODY_INCOMPLETE: Self = Self::fixed(
         StatusCode::SERVICE_UNAVAILABLE,
         "unavailable",

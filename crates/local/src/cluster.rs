@@ -57,7 +57,7 @@ impl Cluster {
                 .collect(),
             ports: Lease::acquire()?,
             up: None,
-            manifest: Manifest { gateways: Vec::new(), processes: Vec::new() },
+            manifest: Manifest::default(),
             revived: Vec::new(),
         };
         cluster.start_again(options)?;

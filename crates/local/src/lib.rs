@@ -29,6 +29,7 @@ pub mod relaunch;
 mod replicas;
 mod requests;
 pub mod scale;
+mod security;
 mod size;
 mod supervisor;
 pub mod tools;

@@ -14,10 +14,13 @@ use crate::interrupt;
 const FILE_NAME: &str = "cluster.json";
 
 /// The gateways and processes of a cluster on one machine.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     /// Base URLs, such as `http://127.0.0.1:7400`.
     pub gateways: Vec<String>,
+    /// The certificate to trust, if the gateways speak TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca: Option<PathBuf>,
     pub processes: Vec<Process>,
 }
 

@@ -1,9 +1,11 @@
 //! Asking a starting cluster whether it is ready.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rdkafka::config::{ClientConfig, RDKafkaLogLevel};
 use rdkafka::producer::{BaseProducer, Producer};
+use reqwest::blocking::RequestBuilder;
 use serde::Deserialize;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,11 +32,31 @@ pub(crate) struct Owner {
     name: String,
 }
 
-impl Status {
-    pub(crate) fn of(gateway: &str) -> Option<Self> {
-        serde_json::from_str(&get(&format!("{gateway}/v1/status"))?).ok()
+/// Asks gateways, with whatever they want to see.
+#[derive(Clone)]
+pub(crate) struct Inquirer {
+    http: reqwest::blocking::Client,
+    token: Option<String>,
+}
+
+impl Inquirer {
+    pub(crate) fn new(ca: Option<&Path>, token: Option<&str>) -> anyhow::Result<Self> {
+        let http = reqwest::blocking::Client::builder().no_proxy().timeout(TIMEOUT);
+        let http = http.tls_backend_preconfigured(epochwright_link::trusting(ca)?);
+        Ok(Self { http: http.build()?, token: token.map(str::to_owned) })
     }
 
+    pub(crate) fn status(&self, gateway: &str) -> Option<Status> {
+        serde_json::from_str(&self.get(&format!("{gateway}/v1/status"))?).ok()
+    }
+
+    fn get(&self, url: &str) -> Option<String> {
+        let request = self.token.iter().fold(self.http.get(url), RequestBuilder::bearer_auth);
+        request.send().ok()?.error_for_status().ok()?.text().ok()
+    }
+}
+
+impl Status {
     pub(crate) fn has_worker(&self, name: &str) -> bool {
         self.workers.iter().any(|worker| worker.name == name)
     }
@@ -47,14 +69,22 @@ impl Check {
 
     /// A GET of `url` succeeds.
     pub(crate) fn answers(node: &str, url: String) -> Self {
-        Self::new(format!("{node} to be ready"), move || get(&url).is_some())
+        Self::new(format!("{node} to be ready"), move || {
+            http_client(TIMEOUT).get(&url).call().is_ok()
+        })
+    }
+
+    /// Calls to the gateway at `url` can commit.
+    pub(crate) fn ready(inquirer: &Inquirer, node: &str, url: &str) -> Self {
+        let (inquirer, url) = (inquirer.clone(), format!("{url}/readyz"));
+        Self::new(format!("{node} to be ready"), move || inquirer.get(&url).is_some())
     }
 
     /// The gateway at `url` sees `count` workers owning partitions.
-    pub(crate) fn workers(url: &str, count: usize) -> Self {
-        let url = url.to_owned();
+    pub(crate) fn workers(inquirer: &Inquirer, url: &str, count: usize) -> Self {
+        let (inquirer, url) = (inquirer.clone(), url.to_owned());
         Self::new(format!("{count} workers to own partitions"), move || {
-            Status::of(&url).is_some_and(|status| status.workers.len() == count)
+            inquirer.status(&url).is_some_and(|status| status.workers.len() == count)
         })
     }
 
@@ -80,10 +110,6 @@ impl Check {
 /// An HTTP client for nodes on this machine, which no proxy could reach.
 pub(crate) fn http_client(timeout: Duration) -> ureq::Agent {
     ureq::Agent::config_builder().proxy(None).timeout_global(Some(timeout)).build().into()
-}
-
-fn get(url: &str) -> Option<String> {
-    http_client(TIMEOUT).get(url).call().ok()?.body_mut().read_to_string().ok()
 }
 
 /// Polls `condition` until it holds or `patience` runs out, and says whether it held.

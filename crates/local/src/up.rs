@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use clap::value_parser;
+use epochwright_link::{SecurityArgs, TokenArgs};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tracing::{info, warn};
 
@@ -51,6 +52,10 @@ pub struct UpArgs {
     pub(crate) no_restart: bool,
     #[command(flatten)]
     pub(crate) tools: Tools,
+    #[command(flatten)]
+    pub(crate) security: SecurityArgs,
+    #[command(flatten)]
+    pub(crate) tokens: TokenArgs,
     /// Give a node its own address and network namespace, so that a test can cut its links
     #[arg(long = "host", value_name = "NODE=IP[@NAMESPACE]", hide = true)]
     pub(crate) hosts: Vec<Host>,
@@ -75,7 +80,8 @@ pub fn run(args: &UpArgs, settle: impl FnOnce(&Process)) -> anyhow::Result<()> {
         supervisor.start(process)?;
     }
     if await_ready(&mut supervisor, plan.checks, &interrupt)? {
-        let manifest = Manifest { gateways: plan.gateways, processes: supervisor.processes() };
+        let manifest =
+            Manifest { gateways: plan.gateways, ca: plan.ca, processes: supervisor.processes() };
         manifest.publish(dir)?;
         // Nobody may be reading, and that is no reason to stop a cluster.
         let _ = writeln!(

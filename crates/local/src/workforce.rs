@@ -95,7 +95,7 @@ impl<'a> Workforce<'a> {
         let is_due = self.last_reading.elapsed() >= READING_GAP;
         let autoscaler = self.autoscaler.as_mut().filter(|_| is_due)?;
         self.last_reading = Instant::now();
-        let status = self.gateways.iter().find_map(|url| Status::of(url))?;
+        let status = self.gateways.iter().find_map(|url| self.recruiter.inquirer().status(url))?;
         let workers = supervisor.workers(self.restart).len().max(1) as u16;
         autoscaler.read(self.origin.elapsed(), workers, status.busy_workers)
     }
@@ -130,7 +130,9 @@ impl<'a> Workforce<'a> {
             return false;
         }
         let expected = supervisor.workers(self.restart);
-        let statuses = Vec::from_iter(self.gateways.iter().filter_map(|url| Status::of(url)));
+        let statuses = Vec::from_iter(
+            self.gateways.iter().filter_map(|url| self.recruiter.inquirer().status(url)),
+        );
         let is_right = |status: &Status| {
             let owners = expected.iter().filter(|name| status.has_worker(name)).count();
             owners == expected.len().min(status.partitions) && owners == status.workers.len()

@@ -26,9 +26,14 @@ impl Client {
         let field = |name| address.split(name).nth(1)?.split([',', '&', '?']).next();
         let field = |name| field(name).with_context(|| format!("no {name} in {address}"));
         let (endpoint, bucket) = (field("endpoint=")?.parse()?, field("s3://")?.to_owned());
+        let keys = std::fs::read_to_string(field("credentials=")?)?;
+        let key = |name| keys.lines().find_map(|line| line.strip_prefix(name)).context("no key");
         Ok(Self {
             bucket: Bucket::new(endpoint, UrlStyle::Path, bucket, "us-east-1")?,
-            credentials: Credentials::new(field("access_key=")?, field("secret_key=")?),
+            credentials: Credentials::new(
+                key("aws_access_key_id = ")?,
+                key("aws_secret_access_key = ")?,
+            ),
             http: ureq::Agent::config_builder()
                 .proxy(None)
                 .timeout_global(Some(PATIENCE))

@@ -1,23 +1,31 @@
 //! Where a log is, and how to reach it.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use epochwright_link::Links;
 
 use crate::{Log, embedded, kafka};
 
 const DEFAULT_PREFIX: &str = "epochwright";
 
-/// `embedded://HOST:PORT`, or `kafka://HOST:PORT,HOST:PORT[/TOPIC-PREFIX]`.
+/// `embedded://HOST:PORT`, or `kafka://HOST:PORT,HOST:PORT[/TOPIC-PREFIX][?security=FILE]`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LogAddress {
     Embedded(String),
-    Kafka { brokers: Vec<String>, prefix: String },
+    Kafka {
+        brokers: Vec<String>,
+        prefix: String,
+        /// A file with librdkafka's settings for TLS and SASL.
+        security: Option<PathBuf>,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("write embedded://HOST:PORT, or kafka://HOST:PORT,HOST:PORT,HOST:PORT[/TOPIC-PREFIX]")]
+#[error("write embedded://HOST:PORT, or kafka://HOST:PORT,...[/TOPIC-PREFIX][?security=FILE]")]
 pub struct AddressError;
 
 impl FromStr for LogAddress {
@@ -27,13 +35,17 @@ impl FromStr for LogAddress {
         match text.split_once("://") {
             Some(("embedded", server)) => Ok(LogAddress::Embedded(host_and_port(server)?)),
             Some(("kafka", rest)) => {
+                let (rest, security) = match rest.split_once("?security=") {
+                    Some((rest, file)) => (rest, Some(file.into())),
+                    None => (rest, None),
+                };
                 let (brokers, prefix) = rest.split_once('/').unwrap_or((rest, DEFAULT_PREFIX));
                 let legal = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);
                 if prefix.is_empty() || !prefix.chars().all(legal) {
                     return Err(AddressError);
                 }
                 let brokers = brokers.split(',').map(host_and_port).collect::<Result<_, _>>()?;
-                Ok(LogAddress::Kafka { brokers, prefix: prefix.to_owned() })
+                Ok(LogAddress::Kafka { brokers, prefix: prefix.to_owned(), security })
             }
             _ => Err(AddressError),
         }
@@ -50,11 +62,12 @@ impl fmt::Display for LogAddress {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             LogAddress::Embedded(server) => write!(f, "embedded://{server}"),
-            LogAddress::Kafka { brokers, prefix } if prefix == DEFAULT_PREFIX => {
-                write!(f, "kafka://{}", brokers.join(","))
-            }
-            LogAddress::Kafka { brokers, prefix } => {
-                write!(f, "kafka://{}/{prefix}", brokers.join(","))
+            LogAddress::Kafka { brokers, prefix, security } => {
+                write!(f, "kafka://{}", brokers.join(","))?;
+                if prefix != DEFAULT_PREFIX {
+                    write!(f, "/{prefix}")?;
+                }
+                security.iter().try_for_each(|file| write!(f, "?security={}", file.display()))
             }
         }
     }
@@ -75,11 +88,21 @@ pub(crate) enum Setback {
 ///
 /// The log's background tasks run on the caller's runtime.
 pub async fn connect(address: &LogAddress) -> Result<Arc<dyn Log>, ConnectError> {
+    connect_over(&Links::default(), address).await
+}
+
+/// Like [`connect`], for an embedded log that may want to see a node's credentials.
+pub async fn connect_over(
+    links: &Links,
+    address: &LogAddress,
+) -> Result<Arc<dyn Log>, ConnectError> {
     let mut reported = Instant::now();
     loop {
         let attempt = match address {
-            LogAddress::Embedded(server) => embedded::connect(server).await,
-            LogAddress::Kafka { brokers, prefix } => kafka::connect(brokers, prefix).await,
+            LogAddress::Embedded(server) => embedded::connect(links, server).await,
+            LogAddress::Kafka { brokers, prefix, security } => {
+                kafka::connect(brokers, prefix, security.as_deref()).await
+            }
         };
         match attempt {
             Ok(log) => return Ok(log),
@@ -100,7 +123,12 @@ mod tests {
 
     #[test]
     fn addresses_print_as_they_were_written() {
-        for text in ["embedded://[::1]:7", "kafka://a:1,b:2", "kafka://a:1/sale.eu"] {
+        for text in [
+            "embedded://[::1]:7",
+            "kafka://a:1,b:2",
+            "kafka://a:1/sale.eu",
+            "kafka://a:1?security=/a/b",
+        ] {
             assert_eq!(text.parse::<LogAddress>().unwrap().to_string(), text);
         }
     }

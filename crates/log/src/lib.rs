@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
-pub use address::{AddressError, ConnectError, LogAddress, connect};
+pub use address::{AddressError, ConnectError, LogAddress, connect, connect_over};
 
 /// The place of a record in its stream. Offsets start at 0 and have no gaps.
 pub type Offset = u64;

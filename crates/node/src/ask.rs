@@ -40,13 +40,19 @@ pub(crate) enum Question {
 
 #[derive(clap::Args)]
 pub(crate) struct Cluster {
-    /// The gateways' URLs. A token, if they need one, is taken from $EPOCHWRIGHT_TOKEN
+    /// The gateways' URLs
     #[arg(long, env = "EPOCHWRIGHT_GATEWAYS", value_name = "URL,...", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:7400")]
     gateways: Vec<String>,
     /// Use the gateways of the cluster that `up` runs in this folder
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// A file with the bearer token, if the cluster wants one [default: $EPOCHWRIGHT_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The certificate to trust for https [default: that of --dir, or the system's]
+    #[arg(long, env = "EPOCHWRIGHT_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
     /// How long to keep trying
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -84,15 +90,16 @@ impl Question {
 
 impl Cluster {
     fn client(&self) -> anyhow::Result<Client> {
-        let gateways = match &self.dir {
-            None => self.gateways.clone(),
+        let (gateways, ca) = match &self.dir {
+            None => (self.gateways.clone(), self.ca.clone()),
             Some(dir) => {
                 let missing = || format!("no cluster is running in {}; see `up`", dir.display());
-                Manifest::read(dir)?.with_context(missing)?.gateways
+                let manifest = Manifest::read(dir)?.with_context(missing)?;
+                (manifest.gateways, self.ca.clone().or(manifest.ca))
             }
         };
-        let token = std::env::var("EPOCHWRIGHT_TOKEN").ok();
-        Ok(Client::with_options(gateways, Options { token, timeout: self.timeout })?)
+        let token = epochwright_link::client_token(self.token_file.as_deref())?;
+        Ok(Client::with_options(gateways, Options { token, ca, timeout: self.timeout })?)
     }
 }
 

@@ -33,6 +33,8 @@ enum Command {
     Scale(epochwright_local::scale::ScaleArgs),
     /// Have this version of the application take over a running cluster
     Upgrade(crate::upgrade::Args),
+    /// Make a cluster's certificates and tokens
+    Credentials(epochwright_link::IssueArgs),
     /// Run the embedded log's server
     Log(epochwright_log::embedded::ServerArgs),
     /// Serve the HTTP API
@@ -108,7 +110,8 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
         Command::Up(args) => epochwright_local::up::run(&args, crate::upgrade::settle),
         Command::Upgrade(args) => crate::upgrade::run(args, &*application),
         Command::Scale(args) => epochwright_local::scale::run(&args),
-        Command::Log(args) => Ok(epochwright_log::embedded::serve(args)?),
+        Command::Credentials(args) => args.run(),
+        Command::Log(args) => epochwright_log::embedded::serve(args),
         Command::Gateway(args) => args.run(application),
         Command::Worker(args) => crate::worker::run(args, application),
         Command::Coordinator(args) => crate::coordinator::run(args),

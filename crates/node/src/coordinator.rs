@@ -7,6 +7,7 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{ControlRecord, Heartbeat};
+use epochwright_link::{Links, SecurityArgs};
 use epochwright_log::{Log, LogAddress, LogError, Stream};
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
@@ -33,34 +34,39 @@ pub(crate) struct Args {
     /// Wait briefly for this many workers after a start, so that partitions are loaded only once
     #[arg(long, value_name = "N")]
     expect_workers: Option<usize>,
+    #[command(flatten)]
+    security: SecurityArgs,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
+    let links = args.security.links_listening_on(&args.listen)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let listener = TcpListener::bind(&args.listen).await.with_context(|| {
             format!("cannot listen on {}; choose another --listen", args.listen)
         })?;
-        let log = epochwright_log::connect(&args.log).await?;
+        let log = epochwright_log::connect_over(&links, &args.log).await?;
         let settings =
             Settings { partitions: args.partitions, expected_workers: args.expect_workers };
-        serve(listener, log, settings).await
+        serve(listener, links, log, settings).await
     })
 }
 
 struct Shared {
     coordinator: Mutex<Coordinator>,
     started: Instant,
+    links: Links,
 }
 
 /// Returns only if the control log is damaged.
 pub(crate) async fn serve(
     listener: TcpListener,
+    links: Links,
     log: Arc<dyn Log>,
     settings: Settings,
 ) -> anyhow::Result<()> {
     let coordinator = Mutex::new(Coordinator::new(settings));
-    let shared = Arc::new(Shared { coordinator, started: Instant::now() });
+    let shared = Arc::new(Shared { coordinator, started: Instant::now(), links });
     tokio::select! {
         result = follow(&shared, &*log, settings.partitions) => result,
         () = accept(&shared, listener) => Ok(()),
@@ -116,8 +122,8 @@ async fn accept(shared: &Arc<Shared>, listener: TcpListener) {
 
 /// Answers each heartbeat with one byte: whether to sprint.
 async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
-    socket.set_nodelay(true).ok();
-    let mut frames = Framed::new(socket, LengthDelimitedCodec::new());
+    let Ok(link) = shared.links.accept(socket).await else { return };
+    let mut frames = Framed::new(link, LengthDelimitedCodec::new());
     let mut last = None;
     while let Ok(Some(Ok(frame))) = timeout(ABANDONED, frames.next()).await {
         let Ok(heartbeat) = Heartbeat::decode(&frame) else { break };

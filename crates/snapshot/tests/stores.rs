@@ -85,7 +85,11 @@ async fn a_folder_conforms() {
 
 #[tokio::test]
 async fn an_unreachable_bucket_is_unavailable_and_keeps_its_keys_to_itself() {
-    let store = connect("s3://sales?endpoint=http://127.0.0.1:1&access_key=hush&secret_key=hush");
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "[default]\naws_access_key_id = hush\naws_secret_access_key = hush")
+        .unwrap();
+    let file = file.path().display();
+    let store = connect(&format!("s3://sales?endpoint=http://127.0.0.1:1&credentials={file}"));
     for error in [
         store.put("a", Bytes::new()).await.unwrap_err(),
         store.get("a", Part::Last(1)).await.unwrap_err(),

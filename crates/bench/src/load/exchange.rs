@@ -138,7 +138,7 @@ impl Exchange {
         if let Some(id) = id {
             request = request.header("idempotency-key", id);
         }
-        if let Some(token) = &self.lane.sender.options.token {
+        if let Some(token) = &self.lane.sender.target.token {
             request = request.header("authorization", format!("Bearer {token}"));
         }
         Ok(route.client.request(request.body(Full::new(Bytes::from(body)))?).await?)

@@ -5,11 +5,11 @@ use std::cell::Cell;
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 
 use crate::history::Micros;
 use crate::options::Transport;
+use crate::target::{Connector, Target};
 
 /// How long a gateway is passed over after it fails.
 const SHUNNED: Micros = 200_000;
@@ -24,16 +24,15 @@ pub(super) struct Gateways {
 /// A pool of HTTP/1.1 connections to one gateway, or one HTTP/2 connection.
 pub(super) struct Route {
     pub url: String,
-    pub client: Client<HttpConnector, Full<Bytes>>,
+    pub client: Client<Connector, Full<Bytes>>,
     in_flight: Cell<usize>,
     shunned_until: Cell<Micros>,
 }
 
 impl Gateways {
-    pub(super) fn new(urls: &[String], transport: Transport) -> Self {
+    pub(super) fn new(target: &Target, transport: Transport) -> Self {
         let http2 = transport == Transport::Http2;
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
+        let (urls, connector) = (&target.urls, if http2 { &target.http2 } else { &target.http1 });
         let routes =
             (0..if http2 { HTTP2_CONNECTIONS } else { 1 }).flat_map(|_| urls).map(|url| Route {
                 url: url.clone(),

@@ -19,12 +19,13 @@ pub(crate) use tally::Tally;
 
 use crate::history::Micros;
 use crate::options::Options;
+use crate::target::Target;
 use crate::wire::Wire;
 
 /// What all the lanes of a run have in common.
 pub(crate) struct Sender {
     pub options: Options,
-    pub gateways: Vec<String>,
+    pub target: Target,
     pub wire: Wire,
     pub clock: Clock,
     pub tally: Tally,

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochwright_cluster::{Bulletin, ControlLog, Greeting, Member};
+use epochwright_link::Links;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use serde::Serialize;
@@ -52,12 +53,16 @@ struct Examined {
     bulletin: Option<Bulletin>,
 }
 
-#[derive(Default)]
 pub(crate) struct Console {
+    workers: Links,
     latest: Mutex<Option<(Instant, Bytes)>>,
 }
 
 impl Console {
+    pub(crate) fn new(workers: Links) -> Self {
+        Self { workers, latest: Mutex::default() }
+    }
+
     /// As JSON.
     pub(crate) async fn overview(&self, control: &watch::Receiver<ControlLog>) -> Bytes {
         let mut latest = self.latest.lock().await;
@@ -70,7 +75,10 @@ impl Console {
         };
         let members =
             join_all(members.into_iter().flatten().map(|Member { name, address, .. }| async {
-                let bulletin = timeout(PATIENCE, examine(&address)).await.ok().and_then(Result::ok);
+                let bulletin = timeout(PATIENCE, examine(&self.workers, &address))
+                    .await
+                    .ok()
+                    .and_then(Result::ok);
                 Examined { name, address, bulletin }
             }));
         let overview = Overview { status, members: members.await };
@@ -80,7 +88,7 @@ impl Console {
     }
 }
 
-async fn examine(address: &str) -> io::Result<Bulletin> {
-    let frame = links::dial(&Greeting::Bulletin, address).await?.try_next().await?;
+async fn examine(workers: &Links, address: &str) -> io::Result<Bulletin> {
+    let frame = links::dial(workers, &Greeting::Bulletin, address).await?.try_next().await?;
     Bulletin::decode(&frame.ok_or(io::ErrorKind::UnexpectedEof)?).map_err(io::Error::other)
 }

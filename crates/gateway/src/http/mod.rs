@@ -1,10 +1,12 @@
-//! HTTP/1.1 and HTTP/2 on one port.
+//! HTTP/1.1 and HTTP/2 on one port, with or without TLS.
 
+mod access;
 mod batch;
 mod body;
+mod metrics_port;
 mod response;
 mod routes;
-mod token;
+mod site;
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -13,17 +15,20 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use epochwright_cluster::ControlLog;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-pub use token::Token;
+pub use access::Access;
+pub use metrics_port::serve_metrics;
 
+use self::response::Response;
 use crate::admission::Admission;
 use crate::console::Console;
 use crate::limits;
@@ -35,7 +40,7 @@ use crate::validate::Catalog;
 pub(crate) struct Front {
     pub(crate) catalog: Catalog,
     pub(crate) openapi: Bytes,
-    pub(crate) token: Option<Token>,
+    pub(crate) access: Access,
     pub(crate) admission: Arc<Admission>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) control: watch::Receiver<ControlLog>,
@@ -43,7 +48,13 @@ pub(crate) struct Front {
     pub(crate) submit: mpsc::Sender<Submission>,
 }
 
-pub(crate) async fn accept(listener: TcpListener, front: Arc<Front>) {
+/// What stands behind a port.
+pub(crate) trait Responder: Send + Sync + 'static {
+    fn access(&self) -> &Access;
+    fn respond(&self, request: Request<Incoming>) -> impl Future<Output = Response> + Send;
+}
+
+pub(crate) async fn accept(listener: TcpListener, front: Arc<impl Responder>) {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
@@ -51,8 +62,6 @@ pub(crate) async fn accept(listener: TcpListener, front: Arc<Front>) {
             accepted = listener.accept(), if connections.len() < limits::CONNECTIONS => {
                 match accepted {
                     Ok((socket, _)) => {
-                        // This fails only on a connection that is already dead.
-                        let _ = socket.set_nodelay(true);
                         connections.spawn(converse(socket, front.clone()));
                     }
                     Err(error) => {
@@ -67,7 +76,8 @@ pub(crate) async fn accept(listener: TcpListener, front: Arc<Front>) {
 
 /// Serves one connection until no request has begun for a long time. That one rule ends idle
 /// connections, headers that never finish, and clients that never read.
-async fn converse(socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, front: Arc<Front>) {
+async fn converse(socket: TcpStream, front: Arc<impl Responder>) {
+    let Ok(socket) = front.access().acceptor.accept(socket).await else { return };
     let active = AtomicBool::new(false);
     let service = service_fn(|request| {
         active.store(true, Relaxed);

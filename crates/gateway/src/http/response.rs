@@ -14,7 +14,7 @@ pub(super) const NDJSON: &str = "application/x-ndjson";
 
 pub(super) type Frames = BoxStream<'static, io::Result<Frame<Bytes>>>;
 type Body = Either<Full<Bytes>, StreamBody<Frames>>;
-pub(super) type Response = hyper::Response<Body>;
+pub(crate) type Response = hyper::Response<Body>;
 
 pub(super) fn whole(status: StatusCode, kind: &'static str, text: impl Into<Bytes>) -> Response {
     build(status, kind, Either::Left(Full::new(text.into())))

@@ -11,8 +11,9 @@ use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
 
+use super::access::{Access, Right};
 use super::response::{JSON, Response, whole};
-use super::{Front, body};
+use super::{Front, Responder, body};
 use crate::control::Status;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Chunk, Client, Submission};
@@ -58,14 +59,26 @@ impl<'a> Route<'a> {
         })
     }
 
+    fn needs(self) -> Right {
+        match self {
+            Self::Health | Self::Readiness | Self::File(..) => Right::Anyone,
+            Self::Call(_) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Right::Call,
+            Self::Status | Self::Overview | Self::Metrics => Right::Administer,
+        }
+    }
+
     fn method(self) -> &'static str {
         if matches!(self, Self::Call(_) | Self::Batch) { "POST" } else { "GET" }
     }
 }
 
 // Rare or long paths are boxed, because every single call pays for the size of this future.
-impl Front {
-    pub(super) async fn respond(&self, request: Request<Incoming>) -> Response {
+impl Responder for Front {
+    fn access(&self) -> &Access {
+        &self.access
+    }
+
+    async fn respond(&self, request: Request<Incoming>) -> Response {
         let (head, mut body) = request.into_parts();
         let route = Route::parse(head.uri.path());
         let allowed = route.as_ref().map_or("", |route| route.method());
@@ -89,7 +102,9 @@ impl Front {
         }
         response
     }
+}
 
+impl Front {
     async fn attempt(
         &self,
         route: Result<Route<'_>, Refusal>,
@@ -97,10 +112,7 @@ impl Front {
         id: Option<&str>,
         body: &mut Incoming,
     ) -> Result<Response, Refusal> {
-        let open = matches!(route, Ok(Route::Health | Route::Readiness | Route::File(..)));
-        if !open && self.token.as_ref().is_some_and(|token| !token.is_in(&head.headers)) {
-            return Err(Refusal::UNAUTHORIZED);
-        }
+        self.access.check(head, route.as_ref().map_or(Right::Call, |route| route.needs()))?;
         let route = route?;
         let method = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
         if method != route.method() {

@@ -1,6 +1,5 @@
 //! Single calls, lookups and the operator's endpoints.
 
-use epochwright_gateway::Token;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -132,26 +131,6 @@ async fn a_body_may_come_in_pieces_and_its_limit_holds_without_a_length() {
         socket.read_to_string(&mut response).await.unwrap();
         assert_eq!(response.split(' ').nth(1), Some(status));
     }
-}
-
-#[tokio::test]
-async fn a_token_guards_all_but_the_health_checks() {
-    let cluster = Cluster::default();
-    let client = Client::new(cluster.start_gateway(Some(Token::new("sesame\n").unwrap())).await);
-    cluster.replace_worker().await;
-    for path in ["/v1/call/echo/k/say", "/v1/batch", "/v1/requests/a", "/v1/status", "/metrics"] {
-        for value in ["", "sesame", "Bearer sesam", "Bearer sesame2", "Beaver sesame"] {
-            let response =
-                client.send("POST", path, &[("authorization", value.as_ref())], "").await;
-            assert_eq!(response.summary(), "401 rejected unauthorized");
-        }
-        assert_eq!(client.get(path).await.headers["www-authenticate"], "Bearer");
-    }
-    assert_eq!(cluster.state().appended, 0);
-    let token = [("authorization", &b"bearer sesame"[..])];
-    assert_eq!(client.send("POST", "/v1/call/echo/k/say", &token, "").await.status, 200);
-    assert_eq!(client.get("/healthz").await.status, 200);
-    assert_eq!(client.get("/readyz").await.status, 200);
 }
 
 #[tokio::test]

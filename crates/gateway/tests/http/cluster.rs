@@ -12,7 +12,8 @@ use epochwright_engine::{
     Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement, Position, Reply,
     Request, Scope, Stop,
 };
-use epochwright_gateway::{Token, serve};
+use epochwright_gateway::{Access, serve};
+use epochwright_link::Links;
 use epochwright_log::{Log, LogError, MAX_RECORD_BYTES, Offset, Record, Stream};
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
@@ -171,16 +172,16 @@ impl Cluster {
     /// A cluster with a worker, and a gateway that has dialled it.
     pub(crate) async fn start() -> (Self, SocketAddr) {
         let cluster = Self::default();
-        let gateway = cluster.start_gateway(None).await;
+        let gateway = cluster.start_gateway(Access::default()).await;
         cluster.replace_worker().await;
         (cluster, gateway)
     }
 
-    pub(crate) async fn start_gateway(&self, token: Option<Token>) -> SocketAddr {
+    pub(crate) async fn start_gateway(&self, access: Access) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let log: Arc<dyn Log> = Arc::new(self.clone());
-        tokio::spawn(serve(listener, Echo::new(), future::ready(log), token));
+        tokio::spawn(serve(listener, Echo::new(), future::ready(log), access, Links::default()));
         address
     }
 

@@ -97,7 +97,7 @@ async fn a_trim_of_the_control_log_that_overtakes_the_gateway_is_survived() {
 #[tokio::test]
 async fn it_is_ready_only_while_calls_can_commit() {
     let cluster = Cluster::default();
-    let client = Client::new(cluster.start_gateway(None).await);
+    let client = Client::new(cluster.start_gateway(Default::default()).await);
     assert_eq!(client.get("/readyz").await.status, 503);
     cluster.replace_worker().await;
     eventually(async || client.get("/readyz").await.status == 200).await;
@@ -110,7 +110,7 @@ async fn it_is_ready_only_while_calls_can_commit() {
 async fn it_answers_before_the_log_is_there() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = Client::new(listener.local_addr().unwrap());
-    tokio::spawn(serve(listener, Echo::new(), pending(), None));
+    tokio::spawn(serve(listener, Echo::new(), pending(), Default::default(), Default::default()));
     assert_eq!(client.get("/healthz").await.status, 200);
     assert_eq!(client.get("/readyz").await.status, 503);
     assert_eq!(client.call("a", "echo/k/say", "").await.summary(), "503 retry unavailable");

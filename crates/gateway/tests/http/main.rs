@@ -1,5 +1,7 @@
 //! A real gateway on a real socket, between a real client and a scripted cluster.
 
+mod abuse;
+mod access;
 mod batches;
 mod calls;
 mod client;

@@ -1,6 +1,7 @@
 //! Preparing an S3 gateway, and with the first of them the store's user and bucket.
 
 use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use super::toolbox::{Toolbox, output};
 use crate::readiness::{http_client, wait_until};
 
 const BUCKET: &str = "epochwright";
+/// Ceph's own ports ask for no key, so a secret one would protect nothing.
 const ACCESS_KEY: &str = "epochwright";
 const SECRET_KEY: &str = "not-a-secret";
 
@@ -20,11 +22,14 @@ const FURNISHED: &str = "furnished";
 
 const BUCKET_PATIENCE: Duration = Duration::from_secs(120);
 
-/// The store behind these gateways, as a worker's `--store`.
-pub fn store_address(gateways: &[SocketAddr]) -> String {
+/// The store behind these gateways, as a worker's `--store`. It names a file that this puts in `dir`.
+pub(crate) fn store_address(gateways: &[SocketAddr], dir: &Path) -> anyhow::Result<String> {
+    let file = dir.join("store.credentials");
+    let keys = format!("aws_access_key_id = {ACCESS_KEY}\naws_secret_access_key = {SECRET_KEY}\n");
+    epochwright_link::write_secret(&file, &keys)?;
     let endpoints: Vec<_> = gateways.iter().map(|address| format!("http://{address}")).collect();
     let endpoints = endpoints.join(",");
-    format!("s3://{BUCKET}?endpoint={endpoints}&access_key={ACCESS_KEY}&secret_key={SECRET_KEY}")
+    Ok(format!("s3://{BUCKET}?endpoint={endpoints}&credentials={}", file.display()))
 }
 
 pub(super) fn prepare(

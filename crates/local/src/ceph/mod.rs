@@ -25,8 +25,9 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Context;
+use epochwright_link::Insecure;
 
-pub use gateway::store_address;
+pub(crate) use gateway::store_address;
 pub use install::install;
 pub(crate) use osd::{PORTS as OSD_PORTS, all_caught_up};
 pub use test_store::TestStore;
@@ -78,6 +79,8 @@ pub struct Site {
     monitors: Vec<SocketAddr>,
     #[command(flatten)]
     tools: Tools,
+    #[command(flatten)]
+    insecure: Insecure,
 }
 
 /// Becomes the daemon. Returns only if that fails.
@@ -94,6 +97,7 @@ impl CephNode {
     /// Gets the folder ready, waiting for the other nodes as needed, and returns the daemon to run.
     fn prepare(&self) -> anyhow::Result<Command> {
         let site = self.site();
+        site.insecure.permit(&site.listen.to_string(), "use an S3 service that has secret keys")?;
         let toolbox = Toolbox::open(&site.tools.dir, &site.dir, &site.monitors)?;
         match self {
             Self::Mon(_) => monitor::prepare(&toolbox, site),

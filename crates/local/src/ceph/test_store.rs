@@ -25,6 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(180);
 pub struct TestStore {
     nodes: Vec<Node>,
     gateways: Vec<SocketAddr>,
+    address: String,
     toolbox: Toolbox,
     dir: TempDir,
     _ports: Lease,
@@ -52,7 +53,8 @@ impl TestStore {
             let mut add = |kind, listen, spec: &dyn Fn(Site) -> CephNode| {
                 let name = format!("{kind}-{index}");
                 let (monitors, tools) = (monitors.clone(), tools.clone());
-                let site = Site { dir: dir.path().join(&name), listen, monitors, tools };
+                let (dir, insecure) = (dir.path().join(&name), Default::default());
+                let site = Site { dir, listen, monitors, tools, insecure };
                 nodes.push(Node { name, spec: spec(site), daemon: None });
             };
             add("mon", monitors[index], &CephNode::Mon);
@@ -64,7 +66,8 @@ impl TestStore {
             add("s3", gateways[index], &|site| CephNode::Gateway { site, first: index == 0 });
         }
         let toolbox = Toolbox::open(&tools.dir, dir.path(), &monitors)?;
-        let mut store = Self { nodes, gateways, toolbox, dir, _ports: lease };
+        let address = super::store_address(&gateways, dir.path())?;
+        let mut store = Self { nodes, gateways, address, toolbox, dir, _ports: lease };
         store.revive()?;
         for gateway in &store.gateways {
             let check = Check::answers("s3", format!("http://{gateway}"));
@@ -77,9 +80,9 @@ impl TestStore {
         Ok(store)
     }
 
-    /// The store's `s3://` address, with its keys.
+    /// The store's `s3://` address.
     pub fn address(&self) -> String {
-        super::store_address(&self.gateways)
+        self.address.clone()
     }
 
     pub fn data_dir(&mut self, name: &str) -> anyhow::Result<&Path> {

@@ -8,7 +8,8 @@
 //!   stranger, and Kafka makes it a voter, in place of its old self, once it has caught up.
 //! - A node with an empty or old disk is not there when Kafka looks for a leader of last resort.
 //!
-//! Left out: changing the nodes' number or addresses, TLS and authentication.
+//! Left out: changing the nodes' number or addresses. TLS and authentication on the listeners that
+//! the launcher and the nodes themselves use.
 
 mod admission;
 mod broker;
@@ -24,6 +25,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, bail, ensure};
+use epochwright_link::Insecure;
 use tracing::info;
 
 use crate::folder::{read_json, write_json};
@@ -60,8 +62,13 @@ pub struct KafkaArgs {
     /// Every node's address for clients; each also uses the port after it
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
     pub peers: Vec<Peer>,
+    /// A file of broker settings that override ours, such as one more listener with TLS
+    #[arg(long, value_name = "FILE")]
+    pub properties: Option<PathBuf>,
     #[command(flatten)]
     pub tools: Tools,
+    #[command(flatten)]
+    pub insecure: Insecure,
 }
 
 /// Prepares the node's folder and replaces this process with Kafka.
@@ -73,6 +80,7 @@ pub fn run(args: KafkaArgs) -> anyhow::Result<Infallible> {
 pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Command> {
     ensure!(args.peers.len() == 3, "--peers must list three nodes");
     ensure!(args.node_id < 3, "--node-id must be 0, 1 or 2: the node's place in --peers");
+    args.insecure.permit(&args.me().to_string(), "use a Kafka that has TLS and SASL")?;
     let kafka = install(&args.tools.dir)?;
     fs::create_dir_all(&args.dir)?;
     let dir = args.dir.canonicalize()?;
@@ -170,18 +178,22 @@ impl KafkaArgs {
     }
 
     /// Writes the settings of a node whose data is in `dir/data`, and returns their path.
-    fn write_properties(&self, dir: &Path) -> std::io::Result<PathBuf> {
+    fn write_properties(&self, dir: &Path) -> anyhow::Result<PathBuf> {
+        let read = |file: &PathBuf| {
+            fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
+        };
+        let overrides = self.properties.as_ref().map(read).transpose()?.unwrap_or_default();
         let listeners = format!("CLIENT://{},CONTROLLER://{}", self.me(), self.me().controller());
         let properties = format!(
             "node.id={}\nlog.dirs={}\nlisteners={listeners}\nadvertised.listeners={listeners}\n\
-             controller.quorum.bootstrap.servers={}\n\n{}",
+             controller.quorum.bootstrap.servers={}\n\n{}\n{overrides}",
             self.node_id,
             dir.join("data").display(),
             self.controllers(),
             include_str!("node.properties"),
         );
         let path = dir.join("node.properties");
-        fs::write(&path, properties)?;
+        epochwright_link::write_secret(&path, &properties)?;
         Ok(path)
     }
 }

@@ -4,7 +4,7 @@ mod replicated;
 
 use std::mem::take;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
@@ -13,7 +13,8 @@ use crate::folder::{self, Shape};
 use crate::manifest::{Process, Role};
 use crate::ports::Ports;
 use crate::program::Program;
-use crate::readiness::Check;
+use crate::readiness::{Check, Inquirer};
+use crate::security::Security;
 use crate::up::UpArgs;
 
 const DEFAULT_PARTITIONS: u32 = 1024;
@@ -22,6 +23,7 @@ pub(crate) struct Plan<'a> {
     pub shape: Shape,
     pub processes: Vec<Process>,
     pub gateways: Vec<String>,
+    pub ca: Option<PathBuf>,
     pub checks: Vec<Check>,
     pub recruiter: Recruiter<'a>,
 }
@@ -52,6 +54,7 @@ struct Planner<'a> {
     args: &'a UpArgs,
     dir: &'a Path,
     program: Program,
+    security: Security,
     ports: Ports,
     processes: Vec<Process>,
     checks: Vec<Check>,
@@ -68,6 +71,7 @@ impl<'a> Plan<'a> {
             args,
             dir,
             program: Program::own()?,
+            security: Security::settle(&args.security, &args.tokens, dir)?,
             ports: Ports::from(args.port),
             processes: Vec::new(),
             checks: Vec::new(),
@@ -101,14 +105,19 @@ impl<'a> Plan<'a> {
         }
         let gateways = planner.gateways(&gateway_ports, &shape, &storage);
         let (processes, checks) = (take(&mut planner.processes), take(&mut planner.checks));
+        let ca = planner.security.ca.clone();
         let recruiter = Recruiter { planner, storage, coordinators, planned: args.workers.fewest };
-        Ok(Self { shape, processes, gateways, checks, recruiter })
+        Ok(Self { shape, processes, gateways, ca, checks, recruiter })
     }
 }
 
 impl Recruiter<'_> {
     pub(crate) fn program(&mut self) -> &mut Program {
         &mut self.planner.program
+    }
+
+    pub(crate) fn inquirer(&self) -> &Inquirer {
+        &self.planner.security.inquirer
     }
 
     pub(crate) fn next_worker(&mut self) -> anyhow::Result<Process> {
@@ -156,8 +165,9 @@ impl Planner<'_> {
             "worker", "--name", &name, "--listen", &listen, "--log", &storage.log,
             "--store", &storage.store, "--coordinators", coordinators, "--metrics-listen", &metrics,
         ];
+        let url = self.security.url(&metrics);
         let worker = self.add(&name, Role::Worker, &words, Some("--data-dir"));
-        worker.metrics = Some(format!("http://{metrics}/metrics"));
+        worker.metrics = Some(format!("{url}/metrics"));
         Ok(())
     }
 
@@ -167,11 +177,11 @@ impl Planner<'_> {
             let name = format!("gateway-{index}");
             let listen = self.address(&name, port).to_string();
             let words = ["gateway", "--listen", &listen, "--log", &storage.log];
-            let url = format!("http://{listen}");
+            let url = self.security.url(&listen);
             let count = shape.partitions.min(self.args.workers.fewest.into()) as usize;
             self.add(&name, Role::Gateway, &words, None).metrics = Some(format!("{url}/metrics"));
-            self.checks.push(Check::answers(&name, format!("{url}/readyz")));
-            self.checks.push(Check::workers(&url, count));
+            self.checks.push(Check::ready(&self.security.inquirer, &name, &url));
+            self.checks.push(Check::workers(&self.security.inquirer, &url, count));
             urls.push(url);
         }
         urls
@@ -188,6 +198,7 @@ impl Planner<'_> {
         let log_file = folder::logs(self.dir).join(format!("{name}.log"));
         let mut command = self.program.words();
         command.extend(words.iter().map(|&word| word.to_owned()));
+        command.extend(self.security.options(words[0]));
         let data_dir = dir_option.map(|option| {
             let data_dir = self.dir.join(name);
             command.extend([option.to_owned(), data_dir.display().to_string()]);

@@ -90,7 +90,7 @@ impl Planner<'_> {
         let toolbox = ceph::Toolbox::open(tools.as_ref(), self.dir, &monitors)?;
         self.checks
             .push(Check::new("all three store replicas", move || toolbox.all_replicas().is_some()));
-        Ok(ceph::store_address(&gateways))
+        ceph::store_address(&gateways, self.dir)
     }
 
     fn addresses(&self, kind: &str, ports: [u16; 3]) -> [SocketAddr; 3] {

@@ -9,6 +9,6 @@ struct Arguments {
     server: ServerArgs,
 }
 
-fn main() -> std::io::Result<()> {
+fn main() -> anyhow::Result<()> {
     serve(Arguments::parse().server)
 }

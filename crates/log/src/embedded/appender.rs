@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::wire::{self, Incoming, Outgoing, RECONNECT_PAUSE, Request};
+use super::wire::{self, Incoming, Outgoing, RECONNECT_PAUSE, Remote, Request};
 use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, PATIENCE};
 
 /// Charged for each append besides its bytes, so that the bound on bytes also bounds their number.
@@ -34,7 +34,7 @@ pub(super) struct Appender {
 
 impl Appender {
     /// Connects only once there is something to append.
-    pub(super) fn start(runtime: &Handle, server: Arc<str>, request: Request) -> Appender {
+    pub(super) fn start(runtime: &Handle, server: Remote, request: Request) -> Appender {
         let (queue, appends) = mpsc::unbounded_channel();
         runtime.spawn(async move { run(&server, &request, appends).await });
         Appender { queue, room: Arc::new(Semaphore::new(MAX_PENDING_BYTES)) }
@@ -56,7 +56,7 @@ impl Appender {
     }
 }
 
-async fn run(server: &str, request: &Request, mut queue: Queue) {
+async fn run(server: &Remote, request: &Request, mut queue: Queue) {
     while let Some((record, waiter)) = queue.recv().await {
         let mut cause = LogError::unavailable("the server does not answer");
         let connection = loop {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use epochwright_link::Links;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::de::DeserializeOwned;
@@ -15,22 +16,23 @@ use tokio::time::{sleep, timeout};
 use super::appender::Appender;
 use super::folder::Identity;
 use super::frame;
-use super::wire::{self, Action, HEARTBEAT, RECONNECT_PAUSE, Request};
+use super::wire::{self, Action, HEARTBEAT, RECONNECT_PAUSE, Remote, Request};
 use crate::address::Setback;
 use crate::feed::Feed;
 use crate::{Log, LogError, Offset, PATIENCE, Record, Stream};
 
 struct Client {
-    server: Arc<str>,
+    server: Remote,
     identity: Identity,
     appenders: BTreeMap<Stream, Appender>,
     runtime: Handle,
 }
 
-pub(crate) async fn connect(server: &str) -> Result<Arc<dyn Log>, Setback> {
+pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>, Setback> {
+    let server = Remote { links: links.clone(), address: address.into() };
     let identity: Identity =
-        ask(server, &Request::Identify).await.map_err(|e| Setback::NotYet(e.to_string()))?;
-    let (server, runtime) = (Arc::<str>::from(server), Handle::current());
+        ask(&server, &Request::Identify).await.map_err(|e| Setback::NotYet(e.to_string()))?;
+    let runtime = Handle::current();
     let appenders = Stream::all(identity.shards)
         .map(|stream| {
             let request = Request::Use(identity, stream, Action::Append);
@@ -77,7 +79,7 @@ impl Log for Client {
     }
 }
 
-async fn ask<T: DeserializeOwned>(server: &str, request: &Request) -> Result<T, LogError> {
+async fn ask<T: DeserializeOwned>(server: &Remote, request: &Request) -> Result<T, LogError> {
     let exchange = async {
         let (mut incoming, _outgoing) = wire::dial(server, request).await?;
         incoming.answer().await
@@ -86,7 +88,7 @@ async fn ask<T: DeserializeOwned>(server: &str, request: &Request) -> Result<T, 
 }
 
 /// Feeds a reader from one connection, until either goes away.
-async fn follow(server: &str, identity: Identity, feed: &mut Feed) -> Result<(), LogError> {
+async fn follow(server: &Remote, identity: Identity, feed: &mut Feed) -> Result<(), LogError> {
     let request = Request::Use(identity, feed.stream(), Action::Read { from: feed.next() });
     let (mut incoming, _outgoing) = wire::dial(server, &request).await?;
     while !feed.is_abandoned() {

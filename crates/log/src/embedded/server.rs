@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::thread;
 
 use bytes::Bytes;
+use epochwright_link::{Links, SecurityArgs};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -32,13 +33,16 @@ pub struct ServerArgs {
     /// How many shards a new log's input gets; an existing log keeps its own
     #[arg(long, default_value_t = DEFAULT_SHARDS, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: u16,
+    #[command(flatten)]
+    security: SecurityArgs,
 }
 
 /// Serves until the process is ended, which is safe at any moment.
-pub fn serve(args: ServerArgs) -> io::Result<()> {
+pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
+    let links = args.security.links_listening_on(&args.listen)?;
     tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?.block_on(
         async {
-            let server = Server::start(&args.listen, &args.dir, args.shards).await?;
+            let server = Server::start_over(links, &args.listen, &args.dir, args.shards).await?;
             tracing::info!(address = %server.address(), dir = %args.dir.display(), "serving the log");
             std::future::pending().await
         },
@@ -60,6 +64,10 @@ struct Streams {
 impl Server {
     /// Recovers the log in `dir`, or creates one with `shards` shards, and then listens.
     pub async fn start(listen: &str, dir: &Path, shards: u16) -> io::Result<Server> {
+        Self::start_over(Links::default(), listen, dir, shards).await
+    }
+
+    async fn start_over(links: Links, listen: &str, dir: &Path, shards: u16) -> io::Result<Server> {
         let path = dir.to_owned();
         let (streams, writers) = spawn_blocking(move || Streams::open(&path, shards))
             .await?
@@ -69,7 +77,7 @@ impl Server {
             .map_err(|error| explain(error, format!("cannot listen on {listen}")))?;
         let address = listener.local_addr()?;
         let mut acceptor = JoinSet::new();
-        acceptor.spawn(accept(listener, Arc::new(streams)));
+        acceptor.spawn(accept(listener, links, Arc::new(streams)));
         Ok(Server { address, acceptor, writers })
     }
 
@@ -115,12 +123,12 @@ impl Streams {
     }
 }
 
-async fn accept(listener: TcpListener, streams: Arc<Streams>) {
+async fn accept(listener: TcpListener, links: Links, streams: Arc<Streams>) {
     let mut connections = JoinSet::new();
     loop {
         match listener.accept().await {
             Ok((socket, _)) => {
-                connections.spawn(converse(socket, streams.clone()));
+                connections.spawn(converse(socket, links.clone(), streams.clone()));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -132,8 +140,9 @@ async fn accept(listener: TcpListener, streams: Arc<Streams>) {
 }
 
 /// Serves one connection. An error only says why it ended.
-async fn converse(socket: TcpStream, streams: Arc<Streams>) -> Result<(), LogError> {
-    let (mut incoming, mut outgoing) = wire::split(socket)?;
+async fn converse(socket: TcpStream, links: Links, streams: Arc<Streams>) -> Result<(), LogError> {
+    let link = links.accept(socket).await.map_err(LogError::unavailable)?;
+    let (mut incoming, mut outgoing) = wire::split(link);
     let request = timeout(PATIENCE, incoming.receive()).await.map_err(LogError::unavailable)??;
     let Request::Use(identity, stream, action) = request else {
         return outgoing.answer(Ok(streams.identity)).await;

@@ -2,14 +2,15 @@
 //! from it, so a slow reader or a busy stream holds up nothing else.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochwright_link::{Link, Links};
 use futures::{SinkExt, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{ReadHalf, WriteHalf};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use super::folder::Identity;
@@ -43,27 +44,33 @@ pub(super) enum Action {
 
 pub(super) type Bounds = Range<Offset>;
 
-pub(super) struct Incoming(FramedRead<OwnedReadHalf, LengthDelimitedCodec>);
+pub(super) struct Incoming(FramedRead<ReadHalf<Link>, LengthDelimitedCodec>);
 
-pub(super) struct Outgoing(FramedWrite<OwnedWriteHalf, LengthDelimitedCodec>);
+pub(super) struct Outgoing(FramedWrite<WriteHalf<Link>, LengthDelimitedCodec>);
 
-pub(super) fn split(socket: TcpStream) -> Result<(Incoming, Outgoing), LogError> {
-    socket.set_nodelay(true).map_err(LogError::unavailable)?;
+pub(super) fn split(link: Link) -> (Incoming, Outgoing) {
     let codec = LengthDelimitedCodec::builder().max_frame_length(2 * MAX_RECORD_BYTES).new_codec();
-    let (read, write) = socket.into_split();
-    Ok((Incoming(FramedRead::new(read, codec.clone())), Outgoing(FramedWrite::new(write, codec))))
+    let (read, write) = tokio::io::split(link);
+    (Incoming(FramedRead::new(read, codec.clone())), Outgoing(FramedWrite::new(write, codec)))
+}
+
+/// A server, and the way to it.
+#[derive(Clone)]
+pub(super) struct Remote {
+    pub(super) links: Links,
+    pub(super) address: Arc<str>,
 }
 
 /// Opens a connection with `request`.
 pub(super) async fn dial(
-    server: &str,
+    Remote { links, address: server }: &Remote,
     request: &Request,
 ) -> Result<(Incoming, Outgoing), LogError> {
-    let socket = tokio::time::timeout(HEARTBEAT, TcpStream::connect(server))
+    let link = tokio::time::timeout(HEARTBEAT, links.dial(server))
         .await
         .map_err(|_| LogError::unavailable(format!("{server} does not answer")))?
         .map_err(|error| LogError::unavailable(format!("{server}: {error}")))?;
-    let (incoming, mut outgoing) = split(socket)?;
+    let (incoming, mut outgoing) = split(link);
     outgoing.send(request).await?;
     Ok((incoming, outgoing))
 }

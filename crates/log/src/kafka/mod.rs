@@ -10,12 +10,14 @@
 //! Left out: consumer groups, transactions (their markers would leave gaps), TLS and SASL.
 
 mod appender;
+mod brokers;
 mod reader;
 mod settings;
 mod topics;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -29,6 +31,7 @@ use rdkafka::admin::AdminClient;
 use crate::address::Setback;
 use crate::{Log, LogError, Offset, PATIENCE, Record, Stream};
 use appender::Appender;
+use brokers::Brokers;
 use settings::{Diagnostics, REQUEST_TIMEOUT, RETRY_PAUSE};
 
 type Admin = AdminClient<Diagnostics>;
@@ -36,7 +39,7 @@ type Admin = AdminClient<Diagnostics>;
 /// Where a stream lives.
 #[derive(Clone)]
 struct Place {
-    brokers: String,
+    brokers: Brokers,
     topic: String,
     partition: i32,
 }
@@ -47,12 +50,21 @@ struct KafkaLog {
     admin: Arc<Admin>,
 }
 
-pub(crate) async fn connect(brokers: &[String], prefix: &str) -> Result<Arc<dyn Log>, Setback> {
-    let brokers = brokers.join(",");
+pub(crate) async fn connect(
+    brokers: &[String],
+    prefix: &str,
+    security: Option<&Path>,
+) -> Result<Arc<dyn Log>, Setback> {
+    let brokers = Brokers::new(brokers, security).map_err(Setback::Never)?;
     let admin = settings::client(&brokers).create_with_context(Diagnostics);
-    let admin = Arc::new(admin.map_err(|error| Setback::Never(error.to_string()))?);
+    let admin = Arc::new(admin.map_err(|error| Setback::Never(brokers::explain(&error)))?);
     let (control, input) = (format!("{prefix}-control"), format!("{prefix}-input"));
-    let shards = topics::prepare(&admin, &control, &input).await?;
+    let shards = match topics::prepare(&admin, &control, &input).await {
+        Err(Setback::NotYet(_)) if let Some(refusal) = brokers.refusal().await => {
+            Err(Setback::NotYet(refusal))
+        }
+        prepared => prepared,
+    }?;
     let streams: BTreeMap<_, _> = Stream::all(shards)
         .map(|stream| {
             let (topic, partition) = match stream {

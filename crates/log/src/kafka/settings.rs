@@ -8,6 +8,7 @@ use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::error::KafkaError;
 use rdkafka::{ClientConfig, ClientContext};
 
+use super::brokers::Brokers;
 use crate::{MAX_PENDING_BYTES, MAX_RECORD_BYTES, PATIENCE};
 
 /// A broker that takes longer than this over a request is treated as gone.
@@ -22,10 +23,9 @@ fn millis(duration: Duration) -> String {
     duration.as_millis().to_string()
 }
 
-pub(super) fn client(brokers: &str) -> ClientConfig {
-    let mut config = ClientConfig::new();
+pub(super) fn client(brokers: &Brokers) -> ClientConfig {
+    let mut config = brokers.config();
     config
-        .set("bootstrap.servers", brokers)
         .set("client.id", "epochwright")
         .set("allow.auto.create.topics", "false")
         .set("enable.metrics.push", "false")
@@ -46,7 +46,7 @@ pub(super) fn client(brokers: &str) -> ClientConfig {
     config
 }
 
-pub(super) fn producer(brokers: &str) -> ClientConfig {
+pub(super) fn producer(brokers: &Brokers) -> ClientConfig {
     let mut config = client(brokers);
     config
         .set("enable.idempotence", "true")
@@ -65,7 +65,7 @@ pub(super) fn producer(brokers: &str) -> ClientConfig {
     config
 }
 
-pub(super) fn consumer(brokers: &str) -> ClientConfig {
+pub(super) fn consumer(brokers: &Brokers) -> ClientConfig {
     let mut config = client(brokers);
     config
         // librdkafka wants a group's name even of a consumer that never joins or commits.

@@ -33,6 +33,7 @@ pub(crate) const ALL: [usize; 3] = [0, 1, 2];
 
 pub(crate) struct KafkaCluster {
     brokers: Vec<String>,
+    properties: Option<[PathBuf; 3]>,
     nodes: [Arc<Mutex<Node>>; 3],
     dir: TempDir,
     _turn: SemaphorePermit<'static>,
@@ -46,11 +47,19 @@ enum Node {
 
 impl KafkaCluster {
     pub(crate) async fn start() -> KafkaCluster {
+        Self::start_with(ALL.map(|_| free_address()), None).await
+    }
+
+    /// Each node may have a file of further settings.
+    pub(crate) async fn start_with(
+        brokers: [String; 3],
+        properties: Option<[PathBuf; 3]>,
+    ) -> KafkaCluster {
         kafka::install(&tools::default_dir()).unwrap();
         let _turn = TURNS.acquire().await.unwrap();
-        let brokers = ALL.map(|_| free_address()).to_vec();
+        let (brokers, dir) = (brokers.to_vec(), TempDir::new().unwrap());
         let nodes = ALL.map(|_| Arc::new(Mutex::new(Node::Down)));
-        let cluster = KafkaCluster { brokers, nodes, dir: TempDir::new().unwrap(), _turn };
+        let cluster = KafkaCluster { brokers, properties, nodes, dir, _turn };
         ALL.into_iter().for_each(|node| cluster.launch(node));
         let started = timeout(PATIENCE, connect(&cluster.address("test"))).await;
         started.expect("Kafka did not start").unwrap();
@@ -58,7 +67,11 @@ impl KafkaCluster {
     }
 
     pub(crate) fn address(&self, prefix: &str) -> LogAddress {
-        LogAddress::Kafka { brokers: self.brokers.clone(), prefix: prefix.to_owned() }
+        LogAddress::Kafka {
+            brokers: self.brokers.clone(),
+            prefix: prefix.to_owned(),
+            security: None,
+        }
     }
 
     pub(crate) fn admin(&self) -> AdminClient<DefaultClientContext> {
@@ -75,9 +88,12 @@ impl KafkaCluster {
         let (dir, tools) = (self.folder(node_id), Tools { dir: tools::default_dir() });
         let output = File::options().create(true).append(true).open(dir.with_extension("log"));
         let (output, node) = (output.unwrap(), self.nodes[node_id].clone());
+        let properties = self.properties.as_ref().map(|all| all[node_id].clone());
+        let args =
+            KafkaArgs { dir, node_id, peers, properties, tools, insecure: Default::default() };
         *node.lock() = Node::Launching;
         std::thread::spawn(move || {
-            let mut java = kafka::prepare(&KafkaArgs { dir, node_id, peers, tools }).unwrap();
+            let mut java = kafka::prepare(&args).unwrap();
             java.stdout(output.try_clone().unwrap()).stderr(output);
             let mut node = node.lock();
             if matches!(*node, Node::Launching) {

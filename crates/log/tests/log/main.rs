@@ -5,6 +5,7 @@ mod embedded;
 mod embedded_process;
 mod kafka;
 mod kafka_cluster;
+mod kafka_security;
 mod traffic;
 
 /// An address whose port, and the next, stay free across a restart: the host is ours alone.

@@ -4,22 +4,22 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use epochwright_link::{Link, Links};
 use futures::{SinkExt, StreamExt};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 /// TCP backs off for up to minutes during a cut. A new connection notices its end at once.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-type Frames = Framed<TcpStream, LengthDelimitedCodec>;
+type Frames = Framed<Link, LengthDelimitedCodec>;
 
-pub(super) fn framed(socket: TcpStream) -> Frames {
-    socket.set_nodelay(true).ok();
-    Framed::new(socket, LengthDelimitedCodec::new())
+pub(super) fn framed(link: Link) -> Frames {
+    Framed::new(link, LengthDelimitedCodec::new())
 }
 
 pub(super) struct Line {
+    links: Links,
     address: String,
     /// Sent, and answered, before the first question on each connection.
     greeting: Option<Bytes>,
@@ -27,8 +27,8 @@ pub(super) struct Line {
 }
 
 impl Line {
-    pub(super) fn to(address: String, greeting: Option<Bytes>) -> Self {
-        Self { address, greeting, frames: None }
+    pub(super) fn to(links: Links, address: String, greeting: Option<Bytes>) -> Self {
+        Self { links, address, greeting, frames: None }
     }
 
     /// Returns the answer, and how long it took.
@@ -54,7 +54,7 @@ impl Line {
     }
 
     async fn connect(&self) -> io::Result<Frames> {
-        let mut frames = framed(timeout(PATIENCE, TcpStream::connect(&self.address)).await??);
+        let mut frames = framed(timeout(PATIENCE, self.links.dial(&self.address)).await??);
         if let Some(greeting) = &self.greeting {
             exchange(&mut frames, greeting.clone()).await?;
         }

@@ -17,10 +17,10 @@ use bytes::Bytes;
 use epochwright_cluster::{
     Activity, Condition, Effort, Greeting, Heartbeat, Liveness, Load, Member, Service, View,
 };
+use epochwright_link::{Link, Links};
 use epochwright_log::{Log, Stream};
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::AbortHandle;
@@ -42,6 +42,7 @@ pub(crate) struct Pulse {
 }
 
 struct Shared {
+    links: Links,
     incarnation: u64,
     started: Instant,
     liveness: Mutex<Liveness>,
@@ -57,8 +58,9 @@ struct Shared {
 
 impl Pulse {
     /// The worker must be listening already: a refused connection is taken for its death.
-    pub(crate) fn start(me: Member, coordinators: Vec<String>) -> io::Result<Self> {
+    pub(crate) fn start(me: Member, links: Links, coordinators: Vec<String>) -> io::Result<Self> {
         let shared = Arc::new(Shared {
+            links,
             incarnation: me.incarnation,
             started: Instant::now(),
             liveness: Mutex::new(Liveness::new(me)),
@@ -110,12 +112,12 @@ impl Pulse {
     }
 
     /// Takes over a connection that began with [`Greeting::Probe`].
-    pub(crate) fn answer_probes(&self, socket: TcpStream) {
+    pub(crate) fn answer_probes(&self, mut link: Link) {
         let answer = Bytes::copy_from_slice(&self.shared.incarnation.to_be_bytes());
         // Moves it to this thread's reactor, because the one that it came from may be busy.
-        let socket = socket.into_std();
+        let moved = link.move_to(&self.runtime);
         self.runtime.spawn(async move {
-            let mut frames = line::framed(TcpStream::from_std(socket.ok()?).ok()?);
+            let mut frames = moved.map(|()| line::framed(link)).ok()?;
             loop {
                 frames.send(answer.clone()).await.ok()?;
                 if !matches!(timeout(ABANDONED, frames.next()).await, Ok(Some(Ok(_)))) {
@@ -198,7 +200,7 @@ impl Shared {
 
     /// Sends only the newest heartbeat, so none queue up for a coordinator that is frozen.
     async fn inform(self: Arc<Self>, address: String, mut heartbeats: watch::Receiver<Bytes>) {
-        let mut line = Line::to(address, None);
+        let mut line = Line::to(self.links.clone(), address, None);
         while heartbeats.changed().await.is_ok() {
             let heartbeat = heartbeats.borrow_and_update().clone();
             if let Ok((answer, round_trip)) = line.ask(heartbeat).await {
@@ -211,7 +213,8 @@ impl Shared {
     }
 
     async fn ping(self: Arc<Self>, peer: Member) {
-        let mut line = Line::to(peer.address, Some(Greeting::Probe.encode().into()));
+        let mut line =
+            Line::to(self.links.clone(), peer.address, Some(Greeting::Probe.encode().into()));
         loop {
             let is_refused = match line.ask(Bytes::new()).await {
                 Ok((answer, round_trip)) if answer[..] == peer.incarnation.to_be_bytes() => {

@@ -19,13 +19,14 @@ impl Patient {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let member = Member { name: name.into(), incarnation: rand::random(), address };
-        let pulse = Pulse::start(member, coordinators.to_vec()).unwrap();
+        let pulse = Pulse::start(member, Links::default(), coordinators.to_vec()).unwrap();
         pulse.watch_log(Arc::clone(log));
         pulse.watch_store(|| async { true });
         let (mut accepting, answerer) = (JoinSet::new(), pulse.clone());
         accepting.spawn(async move {
             loop {
-                let mut frames = line::framed(listener.accept().await.unwrap().0);
+                let link = Links::default().accept(listener.accept().await.unwrap().0).await;
+                let mut frames = line::framed(link.unwrap());
                 if frames.next().await.is_some_and(|greeting| greeting.is_ok()) {
                     answerer.answer_probes(frames.into_inner());
                 }
@@ -44,7 +45,7 @@ async fn a_dead_worker_is_evicted_although_another_coordinator_is_frozen() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let coordinators = [&frozen, &listener].map(|l| l.local_addr().unwrap().to_string());
     let settings = Settings { partitions: 12, expected_workers: Some(3) };
-    tokio::spawn(crate::coordinator::serve(listener, Arc::clone(&log), settings));
+    tokio::spawn(crate::coordinator::serve(listener, Links::default(), Arc::clone(&log), settings));
 
     let mut patients = Vec::new();
     for name in ["a", "b", "c"] {

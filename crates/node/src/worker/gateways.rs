@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochwright_engine::GatewayId;
+use epochwright_link::Link;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufWriter};
-use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -60,7 +60,7 @@ impl Gateways {
     }
 
     /// Takes a gateway's connection, in place of any older one.
-    pub(super) fn attach(&self, gateway: GatewayId, socket: TcpStream) {
+    pub(super) fn attach(&self, gateway: GatewayId, socket: Link) {
         let more = Arc::new(Notify::new());
         let writing = self.clone().write(gateway, socket, Arc::clone(&more));
         let writer = Task::new(tokio::spawn(async move {
@@ -73,7 +73,7 @@ impl Gateways {
     async fn write(
         self,
         gateway: GatewayId,
-        socket: TcpStream,
+        socket: Link,
         more: Arc<Notify>,
     ) -> io::Result<std::convert::Infallible> {
         let mut socket = BufWriter::with_capacity(64 << 10, socket);
@@ -112,8 +112,9 @@ impl Gateways {
 
 #[cfg(test)]
 mod tests {
+    use epochwright_link::Links;
     use tokio::io::AsyncReadExt;
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
 
@@ -122,7 +123,8 @@ mod tests {
     async fn connect(gateways: &Gateways) -> TcpStream {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        gateways.attach(GATEWAY, listener.accept().await.unwrap().0);
+        let link = Links::default().accept(listener.accept().await.unwrap().0).await;
+        gateways.attach(GATEWAY, link.unwrap());
         socket
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use epochwright_cluster::Member;
 use epochwright_cluster::worker::Event;
+use epochwright_link::PolledLink;
 use futures::FutureExt;
 use mio::{Registry, Token, Waker};
 use tokio::runtime::Handle;
@@ -20,7 +21,7 @@ pub(super) const CAPACITY: usize = 256;
 pub(super) enum Arrival {
     Event(Event),
     /// A connection to a peer, with the greeting behind it.
-    Link(Member, std::net::TcpStream),
+    Link(Member, PolledLink),
     /// An event that the worker waits for may now never come.
     TaskPanicked,
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use epochwright_cluster::Greeting;
+use epochwright_link::{Link, Links};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -22,6 +23,7 @@ const STRANGERS: usize = 1024;
 /// Those who take connections.
 #[derive(Clone)]
 pub(super) struct Desk {
+    pub(super) links: Links,
     pub(super) inbox: Inbox,
     pub(super) gateways: Gateways,
     pub(super) pulse: Pulse,
@@ -52,24 +54,25 @@ pub(super) async fn accept(listener: TcpListener, desk: Desk) {
     }
 }
 
-async fn route(mut socket: TcpStream, desk: Desk) -> io::Result<()> {
-    let Desk { inbox, gateways, pulse, noticeboard } = desk;
-    socket.set_nodelay(true)?;
+async fn route(socket: TcpStream, desk: Desk) -> io::Result<()> {
+    let Desk { links, inbox, gateways, pulse, noticeboard } = desk;
+    let mut socket = links.accept(socket).await?;
     match timeout(GREETING_WAIT, greeting(&mut socket)).await?? {
-        Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_std()?)).await,
+        Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_polled()?)).await,
         Greeting::Gateway(gateway) => gateways.attach(gateway, socket),
         Greeting::Probe => pulse.answer_probes(socket),
         Greeting::Bulletin => {
             let bulletin = noticeboard.read().encode();
             let frame = [&(bulletin.len() as u32).to_be_bytes()[..], &bulletin].concat();
             timeout(GREETING_WAIT, socket.write_all(&frame)).await??;
+            timeout(GREETING_WAIT, socket.flush()).await??;
         }
     }
     Ok(())
 }
 
 /// Reads no further than the greeting, since a peer's frames may be right behind it.
-async fn greeting(socket: &mut TcpStream) -> io::Result<Greeting> {
+async fn greeting(socket: &mut Link) -> io::Result<Greeting> {
     let length = socket.read_u32().await?;
     if length > GREETING_BYTES {
         return Err(io::Error::other("its first frame is too long to be a greeting"));

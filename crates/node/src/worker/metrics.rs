@@ -4,8 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
-use axum::http::header::CONTENT_TYPE;
-use axum::routing::get;
 use epochwright_cluster::worker::Observation;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -13,9 +11,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
-use tokio::net::TcpListener;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const EPOCHS: [&str; 8] = ["1", "2", "3", "4", "5", "6", "7", "8+"];
 
 /// A metric with one label.
@@ -170,16 +166,9 @@ impl Metrics {
         self.0.store_bytes.set(found_bytes as i64);
     }
 
-    pub(super) fn serve(
-        &self,
-        listener: TcpListener,
-    ) -> impl Future<Output = std::io::Result<()>> + Send + use<> {
-        let metrics = self.clone();
-        let page = async move || {
-            let mut text = String::new();
-            encode(&mut text, &metrics.0.registry).expect("a string takes any write");
-            ([(CONTENT_TYPE, OPEN_METRICS)], text)
-        };
-        axum::serve(listener, axum::Router::new().route("/metrics", get(page))).into_future()
+    pub(super) fn render(&self) -> String {
+        let mut text = String::new();
+        encode(&mut text, &self.0.registry).expect("a string takes any write");
+        text
     }
 }

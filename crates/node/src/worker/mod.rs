@@ -28,6 +28,8 @@ use anyhow::{Context, ensure};
 use epochwright_cluster::Member;
 use epochwright_cluster::worker::{Event, Identity, Settings, Worker};
 use epochwright_engine::{Application, Engine};
+use epochwright_gateway::{Access, serve_metrics};
+use epochwright_link::{SecurityArgs, TokenArgs};
 use epochwright_log::LogAddress;
 use epochwright_snapshot::StoreAddress;
 use tokio::net::TcpListener;
@@ -72,7 +74,7 @@ pub(crate) struct WorkerArgs {
     /// A folder of this worker's own. Nothing in it has to survive
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
-    /// Serve Prometheus metrics here, at /metrics
+    /// Serve Prometheus metrics here, at /metrics, with a gateway's TLS and tokens
     #[arg(long, value_name = "HOST:PORT")]
     metrics_listen: Option<String>,
     #[command(flatten)]
@@ -90,6 +92,10 @@ pub(crate) struct WorkerArgs {
     /// Replies already given for the replayed epochs may no longer hold
     #[arg(long, env = "EPOCHWRIGHT_ACCEPT_REPLAY_THROUGH", value_name = "EPOCH")]
     accept_replay_through: Option<u64>,
+    #[command(flatten)]
+    security: SecurityArgs,
+    #[command(flatten)]
+    tokens: TokenArgs,
 }
 
 /// Returns if the worker has to stop, or has handed its partitions over after a SIGTERM.
@@ -112,6 +118,7 @@ async fn serve(
     application: Arc<dyn Application>,
     store_threads: &Handle,
 ) -> anyhow::Result<()> {
+    let links = args.security.links_listening_on(&args.listen)?;
     let store = epochwright_snapshot::open(&args.store)?;
     let listener = bind(&args.listen).await?;
     let address = advertised(args.advertise, listener.local_addr()?)?;
@@ -120,14 +127,18 @@ async fn serve(
 
     let metrics = Metrics::default();
     if let Some(address) = &args.metrics_listen {
-        tokio::spawn(metrics.serve(bind(address).await?));
+        let (listener, metrics) = (bind(address).await?, metrics.clone());
+        let tokens = args.tokens.read(args.security.credentials().as_ref())?;
+        let access = Access::new(listener.local_addr()?, &args.security, &tokens)?;
+        tokio::spawn(serve_metrics(listener, access, move || metrics.render()));
     }
     let poll = mio::Poll::new()?;
     let (inbox, arrivals) = inbox::open(poll.registry())?;
-    let pulse = Pulse::start(me.clone(), args.coordinators)?;
+    let pulse = Pulse::start(me.clone(), links.clone(), args.coordinators)?;
     let gateways = Gateways::start();
     let noticeboard = Noticeboard::new(application.clone());
     let desk = Desk {
+        links: links.clone(),
         inbox: inbox.clone(),
         gateways: gateways.clone(),
         pulse: pulse.clone(),
@@ -135,7 +146,7 @@ async fn serve(
     };
     tokio::spawn(listener::accept(listener, desk));
 
-    let log = epochwright_log::connect(&args.log).await?;
+    let log = epochwright_log::connect_over(&links, &args.log).await?;
     let guard = Guard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
     let mut settings =
         Settings { accept_replay_through: args.accept_replay_through, ..Settings::default() };
@@ -163,7 +174,7 @@ async fn serve(
     };
     let engine = Engine::new(application, guard.monitor(metrics.clone()));
     let driver = Driver {
-        peers: Peers::new(me, poll.registry().try_clone()?, inbox.clone()),
+        peers: Peers::new(me, links, poll.registry().try_clone()?, inbox.clone()),
         logs: Logs::new(log, inbox, &settings),
         worker: Worker::new(identity, settings, engine),
         storage,

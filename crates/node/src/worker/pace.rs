@@ -43,7 +43,7 @@ impl Pace {
         let gap = std::mem::replace(last, Instant::now()).elapsed().max(TURNS);
         *rate += (bytes as f64 / gap.as_secs_f64() - *rate) / 4.0;
         let turn = Duration::from_secs_f64(bytes as f64 / TURN_BYTES);
-        turn.min(TURNS / self.workers.into()) * self.me.into()
+        turn.min(TURNS / u32::from(self.workers)) * u32::from(self.me)
     }
 
     pub(super) fn allows_merging(&self) -> bool {

@@ -6,13 +6,15 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use epochwright_cluster::worker::PeerFrame;
 use epochwright_cluster::{Greeting, Member};
 use epochwright_engine::WorkerIndex;
-use mio::net::TcpStream;
+use epochwright_link::{Links, PolledLink};
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWriteExt;
@@ -30,6 +32,7 @@ const READ_BYTES: usize = 256 << 10;
 
 pub(super) struct Peers {
     me: Member,
+    network: Links,
     registry: Registry,
     inbox: Inbox,
     wanted: BTreeMap<WorkerIndex, Member>,
@@ -40,7 +43,7 @@ pub(super) struct Peers {
 }
 
 struct Link {
-    socket: TcpStream,
+    socket: PolledLink,
     inbound: BytesMut,
     /// At most the frames of two steps, twice, unless views change while the peer reads nothing.
     outbound: Vec<u8>,
@@ -52,10 +55,10 @@ fn token(peer: &Member) -> Token {
 }
 
 impl Peers {
-    pub(super) fn new(me: Member, registry: Registry, inbox: Inbox) -> Self {
+    pub(super) fn new(me: Member, network: Links, registry: Registry, inbox: Inbox) -> Self {
         let scratch = vec![0; READ_BYTES].into();
         let (wanted, links, dialing) = Default::default();
-        Self { me, registry, inbox, wanted, links, dialing, scratch }
+        Self { me, network, registry, inbox, wanted, links, dialing, scratch }
     }
 
     pub(super) fn link(&mut self, peers: Vec<(WorkerIndex, Member)>) {
@@ -67,15 +70,15 @@ impl Peers {
     }
 
     /// Takes a new connection, in place of any older one to that peer.
-    pub(super) fn adopt(&mut self, peer: &Member, socket: std::net::TcpStream) -> io::Result<()> {
-        let options = SockRef::from(&socket);
+    pub(super) fn adopt(&mut self, peer: &Member, socket: PolledLink) -> io::Result<()> {
+        let options = SockRef::from(socket.socket());
         options.set_tcp_keepalive(
             &TcpKeepalive::new().with_time(PROBE_GAP).with_interval(PROBE_GAP),
         )?;
         options.set_tcp_user_timeout(Some(DEAD_AFTER))?;
-        let mut socket = TcpStream::from_std(socket);
+        // The first event, that it is writable, also reads whatever came in behind the greeting.
         self.registry.register(
-            &mut socket,
+            &mut SourceFd(&socket.socket().as_raw_fd()),
             token(peer),
             Interest::READABLE | Interest::WRITABLE,
         )?;
@@ -115,21 +118,22 @@ impl Peers {
     fn dial_missing(&mut self, after: Duration) {
         let ours = self.wanted.values().filter(|peer| self.me < **peer);
         for peer in ours.filter(|peer| !self.links.contains_key(&token(peer))) {
-            let (me, peer) = (self.me.clone(), peer.clone());
+            let (network, me, peer) = (self.network.clone(), self.me.clone(), peer.clone());
             let entry = self.dialing.entry(token(&peer));
-            entry.or_insert_with(|| self.inbox.spawn(|inbox| dial(me, peer, after, inbox)));
+            entry
+                .or_insert_with(|| self.inbox.spawn(|inbox| dial(network, me, peer, after, inbox)));
         }
     }
 }
 
-async fn dial(me: Member, peer: Member, after: Duration, inbox: Inbox) {
+async fn dial(network: Links, me: Member, peer: Member, after: Duration, inbox: Inbox) {
     let greeting = Greeting::Peer(me).encode();
     let greeting = [&(greeting.len() as u32).to_be_bytes()[..], &greeting].concat();
     let attempt = || async {
-        let mut socket = tokio::net::TcpStream::connect(&peer.address).await?;
-        socket.set_nodelay(true)?;
+        let mut socket = network.dial(&peer.address).await?;
         socket.write_all(&greeting).await?;
-        socket.into_std()
+        socket.flush().await?;
+        socket.into_polled()
     };
     sleep(after).await;
     loop {
@@ -162,7 +166,10 @@ impl Link {
         self.outbound.clear();
         self.outbound.shrink_to(4 * READ_BYTES);
         self.written = 0;
-        Ok(())
+        match self.socket.flush() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+            flushed => flushed,
+        }
     }
 
     fn receive(

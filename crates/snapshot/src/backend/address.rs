@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 const FORMS: &str = "a store is /an/absolute/folder or \
-    s3://bucket[/prefix][?endpoint=http://host:port,...[&access_key=...&secret_key=...]]";
+    s3://bucket[/prefix][?endpoint=http://host:port,...][&credentials=/a/file]; \
+    keys go in that file or in the AWS_* variables";
 
-/// `/an/absolute/folder`, or `s3://bucket[/prefix][?endpoint=URL,URL[&access_key=..&secret_key=..]]`.
+/// `/an/absolute/folder`, or `s3://bucket[/prefix][?endpoint=URL,URL][&credentials=/a/file]`.
 ///
-/// Keys in the address are meant for test clusters; without them the usual `AWS_*` variables apply.
-/// `Display` and `Debug` leave them out.
+/// The file is like AWS's own `credentials`, and without it the usual `AWS_*` variables apply. Keys
+/// have no place in an address, which anyone can read in a list of processes.
 #[derive(Clone, PartialEq, Eq)]
 pub struct StoreAddress(pub(super) Place);
 
@@ -26,18 +27,7 @@ pub(super) struct Bucket {
     pub prefix: String,
     /// Gateways to one service. With none, the environment says where it is.
     pub endpoints: Vec<String>,
-    /// The access key and the secret key.
-    pub keys: Option<(String, String)>,
-}
-
-impl StoreAddress {
-    /// The text that parses back to this address, keys included.
-    pub fn with_secrets(&self) -> String {
-        let Place::Bucket(bucket) = &self.0 else { return self.to_string() };
-        let Some((access, secret)) = &bucket.keys else { return self.to_string() };
-        let separator = if bucket.endpoints.is_empty() { '?' } else { '&' };
-        format!("{self}{separator}access_key={access}&secret_key={secret}")
-    }
+    pub credentials: Option<PathBuf>,
 }
 
 impl FromStr for StoreAddress {
@@ -55,23 +45,19 @@ impl FromStr for StoreAddress {
             return Err(format!("bad bucket name or prefix: {FORMS}"));
         }
 
-        let (mut endpoints, mut access, mut secret) = (Vec::new(), None, None);
+        let (mut endpoints, mut credentials) = (Vec::new(), None);
         for option in query.split('&').filter(|option| !option.is_empty()) {
             match option.split_once('=') {
                 Some(("endpoint", list)) => endpoints.extend(list.split(',').map(str::to_owned)),
-                Some(("access_key", key)) => access = Some(key.to_owned()),
-                Some(("secret_key", key)) => secret = Some(key.to_owned()),
+                Some(("credentials", file)) => credentials = Some(file.into()),
                 _ => return Err(format!("unknown option: {FORMS}")),
             }
         }
         if !endpoints.iter().all(|url| url.starts_with("http://") || url.starts_with("https://")) {
             return Err("each endpoint must start with http:// or https://".to_owned());
         }
-        if access.is_some() != secret.is_some() {
-            return Err("give both access_key and secret_key, or neither".to_owned());
-        }
         let (name, prefix) = (name.to_owned(), prefix.trim_matches('/').to_owned());
-        let bucket = Bucket { name, prefix, endpoints, keys: access.zip(secret) };
+        let bucket = Bucket { name, prefix, endpoints, credentials };
         Ok(Self(Place::Bucket(Box::new(bucket))))
     }
 }
@@ -89,6 +75,10 @@ impl fmt::Display for StoreAddress {
         if !bucket.endpoints.is_empty() {
             write!(f, "?endpoint={}", bucket.endpoints.join(","))?;
         }
+        if let Some(file) = &bucket.credentials {
+            let separator = if bucket.endpoints.is_empty() { '?' } else { '&' };
+            write!(f, "{separator}credentials={}", file.display())?;
+        }
         Ok(())
     }
 }
@@ -104,17 +94,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn addresses_survive_printing_and_hide_their_keys() {
+    fn addresses_survive_printing() {
         for text in [
             "/var/snapshots",
             "s3://sales",
             "s3://sales/a/b?endpoint=http://h:1,https://h:2",
-            "s3://sales?endpoint=http://h:1&access_key=hush&secret_key=hush/+=",
-            "s3://sales?access_key=hush&secret_key=hush",
+            "s3://sales?endpoint=http://h:1&credentials=/a/b",
+            "s3://sales?credentials=/a/b",
         ] {
             let address: StoreAddress = text.parse().unwrap();
-            assert_eq!(address.with_secrets(), text);
-            assert!(!format!("{address} {address:?}").contains("hush"));
+            assert_eq!(address.to_string(), text);
         }
     }
 

@@ -26,7 +26,7 @@ pub struct OpenError {
 pub fn open(address: &StoreAddress) -> Result<Arc<dyn ObjectStore>, OpenError> {
     let opened = match &address.0 {
         address::Place::Folder(path) => folder::open(path).map_err(|error| error.to_string()),
-        address::Place::Bucket(bucket) => s3::open(bucket).map_err(|error| error.to_string()),
+        address::Place::Bucket(bucket) => s3::open(bucket),
     };
     opened.map_err(|reason| OpenError { address: address.clone(), reason })
 }

@@ -8,6 +8,7 @@ mod memory;
 mod profiles;
 mod sale;
 mod scale;
+mod security;
 mod up;
 mod workers;
 

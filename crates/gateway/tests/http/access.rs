@@ -1,0 +1,132 @@
+//! Tokens, and pages from other sites.
+
+use epochwright_gateway::Access;
+use epochwright_link::{Insecure, SecurityArgs, Tokens};
+
+use crate::client::Client;
+use crate::cluster::Cluster;
+
+const CALL: &str = "/v1/call/echo/k/say";
+const CALLING: [(&str, &str); 4] =
+    [("POST", CALL), ("POST", "/v1/batch"), ("GET", "/v1/requests/a"), ("GET", "/v1/openapi.json")];
+const ADMINISTRATION: [&str; 3] = ["/v1/status", "/metrics", "/v1/overview"];
+
+fn access(address: &str, insecure: bool, [call, admin]: [Option<&str>; 2]) -> Option<Access> {
+    let security = SecurityArgs { credentials: None, insecure: Insecure { insecure } };
+    let tokens = Tokens { call: call.map(Into::into), admin: admin.map(Into::into) };
+    Access::new(address.parse().unwrap(), &security, &tokens).ok()
+}
+
+async fn start(access: Option<Access>) -> (Cluster, Client) {
+    let cluster = Cluster::default();
+    let client = Client::new(cluster.start_gateway(access.unwrap()).await);
+    cluster.replace_worker().await;
+    (cluster, client)
+}
+
+async fn status(client: Client, method: &str, path: &str, headers: &[(&str, &str)]) -> u16 {
+    let headers = Vec::from_iter(headers.iter().map(|(name, value)| (*name, value.as_bytes())));
+    let response = client.send(method, path, &headers, "").await;
+    match response.status {
+        401 => {
+            assert_eq!(response.summary(), "401 rejected unauthorized");
+            assert_eq!(response.headers["www-authenticate"], "Bearer");
+        }
+        403 => assert_eq!(response.summary(), "403 rejected forbidden"),
+        _ => {}
+    }
+    response.status
+}
+
+#[tokio::test]
+async fn calling_and_administration_have_a_token_each() {
+    let (cluster, client) = start(access("0.0.0.0:1", false, [Some("sesame"), Some("root")])).await;
+    let with =
+        async |token, method, path| status(client, method, path, &[("authorization", token)]).await;
+    for (method, path) in CALLING.into_iter().chain(ADMINISTRATION.map(|path| ("GET", path))) {
+        assert_eq!(status(client, method, path, &[]).await, 401);
+        for token in ["", "sesame", "Bearer ", "Bearer sesam", "Bearer sesame2", "Beaver sesame"] {
+            assert_eq!(with(token, method, path).await, 401, "{token} {path}");
+        }
+    }
+    assert_eq!(cluster.state().appended, 0);
+    client
+        .send("POST", CALL, &[("authorization", b"Bearer root"), ("idempotency-key", b"a")], "")
+        .await;
+    for (method, path) in CALLING {
+        assert_eq!(with("bearer sesame", method, path).await, 200, "{path}");
+        assert_eq!(with("Bearer root", method, path).await, 200, "{path}");
+    }
+    for path in ADMINISTRATION {
+        assert_eq!(with("Bearer sesame", "GET", path).await, 403, "{path}");
+        assert_eq!(with("Bearer root", "GET", path).await, 200, "{path}");
+    }
+    for path in ["/healthz", "/readyz", "/console"] {
+        assert_eq!(client.get(path).await.status, 200);
+    }
+}
+
+#[tokio::test]
+async fn a_lone_token_guards_and_allows_everything() {
+    for tokens in [[Some("sesame"), None], [None, Some("sesame")]] {
+        let (_cluster, client) = start(access("127.0.0.1:1", false, tokens)).await;
+        for (method, path) in [("POST", CALL), ("GET", "/v1/status")] {
+            assert_eq!(status(client, method, path, &[]).await, 401);
+            assert_eq!(
+                status(client, method, path, &[("authorization", "Bearer sesame")]).await,
+                200
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_page_from_another_site_can_neither_call_nor_read() {
+    const HERE: (&str, &str) = ("host", "127.0.0.1:7400");
+    let (cluster, client) = start(access("127.0.0.1:1", false, [None; 2])).await;
+    let hostile: [&[_]; 10] = [
+        &[HERE, ("origin", "https://evil.example")],
+        &[HERE, ("origin", "null")],
+        &[HERE, ("origin", "http://127.0.0.1:8080")],
+        &[HERE, ("sec-fetch-site", "cross-site"), ("sec-fetch-dest", "iframe")],
+        &[HERE, ("sec-fetch-site", "same-site")],
+        // Rebinding, with and without the headers that a browser adds to a POST.
+        &[("host", "evil.example:7400"), ("origin", "http://evil.example:7400")],
+        &[("host", "evil.example:7400")],
+        &[("host", "127.0.0.1.evil.example")],
+        &[("host", "localhost.evil.example")],
+        &[("host", "printer"), ("origin", "http://printer")],
+    ];
+    for headers in hostile {
+        assert_eq!(status(client, "POST", CALL, headers).await, 403, "{headers:?}");
+        assert_eq!(status(client, "GET", "/v1/status", headers).await, 403, "{headers:?}");
+    }
+    let link = [HERE, ("sec-fetch-site", "cross-site"), ("sec-fetch-dest", "document")];
+    assert_eq!(status(client, "POST", CALL, &link).await, 403);
+    assert_eq!(status(client, "GET", "/console", &link).await, 200);
+    assert_eq!(cluster.state().appended, 0);
+
+    let friendly: [&[_]; 6] = [
+        &[],
+        &[HERE],
+        &[("host", "test")],
+        &[("host", "[::1]:7400"), ("origin", "http://[::1]:7400")],
+        &[("host", "localhost:9000"), ("origin", "http://localhost:9000")],
+        &[HERE, ("origin", "http://127.0.0.1:7400"), ("sec-fetch-site", "same-origin")],
+    ];
+    for headers in friendly {
+        assert_eq!(status(client, "POST", CALL, headers).await, 200, "{headers:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_open_gateway_beyond_loopback_must_be_meant_and_then_answers_to_any_name() {
+    assert!(access("0.0.0.0:1", false, [None; 2]).is_none());
+    let (_cluster, client) = start(access("0.0.0.0:1", true, [None; 2])).await;
+    let named = ("host", "sales.example");
+    assert_eq!(status(client, "POST", CALL, &[named]).await, 200);
+    assert_eq!(
+        status(client, "POST", CALL, &[named, ("origin", "http://evil.example")]).await,
+        403
+    );
+}

@@ -1,0 +1,92 @@
+//! The folder with a cluster's certificates and tokens.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore};
+
+/// The name in the node certificate. Nodes check it in place of a host's, so they can run anywhere.
+pub(crate) const NODE_NAME: &str = "node.epochwright.invalid";
+
+/// A folder with `ca.pem`, `node.pem`, `node.key`, `gateway.pem`, `gateway.key`, `call.token` and
+/// `admin.token`. Each is read only by the nodes that need it.
+#[derive(Clone, Debug)]
+pub struct Credentials(PathBuf);
+
+/// A chain of certificates, and the key of its first.
+pub(crate) type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
+
+impl Credentials {
+    pub fn in_folder(folder: impl Into<PathBuf>) -> Self {
+        Self(folder.into())
+    }
+
+    /// The certificate that nodes and clients trust.
+    pub fn authority(&self) -> PathBuf {
+        self.file("ca.pem")
+    }
+
+    pub(crate) fn file(&self, name: &str) -> PathBuf {
+        self.0.join(name)
+    }
+
+    pub(crate) fn identity(&self, of: &str) -> anyhow::Result<Identity> {
+        let chain = certificates(&self.file(&format!("{of}.pem")))?;
+        let file = self.file(&format!("{of}.key"));
+        // The parser's own error may quote a line of the key.
+        let key = PrivateKeyDer::from_pem_slice(&read(&file)?).ok();
+        Ok((chain, key.with_context(|| format!("{} holds no PEM private key", file.display()))?))
+    }
+}
+
+/// For a client of gateways that trusts only the certificates in `authority`, or none at all.
+pub fn trusting(authority: Option<&Path>) -> anyhow::Result<ClientConfig> {
+    let roots = authority.map_or(Ok(RootCertStore::empty()), roots)?;
+    let client =
+        ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    Ok(client.with_root_certificates(roots).with_no_client_auth())
+}
+
+/// Named, because rustls refuses to choose if an application links a second one.
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    Arc::new(aws_lc_rs::default_provider())
+}
+
+pub(crate) fn roots(file: &Path) -> anyhow::Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(file)? {
+        roots.add(certificate).with_context(|| format!("cannot trust {}", file.display()))?;
+    }
+    Ok(roots)
+}
+
+fn certificates(file: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&read(file)?).collect();
+    let all = all.unwrap_or_default();
+    ensure!(!all.is_empty(), "{} holds no PEM certificates", file.display());
+    Ok(all)
+}
+
+fn read(file: &Path) -> anyhow::Result<Vec<u8>> {
+    fs::read(file).with_context(|| format!("cannot read {}", file.display()))
+}
+
+/// Replaces `file`, whole or not at all, with one that only its owner can read.
+pub fn write_secret(file: &Path, secret: &str) -> anyhow::Result<()> {
+    let draft = file.with_added_extension("draft");
+    let write = || {
+        let _ = fs::remove_file(&draft);
+        let mut output = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+        output.write_all(secret.as_bytes())?;
+        output.sync_all()?;
+        fs::rename(&draft, file)
+    };
+    write().with_context(|| format!("cannot write {}", file.display()))
+}

@@ -1,0 +1,128 @@
+//! Dialling and accepting.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use rustls::client::{Resumption, verify_server_name};
+use rustls::pki_types::ServerName;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, ServerConfig};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::credentials::{NODE_NAME, provider, roots};
+use crate::{Credentials, Link};
+
+/// How long a stranger may take over a handshake.
+const HANDSHAKE: Duration = Duration::from_secs(10);
+/// Nodes dial again many times a second, and strangers as often as they like.
+const COMPLAINT_GAP: Duration = Duration::from_secs(10);
+
+/// How a node reaches the others, and is reached. The default is plain TCP.
+#[derive(Clone, Default)]
+pub struct Links(Option<Arc<Mutual>>);
+
+struct Mutual {
+    connector: TlsConnector,
+    acceptor: Acceptor,
+    complained: Mutex<Option<Instant>>,
+}
+
+/// The serving end of TLS, or by default of plain TCP.
+#[derive(Clone, Default)]
+pub struct Acceptor(Option<TlsAcceptor>);
+
+impl Links {
+    pub fn mutual(credentials: &Credentials) -> anyhow::Result<Self> {
+        const MISMATCH: &str = "node.key is not the key of node.pem";
+        let roots = Arc::new(roots(&credentials.authority())?);
+        let (chain, key) = credentials.identity("node")?;
+        let mut client = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(Arc::clone(&roots))
+            .with_client_auth_cert(chain.clone(), key.clone_key())
+            .context(MISMATCH)?;
+        let mut server = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(
+                WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
+            )
+            .with_single_cert(chain, key)
+            .context(MISMATCH)?;
+        // Every node has the same name, so a ticket from one would be offered to all the others.
+        client.resumption = Resumption::disabled();
+        server.send_tls13_tickets = 0;
+        Ok(Self(Some(Arc::new(Mutual {
+            connector: Arc::new(client).into(),
+            acceptor: Acceptor(Some(Arc::new(server).into())),
+            complained: Mutex::default(),
+        }))))
+    }
+
+    /// It has no time limit of its own.
+    pub async fn dial(&self, address: &str) -> io::Result<Link> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let Some(mutual) = &self.0 else { return Ok(Link::plain(socket)) };
+        let shaken = Box::pin(mutual.connector.connect(node_name(), socket)).await;
+        Ok(Link::tls(shaken.inspect_err(|error| mutual.complain(address, error))?.into()))
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Link> {
+        let Some(mutual) = &self.0 else { return Acceptor::default().accept(socket).await };
+        let from = socket.peer_addr()?.to_string();
+        let link = mutual.acceptor.accept(socket).await.and_then(require_node);
+        link.inspect_err(|error| mutual.complain(&from, error))
+    }
+}
+
+/// An operator's own authority may have signed certificates for much else.
+fn require_node(link: Link) -> io::Result<Link> {
+    let certificate = link.peer_certificate().ok_or(ErrorKind::PermissionDenied)?;
+    ParsedCertificate::try_from(certificate)
+        .and_then(|certificate| verify_server_name(&certificate, &node_name()))
+        .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+    Ok(link)
+}
+
+fn node_name() -> ServerName<'static> {
+    ServerName::try_from(NODE_NAME).expect("it is a DNS name")
+}
+
+impl Mutual {
+    /// Says nothing of connections that merely broke.
+    fn complain(&self, other: &str, error: &io::Error) {
+        let mut last = self.complained.lock();
+        if error.kind() == ErrorKind::InvalidData
+            && last.is_none_or(|last| last.elapsed() > COMPLAINT_GAP)
+        {
+            *last = Some(Instant::now());
+            tracing::warn!(other, %error, "TLS failed; every node needs the same --credentials");
+        }
+    }
+}
+
+impl Acceptor {
+    /// For HTTP/2 and HTTP/1.1, with the gateway's certificate. Clients show none.
+    pub fn https(credentials: &Credentials) -> anyhow::Result<Self> {
+        let (chain, key) = credentials.identity("gateway")?;
+        let server = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key);
+        let mut server = server.context("gateway.key is not the key of gateway.pem")?;
+        server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        Ok(Self(Some(Arc::new(server).into())))
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Link> {
+        socket.set_nodelay(true)?;
+        let Some(tls) = &self.0 else { return Ok(Link::plain(socket)) };
+        Ok(Link::tls(Box::pin(timeout(HANDSHAKE, tls.accept(socket))).await??.into()))
+    }
+}

@@ -1,0 +1,71 @@
+//! A connection for a thread that polls its own sockets, and must never block.
+
+use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::net::TcpStream;
+
+use rustls::Connection;
+
+/// By itself, rustls would ask the kernel for 4 KiB at a time.
+const CIPHERTEXT_BYTES: usize = 64 << 10;
+
+/// It behaves as a non-blocking socket does under an edge-triggered poll: a read that does not fill
+/// its buffer has left nothing behind. But it may begin with bytes already buffered, and what is
+/// written has left only once [`flush`](Write::flush) succeeds.
+#[derive(Debug)]
+pub struct PolledLink {
+    socket: BufReader<TcpStream>,
+    session: Option<Box<Connection>>,
+}
+
+impl PolledLink {
+    pub(crate) fn new(socket: TcpStream, session: Option<Connection>) -> Self {
+        let capacity = if session.is_some() { CIPHERTEXT_BYTES } else { 0 };
+        Self { socket: BufReader::with_capacity(capacity, socket), session: session.map(Box::new) }
+    }
+
+    /// To set options on, and to register with a poll.
+    pub fn socket(&self) -> &TcpStream {
+        self.socket.get_ref()
+    }
+}
+
+impl Read for PolledLink {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(session) = &mut self.session else { return self.socket.get_mut().read(buffer) };
+        let mut filled = 0;
+        while filled < buffer.len() {
+            let progress = match session.reader().read(&mut buffer[filled..]) {
+                Ok(0) => break,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    session.read_tls(&mut self.socket).map(|_| 0)
+                }
+                decrypted => decrypted,
+            };
+            match progress {
+                Ok(0) => drop(session.process_new_packets().map_err(io::Error::other)?),
+                Ok(count) => filled += count,
+                // An end or a failure shows again at the next read.
+                Err(_) if filled > 0 => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+}
+
+impl Write for PolledLink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.flush()?;
+        match &mut self.session {
+            None => self.socket.get_mut().write(bytes),
+            Some(session) => session.writer().write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        while let Some(session) = self.session.as_mut().filter(|session| session.wants_write()) {
+            session.write_tls(self.socket.get_mut())?;
+        }
+        Ok(())
+    }
+}

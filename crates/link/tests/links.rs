@@ -1,0 +1,152 @@
+//! Who gets a link, and whether it carries what it is given.
+
+use std::fs;
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+
+use epochwright_link::{Credentials, Insecure, IssueArgs, Link, Links, trusting};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsConnector;
+
+const NODE_NAME: &str = "node.epochwright.invalid";
+
+fn issue() -> (TempDir, Credentials) {
+    let dir = tempfile::tempdir().unwrap();
+    let credentials = IssueArgs { dir: dir.path().into(), hosts: vec![], days: 2 }.issue().unwrap();
+    (dir, credentials)
+}
+
+fn mutual(credentials: &Credentials) -> Links {
+    Links::mutual(credentials).unwrap()
+}
+
+/// The dialler writes `hello` at once.
+async fn meet(dialler: &Links, listener: &Links) -> (io::Result<Link>, io::Result<Link>) {
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    let dial = async {
+        let mut link = dialler.dial(&address).await?;
+        link.write_all(b"hello").await?;
+        link.flush().await?;
+        Ok(link)
+    };
+    tokio::join!(dial, async { listener.accept(socket.accept().await?.0).await })
+}
+
+#[tokio::test]
+async fn only_a_node_of_the_same_cluster_is_accepted() {
+    let ((_dir, ours), (their_dir, theirs)) = (issue(), issue());
+    let node = mutual(&ours);
+    assert!(matches!(meet(&node, &node).await, (Ok(_), Ok(_))));
+    assert!(meet(&Links::default(), &node).await.1.is_err());
+    assert!(meet(&node, &mutual(&theirs)).await.0.is_err());
+
+    // A stranger that is willing to trust us, and then one that has stolen the gateway's key.
+    fs::copy(ours.authority(), theirs.authority()).unwrap();
+    assert!(meet(&mutual(&theirs), &node).await.1.is_err());
+    for kind in ["pem", "key"] {
+        let stolen = ours.authority().with_file_name(format!("gateway.{kind}"));
+        fs::copy(stolen, their_dir.path().join(format!("node.{kind}"))).unwrap();
+    }
+    assert!(meet(&mutual(&theirs), &node).await.1.is_err());
+    assert!(meet(&node, &mutual(&theirs)).await.0.is_err());
+}
+
+#[tokio::test]
+async fn a_client_without_a_certificate_is_refused() {
+    let (_dir, ours) = issue();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let client = TlsConnector::from(Arc::new(trusting(Some(&ours.authority())).unwrap()));
+    let accept = async { mutual(&ours).accept(listener.accept().await?.0).await };
+    let (_, accepted) = tokio::join!(client.connect(NODE_NAME.try_into().unwrap(), socket), accept);
+    assert!(accepted.unwrap_err().to_string().contains("no certificates"));
+}
+
+#[tokio::test]
+async fn another_certificate_from_a_shared_authority_is_refused() {
+    let mut authority = CertificateParams::default();
+    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+    let [node, printer] = [NODE_NAME, "printer.example"].map(|name| {
+        let (dir, key) = (tempfile::tempdir().unwrap(), KeyPair::generate().unwrap());
+        let signed = CertificateParams::new([name.into()]).unwrap().signed_by(&key, &authority);
+        fs::write(dir.path().join("ca.pem"), authority.pem()).unwrap();
+        fs::write(dir.path().join("node.pem"), signed.unwrap().pem()).unwrap();
+        fs::write(dir.path().join("node.key"), key.serialize_pem()).unwrap();
+        mutual(&Credentials::in_folder(dir.path()))
+    });
+    assert!(meet(&node, &node).await.1.is_ok());
+    assert!(meet(&printer, &node).await.1.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handshake_that_never_begins_is_given_up() {
+    let (_dir, ours) = issue();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _silent = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let accepted = mutual(&ours).accept(listener.accept().await.unwrap().0).await;
+    assert_eq!(accepted.unwrap_err().kind(), ErrorKind::TimedOut);
+}
+
+#[tokio::test]
+async fn a_polled_link_keeps_every_byte_through_full_buffers() {
+    let (_dir, ours) = issue();
+    for links in [Links::default(), mutual(&ours)] {
+        let (sender, receiver) = meet(&links, &links).await;
+        let mut receiver = receiver.unwrap();
+        assert_eq!(receiver.read_u8().await.unwrap(), b'h');
+        let mut sender = sender.unwrap().into_polled().unwrap();
+        let mut receiver = receiver.into_polled().unwrap();
+
+        let sent: Vec<u8> = (0..16 << 20).map(|index: u32| (index % 251) as u8).collect();
+        let (mut rest, mut received, mut buffer) = (&sent[..], Vec::<u8>::new(), vec![0; 100_000]);
+        let mut was_full = false;
+        while received.len() < 4 + sent.len() {
+            let mut write = || {
+                while !rest.is_empty() {
+                    rest = &rest[sender.write(rest)?..];
+                }
+                sender.flush()
+            };
+            was_full |= write().is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
+            while let Ok(count) = receiver.read(&mut buffer) {
+                received.extend(&buffer[..count]);
+            }
+        }
+        assert!(was_full && received[..4] == *b"ello" && received[4..] == sent);
+
+        drop(sender);
+        receiver.socket().set_nonblocking(false).unwrap();
+        assert_eq!(receiver.read(&mut buffer).unwrap_or(0), 0);
+    }
+}
+
+#[test]
+fn secrets_are_private_and_never_replaced_or_quoted() {
+    let (dir, ours) = issue();
+    for secret in ["node.key", "gateway.key", "call.token", "admin.token"] {
+        let mode = fs::metadata(dir.path().join(secret)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o600);
+    }
+    assert!(IssueArgs { dir: dir.path().into(), hosts: vec![], days: 2 }.issue().is_err());
+    fs::write(dir.path().join("node.key"), "-----BEGIN hush").unwrap();
+    let error = format!("{:?}", Links::mutual(&ours).err().unwrap());
+    assert!(error.contains("node.key holds no") && !error.contains("hush"), "{error}");
+}
+
+#[test]
+fn only_loopback_needs_no_permission() {
+    let permit = |insecure, address| Insecure { insecure }.permit(address, "").is_ok();
+    for address in ["127.0.0.1:1", "127.8.9.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1", "localhost:1"]
+    {
+        assert!(permit(false, address), "{address}");
+    }
+    for address in ["0.0.0.0:1", "[::]:1", "192.0.2.1:1"] {
+        assert!(!permit(false, address) && permit(true, address), "{address}");
+    }
+}

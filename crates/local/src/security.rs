@@ -1,0 +1,72 @@
+//! What `up` tells its nodes about credentials, and what it shows them itself.
+//!
+//! A node's command must bring it back from any shell, as well guarded as before, and is no secret.
+//! So it names files: tokens that came from the environment are first put into some.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use epochwright_link::{Credentials, SecurityArgs, TokenArgs, write_secret};
+
+use crate::readiness::Inquirer;
+
+pub(crate) struct Security {
+    /// The certificate that clients must trust, if there is TLS.
+    pub ca: Option<PathBuf>,
+    pub inquirer: Inquirer,
+    insecure: Vec<String>,
+    credentials: Vec<String>,
+    tokens: Vec<String>,
+}
+
+impl Security {
+    pub(crate) fn settle(
+        args: &SecurityArgs,
+        tokens: &TokenArgs,
+        dir: &Path,
+    ) -> anyhow::Result<Self> {
+        let absolute = |folder: &PathBuf| {
+            folder.canonicalize().with_context(|| format!("cannot find {}", folder.display()))
+        };
+        let folder = args.credentials.as_ref().map(absolute).transpose()?;
+        let credentials = folder.as_ref().map(Credentials::in_folder);
+        let secrets = tokens.read(credentials.as_ref())?;
+        let mut tokens = Vec::new();
+        for (option, name, secret) in [
+            ("--token-file", "call.token", &secrets.call),
+            ("--admin-token-file", "admin.token", &secrets.admin),
+        ] {
+            if let Some(secret) = secret {
+                let file = dir.join("secrets").join(name);
+                std::fs::create_dir_all(dir.join("secrets"))?;
+                write_secret(&file, secret)?;
+                tokens.extend(naming(option, &file));
+            }
+        }
+        let ca = credentials.map(|credentials| credentials.authority());
+        Ok(Self {
+            inquirer: Inquirer::new(ca.as_deref(), secrets.strongest())?,
+            ca,
+            insecure: Vec::from_iter(args.insecure.insecure.then(|| "--insecure".to_owned())),
+            credentials: folder.iter().flat_map(|folder| naming("--credentials", folder)).collect(),
+            tokens,
+        })
+    }
+
+    pub(crate) fn url(&self, address: &str) -> String {
+        format!("{}://{address}", if self.ca.is_some() { "https" } else { "http" })
+    }
+
+    /// The options for a node that runs `subcommand`.
+    pub(crate) fn options(&self, subcommand: &str) -> Vec<String> {
+        match subcommand {
+            "kafka" | "ceph" => self.insecure.clone(),
+            "log" | "coordinator" => [&self.insecure[..], &self.credentials].concat(),
+            _ => [&self.insecure[..], &self.credentials, &self.tokens].concat(),
+        }
+    }
+}
+
+fn naming(option: &str, path: &Path) -> [String; 2] {
+    [option.to_owned(), path.display().to_string()]
+}

@@ -1,0 +1,111 @@
+//! Where the brokers are, and how to prove ourselves to them.
+//!
+//! TLS and SASL are set in a file of librdkafka's `name=value` lines, so that no password is on a
+//! command line. It may set nothing else, since the log's promises rest on the other settings.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::producer::{BaseProducer, DeliveryResult, Producer, ProducerContext};
+use rdkafka::{ClientConfig, ClientContext};
+
+use super::settings::REQUEST_TIMEOUT;
+
+#[derive(Clone)]
+pub(super) struct Brokers(Arc<ClientConfig>);
+
+impl Brokers {
+    pub(super) fn new(addresses: &[String], security: Option<&Path>) -> Result<Self, String> {
+        let mut config = ClientConfig::new();
+        config.set("bootstrap.servers", addresses.join(","));
+        if let Some(file) = security {
+            let text = std::fs::read_to_string(file).map_err(|error| error.to_string());
+            text.and_then(|text| secure(&mut config, &text))
+                .map_err(|reason| format!("cannot use {}: {reason}", file.display()))?;
+        }
+        Ok(Self(Arc::new(config)))
+    }
+
+    pub(super) fn config(&self) -> ClientConfig {
+        (*self.0).clone()
+    }
+
+    /// What the brokers have against our certificate or password, or we against theirs. To an
+    /// admin client, that looks the same as their absence.
+    pub(super) async fn refusal(&self) -> Option<String> {
+        self.0.get("security.protocol")?;
+        let probe: BaseProducer<Refusal> = self.0.create_with_context(Refusal::default()).ok()?;
+        let listen = move || {
+            probe.poll(REQUEST_TIMEOUT);
+            probe.context().0.lock().take()
+        };
+        tokio::task::spawn_blocking(listen).await.ok()?
+    }
+}
+
+fn secure(config: &mut ClientConfig, text: &str) -> Result<(), String> {
+    let lines = (1..).zip(text.lines().map(str::trim));
+    for (number, line) in lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')) {
+        let is_allowed =
+            |name: &str| ["security.", "ssl.", "sasl."].iter().any(|p| name.starts_with(p));
+        let Some((name, value)) = line.split_once('=').filter(|(name, _)| is_allowed(name)) else {
+            return Err(format!("line {number} must set security.protocol, ssl.* or sasl.*"));
+        };
+        config.set(name.trim_end(), value.trim_start());
+    }
+    // Without it, librdkafka would ignore the rest and speak in the clear.
+    config.get("security.protocol").map(drop).ok_or("it must set security.protocol".into())
+}
+
+/// The error's own text would quote the value of a setting, which may be a password.
+pub(super) fn explain(error: &KafkaError) -> String {
+    match error {
+        KafkaError::ClientConfig(_, _, name, _) => {
+            format!("librdkafka does not know the setting {name}, or refuses its value")
+        }
+        other => other.to_string(),
+    }
+}
+
+#[derive(Default)]
+struct Refusal(Mutex<Option<String>>);
+
+impl ClientContext for Refusal {
+    fn log(&self, _: rdkafka::config::RDKafkaLogLevel, _: &str, _: &str) {}
+
+    fn error(&self, error: KafkaError, reason: &str) {
+        use RDKafkaErrorCode::{Authentication, SSL};
+        if matches!(error.rdkafka_error_code(), Some(Authentication | SSL)) {
+            *self.0.lock() = Some(reason.to_owned());
+        }
+    }
+}
+
+impl ProducerContext for Refusal {
+    type DeliveryOpaque = ();
+
+    fn delivery(&self, _: &DeliveryResult<'_>, (): ()) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::connect;
+
+    #[tokio::test]
+    async fn a_bad_file_is_refused_without_being_quoted() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let address = format!("kafka://127.0.0.1:1?security={}", file.path().display());
+        for (text, advice) in [
+            ("security.protocol=ssl\nacks=hush", "line 2"),
+            ("# a comment\n\nhush", "line 3"),
+            ("sasl.password=hush", "must set security.protocol"),
+            ("security.protocol=sasl_ssl\nsasl.pasword=hush", "sasl.pasword"),
+        ] {
+            std::fs::write(&file, text).unwrap();
+            let error = connect(&address.parse().unwrap()).await.err().unwrap().to_string();
+            assert!(error.contains(advice) && !error.contains("hush"), "{error}");
+        }
+    }
+}

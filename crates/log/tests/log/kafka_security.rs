@@ -1,0 +1,83 @@
+//! The log on a Kafka whose clients need TLS and a password.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwright_link::IssueArgs;
+use epochwright_log::{LogAddress, connect};
+use tokio::time::{sleep, timeout};
+use tracing::instrument::WithSubscriber;
+
+use crate::kafka_cluster::{ALL, KafkaCluster};
+use crate::{conformance, free_address};
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn conforms_over_tls_and_sasl_and_says_why_it_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let write = |name: &str, text: String| {
+        fs::write(dir.path().join(name), text).unwrap();
+        dir.path().join(name)
+    };
+    let (plain, secure) = (ALL.map(|_| free_address()), ALL.map(|_| free_address()));
+    let hosts = Vec::from_iter(secure.iter().map(|address| split(address).0.to_owned()));
+    let [ours, theirs] = ["ours", "theirs"].map(|name| {
+        let args = IssueArgs { dir: dir.path().join(name), hosts: hosts.clone(), days: 2 };
+        args.issue().unwrap().authority()
+    });
+    let identity = ["gateway.key", "gateway.pem"].map(|name| ours.with_file_name(name));
+    let keys = write("keys.pem", identity.map(|file| fs::read_to_string(file).unwrap()).concat());
+    let properties = ALL.map(|node| {
+        write(&format!("{node}.properties"), broker(&plain[node], &secure[node], &keys))
+    });
+    let _cluster = KafkaCluster::start_with(plain, Some(properties)).await;
+
+    let address = |authority: &Path, password: &str| {
+        let settings = format!(
+            "security.protocol=sasl_ssl\nssl.ca.location={}\n\
+             sasl.mechanism=PLAIN\nsasl.username=sales\nsasl.password={password}\n",
+            authority.display()
+        );
+        let security = Some(write("client.properties", settings));
+        LogAddress::Kafka { brokers: secure.to_vec(), prefix: "secure".into(), security }
+    };
+    conformance::check(&address(&ours, "hush")).await;
+    is_refused(&address(&ours, "hushed"), "Authentication failed").await;
+    is_refused(&address(&theirs, "hush"), "certificate verify failed").await;
+}
+
+fn split(address: &str) -> (&str, u16) {
+    address.split_once(':').map(|(host, port)| (host, port.parse().unwrap())).unwrap()
+}
+
+fn broker(plain: &str, secure: &str, keys: &Path) -> String {
+    let (host, port) = split(plain);
+    let listeners = format!("CLIENT://{plain},CONTROLLER://{host}:{},SECURE://{secure}", port + 1);
+    format!(
+        "listeners={listeners}\nadvertised.listeners={listeners}\n\
+         listener.security.protocol.map=CLIENT:PLAINTEXT,CONTROLLER:PLAINTEXT,SECURE:SASL_SSL\n\
+         ssl.keystore.type=PEM\nssl.keystore.location={}\nsasl.enabled.mechanisms=PLAIN\n\
+         listener.name.secure.plain.sasl.jaas.config=\
+         org.apache.kafka.common.security.plain.PlainLoginModule required user_sales=\"hush\";\n",
+        keys.display()
+    )
+}
+
+/// A node waits, since the brokers' side may be put right, and logs `why`.
+async fn is_refused(address: &LogAddress, why: &str) {
+    let output = tempfile::NamedTempFile::new().unwrap();
+    let logger = tracing_subscriber::fmt().with_writer(Arc::new(output.reopen().unwrap())).finish();
+    let logged = || fs::read_to_string(&output).unwrap();
+    let complaint = async {
+        while !logged().contains(why) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        _ = connect(address).with_subscriber(logger) => panic!("it stopped waiting"),
+        found = timeout(Duration::from_secs(60), complaint) => assert!(found.is_ok(), "{}", logged()),
+    }
+    assert!(!logged().contains("hush"));
+}

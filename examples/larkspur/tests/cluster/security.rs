@@ -1,0 +1,135 @@
+//! A cluster with credentials, and nodes that have none.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::Duration;
+
+use epochwright_bench::{Options, Transport, Workload};
+use epochwright_cluster::Greeting;
+use epochwright_local::{Cluster, Program, Role};
+
+use crate::{LARKSPUR, start};
+
+fn run(words: &str) -> Output {
+    let mut command = Command::new(LARKSPUR);
+    command.args(words.split(' ')).env_remove("EPOCHWRIGHT_INSECURE").output().unwrap()
+}
+
+fn succeeds(words: &str) -> bool {
+    run(words).status.success()
+}
+
+fn fails_with(words: &str, complaint: &str) {
+    let output = run(words);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(complaint), "{words}: {said}");
+}
+
+/// Looks in the list of processes, in `cluster.json` and in every log.
+fn assert_nowhere(cluster: &Cluster, secret: &str) {
+    let nodes = cluster.manifest().processes.iter();
+    let files = nodes.flat_map(|node| {
+        [
+            format!("/proc/{}/cmdline", cluster.pid(&node.name).unwrap()).into(),
+            node.log_file.clone(),
+        ]
+    });
+    for file in files.chain(["cluster.json", "up.log"].map(|name| cluster.dir().join(name))) {
+        assert!(!fs::read_to_string(&file).unwrap().contains(secret), "{}", file.display());
+    }
+}
+
+#[test]
+fn no_node_listens_beyond_loopback_by_accident() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, log) = (dir.path().display(), "--log embedded://127.0.0.1:1");
+    let worker = format!("worker --name w {log} --store {dir} --data-dir {dir} --coordinators a:1");
+    for node in [
+        format!("log --listen 0.0.0.0:0 --dir {dir}"),
+        format!("coordinator --listen 0.0.0.0:0 {log}"),
+        format!("gateway --listen 0.0.0.0:0 {log}"),
+        format!("{worker} --listen 0.0.0.0:0 --advertise w:1"),
+        format!("{worker} --listen 127.0.0.1:0 --metrics-listen 0.0.0.0:0"),
+        format!("kafka --node-id 0 --peers 0.0.0.0:2,0.0.0.0:4,0.0.0.0:6 --dir {dir}"),
+        format!("ceph mon --listen 0.0.0.0:2 --monitors 0.0.0.0:2 --dir {dir}"),
+    ] {
+        fails_with(&node, "--insecure");
+    }
+}
+
+#[test]
+fn a_cluster_with_credentials_sells_and_shuts_strangers_out() {
+    let keys = tempfile::tempdir().unwrap();
+    let (ours, theirs) = (keys.path().join("ours"), keys.path().join("theirs"));
+    for folder in [&ours, &theirs] {
+        assert!(succeeds(&format!("credentials --dir {}", folder.display())));
+    }
+    let folder = ours.to_str().unwrap();
+    let (_dir, mut cluster) = start(&["--workers", "3", "--no-restart", "--credentials", folder]);
+    sell(&cluster, &ours, Transport::Batch);
+
+    let on = format!("--dir {}", cluster.dir().display());
+    let [caller, admin] =
+        ["call", "admin"].map(|name| format!("{on} --token-file {folder}/{name}.token"));
+    assert!(succeeds(&format!("call wallet ada deposit amount=5 {caller}")));
+    fails_with(&format!("call wallet ada get {on}"), "unauthorized");
+    fails_with(&format!("status {caller}"), "forbidden");
+    fails_with(
+        &format!("status {admin} --timeout 3s --ca {}/ca.pem", theirs.display()),
+        "certificate",
+    );
+
+    // Without credentials, a worker would answer this with its bulletin.
+    let greeting = Greeting::Bulletin.encode();
+    let greeting = [&(greeting.len() as u32).to_be_bytes()[..], &greeting].concat();
+    for node in &cluster.manifest().processes {
+        let listen = node.command.iter().skip_while(|word| *word != "--listen").nth(1).unwrap();
+        let (mut socket, mut answer) = (TcpStream::connect(listen).unwrap(), Vec::new());
+        socket.write_all(&greeting).unwrap();
+        socket.read_to_end(&mut answer).unwrap();
+        assert_eq!(answer[..3], [21, 3, 3], "{} must answer with a TLS alert", node.name);
+    }
+
+    // Each command brings its node back, credentials included, and `up` can still see the workers.
+    for name in ["worker-0", "log-0", "gateway-0"] {
+        cluster.kill(name).unwrap();
+        cluster.revive(name).unwrap();
+    }
+    assert!(cluster.scale(4).unwrap().wait().unwrap().success());
+    assert_eq!(cluster.reread().unwrap().with_role(Role::Worker).count(), 4);
+    assert!(
+        String::from_utf8(run(&format!("status {admin}")).stdout).unwrap().contains("worker-3")
+    );
+    sell(&cluster, &ours, Transport::Http2);
+
+    for name in ["call.token", "admin.token", "node.key", "gateway.key"] {
+        let secret = fs::read_to_string(ours.join(name)).unwrap();
+        assert_nowhere(&cluster, secret.lines().find(|line| !line.starts_with('-')).unwrap());
+    }
+}
+
+fn sell(cluster: &Cluster, credentials: &Path, transport: Transport) {
+    let mut options = Options::new(Vec::new());
+    options.dir = Some(cluster.dir().into());
+    options.token_file = Some(credentials.join("call.token"));
+    (options.rate, options.duration, options.transport) = (300, Duration::from_secs(1), transport);
+    let watch = |_: &_| std::ops::ControlFlow::Continue(());
+    let report = epochwright_bench::run(Workload::Sale, &options, watch).unwrap();
+    assert!(report.passed() && report.committed.count > 0, "{report}");
+}
+
+#[test]
+fn a_token_from_the_environment_outlives_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let arguments = vec!["EPOCHWRIGHT_TOKEN=sesame".into(), LARKSPUR.into()];
+    let program = Program { path: "env".into(), arguments };
+    let mut cluster =
+        Cluster::start(program, dir.path(), &["--gateways", "1", "--no-restart"]).unwrap();
+    cluster.kill("gateway-0").unwrap();
+    cluster.revive("gateway-0").unwrap();
+    fails_with(&format!("status --timeout 60s --dir {}", dir.path().display()), "unauthorized");
+    assert_nowhere(&cluster, "sesame");
+}
