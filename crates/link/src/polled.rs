@@ -42,7 +42,7 @@ impl Read for PolledLink {
                 decrypted => decrypted,
             };
             match progress {
-                Ok(0) => drop(session.process_new_packets().map_err(io::Error::other)?),
+                Ok(0) => session.process_new_packets().map(drop).map_err(io::Error::other)?,
                 Ok(count) => filled += count,
                 // An end or a failure shows again at the next read.
                 Err(_) if filled > 0 => break,

@@ -27,6 +27,9 @@ const FOOTER_BYTES: usize = 9;
 /// A manifest is read from the end, without knowing its offset, so its checksum covers this one.
 const NO_OFFSET: u64 = u64::MAX;
 
+/// Far more than is ever written, and so little that no sum of sizes overflows.
+const MOST_OBJECT_BYTES: u64 = 1 << 40;
+
 /// A generous guess, so that one request usually gets the whole manifest.
 const BYTES_PER_PARTITION: u64 = 1024;
 
@@ -143,6 +146,13 @@ impl Snapshots {
             postcard::from_bytes(body).map_err(|error| Error::corrupt(name, error))?;
         if !manifest.partitions.keys().eq(&owned) {
             return Err(Error::corrupt(name, "it has other partitions than the control log says"));
+        }
+        let is_placed = |segment: &Segment| {
+            let size = manifest.objects.get(&segment.object);
+            size.is_some_and(|&size| size <= MOST_OBJECT_BYTES && segment.lies_within(size))
+        };
+        if !manifest.segments().all(is_placed) {
+            return Err(Error::corrupt(name, "it names a segment outside its objects"));
         }
         Ok(manifest)
     }

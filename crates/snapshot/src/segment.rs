@@ -48,6 +48,13 @@ impl Segment {
         self.block_bytes + self.hash_bytes + self.index_bytes
     }
 
+    /// Whether it has blocks and an index, and ends within `object_bytes`.
+    pub(crate) fn lies_within(&self, object_bytes: u64) -> bool {
+        let parts = [self.block_bytes, self.hash_bytes, self.index_bytes];
+        let end = parts.into_iter().try_fold(self.offset, u64::checked_add);
+        self.block_bytes > 0 && self.index_bytes > 0 && end.is_some_and(|end| end <= object_bytes)
+    }
+
     pub(crate) fn whole(&self) -> Extent {
         Extent { object: self.object, offset: self.offset, bytes: self.bytes() }
     }
@@ -74,12 +81,18 @@ impl Segment {
         let (body, _) = Seal::new(self.object).open(bytes, self.index().offset)?;
         let index: Vec<(&[u8], &[u8], u64)> =
             postcard::from_bytes(body).map_err(|error| Error::corrupt(self.object, error))?;
-        let mut end = self.offset;
-        let blocks = index.into_iter().map(|(first, last, bytes)| {
-            end += bytes;
-            IndexedBlock { first, last, offset: end - bytes, bytes }
-        });
-        Ok(blocks.collect())
+        let (mut end, mut previous, mut blocks) = (self.offset, &[][..], Vec::new());
+        for (first, last, bytes) in index {
+            if first <= previous || last < first || bytes > self.blocks().end() - end {
+                return Err(Error::corrupt(self.object, "an index does not fit its segment"));
+            }
+            blocks.push(IndexedBlock { first, last, offset: end, bytes });
+            (end, previous) = (end + bytes, last);
+        }
+        if end < self.blocks().end() {
+            return Err(Error::corrupt(self.object, "an index leaves blocks out"));
+        }
+        Ok(blocks)
     }
 }
 
@@ -217,8 +230,11 @@ impl<'a> SegmentReader<'a> {
             let offset = self.end - self.blocks.len() as u64;
             (self.entries, self.blocks) = self.seal.open(self.blocks, offset)?;
         }
-        let (entry, rest) = postcard::take_from_bytes(self.entries)
+        let (entry, rest): (Entry, _) = postcard::take_from_bytes(self.entries)
             .map_err(|error| Error::corrupt(self.object(), error))?;
+        if entry.0.is_empty() {
+            return Err(Error::corrupt(self.object(), "an entry has no key"));
+        }
         self.entries = rest;
         Ok(Some(entry))
     }

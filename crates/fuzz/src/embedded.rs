@@ -1,0 +1,60 @@
+//! The embedded log: it recovers from a segment file, and then hears a request.
+//!
+//! The input is pieces, each with a byte of length before it. The first is the request, and each
+//! other is one of the file's frames without its checksum and length. What is left is a torn tail.
+
+use epochwright_log::embedded::Server;
+use epochwright_log::{LogAddress, Stream, connect};
+use futures::StreamExt;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::runtime::Builder;
+
+const OFFSET_BYTES: usize = 8;
+
+pub(crate) fn run(mut input: &[u8]) -> bool {
+    let mut piece = || {
+        let (length, rest) = input.split_first()?;
+        let (piece, rest) = rest.split_at_checked(usize::from(*length))?;
+        input = rest;
+        Some(piece)
+    };
+    let (request, mut file) = (piece().unwrap_or_default(), Vec::new());
+    while let Some(piece) = piece() {
+        let length = piece.len().saturating_sub(OFFSET_BYTES) as u32;
+        let sealed = [&length.to_be_bytes(), piece].concat();
+        file.extend([&crc32fast::hash(&sealed).to_be_bytes()[..], &sealed].concat());
+    }
+    file.extend(input);
+
+    let dir = tempfile::tempdir().unwrap();
+    Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let start = || Server::start("127.0.0.1:0", dir.path(), 1);
+        start().await.unwrap().stop().await;
+        let segment = dir.path().join(format!("{}/{:020}.segment", Stream::Control, 0));
+        assert!(segment.exists());
+        std::fs::write(segment, file).unwrap();
+        let Ok(server) = start().await else { return false };
+
+        let LogAddress::Embedded(address) = server.address() else { unreachable!() };
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let frame = [&(request.len() as u32).to_be_bytes(), request].concat();
+        socket.write_all(&frame).await.unwrap();
+
+        // Whatever it claims to have, it must be able to deliver.
+        let log = connect(&server.address()).await.unwrap();
+        let mut records = log.read(Stream::Control, 0);
+        for offset in log.bounds(Stream::Control).await.unwrap() {
+            assert_eq!(records.next().await.unwrap().unwrap().offset, offset);
+        }
+        server.stop().await;
+        true
+    })
+}
+
+pub(crate) fn seeds() -> Vec<Vec<u8>> {
+    let frame = |offset: u64, record: &[u8]| {
+        [&[(OFFSET_BYTES + record.len()) as u8][..], &offset.to_be_bytes(), record].concat()
+    };
+    vec![[&[6, 1, 7, 1, 0, 1, 0][..], &frame(2, b""), &frame(0, b"a"), &frame(1, b"bc")].concat()]
+}

@@ -1,0 +1,74 @@
+//! What nodes send each other, and the records of the input and control logs.
+//!
+//! The first byte chooses the decoder. What it accepts must survive being encoded again.
+
+use bytes::Bytes;
+use epochwright_cluster::worker::PeerFrame;
+use epochwright_cluster::{Bulletin, ControlLog, ControlRecord, Greeting, Heartbeat};
+use epochwright_engine::{Batch, BatchWriter, Malformed, Reply};
+use xxhash_rust::xxh3::xxh3_64;
+
+const WIRE_KINDS: u8 = 5;
+const CONTROL_VARIANTS: u8 = 4;
+
+pub(crate) fn wire(input: &[u8]) -> bool {
+    let Some((kind, bytes)) = input.split_first() else { return false };
+    match kind % WIRE_KINDS {
+        0 => is_stable(bytes, |bytes| Ok(Greeting::decode(bytes)?.encode())),
+        1 => is_stable(bytes, |bytes| Ok(Heartbeat::decode(bytes)?.encode())),
+        2 => is_stable(bytes, |bytes| Ok(Bulletin::decode(bytes)?.encode())),
+        3 => is_stable(bytes, |bytes| {
+            let mut again = Vec::new();
+            PeerFrame::decode(&Bytes::copy_from_slice(bytes))?.encode(&mut again);
+            Ok(again)
+        }),
+        _ => is_stable(bytes, |bytes| {
+            Reply::read_all(bytes).try_fold(Vec::new(), |mut again, reply| {
+                reply?.write(&mut again);
+                Ok(again)
+            })
+        }),
+    }
+}
+
+pub(crate) fn log(input: &[u8]) -> bool {
+    let [kind, format, body @ ..] = input else { return false };
+    if kind % 2 == 0 {
+        let sealed = [&[*format], &xxh3_64(body).to_le_bytes()[..], body].concat();
+        return is_stable(&sealed, |bytes| {
+            let batch = Batch::verify(Bytes::copy_from_slice(bytes))?;
+            let mut again = BatchWriter::new(batch.gateway());
+            batch.requests().for_each(|request| again.push(&request));
+            Ok(again.finish())
+        });
+    }
+    let sealed = [&input[1..], &crc32fast::hash(&input[1..]).to_le_bytes()].concat();
+    is_stable(&sealed, |bytes| {
+        let (record, mut log) = (ControlRecord::decode(bytes)?, ControlLog::default());
+        for offset in 0..3 {
+            log.accept(offset, &record);
+        }
+        Ok(record.encode())
+    })
+}
+
+fn is_stable(bytes: &[u8], recode: impl Fn(&[u8]) -> Result<Vec<u8>, Malformed>) -> bool {
+    recode(bytes).map(|once| assert_eq!(recode(&once), Ok(once))).is_ok()
+}
+
+pub(crate) fn wire_seeds() -> Vec<Vec<u8>> {
+    (0..WIRE_KINDS).flat_map(|kind| with_zeros(vec![kind])).collect()
+}
+
+pub(crate) fn log_seeds() -> Vec<Vec<u8>> {
+    let formats = 1..4;
+    let starts = formats.flat_map(|format| {
+        (0..CONTROL_VARIANTS).map(move |variant| vec![1, format, variant]).chain([vec![0, format]])
+    });
+    starts.flat_map(with_zeros).collect()
+}
+
+/// The right number of zeros is the least value of any type, however the type may change.
+fn with_zeros(start: Vec<u8>) -> impl Iterator<Item = Vec<u8>> {
+    (0..96).map(move |zeros| [&start[..], &vec![0; zeros]].concat())
+}

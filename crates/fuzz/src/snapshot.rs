@@ -1,0 +1,105 @@
+//! Everything that reads a checkpoint. The input is its object, on top of a sound earlier one.
+
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use epochwright_cluster::{Checkpoint, View};
+use epochwright_engine::{Changes, Malformed, Partition, PartitionId, Placement, Recall};
+use epochwright_snapshot::{
+    Error, InlineSpawner, MemoryStore, ObjectStore, Part, Settings, Sink, Snapshots,
+};
+use futures::executor::block_on;
+
+/// So small that a few hundred bytes are cut into slices, and compacted.
+const SETTINGS: Settings = Settings { slice_bytes: 96, ..Settings::TINY };
+const BLOCK_HEADER_BYTES: usize = 8;
+const FOOTER_BYTES: usize = 9;
+
+/// The names and contents of two checkpoints' objects.
+static SOUND: LazyLock<Vec<(String, Bytes)>> = LazyLock::new(|| block_on(write()).unwrap());
+
+/// A partition without its table of old IDs, which takes any bytes, and milliseconds to make.
+struct Rows(Partition);
+
+impl Sink for Rows {
+    fn empty(id: PartitionId) -> Self {
+        Self(Partition::empty(id))
+    }
+
+    fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
+        self.0.restore(key, value)
+    }
+}
+
+fn view(number: u64) -> View {
+    View { number, members: Vec::new(), placement: Placement::even(1, 1) }
+}
+
+fn open() -> (Arc<MemoryStore>, Snapshots) {
+    let store = Arc::new(MemoryStore::default());
+    (store.clone(), Snapshots::new(store, Arc::new(InlineSpawner), SETTINGS))
+}
+
+async fn write() -> Result<Vec<(String, Bytes)>, Error> {
+    let (store, snapshots) = open();
+    let writer = snapshots.resume(&view(1), 0, None).await?;
+    for epoch in 1..=2 {
+        let mut changes = Changes::default();
+        for key in 0..4 {
+            changes.put(&[b'e', 1, b'w', key * epoch], &[0, 0, 0, 0, 8, 1, 2, 3, 4, 5, 6, 7, 8]);
+            changes.put(&[b'r', key, epoch], &[key; 20]);
+        }
+        changes.delete(&[b'e', 1, b'w', 10]);
+        changes.put(&[b'h', 1, b'w', 0, epoch, 0, 0, 0], &[0; 12]);
+        changes.share(vec![b'f', 1, b'w', 0, epoch, 0, 0, 0], Some([epoch; 50].into()));
+        writer.stage(epoch.into(), vec![(0, changes)]).await.store().await?;
+    }
+    let mut objects = Vec::new();
+    for object in store.list().await? {
+        objects.push((object.name.clone(), store.get(&object.name, Part::Last(u64::MAX)).await?));
+    }
+    objects.sort();
+    Ok(objects)
+}
+
+pub(crate) fn seeds() -> Vec<Vec<u8>> {
+    vec![SOUND[1].1.to_vec()]
+}
+
+pub(crate) fn run(input: &[u8]) -> bool {
+    let [(earlier, sound), (name, _)] = &SOUND[..] else { unreachable!() };
+    let (store, snapshots) = open();
+    let checkpoint = Checkpoint { epoch: 2, view: view(1) };
+    let read = async {
+        store.put(earlier, sound.clone()).await?;
+        store.put(name, seal(name, input.to_vec()).into()).await?;
+        let loaded = snapshots.load::<Rows>(&checkpoint, &[0]).await;
+        let lean = snapshots.load_lean::<Rows>(&checkpoint, &[0]).await;
+        let writer = snapshots.resume(&view(2), 0, Some(&checkpoint)).await?;
+        let recall = |id: [u8; 2]| Recall { partition: 0, id: id[..].into(), reply: None };
+        let recalled = writer.recall([[0, 1], [2, 2], [9, 9]].map(recall).into()).await;
+        if let Some(mut compaction) = writer.compaction() {
+            while compaction.step().await?.is_some() {}
+        }
+        snapshots.clean(&checkpoint).await?;
+        loaded.and(lean).and(recalled)
+    };
+    block_on(read).is_ok()
+}
+
+/// Puts the checksum of each block right, for as long as their lengths lead on.
+fn seal(name: &str, mut object: Vec<u8>) -> Vec<u8> {
+    let (mut start, size) = (0, object.len());
+    while let Some((header, rest)) = object[start..].split_first_chunk_mut::<BLOCK_HEADER_BYTES>()
+        && let Some(body) = rest.get(..u32::from_le_bytes(header[..4].try_into().unwrap()) as usize)
+    {
+        let end = start + BLOCK_HEADER_BYTES + body.len();
+        let offset = if end + FOOTER_BYTES == size { u64::MAX } else { start as u64 };
+        let mut checksum = crc32fast::Hasher::new_with_initial(crc32fast::hash(name.as_bytes()));
+        checksum.update(&offset.to_le_bytes());
+        checksum.update(body);
+        header[4..].copy_from_slice(&checksum.finalize().to_le_bytes());
+        start = end;
+    }
+    object
+}
