@@ -8,8 +8,8 @@ mod large;
 mod mutants;
 mod python;
 mod rescale;
-mod tutorial;
 mod tls;
+mod tutorial;
 
 use std::path::Path;
 use std::process::{Command, Stdio};

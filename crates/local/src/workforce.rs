@@ -82,7 +82,13 @@ impl<'a> Workforce<'a> {
                 Request::Upgrade(_) if !caller.is_there() => {}
                 Request::Upgrade(next) => {
                     let (gateways, restart) = (&self.gateways, self.restart);
-                    let mut relaunch = Relaunch { supervisor, gateways, interrupt, restart };
+                    let mut relaunch = Relaunch {
+                        inquirer: self.recruiter.inquirer().clone(),
+                        supervisor,
+                        gateways,
+                        interrupt,
+                        restart,
+                    };
                     self.upgraded = Some((caller, relaunch.run(self.recruiter.program(), next)));
                 }
             }

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use epochwright_cluster::{ControlLog, ControlRecord, Cut, Hold, version_hash};
 use epochwright_engine::{Application, Partition, vet};
+use epochwright_link::{Credentials, Links};
 use epochwright_local::{Manifest, Process, Role, relaunch};
 use epochwright_log::{Log, LogAddress, Stream};
 use epochwright_snapshot::{Snapshots, StoreAddress, TokioSpawner};
@@ -43,25 +44,33 @@ pub(crate) struct Args {
     /// And their store
     #[arg(long, requires = "log")]
     store: Option<StoreAddress>,
+    /// And their credentials, if they have any
+    #[arg(long, env = "EPOCHWRIGHT_CREDENTIALS", value_name = "DIR")]
+    credentials: Option<PathBuf>,
     /// Only check that this version can read the stored state
     #[arg(long)]
     check: bool,
 }
 
 pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<()> {
-    let (log, store, dir) = if let (Some(log), Some(store)) = (args.log, args.store) {
-        (log, store, None)
+    let (log, links, store, dir) = if let (Some(log), Some(store)) = (args.log, args.store) {
+        (log, links(args.credentials)?, store, None)
     } else {
         let manifest = Manifest::read(&args.dir)?.with_context(|| {
             format!("no cluster is running in {}; just run `up` there", args.dir.display())
         })?;
         let worker = manifest.with_role(Role::Worker).next().context("it has no workers")?;
         let store = worker.option("--store")?.parse().map_err(anyhow::Error::msg)?;
-        (worker.option("--log")?.parse()?, store, Some(args.dir))
+        (
+            worker.option("--log")?.parse()?,
+            links(worker.option("--credentials").ok())?,
+            store,
+            Some(args.dir),
+        )
     };
     let runtime = Runtime::new()?;
     let outcome = runtime.block_on(async {
-        let cluster = timeout(PATIENCE, Cluster::watch(&log)).await;
+        let cluster = timeout(PATIENCE, Cluster::watch(&links, &log)).await;
         let cluster = cluster.context("the log does not answer, or has no checkpoint yet")??;
         cluster.vet(&store, application).await.context("nothing was changed")?;
         println!("Version {} can read the stored state.", application.version());
@@ -74,7 +83,8 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
 /// Brings the cluster of this worker to rest, so that any version can start it again.
 pub(crate) fn settle(worker: &Process) {
     let settling = async {
-        let cluster = Cluster::watch(&worker.option("--log")?.parse()?).await?;
+        let links = links(worker.option("--credentials").ok())?;
+        let cluster = Cluster::watch(&links, &worker.option("--log")?.parse()?).await?;
         cluster.holding(Hold { successor: None }, cluster.rest()).await;
         anyhow::Ok(())
     };
@@ -88,6 +98,10 @@ pub(crate) fn settle(worker: &Process) {
     }
 }
 
+fn links(credentials: Option<impl Into<PathBuf>>) -> anyhow::Result<Links> {
+    credentials.map_or(Ok(Links::default()), |dir| Links::mutual(&Credentials::in_folder(dir)))
+}
+
 struct Cluster {
     log: Arc<dyn Log>,
     control: watch::Receiver<ControlLog>,
@@ -95,8 +109,8 @@ struct Cluster {
 
 impl Cluster {
     /// Returns once it has read of a checkpoint.
-    async fn watch(address: &LogAddress) -> anyhow::Result<Self> {
-        let log = epochwright_log::connect(address).await?;
+    async fn watch(links: &Links, address: &LogAddress) -> anyhow::Result<Self> {
+        let log = epochwright_log::connect_over(links, address).await?;
         let (follower, mut control) = watch::channel(ControlLog::default());
         tokio::spawn(epochwright_gateway::follow_control(Arc::clone(&log), follower));
         control.wait_for(|control| control.checkpoint().is_some()).await?;

@@ -103,6 +103,7 @@ fn a_cluster_with_credentials_sells_and_shuts_strangers_out() {
     assert!(
         String::from_utf8(run(&format!("status {admin}")).stdout).unwrap().contains("worker-3")
     );
+    assert!(succeeds(&format!("upgrade --check {on}")));
     sell(&cluster, &ours, Transport::Http2);
 
     for name in ["call.token", "admin.token", "node.key", "gateway.key"] {
