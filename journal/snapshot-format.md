@@ -29,11 +29,26 @@ These choices came from reasoning. Their alternatives were not built.
 - **Slices.** Loading and compaction both cut a big stack into key ranges of 16 MB, by its indexes.
   One piece of code bounds the memory of both, and lets a load merge one slice while it fetches the
   next. A merge's output is a *run* of segments, one to an object, so no multipart upload is needed.
-- **No compression.** Most of the bytes are profiles, which do not compress, and entries are read in
-  place. Key prefixes are not shared either. That is untried, and might help replies.
 
 The index can find one field or one reply with one ranged GET. Replies are found that way, and a load
 reads only a block of their IDs' hashes: see [replies.md](replies.md).
+
+## Compression
+
+At first there was none: most of Larkspur's bytes are profiles, which do not compress, and entries
+were read in place. That overlooked what a sale writes, which is rows and replies. They came to about
+180 bytes a request, so twenty minutes of sale would have taken 90 GB in three replicas. Now each block
+of small entries is compressed with LZ4, and large fields are left alone. One sale of 3.5M requests,
+on two workers and a folder:
+
+| | checkpoints | read by compaction | left in the store | workers' processor time |
+|---|--:|--:|--:|--:|
+| plain | 515 MB | 869 MB | 653 MB | 32 s |
+| LZ4, two runs | 185, 183 MB | 273, 263 MB | 166, 190 MB | 34, 26 s |
+
+The machine's load was over 200, so the last column shows only that the cost is not large. The first
+LZ4 run also fell 40 s behind, while compilers ran beside it; we did not find out why, and the second
+had a p99 of 80 ms. Shared key prefixes and zstd are untried.
 
 ## Reading in few requests
 

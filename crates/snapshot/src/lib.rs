@@ -40,6 +40,7 @@ mod manifest;
 mod memory;
 mod merge;
 mod name;
+mod packing;
 mod policy;
 mod recall;
 mod segment;

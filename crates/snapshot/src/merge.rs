@@ -7,7 +7,7 @@ use std::collections::binary_heap::PeekMut;
 use epochwright_engine::Malformed;
 
 use crate::Error;
-use crate::segment::{Entry, SegmentReader};
+use crate::segment::{Blocks, Entry};
 use crate::slice::Slice;
 
 impl Slice {
@@ -18,7 +18,9 @@ impl Slice {
     ) -> Result<(), Error> {
         // Newest first, so that among equal keys the heap yields the one that counts.
         let pieces = self.pieces.iter().rev();
-        let mut readers: Vec<_> = pieces.map(|p| SegmentReader::new(p.extent, &p.bytes)).collect();
+        let pieces = pieces.map(|piece| Blocks::open(piece.extent, &piece.bytes));
+        let pieces = pieces.collect::<Result<Vec<_>, _>>()?;
+        let mut readers: Vec<_> = pieces.iter().map(Blocks::entries).collect();
         let mut heads = BinaryHeap::with_capacity(readers.len());
         for (age, reader) in readers.iter_mut().enumerate() {
             heads.extend(reader.next()?.map(|(key, value)| Reverse((key, age, value))));

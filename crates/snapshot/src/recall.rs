@@ -12,7 +12,7 @@ use epochwright_engine::{PartitionId, Recall};
 
 use crate::fetch::Extent;
 use crate::policy::runs;
-use crate::segment::{Segment, SegmentReader, block_bytes, kind};
+use crate::segment::{Blocks, Segment, block_bytes, kind};
 use crate::{Error, Writer};
 
 /// About how many blocks the first round reads, unless there are more IDs.
@@ -113,8 +113,8 @@ impl Writer {
         }
         let blocks = self.read(candidates.iter().map(|(_, block)| *block)).await?;
         for (at, block) in candidates {
-            let (recall, mut entries) =
-                (&mut recalls[at], SegmentReader::new(block, &blocks[&block]));
+            let block = Blocks::open(block, &blocks[&block])?;
+            let (recall, mut entries) = (&mut recalls[at], block.entries());
             while let Some((key, reply)) = entries.next()?.filter(|(key, _)| key[1..] <= *recall.id)
             {
                 if key[1..] == recall.id {

@@ -7,7 +7,9 @@
 //! hashes  = for each entry: five bytes of its request ID's hash
 //! ```
 //!
-//! Any sequence of blocks can be read without the index.
+//! Any sequence of blocks can be read without the index. Blocks of entries are [packed](packing).
+
+use std::borrow::Cow;
 
 use epochwright_engine::{IdHash, id_hash};
 use serde::{Deserialize, Serialize};
@@ -16,7 +18,7 @@ use serde_bytes::{ByteBuf, Bytes};
 use crate::block::Seal;
 use crate::fetch::Extent;
 use crate::name::ObjectName;
-use crate::{Error, Settings};
+use crate::{Error, Settings, packing};
 
 /// The kinds that are treated specially. Any other holds small rows that may be overwritten.
 pub(crate) mod kind {
@@ -114,6 +116,8 @@ pub(crate) struct SegmentWriter {
     bytes: Vec<u8>,
     segment_start: usize,
     block_start: usize,
+    /// Where the open block's body begins, behind its header.
+    body_start: usize,
     first_key: Vec<u8>,
     last_key: Vec<u8>,
     hashes: Vec<IdHash>,
@@ -128,6 +132,7 @@ impl SegmentWriter {
             bytes: Vec::with_capacity(entry_bytes + entry_bytes / 8),
             segment_start: 0,
             block_start: 0,
+            body_start: 0,
             first_key: Vec::new(),
             last_key: Vec::new(),
             hashes: Vec::new(),
@@ -139,6 +144,8 @@ impl SegmentWriter {
         assert!(*key > *self.last_key, "a segment's keys ascend, and none is empty");
         if self.bytes.len() == self.block_start {
             Seal::begin(&mut self.bytes);
+            self.body_start = self.bytes.len();
+            packing::begin(&mut self.bytes);
             key.clone_into(&mut self.first_key);
         }
         key.clone_into(&mut self.last_key);
@@ -193,6 +200,10 @@ impl SegmentWriter {
     }
 
     fn end_block(&mut self) {
+        // Large values are most of the bytes, seldom shrink, and are best read in place.
+        if self.first_key[0] != kind::FIELDS {
+            packing::compress(&mut self.bytes, self.body_start);
+        }
         let bytes = self.seal_block();
         self.index.push((self.first_key.clone().into(), self.last_key.clone().into(), bytes));
     }
@@ -204,31 +215,44 @@ impl SegmentWriter {
     }
 }
 
-/// Reads the entries in a sequence of whole blocks.
+/// A sequence of whole blocks of entries, checked and unpacked.
+pub(crate) struct Blocks<'a> {
+    object: ObjectName,
+    bodies: Vec<Cow<'a, [u8]>>,
+}
+
+impl<'a> Blocks<'a> {
+    pub(crate) fn open(extent: Extent, mut bytes: &'a [u8]) -> Result<Self, Error> {
+        let (seal, mut bodies) = (Seal::new(extent.object), Vec::new());
+        while !bytes.is_empty() {
+            let (body, rest) = seal.open(bytes, extent.end() - bytes.len() as u64)?;
+            bodies.push(packing::unpack(body).map_err(|why| Error::corrupt(extent.object, why))?);
+            bytes = rest;
+        }
+        Ok(Self { object: extent.object, bodies })
+    }
+
+    pub(crate) fn entries(&self) -> SegmentReader<'_> {
+        SegmentReader { object: self.object, entries: &[], bodies: self.bodies.iter() }
+    }
+}
+
 pub(crate) struct SegmentReader<'a> {
-    seal: Seal,
+    object: ObjectName,
     entries: &'a [u8],
-    blocks: &'a [u8],
-    end: u64,
+    bodies: std::slice::Iter<'a, Cow<'a, [u8]>>,
 }
 
 impl<'a> SegmentReader<'a> {
-    pub(crate) fn new(extent: Extent, blocks: &'a [u8]) -> Self {
-        Self { seal: Seal::new(extent.object), entries: &[], blocks, end: extent.end() }
-    }
-
     pub(crate) fn object(&self) -> ObjectName {
-        self.seal.object
+        self.object
     }
 
     #[inline]
     pub(crate) fn next(&mut self) -> Result<Option<Entry<'a>>, Error> {
         if self.entries.is_empty() {
-            if self.blocks.is_empty() {
-                return Ok(None);
-            }
-            let offset = self.end - self.blocks.len() as u64;
-            (self.entries, self.blocks) = self.seal.open(self.blocks, offset)?;
+            let Some(body) = self.bodies.next() else { return Ok(None) };
+            self.entries = body;
         }
         let (entry, rest): (Entry, _) = postcard::take_from_bytes(self.entries)
             .map_err(|error| Error::corrupt(self.object(), error))?;

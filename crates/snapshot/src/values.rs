@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::fetch::Extent;
 use crate::name::ObjectName;
-use crate::segment::{Segment, SegmentReader, kind};
+use crate::segment::{Blocks, Segment, kind};
 use crate::{Error, Snapshots};
 
 type Directory = BTreeMap<Box<[u8]>, Extent>;
@@ -112,7 +112,8 @@ fn directories(
 }
 
 fn accept(absent: &Absent, (extent, block): (Extent, &Bytes)) -> Result<Found, Error> {
-    let entry = SegmentReader::new(extent, block).next()?;
+    let block = Blocks::open(extent, block)?;
+    let entry = block.entries().next()?;
     let found = entry.and_then(|(_, value)| absent.accept(value?));
     found.ok_or_else(|| Error::corrupt(extent.object, "a large field does not match its hash"))
 }

@@ -57,7 +57,7 @@ enum Part {
     Failover,
     /// `sale` without profiles: as usual, without compaction, and without checkpoints
     Latency,
-    /// Twenty minutes of `sale` in waves, with two kills, and charts. It needs about 70 GB of disk
+    /// Twenty minutes of `sale` in waves, with two kills, and charts. It needs about 40 GB of disk
     WholeSale,
 }
 

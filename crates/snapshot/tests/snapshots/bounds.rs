@@ -58,7 +58,10 @@ fn what_is_written_once_is_seldom_written_again() {
         let mut random = StdRng::seed_from_u64(2);
         for _ in 0..1000 {
             for n in 0..per_round * 2 {
-                cluster.write(n % 2, key(kind, random.random()), Some(vec![1; value_bytes]));
+                // Random, so that compression cannot hide writes.
+                let mut value = vec![0; value_bytes];
+                random.fill(&mut value[..]);
+                cluster.write(n % 2, key(kind, random.random()), Some(value));
             }
             tick(&mut cluster);
         }

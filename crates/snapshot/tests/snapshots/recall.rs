@@ -2,6 +2,8 @@
 
 use epochwright_engine::{Partition, Placement, Recall};
 use epochwright_snapshot::Settings;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::cluster::{Cluster, retry};
 use crate::unreliable::Traffic;
@@ -14,8 +16,9 @@ fn id(number: usize) -> Vec<u8> {
     crc32fast::hash(&number.to_le_bytes()).to_string().into_bytes()
 }
 
+/// Random, so that compression cannot hide a read of it.
 fn reply(number: usize) -> Vec<u8> {
-    format!("{number:80}").into_bytes()
+    SmallRng::seed_from_u64(number as u64).random::<[u8; 80]>().into()
 }
 
 fn filled(settings: Settings) -> Cluster {
