@@ -40,6 +40,9 @@ pub struct ChaosArgs {
     /// Calls a second, over all workloads
     #[arg(long, default_value = "4k", value_parser = epochwright_bench::count::<u64>)]
     rate: u64,
+    /// Wallets in each workload; fewer make each --fault's set-up shorter [default: by the workload]
+    #[arg(long, value_parser = epochwright_bench::count::<u32>)]
+    fans: Option<u32>,
     /// How many workers to run
     #[arg(long, default_value_t = 4)]
     workers: u16,
@@ -124,7 +127,7 @@ impl ChaosArgs {
             ([], _) => vec![Workload::Sale],
             (chosen, _) => chosen.to_vec(),
         };
-        let traffic = Traffic { workloads, rate: self.rate, seed };
+        let traffic = Traffic { workloads, rate: self.rate, fans: self.fans, seed };
         if self.faults.is_empty() {
             return storm::run(testbed, &traffic, self.duration, evidence);
         }

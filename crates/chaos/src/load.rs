@@ -16,6 +16,7 @@ pub(crate) struct Traffic {
     pub workloads: Vec<Workload>,
     /// Over all the workloads.
     pub rate: u64,
+    pub fans: Option<u32>,
     pub seed: u64,
 }
 
@@ -48,6 +49,7 @@ impl Load {
         options.rate = traffic.rate.div_ceil(traffic.workloads.len() as u64);
         (options.duration, options.timeline) = (at_most, Some(timeline));
         options.seed = Some(traffic.seed);
+        options.scale.fans = traffic.fans;
         let ending = Arc::new(AtomicBool::new(false));
         let start = |&workload| Client::start(workload, options.clone(), ending.clone());
         let clients: Vec<_> = traffic.workloads.iter().map(start).collect();
