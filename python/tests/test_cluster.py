@@ -32,6 +32,17 @@ class Probe(Entity):
         bytearray(2**60)
 '''
 
+VERSIONED_APP = """
+from epochwright import Entity
+
+class Counter(Entity):
+    {fields}
+
+    def add(self) -> tuple[str, int, int | None]:
+        self.count += 1
+        return "{name}", self.count, getattr(self, "step", None)
+"""
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
@@ -122,3 +133,26 @@ def test_the_openapi_document_is_valid() -> None:
     assert arguments["properties"] == {"to": {"type": "string"}, "amount": {"type": "integer"}}
     assert "schemas/Balance" in json.dumps(transfer["responses"]["200"])
     assert document["components"]["schemas"]["Balance"]["required"] == ["balance"]
+
+
+def test_an_upgrade_adds_fields_and_refuses_what_it_cannot_read(tmp_path: Path) -> None:
+    def version(name: str, fields: str) -> Path:
+        (file := tmp_path / f"{name}.py").write_text(VERSIONED_APP.format(name=name, fields=fields))
+        return file
+
+    with (
+        up(version("first", "count: int = 0"), tmp_path / "data") as cluster,
+        Client(cluster.gateways) as client,
+    ):
+        counter = client.entity("counter", "ada")
+        assert counter.add() == ["first", 1, None]
+
+        refused = run("upgrade", version("flawed", "count: str = ''"), "--dir", cluster.folder)
+        assert refused.returncode != 0
+        assert "`counter/ada`: its field `count` does not fit" in refused.stderr
+        assert counter.add() == ["first", 2, None]
+
+        second = version("second", "count: int = 0; step: int = 7")
+        upgraded = run("upgrade", second, "--dir", cluster.folder)
+        assert upgraded.returncode == 0, upgraded.stderr
+        assert counter.add() == ["second", 3, 7]

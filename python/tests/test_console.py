@@ -8,8 +8,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from cluster import COMMAND, LARKSPUR, PATIENCE, Cluster, up
 from playwright.sync_api import Page, expect, sync_playwright
+
+from cluster import COMMAND, LARKSPUR, PATIENCE, Cluster, up
 
 pytestmark = pytest.mark.slow
 expect.set_options(timeout=PATIENCE * 1000)
@@ -25,14 +26,19 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 def page(cluster: Cluster) -> Iterator[Page]:
     chromium = os.environ.get("CHROMIUM") or shutil.which("chromium")
     assert chromium, "install Chromium, or name a browser in $CHROMIUM"
-    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=chromium) as browser:
+    with (
+        sync_playwright() as playwright,
+        playwright.chromium.launch(executable_path=chromium) as browser,
+    ):
         page = browser.new_page()
-        trouble: list[object] = []
-        page.on("pageerror", lambda error: trouble.append(error))
-        page.on("request", lambda sent: sent.url.startswith(cluster.gateways[0]) or trouble.append(sent))
+        errors: list[str] = []
+        fetched: list[str] = []
+        page.on("pageerror", lambda error: errors.append(error.message))
+        page.on("request", lambda request: fetched.append(request.url))
         page.goto(f"{cluster.gateways[0]}/console")
         yield page
-        assert not trouble
+        assert not errors
+        assert all(url.startswith(cluster.gateways[0]) for url in fetched)
 
 
 def test_a_function_can_be_called_and_its_request_looked_up(page: Page) -> None:

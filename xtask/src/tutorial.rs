@@ -16,6 +16,7 @@ const PRELUDE: &str = r#"
 set -eu
 trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
 fail() { cat "$SAID"; echo "the tutorial is wrong: $1"; exit 1; }
+await_ready() { until [ -e data/cluster.json ]; do kill -0 $!; sleep 0.1; done; }
 "#;
 
 /// The Python package must be in `.venv` already.
@@ -60,7 +61,7 @@ fn step(line: &str) -> String {
     let quoted = quote(line);
     match line.strip_prefix("$ ") {
         None => format!(r#"grep -qF -- {quoted} "$SAID" || fail "it lacks "{quoted}"#),
-        Some(job) if job.ends_with('&') => format!("echo {quoted}; {job}"),
+        Some(job) if job.ends_with('&') => format!("echo {quoted}; {job}\nawait_ready"),
         // A command that shows an error is meant to fail.
         Some(command) if command.ends_with("# fails") => {
             format!("echo {quoted}; ! {{ {command}\n}} >\"$SAID\" 2>&1 || fail 'that succeeded'")
