@@ -64,6 +64,10 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/cadence.rs", "saved == workers", "saved > workers / 2")],
     },
     Mutant {
+        bug: "a view rests before its last checkpoint is announced",
+        edits: &[("cluster/src/worker/cadence.rs", " && self.flight.is_none()", "")],
+    },
+    Mutant {
         bug: "the input is trimmed past the checkpoint",
         edits: &[(
             "cluster/src/worker/history.rs",

@@ -10,7 +10,7 @@ use crate::size::MOST_WORKERS;
 #[derive(clap::Args)]
 pub struct ScaleArgs {
     /// The folder that `up` is running in
-    #[arg(long)]
+    #[arg(long, default_value = "data")]
     dir: PathBuf,
     /// How many workers there should be
     #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(MOST_WORKERS)))]

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use epochwright_client::{Call, Client, Options, Reply};
+use anyhow::{Context, anyhow, bail};
+use epochwright_client::{Call, Client, Error, Options, Reply};
 use epochwright_local::Manifest;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -65,7 +65,13 @@ impl Question {
     /// Fails unless the call committed, so that scripts can tell.
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(self.ask())
+        runtime.block_on(self.ask()).map_err(|error| match error.downcast_ref() {
+            Some(Error::Unknown { .. } | Error::Unreachable(_)) => anyhow!(
+                "{error:#}\nIs the cluster running? Start it with `up`, or say where it is with \
+                 --dir or --gateways"
+            ),
+            _ => error,
+        })
     }
 
     async fn ask(self) -> anyhow::Result<()> {

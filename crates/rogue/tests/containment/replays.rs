@@ -1,7 +1,6 @@
 //! Replays that differ from the first run: the alarm, the stop, and the way out.
 
 use std::fs;
-use std::net::TcpListener;
 use std::process::Command;
 
 use crate::rig::{Rig, Started, eventually, get};
@@ -62,12 +61,11 @@ fn a_sample_of_runs_finds_the_function_that_is_not_deterministic() {
     let rig = Rig::start(1);
     rig.cluster.kill("worker-0").unwrap();
     let mut worker = rig.command("worker-0");
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    let _worker = Started::by(worker.args(["--repeat-one-in", "3", "--metrics-listen", &address]));
+    let _worker = Started::by(worker.args(["--repeat-one-in", "3"]));
     for function in ["add", "gamble"] {
         (0..6).for_each(|n| _ = rig.client.call(&format!("{function}-{n}"), "", function));
     }
-    let metrics = get(&format!("http://{address}/metrics")).unwrap();
+    let metrics = get(rig.process("worker-0").metrics.as_ref().unwrap()).unwrap();
     assert!(metrics.contains(r#"diverged_total{function="rogue.gamble"}"#), "{metrics}");
     assert!(!metrics.contains("rogue.add"), "{metrics}");
     assert!(rig.log("worker-0").contains("rogue.gamble, or a function that it calls, is not"));
