@@ -51,7 +51,7 @@ impl<'a, 'w> Conductor<'a, 'w> {
         schedule: &Schedule,
     ) -> Self {
         let (options, part) = (&sender.options, sender.options.part);
-        let lane_rate = if options.transport == Transport::Batch { 200_000 } else { 15_000 };
+        let lane_rate = if options.transport == Transport::Batch { 200_000 } else { 8_000 };
         let wanted = (schedule.peak_rate() / part.count as u64).div_ceil(lane_rate) as usize;
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let lanes = options.threads.unwrap_or(wanted.clamp(1, cores));

@@ -45,7 +45,8 @@ pub(crate) const WAITING_IN_LINE: Duration = Duration::from_secs(3);
 // The way to the log and back.
 pub(crate) const SUBMISSION_CALLS: usize = 1024;
 pub(crate) const SUBMISSION_BYTES: usize = 256 * KIB;
-pub(crate) const RECORD_BYTES: usize = 512 * KIB;
+/// Small, because an epoch cannot take part of a record.
+pub(crate) const RECORD_BYTES: usize = 64 * KIB;
 /// The bounds on the time between two appends, while one is in flight.
 pub(crate) const LEAST_SPACING: Duration = Duration::from_millis(2);
 pub(crate) const MOST_SPACING: Duration = Duration::from_millis(6);

@@ -13,6 +13,7 @@ pub(super) type Input = Vec<(u16, Vec<Batch>)>;
 
 pub(super) struct Intake {
     shards: Vec<Shard>,
+    workers: usize,
 }
 
 struct Shard {
@@ -40,7 +41,7 @@ impl Intake {
                 shards.push(Shard { number: shard, first, batches, bytes: 0, paused: false });
             }
         }
-        Self { shards }
+        Self { shards, workers: view.members.len() }
     }
 
     pub(super) fn accept(
@@ -72,7 +73,7 @@ impl Intake {
 
     /// Takes a new epoch's share of each shard, and says where those that gave any now end.
     pub(super) fn take_share(&mut self, cx: &mut Context) -> (Input, Vec<(u16, u64)>) {
-        let share = cx.settings.epoch_bytes / usize::from(cx.identity.shards);
+        let share = cx.settings.epoch_bytes * self.workers / usize::from(cx.identity.shards);
         let ready = self.shards.iter_mut().filter(|shard| !shard.batches.is_empty());
         ready
             .map(|shard| {

@@ -11,7 +11,8 @@ pub struct Settings {
     pub epoch_gap: Duration,
     /// An idle cluster runs an empty epoch this often. Its cut shows that the view is alive.
     pub idle_epoch_gap: Duration,
-    /// The input of one epoch, shared equally among the shards. Each may give at least one record.
+    /// The input of one epoch for each worker. A larger epoch has more conflicts, and outgrows the
+    /// caches. The shards share it equally, and each may give at least one record.
     pub epoch_bytes: usize,
     /// The input that a reader holds for one shard before it stops reading ahead.
     pub read_ahead_bytes: usize,
@@ -50,7 +51,7 @@ impl Default for Settings {
         Self {
             epoch_gap: Duration::from_millis(2),
             idle_epoch_gap: Duration::from_millis(400),
-            epoch_bytes: 2 << 20,
+            epoch_bytes: 96 << 10,
             read_ahead_bytes: 16 << 20,
             unconfirmed_epochs: 64,
             checkpoint_gap: Duration::from_millis(500),
