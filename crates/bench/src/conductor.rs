@@ -22,7 +22,7 @@ const OPEN_CHORES: usize = 32_000;
 /// Beyond this, new calls wait. Their clocks run all the same.
 const OPEN_LOAD: usize = 4_000_000;
 /// HTTP requests, over all lanes. Each may need a connection, and a machine has only so many ports.
-const IN_FLIGHT: usize = 8_192;
+pub(crate) const IN_FLIGHT: usize = 8_192;
 /// For the lanes' threads to start before the first call is due.
 const HEAD_START: Micros = 20_000;
 

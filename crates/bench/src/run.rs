@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::unistd::close;
 use rand::Rng;
 
 use crate::call::Call;
-use crate::conductor::Conductor;
+use crate::conductor::{Conductor, IN_FLIGHT};
 use crate::history::{self, Heading, History};
 use crate::load::{Clock, Sender, Tally};
 use crate::options::Options;
@@ -97,4 +99,6 @@ fn allow_many_connections() {
     // If this fails, connections beyond the limit fail too, and are reported and tried again.
     let files = Resource::RLIMIT_NOFILE;
     let _ = getrlimit(files).and_then(|(_, most)| setrlimit(files, most, most));
+    // The table of files grows by doubling, and each time every `connect` stops for a while.
+    let _ = fcntl(std::io::stderr(), FcntlArg::F_DUPFD(2 * IN_FLIGHT as i32)).and_then(close);
 }

@@ -8,14 +8,16 @@ use epochwright_engine::Application;
 use epochwright_link::{SecurityArgs, TokenArgs};
 use epochwright_log::LogAddress;
 use futures::FutureExt;
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::unistd::close;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::sync::oneshot;
 
-use crate::{Access, serve};
+use crate::{Access, limits, serve};
 
 /// More threads than a gateway has work for only wake each other up.
-const MOST_DEFAULT_THREADS: usize = 4;
+const MOST_DEFAULT_THREADS: usize = 6;
 /// Room for a crowd of clients that connect at once, as they do when another gateway dies.
 const WAITING_CONNECTIONS: u32 = 4096;
 
@@ -27,7 +29,7 @@ pub struct Args {
     /// The log: embedded://HOST:PORT or kafka://HOST:PORT,HOST:PORT
     #[arg(long)]
     log: LogAddress,
-    /// How many threads serve clients [default: one a core, up to 4]
+    /// How many threads serve clients [default: one a core, up to 6]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     #[command(flatten)]
@@ -45,6 +47,9 @@ impl Args {
         if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files) {
             tracing::warn!(%error, "cannot raise the limit on open files; see `ulimit -n`");
         }
+        // The table of files grows by doubling, and each time every `accept` stops for a while.
+        let last_file = FcntlArg::F_DUPFD(limits::CONNECTIONS as i32);
+        let _ = fcntl(std::io::stderr(), last_file).and_then(close);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(MOST_DEFAULT_THREADS), usize::from);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();

@@ -15,8 +15,9 @@ use crate::{Member, View, next_view};
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
 /// The weight of each sample in the running averages.
 const SMOOTHING: f64 = 0.3;
-/// While every engine is busy for less of its time than this, balance does not matter.
-const BUSY: f64 = 0.25;
+/// While every engine is busy for less of its time than this, balance gains less than the
+/// pause of a move costs.
+const BUSY: f64 = 0.75;
 /// What a partition weighs for its memory alone, next to the mean partition's load.
 const IDLE_WEIGHT: f64 = 0.05;
 

@@ -9,11 +9,14 @@ use epochwright_cluster::ViewNumber;
 use epochwright_cluster::worker::{Event, Settings};
 use epochwright_log::{Log, LogError, Record, Stream};
 use futures::StreamExt;
-use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::inbox::{Inbox, Task};
+
+/// Streams are trimmed one by one over this time. They fill at the same rate, and a disk that is
+/// told to discard a segment of each at once holds up every append.
+const TRIM_SPREAD: Duration = Duration::from_millis(1800);
 
 pub(super) struct Logs {
     log: Arc<dyn Log>,
@@ -86,11 +89,14 @@ impl Logs {
             return;
         }
         let log = Arc::clone(&self.log);
+        let pause = TRIM_SPREAD / (shards.len() as u32 + 1);
         let firsts = (0..).map(Stream::Shard).zip(shards).chain([(Stream::Control, control)]);
         self.trim = Some(self.inbox.spawn(|_| async move {
-            let trims = join_all(firsts.map(|(stream, first)| log.trim(stream, first))).await;
-            if let Some(error) = trims.into_iter().find_map(Result::err) {
-                tracing::warn!(%error, "cannot trim the log for now");
+            for (stream, first) in firsts {
+                if let Err(error) = log.trim(stream, first).await {
+                    tracing::warn!(%stream, %error, "cannot trim the log for now");
+                }
+                sleep(pause).await;
             }
         }));
     }

@@ -14,9 +14,13 @@ const TURN_BYTES: f64 = 100e6;
 /// All turns begin within this time, since what is not yet stored may have to be replayed.
 const TURNS: Duration = Duration::from_millis(250);
 
-/// A compaction may read this many times as fast as checkpoints are written, and so keeps up.
-const COMPACTION_FACTOR: f64 = 3.0;
-const LEAST_COMPACTION_BYTES: f64 = 12e6;
+/// A compaction may read this many times as fast as checkpoints are written. One that falls behind
+/// merges more runs at once, and so needs less.
+const COMPACTION_FACTOR: f64 = 1.5;
+const LEAST_COMPACTION_BYTES: f64 = 6e6;
+/// After this long without a checkpoint there are no calls to disturb.
+const IDLE: Duration = Duration::from_secs(2);
+const IDLE_COMPACTION_BYTES: f64 = 64e6;
 
 #[derive(Clone)]
 pub(super) struct Pace {
@@ -52,7 +56,10 @@ impl Pace {
 
     /// How long a compaction rests for having read so much. Chance keeps the workers out of step.
     pub(super) fn after_merging(&self, bytes: u64) -> Duration {
-        let rate = (self.recent.lock().1 * COMPACTION_FACTOR).max(LEAST_COMPACTION_BYTES);
+        let (last, written) = *self.recent.lock();
+        let least =
+            if last.elapsed() > IDLE { IDLE_COMPACTION_BYTES } else { LEAST_COMPACTION_BYTES };
+        let rate = (written * COMPACTION_FACTOR).max(least);
         let rate = rate.min(self.most_compaction_bytes);
         Duration::from_secs_f64(bytes as f64 / rate * rand::random_range(0.0..2.0))
     }
