@@ -1,0 +1,67 @@
+# An independent check of the promises
+
+The project's own checker shares its authors, and so their assumptions, with the runtime. This check
+was written from the contract and `docs/` alone, with a client, a recorder, a Larkspur model and a
+checker of its own, in Go. It tested commit `1eae33e`.
+
+**It found no wrong answer, lost commit or repeated effect**, in 5.2 million requests and 17 million
+attempts, through 56 rounds of faults. Four runs were on Kafka and Ceph, and two were embedded. Two of
+its time limits were passed, once each; see [What was slow](#what-was-slow).
+
+## Method
+
+Clusters began with 8 workers and `--no-restart`, and were offered 5,000 or 10,000 calls a second.
+The mix had every function, hot keys, self-transfers, refunds, scans of 3,000 seats, profiles at their
+limit, odd keys and malformed lines, in batches and alone. IDs of every age were repeated, respelled,
+looked up, reused and raced across gateways. Five runs had `EPOCHWRIGHT_REPLY_MEMORY=1`, so that old
+replies came from the store. Each run ended by reading back every entity, and 30,000 old IDs.
+
+Workers, coordinators, gateways, and log and store replicas were killed, frozen and wiped, several at
+once and during recovery or `scale`. Workers and replicas were cut off with nftables. Whole clusters
+were killed, stripped of their workers' disks, and started with another number of workers.
+
+Ten errors were planted in a record, such as a lost commit, a stale read and an ID that ran twice.
+The checker caught each.
+
+| promise | how it was tested | found |
+|---|---|---|
+| What committed survives | the model explains every later reply, and the read-back | held |
+| Serializable; aborts leave no trace | every request through the model, in position order | held |
+| Positions are distinct, and follow real time | against the times of sending and of the reply | held |
+| An ID has one effect and one reply | all its replies and lookups are equal; `id_reused` only for another call; no late 404 | held |
+| A rejected call leaves its ID free | a malformed call, then a valid one | held |
+| Delayed or told to retry, never wrong | each reply's shape and status; one a line; every call ends final | held |
+| Commits resume within 30 s | the fault is held until new calls commit | held, but see 1 and 2 |
+| Nothing commits without a log majority | no final reply to a new call, and `/readyz` fails | held |
+| Commits go on without coordinators or the store | for about 5 s and 25 s; checkpoints too, without coordinators | held |
+| Workers get an even share back | all are listed after each round; within one when idle | held, but see 3 |
+| No node stops for another's fault | every process, after each round | held |
+| The API's limits and codes; `up`, `scale`, `command` | 90 checks on a quiet cluster, and the runs | held |
+
+Not tested: power cuts, bad code, damaged data, full disks, clocks, slow workers, old copies of disks,
+memory limits, tokens, HTTP/2 and Python. A run wiped only one log replica and one store replica.
+
+## What was slow
+
+The machine had 32 cores and a load average of 80 to 300, so these are upper bounds.
+
+1. **All three Kafka nodes were killed, and the first commit came 39.6 s after they were started.**
+   Kafka took 32 s of that to start. The promise counts from the log's return, so it held.
+2. **With two log replicas and a worker gone, it took 29.0 s:** 14 until the log took appends, 10 to
+   load from Ceph and 3 to replay. At half the machine's load the same fault took 2.3 and 3.5 s. Here
+   and in 1, a healthy worker was evicted as `CutFromLog` just after the log returned, which cost a
+   second recovery.
+3. **Workers once took 95 s to rejoin**, where the check allows 60 and the documents two minutes.
+   `scale` took up to 65 s on Ceph, and 6 s embedded. Commits went on. Ceph answered some reads of
+   snapshots with a 500 meanwhile, for a reason that was not found.
+4. Gateways often refused whole batches with `retry`, also with no fault. The contract allows that.
+
+## Fault tests that their authors had changed
+
+| change | verdict |
+|---|---|
+| The snapshot model's last check for orphans | As strict. With clean-up changed to keep a view's own compaction outputs, it fails at once. Its new exemption covers only manifests that clean-up reads. |
+| `TestStore::revive` no longer waits | It asserts as much, and could not have waited for a blocked store. But its 10 s pause now includes the start of two OSDs, so on a slow machine it can pass without meeting the trap. It should wait until they are up. |
+| `chaos` accepts placement by load | **Too loose.** It asks whether all engines together are a quarter busy, where the documents ask that of one. Then it bounds only the largest share, so seven workers with 146 partitions and one with 2 pass. It should use the busiest engine, and require equal counts once the load ends. |
+| A planted bug in `bench` is easier to reach | As strict. Each bug strikes once, must have struck, and must raise its own violation. The earlier form was never committed, so only the present one was read. |
+| The simulator's dropped mutant | Rightly dropped. An assertion that no survivor ever lacks the newest checkpoint held for 4,000 seeds and 21,796 views, at `2217f99`. |
