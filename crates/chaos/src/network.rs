@@ -18,8 +18,8 @@ use nix::sched::{CloneFlags, unshare};
 
 use crate::delay;
 
-const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 1);
-const SUBNET: &str = "10.77.0.0/16";
+const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 213, 0, 1);
+const SUBNET: &str = "10.213.0.0/16";
 const MTU: u16 = 9000;
 /// Followed by the owner's process ID and the node's name.
 const NAMESPACE_PREFIX: &str = "epochwright-";

@@ -14,6 +14,8 @@ use crate::{Activity, Heartbeat, Member, ViewNumber};
 /// Workers find a new leader of the log, or another gateway of the store, at different times.
 const LOG_GRACE: Duration = Duration::from_millis(1500);
 const STORE_GRACE: Duration = Duration::from_secs(3);
+/// An overloaded store answers some workers and not others, and every new view adds to its load.
+const SHARED_STORE_GRACE: Duration = Duration::from_secs(30);
 const SLOWNESS_GRACE: Duration = Duration::from_secs(3);
 const LOADING_GRACE: Duration = Duration::from_secs(30);
 
@@ -21,7 +23,8 @@ const LOADING_GRACE: Duration = Duration::from_secs(30);
 struct Symptom {
     incarnation: u64,
     fault: Fault,
-    /// A new value makes it a new symptom.
+    /// A new value of this or of `progress` makes it a new symptom.
+    grace: Duration,
     progress: Option<(ViewNumber, u64)>,
 }
 
@@ -41,7 +44,7 @@ impl Ailments {
         for (member, fault, grace) in symptoms(standing) {
             let progress = standing.heard_from(member).filter(|_| fault == Fault::StuckLoading);
             let progress = progress.map(|heard| (heard.condition.view, heard.condition.loaded));
-            let symptom = Symptom { incarnation: member.incarnation, fault, progress };
+            let symptom = Symptom { incarnation: member.incarnation, fault, grace, progress };
             let since = before.get(&symptom).copied().unwrap_or(now);
             self.since.insert(symptom, since);
             if now - since >= grace && ailing.iter().all(|(other, _)| *other != member) {
@@ -64,7 +67,9 @@ fn symptoms<'a>(standing: &Standing<'a>) -> Vec<(&'a Member, Fault, Duration)> {
         }
     };
     check(&has_log, Fault::CutFromLog, LOG_GRACE);
-    check(&has_store, Fault::CutFromStore, STORE_GRACE);
+    let without_store = standing.heard.iter().filter(|heard| !has_store(heard)).count();
+    let is_shared = without_store > (standing.heard.len() / 16).max(2);
+    check(&has_store, Fault::CutFromStore, if is_shared { SHARED_STORE_GRACE } else { STORE_GRACE });
     check(&is_not_loading, Fault::StuckLoading, LOADING_GRACE);
     let pace = Pace::of(standing);
     symptoms.extend(pace.slow_members().map(|member| (member, Fault::Slow, SLOWNESS_GRACE)));

@@ -138,6 +138,19 @@ fn a_worker_without_the_log_or_the_store_goes_unless_all_are_without() {
 }
 
 #[test]
+fn a_store_that_fails_many_workers_for_a_while_evicts_nobody() {
+    let mut rig = Rig::running(16);
+    let unlucky = [Worker(0), Worker(5), Worker(6), Worker(11)];
+    rig.separate(&[Store], &unlucky);
+    assert_eq!(rig.run(20_000), 0);
+    rig.cuts.clear();
+    assert_eq!(rig.run(20_000), 0);
+    rig.separate(&[Store], &unlucky);
+    assert!(rig.run(40_000) > 0);
+    assert_eq!(rig.members().len(), 12);
+}
+
+#[test]
 fn a_stall_is_blamed_on_the_member_that_no_coordinator_hears() {
     let mut rig = Rig::running(3);
     rig.separate(&[Worker(1)], &[Coordinator(0), Coordinator(1), Log]);

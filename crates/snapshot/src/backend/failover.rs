@@ -3,6 +3,9 @@
 //! A frozen gateway looks just like a slow store, so a late request is not cancelled: the next
 //! gateway gets it too, and the first answer counts. That is safe because every operation can be
 //! repeated. A gateway that failed, or was overtaken, goes to the back of the line for a while.
+//!
+//! Late means late for the store as it has recently been. Otherwise a busy store would get every
+//! request once for each gateway, and stay busy.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -26,6 +29,9 @@ const SLOWEST_BYTES_PER_SECOND: f64 = 16e6;
 /// With every gateway asked, a request fails after this many times its patience.
 const FINAL_PATIENCE: u32 = 40;
 
+/// How much of a slow answer is remembered after each quicker one.
+const MEMORY: f64 = 0.9;
+
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
 
 /// More would only queue in the store, and look late there.
@@ -35,6 +41,8 @@ pub(super) struct Failover {
     gateways: Vec<Gateway>,
     turn: AtomicUsize,
     reads: Semaphore,
+    /// What patience is multiplied by: at least 1, and enough for twice the recent answers' time.
+    slowness: Mutex<f64>,
 }
 
 struct Gateway {
@@ -55,6 +63,7 @@ impl Failover {
             gateways: stores.into_iter().map(gateway).collect(),
             turn: AtomicUsize::new(0),
             reads: Semaphore::new(PARALLEL_READS),
+            slowness: Mutex::new(1.0),
         }
     }
 
@@ -65,6 +74,12 @@ impl Failover {
         line.rotate_left(self.turn.fetch_add(1, Ordering::Relaxed) % self.gateways.len());
         line.sort_by_cached_key(|gateway| now.max(*gateway.shunned_until.lock()));
         line
+    }
+
+    /// Notes an answer that took this many times its patience.
+    fn answered(&self, lateness: f64) {
+        let mut slowness = self.slowness.lock();
+        *slowness = (*slowness * MEMORY).max(2.0 * lateness).clamp(1.0, FINAL_PATIENCE.into());
     }
 
     async fn ask<'a, T>(
@@ -78,20 +93,23 @@ impl Failover {
         let mut asked = 0;
         loop {
             if let Some(gateway) = line.get(asked) {
-                attempts.push(request(&*gateway.store).map(move |answer| (asked, answer)));
+                let sent = Instant::now();
+                attempts.push(request(&*gateway.store).map(move |answer| (asked, sent, answer)));
                 asked += 1;
             }
             let all_asked = asked == line.len();
-            let wait = if all_asked { patience * FINAL_PATIENCE } else { patience };
+            let factor = if all_asked { FINAL_PATIENCE.into() } else { *self.slowness.lock() };
+            let wait = patience.mul_f64(factor);
             match timeout(wait, attempts.next()).await {
-                Ok(Some((place, Err(error)))) if error.is_transient() => {
+                Ok(Some((place, _, Err(error)))) if error.is_transient() => {
                     tracing::debug!(%error, "a gateway of the store failed");
                     line[place].shun();
                     if all_asked && attempts.is_empty() {
                         return Err(error);
                     }
                 }
-                Ok(Some((place, answer))) => {
+                Ok(Some((place, sent, answer))) => {
+                    self.answered(sent.elapsed().div_duration_f64(patience));
                     line[..place].iter().for_each(|overtaken| overtaken.shun());
                     return answer;
                 }
@@ -189,6 +207,20 @@ mod tests {
         let missing = Error::Missing { object: "a".to_owned() };
         assert_eq!(store.get("a", Part::Last(1)).await, Err(missing));
         assert_eq!(start.elapsed(), slow);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_slow_all_over_is_soon_asked_only_once() {
+        let store = failover(&[Some(PATIENCE * 10); 3]);
+        let asked = AtomicUsize::new(0);
+        for _ in 0..10 {
+            let request = store.ask(0, |store| {
+                asked.fetch_add(1, Ordering::Relaxed);
+                store.delete("a")
+            });
+            request.await.unwrap();
+        }
+        assert_eq!(asked.into_inner(), 3 + 9);
     }
 
     #[tokio::test(start_paused = true)]
