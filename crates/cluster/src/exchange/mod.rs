@@ -5,6 +5,9 @@
 //! small cluster is one row, so that the second hop has nobody to talk to. Facts ride on every
 //! frame and are merged along the way.
 //!
+//! A step with little to carry takes the *spine* instead, which needs a few frames for each worker
+//! where the grid needs 2√n. See [`Route`].
+//!
 //! - Every parcel reaches its worker, and every worker's facts are merged, exactly once.
 //! - A step completes only after every worker has begun it, so no two are more than a step apart.
 //! - Hence a peer can only lack frames of the last two steps. Those are kept, and sent again when a
@@ -23,7 +26,7 @@ use epochwright_engine::WorkerIndex;
 
 pub use frame::{Frame, Hop, Parcel, StepId};
 pub(crate) use mailbox::Mailbox;
-pub use routes::Routes;
+pub use routes::{Route, Routes};
 
 /// Facts that can be combined in any order and grouping.
 pub(crate) trait Merge: Clone {
@@ -48,6 +51,7 @@ pub(crate) struct Exchange<F> {
 /// A hop that lacks frames, with what this worker holds so far.
 struct Waiting<F> {
     step: StepId,
+    route: Route,
     hop: Hop,
     parcels: Vec<Parcel>,
     facts: F,
@@ -58,10 +62,15 @@ impl<F: Merge> Exchange<F> {
         Self { routes, waiting: None, sent: Vec::new() }
     }
 
+    pub(crate) fn routes(&self) -> &Routes {
+        &self.routes
+    }
+
     /// Begins a step, with one parcel for each worker.
     pub(crate) fn post(
         &mut self,
         step: StepId,
+        route: Route,
         parcels: Vec<Bytes>,
         facts: F,
         send: impl FnMut(Frame<F>),
@@ -74,19 +83,21 @@ impl<F: Merge> Exchange<F> {
         let from = self.routes.me();
         let parcels = (0..).zip(parcels).filter(|(_, bytes)| !bytes.is_empty());
         let parcels = parcels.map(|(to, bytes)| Parcel { from, to, bytes }).collect();
-        self.forward(Waiting { step, hop: Hop::Row, parcels, facts }, send);
+        self.forward(Waiting { step, route, hop: Hop::Row, parcels, facts }, send);
     }
 
-    /// Passes on the first hop's parcels, once they are all here.
-    pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, send: impl FnMut(Frame<F>)) {
-        if let Some(held) = self.gather(Hop::Row, mailbox) {
-            self.forward(Waiting { hop: Hop::Column, ..held }, send);
+    /// Passes on a hop's parcels, once they are all here.
+    pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, mut send: impl FnMut(Frame<F>)) {
+        for (done, hop) in [(Hop::Row, Hop::Column), (Hop::Column, Hop::Back)] {
+            if let Some(held) = self.gather(done, mailbox) {
+                self.forward(Waiting { hop, ..held }, &mut send);
+            }
         }
     }
 
-    /// Completes the step, once the second hop's parcels are all here.
+    /// Completes the step, once the last hop's parcels are all here.
     pub(crate) fn deliver(&mut self, mailbox: &mut Mailbox<F>) -> Option<Delivery<F>> {
-        let held = self.gather(Hop::Column, mailbox)?;
+        let held = self.gather(Hop::Back, mailbox)?;
         let mut parcels = vec![Bytes::new(); self.routes.workers().into()];
         for parcel in held.parcels {
             parcels[usize::from(parcel.from)] = parcel.bytes;
@@ -100,11 +111,15 @@ impl<F: Merge> Exchange<F> {
     }
 
     fn gather(&mut self, hop: Hop, mailbox: &mut Mailbox<F>) -> Option<Waiting<F>> {
-        let step = self.waiting.as_ref().filter(|held| held.hop == hop)?.step;
-        let frames = mailbox.take(step, hop, self.routes.me(), self.routes.senders(hop))?;
+        let &Waiting { step, route, .. } = self.waiting.as_ref().filter(|held| held.hop == hop)?;
+        let frames = mailbox.take(step, hop, self.routes.me(), self.routes.senders(route, hop))?;
         let mut held = self.waiting.take()?;
         for frame in frames {
-            held.facts.merge(&frame.facts);
+            match hop {
+                Hop::Row | Hop::Column => held.facts.merge(&frame.facts),
+                // The head's include this worker's own.
+                Hop::Back => held.facts = frame.facts,
+            }
             held.parcels.extend(frame.parcels);
         }
         Some(held)
@@ -112,11 +127,11 @@ impl<F: Merge> Exchange<F> {
 
     /// Sends one hop's frames, and keeps the parcels that need not move in it.
     fn forward(&mut self, mut held: Waiting<F>, mut send: impl FnMut(Frame<F>)) {
-        let (step, hop, from) = (held.step, held.hop, self.routes.me());
-        let receivers = self.routes.receivers(hop);
+        let (step, route, hop, from) = (held.step, held.route, held.hop, self.routes.me());
+        let receivers = self.routes.receivers(route, hop);
         let mut loads = vec![Vec::new(); receivers.len()];
         for parcel in std::mem::take(&mut held.parcels) {
-            match receivers.binary_search(&self.routes.next(hop, parcel.to)) {
+            match receivers.binary_search(&self.routes.next(route, hop, parcel.to)) {
                 Ok(receiver) => loads[receiver].push(parcel),
                 Err(_) => held.parcels.push(parcel),
             }
