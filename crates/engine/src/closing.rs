@@ -1,10 +1,15 @@
 //! An epoch's last step: owners write their entities, and every transaction's fate goes home.
+//!
+//! That step can often be saved. Repair ends with a step in which nobody says anything, so a worker
+//! that has nothing to say *offers* its closing messages instead, and writes nothing yet. If every
+//! worker did, repair is over and that step was the last. Otherwise the offers are ignored.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::admission::Fate;
+use crate::commit::{self, Forecast};
 use crate::engine::Context;
 use crate::key::EntityKey;
 use crate::plan::Exception;
@@ -12,7 +17,7 @@ use crate::post::{Post, append, messages};
 use crate::row::Row;
 use crate::run::Outcome;
 use crate::transaction::{AFTER_ALL, Identity, Order, Route};
-use crate::{Answer, Epoch, Plan, Position};
+use crate::{Answer, Epoch, Facts, Outbox, Plan, Position};
 
 const SET_ASIDE: &str =
     "this call hung or killed a worker, and did so again when run alone on another";
@@ -33,24 +38,45 @@ enum Message<'a> {
     Exception(Exception, Order),
 }
 
+/// Makes the outcome take effect, and announces it unless every worker's offer has.
 /// `entities` gives each one that may have changed, as it was and as it is.
 pub(crate) fn close<'a>(
     epoch: Epoch,
     entities: impl Iterator<Item = (&'a EntityKey, &'a Row, &'a Row)> + Clone,
+    heard: &Facts,
     context: &mut Context,
 ) {
     let Context { state, post, endings, tally, .. } = context;
-    state.warm(&Vec::from_iter(entities.clone().map(|(key, ..)| key.hash())));
-    let mut digest =
-        entities.map(|(key, old, new)| state.write(key, old, new)).fold(0, u64::wrapping_add);
-    let mut encoded = Vec::new();
     for (identity, ending) in endings.iter() {
-        let fate = match answer(epoch, identity, ending) {
+        match answer(epoch, identity, ending) {
             Ok(answer) => {
                 let committed = matches!(answer, Answer::Committed { .. });
                 *if committed { &mut tally.committed } else { &mut tally.aborted } += 1;
                 let last = tally.epochs_to_finish.len() - 1;
                 tally.epochs_to_finish[last.min(identity.age() as usize)] += 1;
+            }
+            Err(fate) => tally.shed += u64::from(matches!(fate, Fate::Shed)),
+        }
+    }
+    state.warm(&Vec::from_iter(entities.clone().map(|(key, ..)| key.hash())));
+    let digest =
+        entities.map(|(key, old, new)| state.write(key, old, new)).fold(0, u64::wrapping_add);
+    if heard.offers < state.placement.workers {
+        announce(epoch, digest, endings.iter(), post);
+    }
+}
+
+/// Sends the fates home, and the exceptions to worker 0.
+fn announce<'a>(
+    epoch: Epoch,
+    mut digest: u64,
+    endings: impl IntoIterator<Item = &'a (Identity, Ending)>,
+    post: &mut Post,
+) {
+    let mut encoded = Vec::new();
+    for (identity, ending) in endings {
+        let fate = match answer(epoch, identity, ending) {
+            Ok(answer) => {
                 post.facts.most_epochs = post.facts.most_epochs.max(identity.age() + 1);
                 encoded.clear();
                 append(&mut encoded, &answer);
@@ -58,11 +84,7 @@ pub(crate) fn close<'a>(
                 Fate::Finished(&encoded)
             }
             Err(fate) => {
-                *if matches!(fate, Fate::Shed) {
-                    &mut tally.shed
-                } else {
-                    &mut post.facts.carried
-                } += 1;
+                post.facts.carried += u64::from(!matches!(fate, Fate::Shed));
                 fate
             }
         };
@@ -77,6 +99,19 @@ pub(crate) fn close<'a>(
 /// Has the plan record the calls that this worker did not admit.
 pub(crate) fn report_dropped(dropped: &[Order], post: &mut Post) {
     dropped.iter().for_each(|order| post.send(0, &Message::Exception(Exception::Dropped, *order)));
+}
+
+/// Announces the outcome that repair has reached, inside a step of repair.
+pub(crate) fn offer(epoch: Epoch, forecast: Forecast, dropped: &[Order], context: &mut Context) {
+    let mut closing = Post::new(context.state.placement.workers);
+    let endings = context.endings.iter().chain(&forecast.endings);
+    announce(epoch, forecast.digest, endings, &mut closing);
+    report_dropped(dropped, &mut closing);
+    let Outbox { parcels, facts } = closing.finish();
+    for (to, parcel) in (0..).zip(parcels).filter(|(_, parcel)| !parcel.is_empty()) {
+        commit::send_offer(to, &parcel, context.post);
+    }
+    context.post.facts.merge(&Facts { offers: 1, ..facts });
 }
 
 /// The fates of this worker's admitted calls, by their index, and the plan as far as it knows it.

@@ -51,6 +51,21 @@ enum Phase {
     Closing(Requests),
 }
 
+impl Phase {
+    /// Ends a step of the commit rule, with an offer to close if this worker has one.
+    fn committing(
+        epoch: Epoch,
+        requests: Requests,
+        mut commit: Box<Commit>,
+        context: &mut Context,
+    ) -> Self {
+        if let Some(forecast) = commit.forecast(&context.post.facts) {
+            closing::offer(epoch, forecast, &requests.dropped, context);
+        }
+        Self::Committing(requests, commit)
+    }
+}
+
 /// What a phase works with during one step.
 pub(crate) struct Context<'a> {
     pub(crate) state: &'a mut State,
@@ -175,33 +190,43 @@ impl Engine {
                 Phase::Dispatching(requests)
             }
             Phase::Dispatching(requests) => {
-                Phase::Committing(requests, Box::new(Commit::start(*epoch, &parcels, context)))
+                let commit = Box::new(Commit::start(*epoch, &parcels, context));
+                Phase::committing(*epoch, requests, commit, context)
             }
             Phase::Committing(requests, mut commit) => {
                 if commit.step(&parcels, &facts, context) {
+                    if facts.offers == context.state.placement.workers {
+                        let (parcels, tally) = (commit::offered(&parcels), running.tally);
+                        return self.finish(requests, Inbox { parcels, facts }, tally);
+                    }
                     closing::report_dropped(&requests.dropped, context.post);
                     Phase::Closing(requests)
                 } else {
-                    Phase::Committing(requests, commit)
+                    Phase::committing(*epoch, requests, commit, context)
                 }
             }
             Phase::Closing(requests) => {
-                let (fates, plan) = closing::receive(&parcels);
-                let replies = requests.close(fates, state);
-                self.evict_replies();
-                return Progress::Finished(EpochReport {
-                    stamp: self.runner.stamp,
-                    digest: facts.digest,
-                    plan,
-                    carried: facts.carried,
-                    most_epochs: facts.most_epochs,
-                    replies,
-                    tally: running.tally,
-                });
+                return self.finish(requests, Inbox { parcels, facts }, running.tally);
             }
         };
         self.running = Some((phase, running));
         Progress::Continue(post.finish())
+    }
+
+    fn finish(&mut self, requests: Requests, closing: Inbox, tally: Tally) -> Progress {
+        let Inbox { parcels, facts } = closing;
+        let (fates, plan) = closing::receive(&parcels);
+        let replies = requests.close(fates, &mut self.state);
+        self.evict_replies();
+        Progress::Finished(EpochReport {
+            stamp: self.runner.stamp,
+            digest: facts.digest,
+            plan,
+            carried: facts.carried,
+            most_epochs: facts.most_epochs,
+            replies,
+            tally,
+        })
     }
 
     /// A little at a time, so that a backlog, as after an outage of the store, causes no pause.

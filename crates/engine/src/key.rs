@@ -75,6 +75,10 @@ impl<V> KeyMap<V> {
         Self { entries: Vec::with_capacity(capacity), index: HashTable::with_capacity(capacity) }
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     pub(crate) fn find(&self, key: &EntityKey) -> Option<usize> {
         if self.entries.len() <= SCANNED {
             return self.entries.iter().position(|(known, _)| known == key);

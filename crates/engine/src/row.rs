@@ -40,6 +40,10 @@ pub(crate) enum Value<'a> {
 }
 
 impl Row {
+    pub(crate) fn differs_from(&self, old: &Self) -> bool {
+        self.small != old.small || self.large_changes(old).next().is_some()
+    }
+
     pub(crate) fn get(&self, field: FieldId) -> Value<'_> {
         let place = self.place_of(field);
         if !place.is_empty() {

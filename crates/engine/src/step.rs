@@ -44,6 +44,8 @@ pub struct Facts {
     pub(crate) corrected: bool,
     /// Some worker is near its memory limit.
     pub(crate) short_of_memory: bool,
+    /// How many workers have offered to close the epoch in this step.
+    pub(crate) offers: u16,
     pub(crate) digest: u64,
     pub(crate) carried: u64,
     pub(crate) most_epochs: u32,
@@ -57,6 +59,7 @@ impl Facts {
         self.serial |= other.serial;
         self.corrected |= other.corrected;
         self.short_of_memory |= other.short_of_memory;
+        self.offers += other.offers;
         self.digest = self.digest.wrapping_add(other.digest);
         self.carried += other.carried;
         self.most_epochs = self.most_epochs.max(other.most_epochs);

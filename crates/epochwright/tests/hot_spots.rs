@@ -205,13 +205,13 @@ impl Cluster {
 }
 
 #[test]
-fn any_number_of_credits_to_one_account_take_five_steps() {
+fn any_number_of_credits_to_one_account_take_four_steps() {
     let mut cluster = Cluster::new();
     for payer in 0..5_000 {
         cluster.send(payer, "pay", r#"{"to":"promoter"}"#);
     }
     let total = cluster.send("promoter", "get", "{}");
-    assert_eq!(cluster.epoch(), 5);
+    assert_eq!(cluster.epoch(), 4);
     cluster.committed(total, 5_000, 1);
 }
 
@@ -254,7 +254,7 @@ fn many_calls_at_once_take_a_constant_number_of_steps() {
         cluster.committed(total, 0, 1);
         steps
     });
-    assert_eq!(steps, [7, 7]);
+    assert_eq!(steps, [6, 6]);
 }
 
 #[test]

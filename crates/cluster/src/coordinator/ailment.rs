@@ -69,7 +69,11 @@ fn symptoms<'a>(standing: &Standing<'a>) -> Vec<(&'a Member, Fault, Duration)> {
     check(&has_log, Fault::CutFromLog, LOG_GRACE);
     let without_store = standing.heard.iter().filter(|heard| !has_store(heard)).count();
     let is_shared = without_store > (standing.heard.len() / 16).max(2);
-    check(&has_store, Fault::CutFromStore, if is_shared { SHARED_STORE_GRACE } else { STORE_GRACE });
+    check(
+        &has_store,
+        Fault::CutFromStore,
+        if is_shared { SHARED_STORE_GRACE } else { STORE_GRACE },
+    );
     check(&is_not_loading, Fault::StuckLoading, LOADING_GRACE);
     let pace = Pace::of(standing);
     symptoms.extend(pace.slow_members().map(|member| (member, Fault::Slow, SLOWNESS_GRACE)));

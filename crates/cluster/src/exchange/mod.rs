@@ -26,7 +26,8 @@ use epochwright_engine::WorkerIndex;
 
 pub use frame::{Frame, Hop, Parcel, StepId};
 pub(crate) use mailbox::Mailbox;
-pub use routes::{Route, Routes};
+pub(crate) use routes::Route;
+pub use routes::Routes;
 
 /// Facts that can be combined in any order and grouping.
 pub(crate) trait Merge: Clone {

@@ -11,7 +11,7 @@ const SPINE_BYTES: u64 = 32 << 10;
 
 /// The way that one step takes. All workers must choose the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route {
+pub(crate) enum Route {
     /// Along the rows, then the columns. Every worker relays an equal share.
     Grid,
     /// To the head of each row, among the heads, and back. That is a hop more, and the heads relay
@@ -79,7 +79,7 @@ impl Routes {
     }
 
     /// The quicker route for a step whose parcels have this many bytes in all.
-    pub fn choose(&self, bytes: u64) -> Route {
+    pub(crate) fn choose(&self, bytes: u64) -> Route {
         let rows = u64::from(self.grid.workers.div_ceil(self.grid.columns));
         if rows > 1 && bytes < rows * SPINE_BYTES { Route::Spine } else { Route::Grid }
     }

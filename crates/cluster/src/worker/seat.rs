@@ -49,7 +49,19 @@ impl Seat {
         let intake = Intake::open(cx, &view, me, ends);
         let exchange = Exchange::new(routes);
         let (backfill, suited, held, is_replay, agenda) = Default::default();
-        Self { view, me, intake, backfill, exchange, suited, held, is_replay, epoch, step: 0, agenda }
+        Self {
+            view,
+            me,
+            intake,
+            backfill,
+            exchange,
+            suited,
+            held,
+            is_replay,
+            epoch,
+            step: 0,
+            agenda,
+        }
     }
 
     pub(super) fn is_in(&self, view: ViewNumber) -> bool {

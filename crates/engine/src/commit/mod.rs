@@ -44,15 +44,19 @@ use serial::Serial;
 use crate::closing::{Ending, close};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
-use crate::post::messages;
+use crate::post::{Post, messages};
 use crate::row::{PackedRow, Row};
 use crate::run::{Need, Refusal};
 use crate::transaction::{Identity, Order, PackedTransaction, Route};
-use crate::{Epoch, Facts, RequestHash};
+use crate::{Epoch, Facts, RequestHash, WorkerIndex};
 
 /// A round is two steps: visits out, corrections back.
 const REPAIR_STEPS: u32 = 12;
 const DRAIN_STEPS: u32 = 6;
+
+/// The most transactions and entities that a worker goes through in an epoch to make offers. With
+/// more than this, a step costs less than an offer that is made in vain.
+const OFFER_BUDGET: usize = 6 << 10;
 
 /// The most epochs that a transaction waits behind others before it is shed.
 const MOST_EPOCHS_WAITING: u32 = 128;
@@ -73,6 +77,8 @@ enum Message<'a> {
     /// To an entity's owner: asks for a copy of it, as the phase found it.
     Fetch(Key<'a>, Need),
     Copy(Key<'a>, Need, PackedRow<'a>),
+    /// A parcel of the closing step, sent early.
+    Offer(#[serde(with = "serde_bytes")] &'a [u8]),
     /// To the serial worker.
     Withdrawn(PackedTransaction<'a>),
     /// From the serial worker: an entity as it leaves it.
@@ -91,6 +97,26 @@ pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = EntityKey
         Message::Fetch(key, Need::LargeFields) => Some(EntityKey::from_bytes(key)),
         _ => None,
     })
+}
+
+pub(crate) fn send_offer(to: WorkerIndex, parcel: &[u8], post: &mut Post) {
+    post.send(to, &Message::Offer(parcel));
+}
+
+/// The closing step's parcels, out of a step in which every worker made an offer.
+pub(crate) fn offered(parcels: &[Bytes]) -> Vec<Bytes> {
+    let offers = messages(parcels).filter_map(|(from, message)| match message {
+        Message::Offer(parcel) => Some(parcels[usize::from(from)].slice_ref(parcel)),
+        _ => None,
+    });
+    offers.collect()
+}
+
+/// One worker's part of the outcome, should repair end now.
+pub(crate) struct Forecast {
+    pub(crate) endings: Vec<(Identity, Ending)>,
+    /// Of its entities.
+    pub(crate) digest: u64,
 }
 
 fn wait_for_store(identity: &Identity, context: &Context) -> Ending {
@@ -120,6 +146,7 @@ pub(crate) struct Experience {
 pub(crate) struct Commit {
     epoch: Epoch,
     phase: Phase,
+    offer_budget: usize,
 }
 
 enum Phase {
@@ -132,7 +159,8 @@ impl Commit {
     pub(crate) fn start(epoch: Epoch, parcels: &[Bytes], context: &mut Context) -> Self {
         let mut repair = Repair::new(parcels, context.state);
         repair.step(&[], Self::stage(0, context), context);
-        Self { epoch, phase: Phase::Repair { repair, steps: 1 } }
+        let offer_budget = if context.state.placement.workers > 1 { OFFER_BUDGET } else { 0 };
+        Self { epoch, phase: Phase::Repair { repair, steps: 1 }, offer_budget }
     }
 
     /// Returns whether it has closed the epoch.
@@ -151,7 +179,7 @@ impl Commit {
                     std::mem::take(repair).settle(facts.unsettled, context);
                 let rows = timelines.rows(facts.unsettled.unwrap_or(Order::MAX));
                 if facts.unsettled.is_none() && !facts.serial {
-                    close(self.epoch, rows, context);
+                    close(self.epoch, rows, facts, context);
                     return true;
                 }
                 let mut entities = KeyMap::default();
@@ -165,11 +193,21 @@ impl Commit {
                 serial.step(parcels, entities, context);
                 if facts.unsettled.is_none() {
                     let rows = entities.iter().map(|(key, Settled { base, row })| (key, base, row));
-                    close(self.epoch, rows, context);
+                    close(self.epoch, rows, facts, context);
                 }
                 facts.unsettled.is_none()
             }
         }
+    }
+
+    /// `said` is this worker's part of the step. There is no forecast if that keeps repair going.
+    pub(crate) fn forecast(&mut self, said: &Facts) -> Option<Forecast> {
+        let Phase::Repair { repair, .. } = &self.phase else { return None };
+        if said.unsettled.is_some() || said.serial {
+            return None;
+        }
+        self.offer_budget = self.offer_budget.checked_sub(repair.size().max(1))?;
+        repair.forecast()
     }
 
     fn stage(steps: u32, context: &Context) -> Stage {

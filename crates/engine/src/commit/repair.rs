@@ -7,7 +7,9 @@
 use bytes::Bytes;
 
 use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
-use super::{Agenda, Copies, EPOCHS_BEFORE_RESCUE, MOST_EPOCHS_WAITING, Message, copies, wire};
+use super::{
+    Agenda, Copies, EPOCHS_BEFORE_RESCUE, Forecast, MOST_EPOCHS_WAITING, Message, copies, wire,
+};
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
@@ -142,6 +144,24 @@ impl Repair {
         context.post.facts.serial = self.any_withdrawn;
     }
 
+    /// About the work of a [`forecast`](Self::forecast).
+    pub(super) fn size(&self) -> usize {
+        self.attempts.len() + self.timelines.len()
+    }
+
+    /// What [`settle`](Self::settle) would give with nothing unsettled, if all would finish.
+    pub(super) fn forecast(&self) -> Option<Forecast> {
+        let ending = |Attempt { transaction, status, run, .. }: &Attempt| {
+            let outcome = run.outcome.clone().filter(|_| *status == Status::Running)?;
+            let identity = transaction.identity;
+            Some((identity, Ending::Finished { rank: identity.order, outcome }))
+        };
+        let endings = self.attempts.iter().map(ending).collect::<Option<_>>()?;
+        let changed = self.timelines.rows(Order::MAX).filter(|(_, old, new)| new.differs_from(old));
+        let shares = changed.map(|(key, old, new)| new.digest(old, key.hash()));
+        Some(Forecast { endings, digest: shares.fold(0, u64::wrapping_add) })
+    }
+
     /// Ends repair. Returns this worker's timelines, and its transactions that have not settled,
     /// each with its last run.
     pub(super) fn settle(
@@ -203,6 +223,7 @@ impl Repair {
                     context.post.send(from, &copies::copy(&key, need, base));
                 }
                 Message::Copy(key, need, row) => self.copies.receive(key, need, &row),
+                Message::Offer(_) => {}
                 Message::Withdrawn(_) | Message::Return(..) => {
                     unreachable!("not a message of repair")
                 }

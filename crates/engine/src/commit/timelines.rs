@@ -200,6 +200,10 @@ impl Timelines {
         })
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.timelines.len()
+    }
+
     fn open(&mut self, key: &EntityKey, state: &State) -> usize {
         self.timelines.find_or_push(key, || Timeline {
             base: state.read(key),

@@ -99,7 +99,7 @@ impl State {
 
     /// Writes an entity if it has changed, and returns its share of the epoch's digest.
     pub(crate) fn write(&mut self, key: &EntityKey, old: &Row, new: &Row) -> u64 {
-        if new.small == old.small && new.large_changes(old).next().is_none() {
+        if !new.differs_from(old) {
             return 0;
         }
         self.partition_mut(key.hash()).write(key, old, new);
