@@ -17,7 +17,8 @@ use crate::schedule::Schedule;
 use crate::watcher::Watcher;
 use crate::workload::{Calls, Script};
 
-/// Enough to keep a fast cluster busy, and not so much that a slow one times out.
+/// Enough to keep a fast cluster busy, and not so much that a slow one times out. A large
+/// cluster has long epochs and needs more, so each of the `--threads` asked for gets this many.
 const OPEN_CHORES: usize = 32_000;
 /// Beyond this, new calls wait. Their clocks run all the same.
 const OPEN_LOAD: usize = 4_000_000;
@@ -169,8 +170,8 @@ impl<'a, 'w> Conductor<'a, 'w> {
                 alone: false,
             })
         };
-        let [max_open, max_in_flight] =
-            [OPEN_CHORES, IN_FLIGHT].map(|all| all.div_ceil(lanes.max(1)));
+        let open = OPEN_CHORES * self.sender.options.threads.unwrap_or(1);
+        let [max_open, max_in_flight] = [open, IN_FLIGHT].map(|all| all.div_ceil(lanes.max(1)));
         let pace = Pace { transport: Transport::Batch, max_open, max_in_flight, keep };
         self.watcher.begin(phase, due);
         self.drive(total as u64, lanes, pace, tasks)

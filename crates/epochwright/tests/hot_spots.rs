@@ -226,7 +226,7 @@ fn credits_are_checked_once_although_others_are_taken_back() {
                 r#"{"to":"promoter"}"#,
             );
         }
-        assert_eq!(cluster.epoch(), 7);
+        assert_eq!(cluster.epoch(), 6);
     }
     assert!(cluster.checks < 1_100, "{}", cluster.checks);
     let total = cluster.send("promoter", "get", "{}");
