@@ -21,6 +21,13 @@ const LEAST_COMPACTION_BYTES: f64 = 6e6;
 /// After this long without a checkpoint there are no calls to disturb.
 const IDLE: Duration = Duration::from_secs(2);
 const IDLE_COMPACTION_BYTES: f64 = 64e6;
+/// In a larger cluster those two rates are shared out, as the store is.
+const WORKERS_AT_FULL_RATE: f64 = 8.0;
+
+/// A store that takes longer over a checkpoint is busy. Compactions then slow down in proportion,
+/// because all that runs in the meantime would have to be replayed after a failure.
+const PROMPT_CHECKPOINT: Duration = Duration::from_millis(250);
+const MOST_SLOWDOWN: f64 = 2.0;
 
 #[derive(Clone)]
 pub(super) struct Pace {
@@ -29,6 +36,7 @@ pub(super) struct Pace {
     most_compaction_bytes: f64,
     /// When the last checkpoint came, and the bytes a second that checkpoints have lately had.
     recent: Arc<Mutex<(Instant, f64)>>,
+    slowdown: Arc<Mutex<f64>>,
 }
 
 impl Pace {
@@ -38,6 +46,7 @@ impl Pace {
             workers,
             most_compaction_bytes,
             recent: Arc::new(Mutex::new((Instant::now(), 0.0))),
+            slowdown: Arc::new(Mutex::new(1.0)),
         }
     }
 
@@ -50,6 +59,10 @@ impl Pace {
         turn.min(TURNS / u32::from(self.workers)) * u32::from(self.me)
     }
 
+    pub(super) fn after_checkpoint(&self, took: Duration) {
+        *self.slowdown.lock() = took.div_duration_f64(PROMPT_CHECKPOINT).clamp(1.0, MOST_SLOWDOWN);
+    }
+
     pub(super) fn allows_merging(&self) -> bool {
         self.most_compaction_bytes > 0.0
     }
@@ -59,7 +72,8 @@ impl Pace {
         let (last, written) = *self.recent.lock();
         let least =
             if last.elapsed() > IDLE { IDLE_COMPACTION_BYTES } else { LEAST_COMPACTION_BYTES };
-        let rate = (written * COMPACTION_FACTOR).max(least);
+        let least = least * (WORKERS_AT_FULL_RATE / f64::from(self.workers)).min(1.0);
+        let rate = (written * COMPACTION_FACTOR).max(least) / *self.slowdown.lock();
         let rate = rate.min(self.most_compaction_bytes);
         Duration::from_secs_f64(bytes as f64 / rate * rand::random_range(0.0..2.0))
     }

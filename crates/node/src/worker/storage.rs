@@ -295,7 +295,9 @@ impl Saver {
                     let (epoch, began) = (snapshot.epoch(), Instant::now());
                     let staged = writer.stage(epoch, snapshot.into_changes()).await;
                     sleep(self.pace.before_checkpoint(staged.bytes())).await;
+                    let sent = Instant::now();
                     self.patience.insist(|| staged.store()).await?;
+                    self.pace.after_checkpoint(sent.elapsed());
                     self.metrics.saved(staged.bytes() as u64, began.elapsed());
                     self.inbox.tell(Event::Saved { view: self.view.number, epoch }).await;
                 }
