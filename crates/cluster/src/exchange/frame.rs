@@ -20,8 +20,6 @@ pub struct StepId {
 pub enum Hop {
     Row,
     Column,
-    /// From the head of a row to the rest of it, on the spine only.
-    Back,
 }
 
 /// What one engine says to another in one step. Empty parcels do not travel.

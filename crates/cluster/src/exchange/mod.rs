@@ -5,9 +5,6 @@
 //! small cluster is one row, so that the second hop has nobody to talk to. Facts ride on every
 //! frame and are merged along the way.
 //!
-//! A step with little to carry takes the *spine* instead, which needs a few frames for each worker
-//! where the grid needs 2√n. See [`Route`].
-//!
 //! - Every parcel reaches its worker, and every worker's facts are merged, exactly once.
 //! - A step completes only after every worker has begun it, so no two are more than a step apart.
 //! - Hence a peer can only lack frames of the last two steps. Those are kept, and sent again when a
@@ -26,7 +23,6 @@ use epochwright_engine::WorkerIndex;
 
 pub use frame::{Frame, Hop, Parcel, StepId};
 pub(crate) use mailbox::Mailbox;
-pub(crate) use routes::Route;
 pub use routes::Routes;
 
 /// Facts that can be combined in any order and grouping.
@@ -52,7 +48,6 @@ pub(crate) struct Exchange<F> {
 /// A hop that lacks frames, with what this worker holds so far.
 struct Waiting<F> {
     step: StepId,
-    route: Route,
     hop: Hop,
     parcels: Vec<Parcel>,
     facts: F,
@@ -63,15 +58,10 @@ impl<F: Merge> Exchange<F> {
         Self { routes, waiting: None, sent: Vec::new() }
     }
 
-    pub(crate) fn routes(&self) -> &Routes {
-        &self.routes
-    }
-
     /// Begins a step, with one parcel for each worker.
     pub(crate) fn post(
         &mut self,
         step: StepId,
-        route: Route,
         parcels: Vec<Bytes>,
         facts: F,
         send: impl FnMut(Frame<F>),
@@ -84,21 +74,19 @@ impl<F: Merge> Exchange<F> {
         let from = self.routes.me();
         let parcels = (0..).zip(parcels).filter(|(_, bytes)| !bytes.is_empty());
         let parcels = parcels.map(|(to, bytes)| Parcel { from, to, bytes }).collect();
-        self.forward(Waiting { step, route, hop: Hop::Row, parcels, facts }, send);
+        self.forward(Waiting { step, hop: Hop::Row, parcels, facts }, send);
     }
 
-    /// Passes on a hop's parcels, once they are all here.
-    pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, mut send: impl FnMut(Frame<F>)) {
-        for (done, hop) in [(Hop::Row, Hop::Column), (Hop::Column, Hop::Back)] {
-            if let Some(held) = self.gather(done, mailbox) {
-                self.forward(Waiting { hop, ..held }, &mut send);
-            }
+    /// Passes on the first hop's parcels, once they are all here.
+    pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, send: impl FnMut(Frame<F>)) {
+        if let Some(held) = self.gather(Hop::Row, mailbox) {
+            self.forward(Waiting { hop: Hop::Column, ..held }, send);
         }
     }
 
-    /// Completes the step, once the last hop's parcels are all here.
+    /// Completes the step, once the second hop's parcels are all here.
     pub(crate) fn deliver(&mut self, mailbox: &mut Mailbox<F>) -> Option<Delivery<F>> {
-        let held = self.gather(Hop::Back, mailbox)?;
+        let held = self.gather(Hop::Column, mailbox)?;
         let mut parcels = vec![Bytes::new(); self.routes.workers().into()];
         for parcel in held.parcels {
             parcels[usize::from(parcel.from)] = parcel.bytes;
@@ -112,15 +100,11 @@ impl<F: Merge> Exchange<F> {
     }
 
     fn gather(&mut self, hop: Hop, mailbox: &mut Mailbox<F>) -> Option<Waiting<F>> {
-        let &Waiting { step, route, .. } = self.waiting.as_ref().filter(|held| held.hop == hop)?;
-        let frames = mailbox.take(step, hop, self.routes.me(), self.routes.senders(route, hop))?;
+        let step = self.waiting.as_ref().filter(|held| held.hop == hop)?.step;
+        let frames = mailbox.take(step, hop, self.routes.me(), self.routes.senders(hop))?;
         let mut held = self.waiting.take()?;
         for frame in frames {
-            match hop {
-                Hop::Row | Hop::Column => held.facts.merge(&frame.facts),
-                // The head's include this worker's own.
-                Hop::Back => held.facts = frame.facts,
-            }
+            held.facts.merge(&frame.facts);
             held.parcels.extend(frame.parcels);
         }
         Some(held)
@@ -128,11 +112,11 @@ impl<F: Merge> Exchange<F> {
 
     /// Sends one hop's frames, and keeps the parcels that need not move in it.
     fn forward(&mut self, mut held: Waiting<F>, mut send: impl FnMut(Frame<F>)) {
-        let (step, route, hop, from) = (held.step, held.route, held.hop, self.routes.me());
-        let receivers = self.routes.receivers(route, hop);
+        let (step, hop, from) = (held.step, held.hop, self.routes.me());
+        let receivers = self.routes.receivers(hop);
         let mut loads = vec![Vec::new(); receivers.len()];
         for parcel in std::mem::take(&mut held.parcels) {
-            match receivers.binary_search(&self.routes.next(route, hop, parcel.to)) {
+            match receivers.binary_search(&self.routes.next(hop, parcel.to)) {
                 Ok(receiver) => loads[receiver].push(parcel),
                 Err(_) => held.parcels.push(parcel),
             }

@@ -6,18 +6,6 @@ use super::Hop;
 
 /// Up to this many workers, one hop with more frames is quicker than two with fewer.
 const MOST_IN_ONE_ROW: u16 = 24;
-/// The most that a step may carry for each row, to be quicker on the spine.
-const SPINE_BYTES: u64 = 32 << 10;
-
-/// The way that one step takes. All workers must choose the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Route {
-    /// Along the rows, then the columns. Every worker relays an equal share.
-    Grid,
-    /// To the head of each row, among the heads, and back. That is a hop more, and the heads relay
-    /// everything, but the others send one frame and wait for one.
-    Spine,
-}
 
 /// One worker's routes through a grid that is filled row by row. The last row may be short; its
 /// members then borrow the relays that it lacks from the row above.
@@ -28,10 +16,6 @@ pub struct Routes {
     row_receivers: Vec<WorkerIndex>,
     row_senders: Vec<WorkerIndex>,
     column: Vec<WorkerIndex>,
-    /// The head of this worker's row, unless it is the head itself.
-    head: Option<WorkerIndex>,
-    /// The rest of the row, if it is.
-    followers: Vec<WorkerIndex>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,12 +27,8 @@ struct Grid {
 impl Grid {
     /// The worker in the column of `to` that takes parcels from `from`.
     fn relay(self, from: WorkerIndex, to: WorkerIndex) -> WorkerIndex {
-        let relay = self.head(from) + to % self.columns;
+        let relay = from - from % self.columns + to % self.columns;
         if relay < self.workers { relay } else { relay - self.columns }
-    }
-
-    fn head(self, worker: WorkerIndex) -> WorkerIndex {
-        worker - worker % self.columns
     }
 }
 
@@ -65,8 +45,6 @@ impl Routes {
             row_receivers: others(&|other| grid.relay(me, other) == other),
             row_senders: others(&|other| grid.relay(other, me) == me),
             column: others(&|other| other % columns == me % columns),
-            head: Some(grid.head(me)).filter(|&head| head != me),
-            followers: others(&|other| grid.head(other) == me),
         }
     }
 
@@ -78,12 +56,6 @@ impl Routes {
         all
     }
 
-    /// The quicker route for a step whose parcels have this many bytes in all.
-    pub(crate) fn choose(&self, bytes: u64) -> Route {
-        let rows = u64::from(self.grid.workers.div_ceil(self.grid.columns));
-        if rows > 1 && bytes < rows * SPINE_BYTES { Route::Spine } else { Route::Grid }
-    }
-
     pub(super) fn me(&self) -> WorkerIndex {
         self.me
     }
@@ -93,34 +65,25 @@ impl Routes {
     }
 
     /// In ascending order.
-    pub(super) fn receivers(&self, route: Route, hop: Hop) -> &[WorkerIndex] {
-        match (route, hop) {
-            (Route::Grid, Hop::Row) => &self.row_receivers,
-            (Route::Spine, Hop::Row) => self.head.as_slice(),
-            (Route::Spine, Hop::Back) => &self.followers,
-            (_, Hop::Column) | (Route::Grid, Hop::Back) => self.senders(route, hop),
+    pub(super) fn receivers(&self, hop: Hop) -> &[WorkerIndex] {
+        match hop {
+            Hop::Row => &self.row_receivers,
+            Hop::Column => &self.column,
         }
     }
 
-    pub(super) fn senders(&self, route: Route, hop: Hop) -> &[WorkerIndex] {
-        match (route, hop) {
-            (Route::Grid, Hop::Row) => &self.row_senders,
-            (Route::Spine, Hop::Row) => &self.followers,
-            (Route::Spine, Hop::Column) if self.head.is_some() => &[],
-            (_, Hop::Column) => &self.column,
-            (Route::Grid, Hop::Back) => &[],
-            (Route::Spine, Hop::Back) => self.head.as_slice(),
+    pub(super) fn senders(&self, hop: Hop) -> &[WorkerIndex] {
+        match hop {
+            Hop::Row => &self.row_senders,
+            Hop::Column => &self.column,
         }
     }
 
     /// Where a parcel for `to` that is here must be after `hop`.
-    pub(super) fn next(&self, route: Route, hop: Hop, to: WorkerIndex) -> WorkerIndex {
-        match (route, hop) {
-            _ if to == self.me => to,
-            (Route::Grid, Hop::Row) => self.grid.relay(self.me, to),
-            (Route::Spine, Hop::Row) => self.grid.head(self.me),
-            (Route::Spine, Hop::Column) => self.grid.head(to),
-            _ => to,
+    pub(super) fn next(&self, hop: Hop, to: WorkerIndex) -> WorkerIndex {
+        match hop {
+            Hop::Row => self.grid.relay(self.me, to),
+            Hop::Column => to,
         }
     }
 }

@@ -13,9 +13,7 @@ impl Merge for Roll {
     }
 }
 
-/// Each route follows each.
-const ROUTES: [Route; 5] = [Route::Grid, Route::Grid, Route::Spine, Route::Spine, Route::Grid];
-const STEPS: u32 = ROUTES.len() as u32;
+const STEPS: u32 = 3;
 
 fn parcel(step: u32, from: WorkerIndex, to: WorkerIndex) -> Bytes {
     let empty = (step + u32::from(from + to)).is_multiple_of(3);
@@ -35,8 +33,7 @@ impl Peer {
             let (me, workers) = (self.exchange.routes.me(), self.exchange.routes.workers());
             let parcels = (0..workers).map(|to| parcel(self.step, me, to)).collect();
             let step = StepId { view: 1, epoch: 1, step: self.step };
-            let route = ROUTES[self.step as usize - 1];
-            self.exchange.post(step, route, parcels, vec![me], |frame| wire.push(frame));
+            self.exchange.post(step, parcels, vec![me], |frame| wire.push(frame));
         }
     }
 
@@ -97,11 +94,8 @@ proptest! {
     #[test]
     fn frames_grow_with_the_square_root_and_links_are_mutual(workers in 25..1100_u16, me: u16) {
         let routes = Routes::new(workers, me % workers);
-        for route in [Route::Grid, Route::Spine] {
-            let to = [Hop::Row, Hop::Column, Hop::Back].map(|hop| routes.receivers(route, hop)).concat();
-            prop_assert!(to.len() <= 2 * usize::from(workers.isqrt()));
-            prop_assert!(to.iter().all(|peer| routes.neighbours().contains(peer)));
-        }
+        let frames = routes.receivers(Hop::Row).len() + routes.receivers(Hop::Column).len();
+        prop_assert!(frames <= 2 * usize::from(workers.isqrt()));
         for other in routes.neighbours() {
             prop_assert!(Routes::new(workers, other).neighbours().contains(&routes.me()));
         }

@@ -12,8 +12,6 @@ pub type PeerFrame = Frame<StepFacts>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StepFacts {
     pub(super) engine: Facts,
-    /// Of the step's parcels.
-    pub(super) bytes: u64,
     /// Empty after the first step, and in a replay.
     pub(super) agenda: Agenda,
 }
@@ -39,7 +37,6 @@ pub(super) struct Agenda {
 impl Merge for StepFacts {
     fn merge(&mut self, other: &Self) {
         self.engine.merge(&other.engine);
-        self.bytes += other.bytes;
         let (ours, theirs) = (&mut self.agenda, &other.agenda);
         ours.ends.extend(&theirs.ends);
         ours.checkpoint |= theirs.checkpoint;

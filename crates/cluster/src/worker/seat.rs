@@ -1,15 +1,13 @@
 //! A worker's place in one view: it turns the engine and the exchange, step by step, through an
 //! epoch, whether new or replayed.
 
-use std::collections::BTreeMap;
-
 use epochwright_engine::{Epoch, EpochReport, Inbox, Opening, Outbox, Progress, WorkerIndex};
 
 use super::agenda::{Agenda, StepFacts};
 use super::backfill::Backfill;
 use super::intake::Intake;
 use super::{Context, Effect, Halt};
-use crate::exchange::{Exchange, Route, Routes, StepId};
+use crate::exchange::{Exchange, Routes, StepId};
 use crate::{Member, View, ViewNumber};
 
 pub(super) struct Seat {
@@ -18,9 +16,6 @@ pub(super) struct Seat {
     pub(super) intake: Intake,
     pub(super) backfill: Backfill,
     exchange: Exchange<StepFacts>,
-    /// For each step after the first, the route that would have suited it last time. It comes from
-    /// merged facts, so it is the same on every worker.
-    suited: BTreeMap<u32, Route>,
     /// A delivered step of a replay, which waits for the store.
     held: Option<Inbox>,
     is_replay: bool,
@@ -48,20 +43,8 @@ impl Seat {
         cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
         let intake = Intake::open(cx, &view, me, ends);
         let exchange = Exchange::new(routes);
-        let (backfill, suited, held, is_replay, agenda) = Default::default();
-        Self {
-            view,
-            me,
-            intake,
-            backfill,
-            exchange,
-            suited,
-            held,
-            is_replay,
-            epoch,
-            step: 0,
-            agenda,
-        }
+        let (backfill, held, is_replay, agenda) = Default::default();
+        Self { view, me, intake, backfill, exchange, held, is_replay, epoch, step: 0, agenda }
     }
 
     pub(super) fn is_in(&self, view: ViewNumber) -> bool {
@@ -125,13 +108,10 @@ impl Seat {
             return Ok(self.held.take());
         }
         let Some(delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
-        let StepFacts { engine: facts, bytes, agenda } = delivery.facts;
+        let StepFacts { engine: facts, agenda } = delivery.facts;
         if self.step == 1 {
             check_versions(cx, &agenda)?;
             self.agenda = agenda;
-        } else {
-            // Only the grid tells the others that an epoch has begun.
-            self.suited.insert(self.step, self.exchange.routes().choose(bytes));
         }
         Ok(Some(Inbox { parcels: delivery.parcels, facts }))
     }
@@ -139,11 +119,9 @@ impl Seat {
     fn post(&mut self, cx: &mut Context, outbox: Outbox, agenda: Agenda) {
         self.step += 1;
         let step = StepId { view: self.view.number, epoch: self.epoch + 1, step: self.step };
-        let route = self.suited.get(&self.step).copied().unwrap_or(Route::Grid);
-        let bytes = outbox.parcels.iter().map(|parcel| parcel.len() as u64).sum();
-        let facts = StepFacts { engine: outbox.facts, bytes, agenda };
+        let facts = StepFacts { engine: outbox.facts, agenda };
         let send = |frame| cx.effects.push_back(Effect::Send(frame));
-        self.exchange.post(step, route, outbox.parcels, facts, send);
+        self.exchange.post(step, outbox.parcels, facts, send);
     }
 }
 
