@@ -122,3 +122,26 @@ fn frames_wait_for_their_view_unless_a_newer_one_is_seen() {
     mailbox.enter(4);
     assert_eq!([2, 4].map(|view| mailbox.has_begun(view, 7)), [false, true]);
 }
+
+#[test]
+fn a_step_of_a_thousand_workers_takes_62_frames_from_each() {
+    for (workers, most) in [(12, 11), (24, 23), (48, 12), (96, 18), (256, 30), (1000, 62)] {
+        let start = |me| {
+            let (mut exchange, mut wire) = (Exchange::new(Routes::new(workers, me)), Vec::new());
+            let parcels = vec![Bytes::from_static(b"parcel"); workers.into()];
+            let step = StepId { view: 1, epoch: 1, step: 1 };
+            exchange.post(step, parcels, vec![me], |frame| wire.push(frame));
+            ((exchange, Mailbox::default()), wire)
+        };
+        let (mut peers, wires): (Vec<_>, Vec<_>) = (0..workers).map(start).unzip();
+        let (mut wire, mut sent, mut done) = (wires.concat(), vec![0; workers.into()], 0);
+        while let Some(frame) = wire.pop() {
+            sent[usize::from(frame.from)] += 1;
+            let (exchange, mailbox) = &mut peers[usize::from(frame.to)];
+            mailbox.put(frame);
+            exchange.relay(mailbox, |frame| wire.push(frame));
+            done += u16::from(exchange.deliver(mailbox).is_some());
+        }
+        assert_eq!((done, sent.into_iter().max()), (workers, Some(most)));
+    }
+}
