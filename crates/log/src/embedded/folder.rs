@@ -27,7 +27,7 @@ pub(super) struct Identity {
 pub(super) struct Folder {
     path: PathBuf,
     pub(super) identity: Identity,
-    _lock: File,
+    lock: File,
 }
 
 impl Folder {
@@ -54,11 +54,18 @@ impl Folder {
             let problem = format!("it has format {format}, and this version reads format {FORMAT}");
             return Err(io::Error::new(ErrorKind::InvalidData, problem));
         }
-        Ok(Folder { path: path.to_owned(), identity: load(&identity_path)?, _lock: lock })
+        Ok(Folder { path: path.to_owned(), identity: load(&identity_path)?, lock })
     }
 
     pub(super) fn recover(&self, stream: Stream) -> io::Result<StreamFiles> {
         StreamFiles::recover(self.path.join(stream.to_string()))
+    }
+}
+
+impl Drop for Folder {
+    /// Closing is not enough: a child that another thread is starting shares the file until its exec.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
     }
 }
 
