@@ -32,7 +32,7 @@ class Connection:
         timeout: float,
     ) -> None:
         urls = gateways.split(",") if isinstance(gateways, str) else list(gateways)
-        self.native = _native.Connection(urls, token, ca and os.fspath(ca), timedelta(seconds=timeout))
+        self.native = _native.Connection(urls, token, ca, timedelta(seconds=timeout))
         self._process = os.getpid()
         self._tickets = itertools.count()
         self._open: _Open = {}

@@ -1,5 +1,6 @@
 from collections.abc import Callable
 from datetime import timedelta
+from os import PathLike
 from typing import Any
 
 class Pending(BaseException): ...
@@ -63,7 +64,11 @@ class MemoryCluster:
 
 class Connection:
     def __init__(
-        self, gateways: list[str], token: str | None, ca: str | None, timeout: timedelta
+        self,
+        gateways: list[str],
+        token: str | None,
+        ca: str | PathLike[str] | None,
+        timeout: timedelta,
     ) -> None: ...
     def call(
         self, ticket: int, entity: str, key: str, function: str, arguments: bytes, id: str | None

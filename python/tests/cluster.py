@@ -54,9 +54,9 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def up(app: Path, folder: Path) -> Iterator[Cluster]:
+def up(app: Path, folder: Path, *more: str) -> Iterator[Cluster]:
     options = ["--dir", str(folder), "--port", str(_free_port()), "--workers", "3", "--no-restart"]
-    with subprocess.Popen([COMMAND, "up", str(app), *options]) as supervisor:
+    with subprocess.Popen([COMMAND, "up", str(app), *options, *more]) as supervisor:
         cluster = None
         try:
             wait_until(lambda: (folder / "cluster.json").exists() or supervisor.poll() is not None)

@@ -3,10 +3,11 @@
 import asyncio
 import signal
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
-from cluster import LARKSPUR, Cluster, up
+from cluster import LARKSPUR, Cluster, run, up
 from epochwright import Aborted, AsyncClient, Client, OutcomeUnknown, Rejected, Unavailable
 from larkspur import Balance, Wallet
 
@@ -82,3 +83,19 @@ def test_calls_take_effect_once_while_gateways_fail(cluster: Cluster) -> None:
         reads = [client.queue(Wallet, key).get() for key in keys]
         assert {read.result().balance for read in reads} == {20}
     cluster.revive("gateway-1")
+
+
+def test_tls_and_tokens(tmp_path: Path) -> None:
+    keys = tmp_path / "keys"
+    assert run("credentials", "--dir", keys).returncode == 0
+    token = (keys / "call.token").read_text()
+    with up(LARKSPUR, tmp_path / "data", "--credentials", str(keys)) as cluster:
+        with Client(cluster.gateways, token=token, ca=keys / "ca.pem") as client:
+            assert client.entity(Wallet, "ada").deposit(5) == Balance(5)
+            with pytest.raises(Rejected, match="forbidden"):
+                client.status()
+        with (
+            Client(cluster.gateways, token=token, timeout=3) as distrustful,
+            pytest.raises(Unavailable, match="certificate"),
+        ):
+            distrustful.status()
