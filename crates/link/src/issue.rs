@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
+    PKCS_ECDSA_P256_SHA256,
 };
 
 use crate::credentials::NODE_NAME;
@@ -57,7 +58,7 @@ impl IssueArgs {
         let mut authority = self.certificate(&name, Vec::new())?;
         authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+        let authority = CertifiedIssuer::self_signed(authority, new_key()?)?;
 
         let hosts = LOOPBACK.map(str::to_owned).into_iter().chain(self.hosts.clone()).collect();
         for (holder, names, purposes) in [
@@ -67,7 +68,7 @@ impl IssueArgs {
             let mut certificate = self.certificate(&format!("Epochwright {holder}"), names)?;
             certificate.extended_key_usages = purposes;
             certificate.use_authority_key_identifier_extension = true;
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             let signed = certificate.signed_by(&key, &authority)?;
             fs::write(folder.file(&format!("{holder}.pem")), signed.pem())?;
             write_secret(&folder.file(&format!("{holder}.key")), &key.serialize_pem())?;
@@ -89,4 +90,9 @@ impl IssueArgs {
         certificate.not_after = (start + DAY * self.days).into();
         Ok(certificate)
     }
+}
+
+/// Browsers accept this curve, and its handshakes are cheaper than those of rcgen's default.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
