@@ -32,7 +32,7 @@ impl Tls {
         cargo("build --release --locked")?;
         let credentials = tempfile::tempdir()?;
         run(Command::new(PROGRAM).args(["credentials", "--dir"]).arg(credentials.path()))?;
-        println!("\nProcessor time in µs per call offered, set-up and closing reads included:\n");
+        println!("\nProcessor time in µs per call, counting those of set-up and closing reads:\n");
         println!("| | gateways | workers | log | coordinators | all | p99, ms |");
         println!("|---|--:|--:|--:|--:|--:|--:|");
         for _ in 0..self.rounds {
@@ -60,7 +60,7 @@ impl Tls {
 
         let report: Value = serde_json::from_slice(&output.stdout)?;
         let number = |value: &Value| value.as_f64().unwrap_or(f64::NAN);
-        let per_call = |ticks| ticks * MICROSECONDS_PER_TICK / number(&report["offered"]);
+        let per_call = |ticks| ticks * MICROSECONDS_PER_TICK / number(&report["check"]["replayed"]);
         let mut row = Vec::from_iter(spent.map(per_call));
         row.extend([row.iter().sum(), number(&report["committed"]["p99_ms"])]);
         Ok(Vec::from_iter(row.iter().map(|figure| format!("{figure:.2}"))).join(" | "))
