@@ -111,7 +111,7 @@ impl Chart {
             .x_desc(across)
             .y_desc(up)
             .x_label_formatter(&|x| if *x < 1e4 { format!("{x}") } else { format!("{}k", x / 1e3) })
-            .y_label_formatter(&|y| format!("{y:.0}"))
+            .y_label_formatter(&|y| ((y * 10.0).round() / 10.0).to_string())
             .draw()?;
         for ((name, points), colour) in lines.into_iter().zip(COLOURS.iter().cycle()) {
             let pen = colour.stroke_width(2);
