@@ -65,6 +65,9 @@ with one, and `upgrade` with the other.
 - The version hashed only the `#[entity]` and `#[functions]` blocks, so a change to a helper such as
   Larkspur's `sale.rs` was caught only by a replay's digest. It now covers the crate's `src` folder.
   That also changes it for edits that do not matter, which costs one needless upgrade.
+- The tutorial's run found two mistakes. The command vetted a checkpoint older than the call just made,
+  so the refusal came from the workers; it now waits up to a second for a fresh one. And `up` reported
+  that it had gone back before the old workers had loaded their file, which was edited in that moment.
 - Ctrl-C goes to a terminal's whole process group, and would have killed the workers before `up` could
   bring them to rest. On a terminal, nodes now get groups of their own.
 - The embedded log's folder was the one stored format without a number.

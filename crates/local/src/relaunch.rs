@@ -28,25 +28,17 @@ pub(crate) struct Relaunch<'a> {
     pub(crate) gateways: &'a [String],
     pub(crate) inquirer: Inquirer,
     pub(crate) interrupt: &'a Interrupt,
-    pub(crate) restart: bool,
+    pub(crate) workers: Vec<String>,
 }
 
 impl Relaunch<'_> {
     /// Leaves `program` as the one that the nodes then run.
     pub(crate) fn run(&mut self, program: &mut Program, next: Program) -> anyhow::Result<()> {
         info!("changing to {}", next.words().join(" "));
-        let workers = self.supervisor.workers(self.restart);
-        let view = self.status().map_or(0, |status| status.view);
-        self.supervisor.change_program(program, &next);
-        self.supervisor.relaunch(&workers);
-        let mut first_seen = None;
-        let failure = self.await_nodes(&workers, |this| {
-            let status = this.status().filter(|status| status.view > view);
-            status.is_some_and(|now| now.epoch > *first_seen.get_or_insert(now.epoch))
-        })?;
-        if let Some(failure) = failure {
-            self.supervisor.change_program(&next, program);
-            self.supervisor.relaunch(&workers);
+        if let Some(failure) = self.change_workers(program, &next)? {
+            if let Some(again) = self.change_workers(&next, program)? {
+                bail!("{failure}\nThe previous program does not run either: {again}");
+            }
             bail!("the workers have gone back to the previous program, because {failure}");
         }
         *program = next;
@@ -60,6 +52,18 @@ impl Relaunch<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Waits until they have run an epoch, or says how one failed.
+    fn change_workers(&mut self, from: &Program, to: &Program) -> anyhow::Result<Option<String>> {
+        let view = self.status().map_or(0, |status| status.view);
+        self.supervisor.change_program(from, to);
+        self.supervisor.relaunch(&self.workers);
+        let mut first_seen = None;
+        self.await_nodes(&self.workers.clone(), |this| {
+            let status = this.status().filter(|status| status.view > view);
+            status.is_some_and(|now| now.epoch > *first_seen.get_or_insert(now.epoch))
+        })
     }
 
     fn status(&self) -> Option<Status> {

@@ -81,13 +81,13 @@ impl<'a> Workforce<'a> {
                 // The workers rest only for as long as the caller lives.
                 Request::Upgrade(_) if !caller.is_there() => {}
                 Request::Upgrade(next) => {
-                    let (gateways, restart) = (&self.gateways, self.restart);
+                    let (gateways, workers) = (&self.gateways, supervisor.workers(self.restart));
                     let mut relaunch = Relaunch {
                         inquirer: self.recruiter.inquirer().clone(),
                         supervisor,
                         gateways,
                         interrupt,
-                        restart,
+                        workers,
                     };
                     self.upgraded = Some((caller, relaunch.run(self.recruiter.program(), next)));
                 }

@@ -29,6 +29,8 @@ use tokio::time::{sleep, timeout};
 const PATIENCE: Duration = Duration::from_secs(15);
 /// The same when `up` is stopping, which must not hang on a cluster in trouble.
 const PATIENCE_IN_STOPPING: Duration = Duration::from_secs(3);
+/// For the latest calls to reach a checkpoint. An idle cluster has them there, and takes no other.
+const FRESHNESS: Duration = Duration::from_secs(1);
 /// Each part is read from the newest checkpoint, so that clean-up does not overtake it.
 const PARTITIONS_IN_A_PART: usize = 32;
 const ATTEMPTS: u32 = 5;
@@ -120,6 +122,11 @@ impl Cluster {
     async fn vet(&self, store: &StoreAddress, application: &dyn Application) -> anyhow::Result<()> {
         let store = epochwright_snapshot::open(store)?;
         let snapshots = Snapshots::new(store, Arc::new(TokioSpawner), Default::default());
+        let mut control = self.control.clone();
+        let latest = control.borrow().last_cut().map(|cut| cut.epoch);
+        let is_fresh = |control: &ControlLog| control.checkpoint().map(|it| it.epoch) >= latest;
+        drop(timeout(FRESHNESS, control.wait_for(is_fresh)).await);
+
         let newest = || self.control.borrow().checkpoint().cloned().context("the log was replaced");
         let ids = Vec::from_iter(0..newest()?.view.placement.owners.len() as u32);
         for part in ids.chunks(PARTITIONS_IN_A_PART) {
