@@ -8,6 +8,10 @@ checker of its own, in Go. It tested commit `1eae33e`.
 attempts, through 56 rounds of faults. Four runs were on Kafka and Ceph, and two were embedded. Two of
 its time limits were passed, once each; see [What was slow](#what-was-slow).
 
+Four more runs of the same commit, made to try the script that repeats the check, passed with 2.7 million
+requests. Their slowest resumption took 22.7 s. One, after a log and a store replica were cut off, took
+14.1 s where the target is 5.
+
 ## Method
 
 Clusters began with 8 workers and `--no-restart`, and were offered 5,000 or 10,000 calls a second.
