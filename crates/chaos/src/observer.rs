@@ -1,20 +1,24 @@
-//! Watching `/v1/status`, as an operator would.
+//! Watching `/v1/status` and the workers' load, as an operator would.
 
 use std::sync::{Arc, Weak};
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
+use epochwright_local::{Manifest, Role};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
 const EVERY: Duration = Duration::from_millis(50);
 const TIMEOUT: Duration = Duration::from_secs(1);
+const LOAD_EVERY: Duration = Duration::from_secs(1);
+/// Partitions may go by load only once an engine is this busy, and for so long after it was.
+const BUSY: f64 = 0.75;
+const BUSY_LATELY: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Debug, Default, Deserialize)]
 pub(crate) struct Status {
     pub view: u64,
     pub checkpoint_epoch: u64,
-    pub busy_workers: f64,
     pub workers: Vec<Share>,
 }
 
@@ -31,16 +35,6 @@ impl Status {
         [shares().min(), shares().max()].map(Option::unwrap_or_default)
     }
 
-    /// Counts are within one of each other. Only a busy cluster may place by load instead, and even
-    /// then nobody owns more than a fifth above the mean.
-    pub(crate) fn is_fair(&self) -> bool {
-        let [fewest, most] = self.balance();
-        let all: u32 = self.workers.iter().map(|worker| worker.partitions).sum();
-        let mean = f64::from(all) / self.workers.len() as f64;
-        most - fewest <= 1
-            || (self.busy_workers >= 0.25 && f64::from(most) <= (1.2 * mean).max(mean.ceil()))
-    }
-
     pub(crate) fn lists(&self, worker: &str) -> bool {
         self.workers.iter().any(|share| share.name == worker)
     }
@@ -51,19 +45,39 @@ struct Seen {
     newest: Status,
     /// The first sighting of each view.
     views: Vec<(SystemTime, Status)>,
+    /// When some engine was last seen to be busy.
+    busy: Option<Instant>,
 }
 
 /// Asks every gateway until dropped, and believes the one that knows most.
 pub(crate) struct Observer(Arc<Mutex<Seen>>);
 
 impl Observer {
-    pub(crate) fn start(gateways: &[String]) -> Self {
+    pub(crate) fn start(manifest: &Manifest) -> Self {
         let seen = Arc::default();
-        for gateway in gateways {
-            let (url, seen) = (format!("{gateway}/v1/status"), Arc::downgrade(&seen));
-            thread::spawn(move || poll(&url, &seen));
+        let watch = |url: String, every, note: fn(&str, &mut Seen) -> Option<()>| {
+            let seen = Arc::downgrade(&seen);
+            thread::spawn(move || poll(&url, every, &seen, note));
+        };
+        for gateway in &manifest.gateways {
+            watch(format!("{gateway}/v1/status"), EVERY, note_status);
+        }
+        for metrics in manifest.with_role(Role::Worker).filter_map(|worker| worker.metrics.clone())
+        {
+            watch(metrics, LOAD_EVERY, note_load);
         }
         Self(seen)
+    }
+
+    /// Counts are within one of each other. Only a cluster with a busy engine may place by load
+    /// instead, and even then nobody owns more than a fifth above the mean.
+    pub(crate) fn shares_are_fair(&self) -> bool {
+        let Seen { newest, busy, .. } = &*self.0.lock();
+        let [fewest, most] = newest.balance();
+        let all: u32 = newest.workers.iter().map(|worker| worker.partitions).sum();
+        let mean = f64::from(all) / newest.workers.len() as f64;
+        let was_busy = busy.is_some_and(|at| at.elapsed() < BUSY_LATELY);
+        most - fewest <= 1 || (was_busy && f64::from(most) <= (1.2 * mean).max(mean.ceil()))
     }
 
     pub(crate) fn status(&self) -> Status {
@@ -76,24 +90,37 @@ impl Observer {
     }
 }
 
-fn poll(url: &str, seen: &Weak<Mutex<Seen>>) {
+fn poll(
+    url: &str,
+    every: Duration,
+    seen: &Weak<Mutex<Seen>>,
+    note: fn(&str, &mut Seen) -> Option<()>,
+) {
     let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT));
     let client: ureq::Agent = config.build().into();
-    let ask = || {
-        let body = client.get(url).call().ok()?.body_mut().read_to_string().ok()?;
-        serde_json::from_str::<Status>(&body).ok()
-    };
-    while let (status, Some(seen)) = (ask(), seen.upgrade()) {
-        if let Some(status) = status {
-            let Seen { newest, views } = &mut *seen.lock();
-            if status.view > newest.view {
-                views.push((SystemTime::now(), status.clone()));
-            }
-            if (status.view, status.checkpoint_epoch) > (newest.view, newest.checkpoint_epoch) {
-                *newest = status;
-            }
-        }
+    let ask = || client.get(url).call().ok()?.body_mut().read_to_string().ok();
+    while let (body, Some(seen)) = (ask(), seen.upgrade()) {
+        body.and_then(|body| note(&body, &mut seen.lock()));
         drop(seen);
-        thread::sleep(EVERY);
+        thread::sleep(every);
     }
+}
+
+fn note_status(body: &str, Seen { newest, views, .. }: &mut Seen) -> Option<()> {
+    let status: Status = serde_json::from_str(body).ok()?;
+    if status.view > newest.view {
+        views.push((SystemTime::now(), status.clone()));
+    }
+    if (status.view, status.checkpoint_epoch) > (newest.view, newest.checkpoint_epoch) {
+        *newest = status;
+    }
+    Some(())
+}
+
+fn note_load(metrics: &str, seen: &mut Seen) -> Option<()> {
+    let busy = metrics.lines().find_map(|line| line.strip_prefix("epochwright_worker_busy "))?;
+    if busy.parse::<f64>().ok()? >= BUSY {
+        seen.busy = Some(Instant::now());
+    }
+    Some(())
 }

@@ -85,7 +85,7 @@ impl Round {
         let is_whole = || testbed.observer.status().workers.len() == workers;
         self.comeback = if testbed.wait_until(REJOIN_PATIENCE, is_whole)? {
             let after = self.healing.after.elapsed().unwrap_or_default();
-            Comeback::Whole { after, is_fair: testbed.observer.status().is_fair() }
+            Comeback::Whole { after, is_fair: testbed.observer.shares_are_fair() }
         } else {
             testbed.say("not every worker has come back");
             Comeback::Never

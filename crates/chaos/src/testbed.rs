@@ -40,7 +40,7 @@ pub(crate) struct Moment {
 impl Testbed {
     pub(crate) fn new(cluster: Cluster, network: Option<Network>, interrupt: Interrupt) -> Self {
         Self {
-            observer: Observer::start(&cluster.manifest().gateways),
+            observer: Observer::start(cluster.manifest()),
             deaths: Vec::new(),
             throttles: BTreeMap::new(),
             cuts: Vec::new(),

@@ -122,6 +122,7 @@ fn a_frozen_replica_or_an_old_copy_of_one_loses_nothing() -> anyhow::Result<()> 
     client.write_and_check("with a dead replica")?;
     store.freeze("osd-2")?;
     restore(&mut store)?;
+    store.await_answering(2)?;
     // Time for the two that lack the objects to agree that there are none, if they were going to.
     std::thread::sleep(Duration::from_secs(10));
     store.thaw("osd-2")?;

@@ -80,6 +80,16 @@ pub(crate) fn all_caught_up(toolbox: &Toolbox) -> bool {
     toolbox.all_replicas().is_some_and(|ids| ids.iter().all(|id| caught_up(id) == Some(true)))
 }
 
+/// How many replicas have started, and are not frozen.
+pub(super) fn answering(toolbox: &Toolbox) -> usize {
+    let is_active = |id: &&u32| {
+        let status = toolbox.try_ask(&["tell", &format!("osd.{id}"), "status"]).ok();
+        let status = status.and_then(|status| serde_json::from_str::<Value>(&status).ok());
+        status.is_some_and(|status| status["state"] == "active")
+    };
+    toolbox.replicas_up().iter().flatten().filter(is_active).count()
+}
+
 /// Registers and formats a new OSD. If interrupted, this leaves an id that never holds anything.
 fn create(toolbox: &Toolbox, gib: u32) -> anyhow::Result<u32> {
     let uuid = Uuid::new_v4().to_string();

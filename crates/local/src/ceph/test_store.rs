@@ -126,6 +126,13 @@ impl TestStore {
         Ok(())
     }
 
+    /// Waits until so many replicas answer, whether or not they have any object.
+    pub fn await_answering(&self, replicas: usize) -> anyhow::Result<()> {
+        let answering = wait_until(PATIENCE, || osd::answering(&self.toolbox) >= replicas);
+        ensure!(answering, "fewer than {replicas} replicas answer\n{}", self.logs());
+        Ok(())
+    }
+
     fn node(&mut self, name: &str) -> anyhow::Result<&mut Node> {
         let found = self.nodes.iter_mut().find(|node| node.name == name);
         found.with_context(|| format!("the store has no node named {name}"))

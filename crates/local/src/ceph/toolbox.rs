@@ -110,9 +110,12 @@ impl Toolbox {
 
     /// The ids of the OSDs, if all the replicas are up.
     pub(crate) fn all_replicas(&self) -> Option<Vec<u32>> {
+        self.replicas_up().filter(|up| up.len() >= REPLICAS)
+    }
+
+    pub(super) fn replicas_up(&self) -> Option<Vec<u32>> {
         let map: OsdMap = serde_json::from_str(&self.try_ask(&["osd", "dump"]).ok()?).ok()?;
-        let up: Vec<_> = map.osds.iter().filter(|osd| osd.up == 1).map(|osd| osd.osd).collect();
-        (up.len() >= REPLICAS).then_some(up)
+        Some(map.osds.iter().filter(|osd| osd.up == 1).map(|osd| osd.osd).collect())
     }
 
     fn with_libraries(&self, program: &Path) -> Command {
