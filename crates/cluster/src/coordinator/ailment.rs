@@ -3,7 +3,7 @@
 //! A symptom counts only while some other worker is free of it, since an outage of the log or the
 //! store is nobody's fault, and only once it has lasted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Fault;
@@ -13,6 +13,8 @@ use crate::{Activity, Heartbeat, Member, ViewNumber};
 
 /// Workers find a new leader of the log, or another gateway of the store, at different times.
 const LOG_GRACE: Duration = Duration::from_millis(1500);
+/// After an outage of the whole log their clients have backed off, and come back further apart.
+const STRAGGLER_GRACE: Duration = Duration::from_secs(5);
 const STORE_GRACE: Duration = Duration::from_secs(3);
 /// An overloaded store answers some workers and not others, and every new view adds to its load.
 const SHARED_STORE_GRACE: Duration = Duration::from_secs(30);
@@ -31,6 +33,8 @@ struct Symptom {
 #[derive(Debug, Default)]
 pub(super) struct Ailments {
     since: BTreeMap<Symptom, Duration>,
+    /// The incarnations that have been without the log ever since all were.
+    stragglers: BTreeSet<u64>,
 }
 
 impl Ailments {
@@ -39,9 +43,18 @@ impl Ailments {
         now: Duration,
         standing: &Standing<'a>,
     ) -> Vec<(&'a Member, Fault)> {
+        let is_outage = !standing.any_worker(|worker| worker.vitals.reaches_log);
+        let without_log = standing.heard.iter().filter(|heard| !has_log(heard, standing));
+        self.stragglers = (without_log.map(|heard| heard.member.incarnation))
+            .filter(|incarnation| is_outage || self.stragglers.contains(incarnation))
+            .collect();
+
         let before = std::mem::take(&mut self.since);
         let mut ailing: Vec<(&Member, Fault)> = Vec::new();
         for (member, fault, grace) in symptoms(standing) {
+            let straggles =
+                fault == Fault::CutFromLog && self.stragglers.contains(&member.incarnation);
+            let grace = if straggles { STRAGGLER_GRACE } else { grace };
             let progress = standing.heard_from(member).filter(|_| fault == Fault::StuckLoading);
             let progress = progress.map(|heard| (heard.condition.view, heard.condition.loaded));
             let symptom = Symptom { incarnation: member.incarnation, fault, grace, progress };
@@ -55,8 +68,11 @@ impl Ailments {
     }
 }
 
+fn has_log(worker: &Heartbeat, standing: &Standing) -> bool {
+    worker.vitals.reaches_log && worker.condition.view == standing.number
+}
+
 fn symptoms<'a>(standing: &Standing<'a>) -> Vec<(&'a Member, Fault, Duration)> {
-    let has_log = |w: &Heartbeat| w.vitals.reaches_log && w.condition.view == standing.number;
     let has_store = |w: &Heartbeat| w.vitals.reaches_store;
     let is_not_loading = |w: &Heartbeat| w.condition.activity != Activity::Loading || !has_store(w);
     let mut symptoms = Vec::new();
@@ -66,7 +82,7 @@ fn symptoms<'a>(standing: &Standing<'a>) -> Vec<(&'a Member, Fault, Duration)> {
             symptoms.extend(unwell.map(|heard| (&heard.member, fault, grace)));
         }
     };
-    check(&has_log, Fault::CutFromLog, LOG_GRACE);
+    check(&|worker| has_log(worker, standing), Fault::CutFromLog, LOG_GRACE);
     let without_store = standing.heard.iter().filter(|heard| !has_store(heard)).count();
     let is_shared = without_store > (standing.heard.len() / 16).max(2);
     check(

@@ -138,6 +138,18 @@ fn a_worker_without_the_log_or_the_store_goes_unless_all_are_without() {
 }
 
 #[test]
+fn a_worker_gets_longer_to_find_the_log_after_an_outage() {
+    for (late_by, evictions) in [(3_000, 0), (8_000, 1)] {
+        let mut rig = Rig::running(3);
+        rig.separate(&[Log], &[Worker(0), Worker(1), Worker(2)]);
+        rig.run(10_000);
+        rig.cuts.clear();
+        rig.separate(&[Log], &[Worker(0)]);
+        assert_eq!(rig.run(late_by), evictions);
+    }
+}
+
+#[test]
 fn a_store_that_fails_many_workers_for_a_while_evicts_nobody() {
     let mut rig = Rig::running(16);
     let unlucky = [Worker(0), Worker(5), Worker(6), Worker(11)];
