@@ -77,6 +77,7 @@ No wrong answer, and one broken promise.
 | 5 minutes, embedded, 4k calls a second | 36 | 3.1 million | 3.7 s |
 | 8 minutes, Kafka and Ceph, 2k | 35 | 2.5 million | 9.7 s |
 | 30 minutes, Kafka and Ceph, 2k | 130 | 7.4 million | **42 s**, twice |
+| the same seed, after the fix below (9497126) | 129 | 7.4 million | 24 s, after a kill of everything |
 
 **After eight lost disks, Ceph stopped noticing dead replicas.** In the 27th and 30th minutes a worker
 and a store replica failed together, and the survivors waited for the store until the replica was

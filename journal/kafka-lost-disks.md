@@ -12,6 +12,12 @@ once. Otherwise the node waits until both peers serve, and joins under a new dir
 own `controller.quorum.auto.join.enable` then swaps it for its old self among the voters. Wiping all
 three in turn under appends loses nothing.
 
+That test later hung once. The new node was in sync for every partition less than a second after it
+started, before it had its vote, and the test took that for healed and killed the controllers' leader.
+One voter of three was left, which no protocol survives. So "caught up" now includes the vote, in the
+tests and in `chaos`. We could hide the second by starting a wiped node as a controller alone until it
+votes, but that costs another start of the JVM, and so lengthens the time with two copies.
+
 ## Kafka elects the old disk
 
 We expected `unclean.leader.election.enable=false` to cover the rest. It does not. The test restored

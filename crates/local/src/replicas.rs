@@ -1,9 +1,10 @@
 //! Asking the Kafka and Ceph of a running cluster whether each replica has everything.
 
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::path::Path;
 
 use crate::ceph::{Toolbox, all_caught_up};
+use crate::kafka::all_vote;
 use crate::manifest::{Manifest, Role};
 use crate::readiness::Check;
 
@@ -23,6 +24,6 @@ pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
 
 /// A broker that has lost its majority goes on listing its dead peers as in sync.
 fn kafka_caught_up(peers: &str) -> bool {
-    peers.split(',').all(|peer| TcpStream::connect(peer).is_ok())
+    peers.split(',').all(|peer| peer.parse().is_ok_and(|peer| all_vote(&peer)))
         && Check::kafka_in_sync(peers).holds()
 }

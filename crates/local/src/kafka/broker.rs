@@ -12,11 +12,12 @@ use kafka_protocol::error::ParseResponseErrorCode;
 use kafka_protocol::messages::alter_partition_reassignments_request::{
     ReassignablePartition, ReassignableTopic,
 };
+use kafka_protocol::messages::describe_quorum_request::{PartitionData, TopicData};
 use kafka_protocol::messages::elect_leaders_request::TopicPartitions;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{
-    AlterPartitionReassignmentsRequest, BrokerId, ElectLeadersRequest, ListOffsetsRequest,
-    MetadataRequest, RequestHeader, ResponseHeader, TopicName,
+    AlterPartitionReassignmentsRequest, BrokerId, DescribeQuorumRequest, ElectLeadersRequest,
+    ListOffsetsRequest, MetadataRequest, RequestHeader, ResponseHeader, TopicName,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 
@@ -79,6 +80,20 @@ impl Broker {
         let end = topics.iter().flat_map(|topic| &topic.partitions).next().context("no answer")?;
         succeeded(end.error_code)?;
         Ok(LogEnd { leader_epoch: end.leader_epoch, offset: end.offset })
+    }
+
+    /// How many of the controllers that have a vote are up to date.
+    pub(super) fn voters(&self) -> anyhow::Result<usize> {
+        let topic = TopicData::default()
+            .with_topic_name(TopicName("__cluster_metadata".into()))
+            .with_partitions(vec![PartitionData::default()]);
+        let request = DescribeQuorumRequest::default().with_topics(vec![topic]);
+        let topics = call(&self.socket, 2, request)?.topics;
+        let quorum =
+            topics.iter().flat_map(|topic| &topic.partitions).next().context("no answer")?;
+        succeeded(quorum.error_code)?;
+        let voters = quorum.current_voters.iter();
+        Ok(voters.filter(|voter| voter.log_end_offset >= quorum.high_watermark).count())
     }
 
     /// Gives `partition`, if it has no leader, to the first of `ranking` that is alive.

@@ -164,6 +164,14 @@ fn sync_tree(path: &Path) -> std::io::Result<()> {
     File::open(path)?.sync_all()
 }
 
+/// Whether, as `peer` tells it, all three nodes have their votes. One with a new disk may hold
+/// every partition a second or so before it does, and until then no other disk can be spared.
+pub fn all_vote(peer: &Peer) -> bool {
+    broker::Broker::reach(0, peer)
+        .and_then(|broker| broker.voters())
+        .is_ok_and(|voters| voters == 3)
+}
+
 impl KafkaArgs {
     fn me(&self) -> &Peer {
         &self.peers[self.node_id]

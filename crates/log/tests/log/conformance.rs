@@ -96,9 +96,11 @@ async fn a_trim_is_exact(log: &dyn Log, other: &dyn Log, stream: Stream) {
     assert_eq!(log.append(stream, numbered(10)).await, Ok(10));
 }
 
-/// `folder` holds one replica. Space comes back a whole segment at a time, and Kafka's are 128 MiB.
+/// `folder` holds one replica. Space comes back a whole segment at a time.
 pub(crate) async fn a_trim_frees_disk(address: &LogAddress, folder: &Path) {
-    let (log, megabyte) = (connect(address).await.unwrap(), Bytes::from(vec![7; 1 << 20]));
+    // Random, since a log may compress.
+    let megabyte = Bytes::from_iter(std::iter::repeat_with(rand::random::<u8>).take(1 << 20));
+    let log = connect(address).await.unwrap();
     for _ in 0..140 {
         log.append(Stream::Shard(0), megabyte.clone()).await.unwrap();
     }

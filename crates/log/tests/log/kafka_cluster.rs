@@ -141,7 +141,7 @@ impl KafkaCluster {
         fs::rename(self.folder(node).with_extension("old"), self.folder(node)).unwrap();
     }
 
-    /// Waits until all three nodes hold every partition, and returns the control stream's leader.
+    /// Waits until all three nodes hold every partition and vote, and returns the control stream's leader.
     pub(crate) async fn await_health(&self) -> usize {
         let (admin, start) = (self.admin(), Instant::now());
         loop {
@@ -154,6 +154,7 @@ impl KafkaCluster {
             if let Some(control) = control
                 && partitions.all(|partition| partition.isr().len() == 3)
                 && ALL.iter().all(|&node| std::net::TcpStream::connect(&self.brokers[node]).is_ok())
+                && kafka::all_vote(&self.brokers[0].parse().unwrap())
             {
                 return control.partitions()[0].leader() as usize;
             }
