@@ -27,6 +27,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use rdkafka::TopicPartitionList;
 use rdkafka::admin::AdminClient;
+use tokio::sync::OnceCell;
 
 use crate::address::Setback;
 use crate::{Log, LogError, Offset, PATIENCE, Record, Stream};
@@ -48,6 +49,9 @@ struct KafkaLog {
     shards: u16,
     streams: BTreeMap<Stream, (Place, Appender)>,
     admin: Arc<Admin>,
+    /// A trim waits for every replica's disk, and a broker serves a connection's requests in turn.
+    /// Behind one, `bounds` would time out, and the log would seem to be out of reach.
+    trimmer: OnceCell<Admin>,
 }
 
 pub(crate) async fn connect(
@@ -75,7 +79,7 @@ pub(crate) async fn connect(
             (stream, (place.clone(), Appender::new(place)))
         })
         .collect();
-    Ok(Arc::new(KafkaLog { shards, streams, admin }))
+    Ok(Arc::new(KafkaLog { shards, streams, admin, trimmer: OnceCell::new() }))
 }
 
 #[async_trait]
@@ -113,11 +117,17 @@ impl Log for KafkaLog {
     }
 
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
-        let Place { topic, partition, .. } = &self.streams[&stream].0;
+        let Place { brokers, topic, partition } = &self.streams[&stream].0;
+        let create = async || settings::client(brokers).create_with_context(Diagnostics);
+        let trimmer = self
+            .trimmer
+            .get_or_try_init(create)
+            .await
+            .map_err(|error| LogError::unavailable(brokers::explain(&error)))?;
         let mut cut = TopicPartitionList::new();
         let offset = rdkafka::Offset::Offset(first.try_into().map_err(LogError::unavailable)?);
         cut.add_partition_offset(topic, *partition, offset).map_err(LogError::unavailable)?;
-        let outcome = self.admin.delete_records(&cut, &settings::admin_options());
+        let outcome = trimmer.delete_records(&cut, &settings::admin_options());
         let outcome = outcome.await.map_err(LogError::unavailable)?;
         outcome.elements().iter().try_for_each(|cut| cut.error()).map_err(LogError::unavailable)
     }
