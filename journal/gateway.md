@@ -44,7 +44,7 @@ last. Each shard takes one append at a time, so a slow log makes records larger 
 | 8 ms | 354 | 302 | 8.7 and 12.1 ms |
 
 The latencies do not separate them. We took 2 ms because it removes most of the surplus, and can add
-only 2 ms to the tail. It has not been tuned against Kafka.
+only 2 ms to the tail. Against Kafka it became [2 to 6 ms](peak.md).
 
 ## Admission
 

@@ -26,7 +26,7 @@ These choices came from reasoning. Their alternatives were not built.
   beside them, and replies, which are never overwritten, are never merged to find garbage.
 - **Checksums cover the object's name and the block's offset.** With ranged reads, a sound block
   from the wrong object is as bad as a damaged one.
-- **Slices.** Loading and compaction both cut a big stack into key ranges of 16 MB, by its indexes.
+- **Slices.** Loading and compaction both cut a big stack into key ranges (16 and 4 MB), by its indexes.
   One piece of code bounds the memory of both, and lets a load merge one slice while it fetches the
   next. A merge's output is a *run* of segments, one to an object, so no multipart upload is needed.
 

@@ -281,3 +281,46 @@ fn a_call_whose_id_was_checked_is_sent_again_at_once() {
     ledger.replied(replies.map(|(&ticket, answer)| Reply { ticket, answer }), now);
     assert_eq!(tickets(ledger.next_record(now).unwrap().1), [sent[0]]);
 }
+
+#[test]
+fn a_crowd_at_one_entity_waits_and_is_refused_while_others_pass() {
+    const BATCHES: usize = 100;
+    const CROWD: usize = 999;
+    let (mut now, (client, mut chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut ledger = ledger(now);
+    for batch in 0..BATCHES {
+        let mut calls = Calls::default();
+        for (id, turnstile) in [("hot", 0); CROWD].into_iter().chain([("other", 1 + batch as u16)])
+        {
+            calls.push(id, id, FunctionId(0), turnstile, |_| Ok(())).unwrap();
+        }
+        let mut admitted = ledger.admission.admit(CROWD + 1).unwrap();
+        let client = Client::new(client.clone(), &ledger.admission);
+        ledger.submit(Submission::new(calls, client, &mut admitted, &ledger.admission), now);
+    }
+
+    let mut rounds = Vec::new();
+    while !ledger.pending.is_empty() {
+        let (mut sent, mut others) = (Vec::new(), 0);
+        now += limits::MOST_SPACING;
+        while let Some((shard, record)) = ledger.next_record(now) {
+            ledger.appended(shard, Some(0), now);
+            for request in Batch::verify(record.into()).unwrap().requests() {
+                assert_eq!(request.id, request.call.unwrap().key);
+                others += usize::from(request.id == "other");
+                sent.push(request.ticket);
+            }
+        }
+        assert!((1..limits::FIRST_WINDOW_CALLS + CROWD).contains(&(sent.len() - others)));
+        rounds.push((sent.len() - others, others));
+        let answer = Answer::Committed { position: Position { epoch: 1, rank: 0 }, result: b"0" };
+        ledger.replied(sent.into_iter().map(|ticket| Reply { ticket, answer }), now);
+    }
+
+    assert_eq!(rounds[0].1, BATCHES);
+    let served: usize = rounds.iter().map(|(crowd, _)| crowd).sum();
+    assert!((limits::LINE_CALLS..2 * limits::LINE_CALLS).contains(&served));
+    let refusals = std::iter::from_fn(|| chunks.try_recv().ok()).filter(|c| !c.status.is_success());
+    assert_eq!(served + refusals.map(|chunk| chunk.lines).sum::<usize>(), BATCHES * CROWD);
+    assert_eq!(ledger.admission.backlog_calls.used(), 0);
+}
