@@ -68,6 +68,23 @@ Giving up early costs more steps than it saves, because the serial phase must fe
 already had. We took 12 and 6. While draining, a rerun that changes nothing on other workers stays: a
 transfer whose only change is the balance that it returns does not drag its wallet's whole queue along.
 
+## Skewed transfers in large epochs
+
+`transfer` with tight funds misses its target, and the profile shows why: as load grows so do epochs, and
+repair's work grows faster than they do. So we tried the limits again, on 12 workers. Each cell is steps,
+runs a call, and the critical path in µs a call, from single runs on a busy machine.
+
+| repair and drain steps | 3,000 calls an epoch | 12,000 |
+|---|---|---|
+| 12 and 6 | 9.1, 2.3, 1.7 | 19.7, 4.2, 2.2 |
+| 40 and 6 | 9.1, 2.3, 1.3 | 18.4, 4.2, 2.8 |
+| 4 and 2 | 11.8, 2.4, 1.8 | 13.8, 3.9, 3.8 |
+| serial phase alone | 7.0, 1.8, 2.8 | 7.0, 1.8, 2.3 |
+
+At 12,000 the serial phase alone draws level, in a third of the steps. Switching to it when repair runs
+long would probably help here, but `best-available` also runs long and is five times slower that way, so
+the switch would have to compare measured times. It is not built.
+
 ## Bounds
 
 Repair ends after at most 18 steps, whatever the workload, because everything from the first unsettled
