@@ -68,6 +68,10 @@ Two trials missed their 2 s: killing two workers (3.4 s) and wiping one (2.3 s),
 That cluster was overloaded before the fault, with a p99 of 4.9 and 6.7 s. The evictions took 0.3 and
 0.2 s. Recovery replays as fast as the cluster runs, so it needs spare capacity.
 
+The bound on memory was tried once by hand, with one worker whose folder store was taken away. Calls
+committed until it held 1,034 MiB of new profiles, in 1.6 GB of memory. Then they got `retry`, and they
+committed again 0.1 s after the store was back.
+
 ## What it found
 
 No wrong answer, and one broken promise.
