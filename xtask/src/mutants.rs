@@ -128,7 +128,7 @@ const MUTANTS: &[Mutant] = &[
 pub(crate) fn run() -> anyhow::Result<()> {
     let copy = Path::new("target/mutants/sources");
     fs::remove_dir_all(copy).ok();
-    for part in ["Cargo.toml", "Cargo.lock", "crates", "examples", "xtask"] {
+    for part in ["Cargo.toml", "Cargo.lock", "crates", "examples", "python", "xtask"] {
         copy_tree(Path::new(part), &copy.join(part))?;
     }
     if let Some(failure) = first_failure(copy)? {

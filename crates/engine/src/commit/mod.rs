@@ -27,6 +27,7 @@
 //! moved in the order goes into the [`Plan`](crate::Plan).
 
 mod agenda;
+mod attempt;
 mod copies;
 mod repair;
 mod serial;

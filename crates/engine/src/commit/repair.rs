@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 
+use super::attempt::{Attempt, Correction, Status};
 use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
 use super::{
     Agenda, Copies, EPOCHS_BEFORE_RESCUE, Forecast, MOST_EPOCHS_WAITING, Message, copies, wire,
@@ -14,8 +15,7 @@ use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::post::messages;
-use crate::row::Row;
-use crate::run::{Manner, Refusal, Run, Trace, Verdict};
+use crate::run::{Refusal, Run, Trace, Verdict};
 use crate::state::State;
 use crate::state::Work;
 use crate::transaction::{Handle, Order, PackedTransaction, Route, Transaction};
@@ -33,31 +33,6 @@ pub(super) enum Stage {
     Draining,
     /// The order is fixed, so nobody withdraws and nobody is turned away.
     Replaying,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Status {
-    Running,
-    /// For the serial phase.
-    Withdrawn,
-    Refused(Refusal),
-    AwaitsStore,
-}
-
-/// A transaction that runs here.
-struct Attempt {
-    transaction: Transaction,
-    status: Status,
-    /// The latest. While it is `Running`, the owners have a visit for each of these traces.
-    run: Run,
-    corrections: KeyMap<Correction>,
-    queued: bool,
-}
-
-struct Correction {
-    row: Row,
-    /// The owner is waiting for a new visit, even one that is the same as the last.
-    unanswered: bool,
 }
 
 #[derive(Default)]
@@ -287,93 +262,38 @@ impl Repair {
         self.timelines.leave(id, keeps_effects.then_some(after));
     }
 
-    /// Runs a transaction on the best guesses that this worker has, and tells the owners what changed.
+    /// As the owner of a transaction's root: runs it again, and acts on the outcome.
     fn run(&mut self, index: u32, stage: Stage, context: &mut Context) {
         let attempt = &mut self.attempts[index as usize];
         attempt.queued = false;
         if attempt.status != Status::Running {
             return;
         }
-        context.state.charge(attempt.transaction.root.hash(), Work::Run);
-        let (order, state, mut refused) =
-            (attempt.transaction.identity.order, &*context.state, None);
-        context.tally.runs += 1;
-        let run =
-            context.runner.run(&attempt.transaction, Manner::Optimistic, false, |key, rations| {
-                let is_newcomer =
-                    || attempt.run.touches.get(key).is_none_or(|touch| touch.copy.is_none());
-                if stage != Stage::Replaying && rations.is_exhausted(key) && is_newcomer() {
-                    refused = refused.or_else(|| rations.refuse(key));
-                    None
-                } else if state.owns(key) {
-                    Some(self.timelines.read(key, order, state).clone())
-                } else {
-                    self.copies
-                        .read(key, attempt.corrections.get(key).map(|correction| &correction.row))
-                }
-            });
-
-        let must_visit = |key: &EntityKey, trace: &Trace| {
-            let same_as_before = attempt.run.aborted() == run.aborted()
-                && attempt.run.touches.get(key).is_some_and(|old| old.trace == *trace)
-                && attempt.corrections.get(key).is_none_or(|correction| !correction.unanswered);
-            !state.owns(key) && !trace.is_empty() && !same_as_before
+        let run = match attempt.rerun(stage, &mut self.timelines, &self.copies, context) {
+            Ok(run) if !self.copies.awaits_store(&run) => run,
+            Ok(_) => return self.withdraw(index, Status::AwaitsStore, context),
+            Err(refusal) => return self.withdraw(index, Status::Refused(refusal), context),
         };
-        if let Some(refusal) = refused {
-            return self.withdraw(index, Status::Refused(refusal), context);
-        }
-        if self.copies.awaits_store(&run) {
-            return self.withdraw(index, Status::AwaitsStore, context);
-        }
-        if stage == Stage::Draining
-            && (run.outcome.is_none()
-                || run.touches.iter().any(|(key, touch)| must_visit(key, &touch.trace)))
-        {
+        if stage == Stage::Draining && attempt.needs_another_round(&run, context.state) {
             self.withdraw(index, Status::Withdrawn, context);
             self.attempts[index as usize].run = run;
             return;
         }
-
-        let request = attempt.transaction.identity.request;
-        let visitor = Visitor {
-            order,
-            request,
-            attempt: Handle { worker: state.me, index },
-            aborted: run.aborted(),
-        };
-        for (key, touch) in run.touches.iter() {
-            if let Some(copy) = touch.copy.as_ref().filter(|_| state.owns(key)) {
-                self.timelines.put(
-                    key,
-                    visitor,
-                    Trace::from_slice(&touch.trace),
-                    Some(copy.row.clone()),
-                    state,
-                );
-            } else if must_visit(key, &touch.trace) {
-                let visit = PackedVisit { visitor, trace: &touch.trace };
-                context.post.send(state.owner(key.hash()), &Message::Visit(wire(key), visit));
-                context.post.unsettled(order);
-            }
-        }
-        attempt.corrections.values_mut().for_each(|correction| correction.unanswered = false);
         for (key, need) in run.needs() {
             self.copies.fetch(key, need, context);
         }
         if run.outcome.is_none() {
             self.waiting.push(index);
         }
-        let old = std::mem::replace(&mut attempt.run, run);
-        retract(&old, &attempt.run, order, &mut self.timelines, context);
+        attempt.adopt(run, index, &mut self.timelines, context);
     }
 
     fn withdraw(&mut self, index: u32, status: Status, context: &mut Context) {
-        let order = self.order(index);
         let attempt = &mut self.attempts[index as usize];
         if attempt.status == Status::Running {
             attempt.status = status;
             self.any_withdrawn |= status == Status::Withdrawn;
-            retract(&attempt.run, &Run::default(), order, &mut self.timelines, context);
+            attempt.retract(&Run::default(), &mut self.timelines, context);
         }
     }
 
@@ -385,21 +305,5 @@ impl Repair {
 
     fn order(&self, index: u32) -> Order {
         self.attempts[index as usize].transaction.identity.order
-    }
-}
-
-/// Takes back the visits that the `old` run made and the `new` one does not.
-fn retract(old: &Run, new: &Run, order: Order, timelines: &mut Timelines, context: &mut Context) {
-    let Context { state, post, .. } = context;
-    for (key, touch) in old.touches.iter() {
-        let again = new.touches.get(key);
-        if state.owns(key) {
-            if again.is_none() {
-                timelines.retract(key, order, state);
-            }
-        } else if !touch.trace.is_empty() && again.is_none_or(|touch| touch.trace.is_empty()) {
-            post.send(state.owner(key.hash()), &Message::Retract(wire(key), order));
-            post.unsettled(order);
-        }
     }
 }
