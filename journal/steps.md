@@ -29,7 +29,8 @@ sent one at a time, so that frames were nearly empty:
 A frame costs about 10 µs of CPU on the direct route. I expected the grid to lose at 16 workers, and
 it won. But this test favours it: the machine was short of CPU, a hop had no network to cross, and
 there were no bytes to copy twice. The switch stays at 24, the model's figure, until it has been
-measured between machines. It may well belong lower.
+measured between machines. It may well belong lower. [Many machines](many-machines.md) has what a
+network did to these routes.
 
 The direct route is not separate code. It is a grid of one row, whose second hop has nobody to wait
 for. A count that is not a rectangle leaves the last row short, and its members use the row above
