@@ -55,7 +55,7 @@ pass over the worker's transactions, so each epoch has a budget for them.
 Corrections and retractions are a few kilobytes, and the grid spends 1,700 frames on them. The spine
 sent them to the head of each row, among the heads and back: 262 frames, in three hops instead of two.
 Each step took the route that would have suited it in the epoch before. With empty messages in the
-floor's program such a route was 15 to 20% quicker in four of four pairs of runs. In the real system
+floor's program such a route was 15 to 21% quicker in four of four pairs of runs. In the real system
 it gained nothing. The cost here is not frames but waiting for whichever machine its host has just
 stalled, and every route waits for all of them.
 
@@ -92,5 +92,5 @@ workers had half the p99 of 96.
 - I expected 96 readers of the control log to slow Kafka. A cut came back in 10 to 17 ms with 96
   workers, and in 9 to 11 with 12.
 - A slow disk under Kafka got worker 0 evicted as cut off from the log. It alone trims; a trim waits for
-  every replica, and its probes shared that connection. Trims now have their own (3a0b3d8). That
-  explanation fits the logs, but the fault was not repeated.
+  every replica, and its probes shared that connection. Trims now have their own (3a0b3d8), and
+  the same fault, once more, evicted nobody.
