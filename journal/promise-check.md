@@ -2,7 +2,8 @@
 
 The project's own checker shares its authors, and so their assumptions, with the runtime. This check
 was written from the contract and `docs/` alone, with a client, a recorder, a Larkspur model and a
-checker of its own, in Go. It tested commit `1eae33e`.
+checker of its own, in Go. It tested commit `1eae33e`, and a [second round](#the-second-round) tested
+`9f6cc99`, after the last fixes.
 
 **It found no wrong answer, lost commit or repeated effect**, in 5.2 million requests and 17 million
 attempts, through 56 rounds of faults. Four runs were on Kafka and Ceph, and two were embedded. Two of
@@ -69,3 +70,46 @@ The machine had 32 cores and a load average of 80 to 300, so these are upper bou
 | `chaos` accepts placement by load | **Too loose.** It asks whether all engines together are a quarter busy, where the documents ask that of one. Then it bounds only the largest share, so seven workers with 146 partitions and one with 2 pass. It should use the busiest engine, and require equal counts once the load ends. |
 | A planted bug in `bench` is easier to reach | As strict. Each bug strikes once, must have struck, and must raise its own violation. The earlier form was never committed, so only the present one was read. |
 | The simulator's dropped mutant | Rightly dropped. An assertion that no survivor ever lacks the newest checkpoint held for 4,000 seeds and 21,796 views, at `2217f99`. |
+
+## The second round
+
+An independent check of commit `9f6cc99`, with the same programs. The table above still covers the
+contract and `docs/guarantees.md`. Upgrades had been added since, so it now also upgrades under load.
+
+**It found no violation**, in 6.7 million requests and 13.9 million attempts, through 70 rounds of
+faults. No fault was skipped for lack of time. The 90 checks of the API passed, and the checker caught
+the ten planted errors again. The machine's load average was 35 to 170.
+
+| on | calls offered a second | rounds | requests | longest wait for a first commit |
+|---|---|---|---|---|
+| Kafka and Ceph, two runs | 5,000 | 29 | 2.0 million | 16.6 s, after all Kafka nodes and a worker were killed |
+| embedded, two runs | 5,000 and 10,000 | 23 | 1.8 million | 4.0 s |
+| Kafka and Ceph; upgrades and five outages of the log | 5,000 | 8 | 0.2 million | 5.5 s |
+| embedded; upgrades | 5,000 | 5 | 0.2 million | 0.4 s |
+| Kafka and Ceph; workers killed and frozen, a log replica killed | 60,000 | 3 | 1.7 million | 1.7 s |
+| embedded; workers killed and frozen | 60,000, but about 30,000 were reached | 2 | 0.8 million | 1.6 s |
+
+- A wait counts from the round's last fault, or from the healing where too little was left for commits.
+  After a stop or a kill of everything it counts from when `up` was ready, which took up to 24 s more on
+  Kafka and Ceph.
+- No healthy worker was evicted as `CutFromLog` in eight outages of Kafka. The first round saw that in
+  two of five, on a busier machine.
+- Workers were back within 23 s of healing, and `scale` took at most 17 s.
+- Five upgrades, to a build that differs only in its version, held calls for 0.5 to 1.4 s. A worker was
+  frozen during two of them.
+
+Not tested: all that the first round left out; TLS; upgrades that change fields or functions, or in
+which a node dies; more than one machine; and rates near the peak.
+
+### Fault tests that their authors had changed
+
+| change | verdict |
+|---|---|
+| `chaos` accepts placement by load (`1789b24`) | **Much stricter, with one gap.** It now asks that one engine was 75% busy, as the documents do, though one sample in 40 s is enough. They allow a small share then, so it needs no lower bound. It still does not require equal counts once the load ends. `hot_partitions_are_parted_once_and_counts_return_when_they_cool` does, as did every run above. |
+| Ceph's stale disk (`1789b24`) | As strict as it should be. The 10 s begin once both stale replicas are active. |
+| Kafka's tests wait for a wiped node's vote (`3dadb37`) | Right. A second loss before that leaves one voter of three. The vote must now return within the same time limit, which asks more. It narrows "one disk at a time", and `docs/guarantees.md` says so. |
+| The trim test's data is random (`3dadb37`) | As strict: 140 MiB written, and 100 freed within 90 s, as before. |
+| `chaos` waits until every broker listens (`9497126`) | Right. It only keeps a round from starting with a replica still down, and fails if one never returns. No limit changed. |
+| The `stalled_store` transcript (`bb61b1c`, its only change in the history) | As strict. Input is still held for the whole stall, and `r5` still commits in epoch 15. Only the next checkpoint comes sooner, which is what `cb858bf` meant to do, though the transcript changed in an unrelated commit. |
+| The simulated operator dawdles more (`a129933`) | **Same assertions and floor, but not only harsher.** With the change undone, all 2,000 seeds keep every promise and only the floor fails, with 93 upgrades taken back of 100. So it hid no bug. But waits of 1.9 to 2.2 s, just as the 2 s hold lapses, are no longer drawn. The range should start at 1.9 s again. |
+| Step counts in `hot_spots.rs` (`7bc63ff`, `be62da5`) | Stricter. Each is still exact, and one lower. The checks of results are unchanged. |
