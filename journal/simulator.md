@@ -22,6 +22,10 @@ runs whole clusters in one thread from a seed, and holds every reply against the
 10,000 seeds took 16 s, or 23 ms of CPU each, on 32 cores shared with other load. They made 118,009
 faults, 48,213 views, 103,808 recoveries with a replay and 214,779 compactions, and all passed.
 
+At commit 9f6cc99, with moves, upgrades, bad calls and evicted replies added, **100,000 seeds all passed**:
+1.2 million faults, 541,467 views, 1.2 million recoveries with a replay and 29 million commits. At about
+the same commit `cargo xtask mutants` had 22 planted bugs, and the simulator found each within 1,000 seeds.
+
 ## What it found
 
 The first 23,000 seeds, under Aria's commit rule, found nothing. With repair and the erratic clock:

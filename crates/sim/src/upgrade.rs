@@ -49,9 +49,9 @@ pub(crate) async fn upgrade(world: &Rc<World>) {
         }
     };
     releases.rested.set(rested);
-    if !world.one_in(3) {
-        // For so long that the hold lapses.
-        world.linger(2200..3000).await;
+    if !world.one_in(4) {
+        // Mostly for so long that the hold lapses, and sometimes just as it does.
+        world.linger(1900..4000).await;
     }
     world.count("upgrades");
     switch(world, next);
