@@ -78,8 +78,11 @@ The check passed in all of them.
 We expected the interpreter's lock in the gateways to give way first. It was
 [rations](rations.md): they charge wall time beyond 5 µs a turn, and on an overloaded machine a Python
 credit is often preempted or slowed past that, so the promoter is treated as an expensive entity and
-its sales are put off. "Rations off" is a throwaway build whose monitor's clock stands still. None
-of this has been measured on a quiet machine yet.
+its sales are put off. "Rations off" is a throwaway build whose monitor's clock stands still.
+
+Rations now leave 30 µs free. With that, on a quiet machine with Kafka and Ceph and 8 workers, three runs
+of 10 s at 50,000 a second had a p99 of 127, 59 and 46 ms, and one at 80,000 had 180 ms. Every call
+committed, none was refused, and the checks passed.
 
 The Rust Larkspur's cluster tests run unchanged against the Python one. One run of `chaos --replicated
 --rate 2000 --workers 4 --duration 60s` kept every promise, with 737,015 requests replayed.
