@@ -131,25 +131,14 @@ impl Requests {
         }
         // In a loop of its own, so that the cache misses overlap.
         let hashes = Vec::from_iter(arrivals.iter().map(|a| RequestHash::of(a.request.id).0));
-        context.state.warm_replies(hashes.iter().copied());
-        let maybe_old = Vec::from_iter(hashes.iter().map(|&hash| {
-            context.state.partition(hash).may_have_evicted(hash)
-                || hash.checked_rem(door.mistake_one_in) == Some(0)
-        }));
-        for ((arrival, hash), maybe_old) in arrivals.iter().zip(hashes).zip(maybe_old) {
-            requests.take(arrival, hash, maybe_old, &mut door, context);
+        context.state.warm_ids(hashes.iter().copied());
+        for (arrival, hash) in arrivals.iter().zip(hashes) {
+            requests.take(arrival, hash, &mut door, context);
         }
         requests
     }
 
-    fn take(
-        &mut self,
-        arrival: &Arrival,
-        hash: u64,
-        maybe_old: bool,
-        door: &mut Door,
-        context: &mut Context,
-    ) {
+    fn take(&mut self, arrival: &Arrival, hash: u64, door: &mut Door, context: &mut Context) {
         let Context { state, directions, tally, .. } = context;
         let Request { ticket, id, call } = arrival.request;
         let (id, slot, partition) = (id.as_bytes(), arrival.slot, state.partition(hash));
@@ -167,7 +156,10 @@ impl Requests {
             return self.admitted[at as usize].1.waiters.push(waiter);
         }
         let replay = directions.is_replay();
-        if let Some(reply) = partition.reply(hash, id) {
+        let maybe_answered = partition.may_have_answered(hash);
+        let maybe_old = maybe_answered && partition.old_ids() > 0
+            || hash.checked_rem(door.mistake_one_in) == Some(0);
+        if maybe_answered && let Some(reply) = partition.reply(hash, id) {
             tally.duplicates += u64::from(call.is_some());
             self.replies.repeat(waiter, reply);
         } else if replay && call.map_or(maybe_old, |_| directions.drops(slot.into())) {

@@ -118,8 +118,7 @@ impl Engine {
     }
 
     /// Adds or replaces a partition.
-    pub fn install(&mut self, mut partition: Partition) {
-        partition.begin_undo(0);
+    pub fn install(&mut self, partition: Partition) {
         self.state.install(partition);
     }
 

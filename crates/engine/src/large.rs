@@ -64,6 +64,14 @@ impl Large {
         }
     }
 
+    pub(crate) fn bytes(&self) -> usize {
+        match self {
+            Self::Here(value) => value.len(),
+            Self::Restored(cell) => cell.summary.bytes as usize,
+            Self::Elsewhere => 0,
+        }
+    }
+
     /// The same whether or not the value has arrived. Only the entity's owner may ask.
     pub(crate) fn summary(&self) -> Summary {
         match self {

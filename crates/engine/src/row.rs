@@ -40,6 +40,15 @@ pub(crate) enum Value<'a> {
 }
 
 impl Row {
+    pub(crate) fn of_small(small: &[u8]) -> Self {
+        Self { small: SmallVec::from_slice(small), large: None }
+    }
+
+    /// The length of its fields, those that are still in the store included.
+    pub(crate) fn bytes(&self) -> usize {
+        self.small.len() + self.large_fields().iter().map(|(_, large)| large.bytes()).sum::<usize>()
+    }
+
     pub(crate) fn differs_from(&self, old: &Self) -> bool {
         self.small != old.small || self.large_changes(old).next().is_some()
     }

@@ -1,103 +1,215 @@
-//! The entities of one partition, packed tightly.
+//! The entities of one partition, in little more memory than their keys and fields take.
+//!
+//! A small entity is a [record](super::records) on a [shelf](super::shelf), which its hash picks.
+//! That costs about eight bytes, and no allocation. Shelves are split one at a time, in turn, as the
+//! partition grows (linear hashing), so no write does more work than one shelf's, however big the
+//! partition is. They are never merged.
+//!
+//! An entity that is too big for a record, or has large fields, is kept [loose](super::loose).
+//! No entity is in both places.
 
-use std::sync::Arc;
+use std::hint::{black_box, select_unpredictable};
 
-use smallvec::SmallVec;
-
-use super::table::{Hashed, Table};
+use super::loose::Loose;
+use super::records::{Record, Records};
+use super::shelf::Shelf;
 use crate::key::EntityKey;
-use crate::row::{LargeFields, Row};
+use crate::row::Row;
 
-/// Half a cache line.
-struct Entity {
-    hash: u32,
-    /// When it was last written: see [`Entities::write`].
-    generation: u32,
-    /// The key's length in two bytes, the key, and the small fields.
-    bytes: Box<[u8]>,
-    large: Option<Arc<LargeFields>>,
-}
-
-impl Hashed for Entity {
-    fn hash(&self) -> u32 {
-        self.hash
-    }
-}
-
-impl Entity {
-    /// The key and the small fields.
-    fn parts(&self) -> (&[u8], &[u8]) {
-        let (length, rest) = self.bytes.split_first_chunk().expect("it begins with a length");
-        rest.split_at(u16::from_le_bytes(*length).into())
-    }
-
-    fn row(&self) -> Row {
-        Row { small: SmallVec::from_slice(self.parts().1), large: self.large.clone() }
-    }
-}
+/// The mean. A shelf that is about to be split has up to twice as much.
+const SHELF_BYTES: usize = 128 << 10;
 
 pub(super) struct Entities {
-    table: Table<Entity>,
+    /// Never empty.
+    shelves: Vec<Shelf>,
+    shelved_bytes: usize,
+    loose: Loose,
+    /// Loaded, and not to be found by key until [`shelve`](Self::shelve) is called.
+    unshelved: Records,
 }
 
 impl Entities {
     pub(super) fn new(stagger: u32) -> Self {
-        Self { table: Table::new(stagger) }
+        Self {
+            shelves: vec![Shelf::default()],
+            shelved_bytes: 0,
+            loose: Loose::new(stagger),
+            unshelved: Records::default(),
+        }
+    }
+
+    /// The length of all keys and fields.
+    pub(super) fn live_bytes(&self) -> usize {
+        self.shelved_bytes + self.loose.live_bytes() + self.unshelved.live_bytes()
     }
 
     pub(super) fn read(&self, key: &EntityKey) -> Row {
-        self.find(key).map(|at| self.table[at].row()).unwrap_or_default()
+        match self.shelf(key.hash()).get(key.hash(), key.bytes()) {
+            Some(small) => Row::of_small(small),
+            None => self.loose.read(key).unwrap_or_default(),
+        }
     }
 
-    pub(super) fn touch(&self, hash: u64) -> bool {
-        self.table.touch(hash as u32)
-    }
-
-    /// The memory of the entity with this hash, found without reading that memory.
-    pub(super) fn locate(&self, hash: u64) -> Option<&[u8]> {
-        self.table.find(hash as u32, |_| true).map(|at| &*self.table[at].bytes)
-    }
-
-    /// Returns whether this is the entity's first write in `generation`.
+    /// Returns false if the entity is known to have been written before in `generation`. A record
+    /// has no room to tell.
     pub(super) fn write(&mut self, key: &EntityKey, row: &Row, generation: u32) -> bool {
-        let found = self.find(key);
-        let first = found.is_none_or(|at| self.table[at].generation != generation);
-        let (large, is_empty) = (row.large.clone(), *row == Row::default());
-        let length = (key.bytes().len() as u16).to_le_bytes();
-        let pack = || [&length, key.bytes(), &row.small].concat().into();
-        match found {
-            None if is_empty => {}
-            Some(at) if is_empty => self.table.remove(at),
-            None => self.table.insert(Entity {
-                hash: key.hash() as u32,
-                generation,
-                bytes: pack(),
-                large,
-            }),
-            Some(at) => {
-                let entity = &mut self.table[at];
-                match &mut entity.bytes[length.len() + key.bytes().len()..] {
-                    small if small.len() == row.small.len() => small.copy_from_slice(&row.small),
-                    _ => entity.bytes = pack(),
-                }
-                (entity.large, entity.generation) = (large, generation);
-            }
+        let (hash, at) = (key.hash(), shelf_for(key.hash(), self.shelves.len()));
+        let shelf = &mut self.shelves[at];
+        self.shelved_bytes -= shelf.records().live_bytes();
+        let record = Record::new(key.bytes(), &row.small)
+            .filter(|_| row.large.is_none() && !row.small.is_empty());
+        let first = if record.is_some_and(|record| shelf.put(hash, record)) {
+            self.loose.remove(key);
+            true
+        } else {
+            shelf.remove(hash, key.bytes());
+            self.loose.write(key, row, generation)
+        };
+        self.shelved_bytes += shelf.records().live_bytes();
+        if self.shelved_bytes > self.shelves.len() * SHELF_BYTES {
+            self.split();
         }
         first
     }
 
+    /// Adds an entity that is not here, as one of many. It only copies the bytes.
+    pub(super) fn load(&mut self, key: &[u8], small: &[u8]) {
+        match Record::new(key, small).filter(|_| self.shelved_bytes == 0 && !small.is_empty()) {
+            Some(record) => _ = self.unshelved.push(record),
+            None => _ = self.write(&EntityKey::from_bytes(key), &Row::of_small(small), 0),
+        }
+    }
+
+    /// Deals what was loaded out to as many shelves as it needs, and then indexes each of them once.
+    pub(super) fn shelve(&mut self) {
+        if self.unshelved.count() == 0 {
+            return;
+        }
+        assert_eq!(self.shelved_bytes, 0, "entities were written in the middle of a load");
+        let count = self.unshelved.live_bytes().div_ceil(SHELF_BYTES);
+        let mut dealt = Vec::from_iter((0..count).map(|_| Records::default()));
+        std::mem::take(&mut self.unshelved).drain(|record| {
+            let records = &mut dealt[shelf_for(EntityKey::hash_of(record.key), count)];
+            if Shelf::has_room(records) {
+                records.push(record);
+            } else {
+                let (key, row) = (EntityKey::from_bytes(record.key), Row::of_small(record.small));
+                self.loose.write(&key, &row, 0);
+            }
+        });
+        self.shelved_bytes = dealt.iter().map(Records::live_bytes).sum();
+        self.shelves = dealt.into_iter().map(Shelf::new).collect();
+    }
+
     pub(super) fn rows(&self) -> impl Iterator<Item = (EntityKey, Row)> {
-        self.table.iter().map(|entity| (EntityKey::from_bytes(entity.parts().0), entity.row()))
+        let records = self.shelves.iter().map(Shelf::records).chain([&self.unshelved]);
+        let row = |(_, Record { key, small })| (EntityKey::from_bytes(key), Row::of_small(small));
+        records.flat_map(Records::iter).map(row).chain(self.loose.rows())
     }
 
     pub(super) fn fingerprint(&self) -> u64 {
-        let digest = |entity: &Entity| {
-            entity.row().digest(&Row::default(), EntityKey::hash_of(entity.parts().0))
-        };
-        self.table.iter().map(digest).fold(0, u64::wrapping_add)
+        let digests = self.rows().map(|(key, row)| row.digest(&Row::default(), key.hash()));
+        digests.fold(0, u64::wrapping_add)
     }
 
-    fn find(&self, key: &EntityKey) -> Option<usize> {
-        self.table.find(key.hash() as u32, |entity| entity.parts().0 == key.bytes())
+    fn shelf(&self, hash: u64) -> &Shelf {
+        &self.shelves[shelf_for(hash, self.shelves.len())]
+    }
+
+    fn split(&mut self) {
+        let count = self.shelves.len() + 1;
+        let old = self.shelves.len() - count.next_power_of_two() / 2;
+        let mut halves: [Records; 2] = Default::default();
+        std::mem::take(&mut self.shelves[old]).into_records().drain(|record| {
+            let moves = shelf_for(EntityKey::hash_of(record.key), count) != old;
+            halves[usize::from(moves)].push(record);
+        });
+        let [staying, moving] = halves.map(Shelf::new);
+        self.shelves[old] = staying;
+        self.shelves.push(moving);
+    }
+}
+
+/// Pulls entities into the processor's cache. Finding one takes two dependent reads of memory; in
+/// loops this short, those of many entities overlap.
+pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Entities, u64)>) {
+    let wanted = Vec::from_iter(wanted.map(|(all, hash)| (all.shelf(hash), &all.loose, hash)));
+    black_box(wanted.iter().fold(0, |any, &(shelf, loose, hash)| {
+        any ^ shelf.touch(hash) ^ u32::from(loose.touch(hash))
+    }));
+    let mut found = Vec::with_capacity(wanted.len());
+    for (shelf, loose, hash) in wanted {
+        found.extend(loose.locate(hash).or_else(|| shelf.locate(hash)));
+    }
+    black_box(found.iter().fold(0, |any, bytes| any ^ bytes[0] ^ bytes[bytes.len() - 1]));
+}
+
+fn shelf_for(hash: u64, shelves: usize) -> usize {
+    let span = shelves.next_power_of_two();
+    let at = hash as usize & (span - 1);
+    select_unpredictable(at < shelves, at, at & !(span / 2))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::FieldId;
+    use crate::testing::Dice;
+
+    fn assert_holds(entities: &Entities, model: &BTreeMap<Vec<u8>, Row>) {
+        let rows = Vec::from_iter(entities.rows().map(|(key, row)| (key.bytes().to_vec(), row)));
+        assert_eq!(rows.len(), model.len());
+        assert!(BTreeMap::from_iter(rows) == *model);
+        assert!(model.iter().all(|(key, row)| entities.read(&EntityKey::from_bytes(key)) == *row));
+        let bytes = model.iter().map(|(key, row)| key.len() + row.bytes());
+        assert_eq!(entities.live_bytes(), bytes.sum::<usize>());
+    }
+
+    fn loaded(model: &BTreeMap<Vec<u8>, Row>) -> Entities {
+        let mut entities = Entities::new(0);
+        model.iter().for_each(|(key, row)| entities.load(key, &row.small));
+        entities.shelve();
+        for (key, row) in model.iter().filter(|(_, row)| row.large.is_some()) {
+            entities.write(&EntityKey::from_bytes(key), row, 0);
+        }
+        entities
+    }
+
+    #[test]
+    fn it_holds_what_a_map_does_through_splits_removals_and_loads() {
+        let (mut entities, mut model, dice) = (Entities::new(0), BTreeMap::new(), &mut Dice(1));
+        for step in 1..=150_000 {
+            let key = EntityKey::new([1; 4], &dice.below(step / 4 + 1).to_string());
+            assert_eq!(entities.read(&key), model.remove(key.bytes()).unwrap_or_default());
+            let mut row = Row::default();
+            if dice.below(8) > 0 {
+                let length = [20, 20, dice.below(300) as usize][dice.below(3) as usize];
+                row.set(FieldId(0), &vec![step as u8; length]);
+                model.insert(key.bytes().to_vec(), row.clone());
+            }
+            entities.write(&key, &row, 0);
+            if step % 50_000 == 0 {
+                assert_holds(&entities, &model);
+                entities = loaded(&model);
+                assert_holds(&entities, &model);
+            }
+        }
+        assert!(entities.shelves.len() > 8);
+    }
+
+    #[test]
+    fn keys_that_all_pick_one_shelf_overflow_it_without_harm() {
+        let keys = (0u32..).map(|n| EntityKey::new([1; 4], &n.to_string()));
+        let (mut entities, mut model) = (Entities::new(0), BTreeMap::new());
+        for key in keys.filter(|key| key.hash() % 64 == 0).take(20_000) {
+            let row = Row::of_small(&[7; 240]);
+            entities.write(&key, &row, 0);
+            model.insert(key.bytes().to_vec(), row);
+        }
+        assert!(entities.loose.live_bytes() > 0);
+        assert_holds(&entities, &model);
+        assert_holds(&loaded(&model), &model);
     }
 }

@@ -4,17 +4,20 @@
 //! State is written only when an epoch closes. Each write is also noted twice: forwards, for the
 //! next checkpoint, and backwards, so that a survivor can return to an earlier one without a reload.
 //!
-//! Replies beyond a budget are evicted, once they are in an announced checkpoint. What stays of each
-//! is three bytes of its ID's hash, enough to know when to ask the store.
+//! Replies beyond a budget are evicted, once they are in an announced checkpoint. Three bytes of
+//! every ID's hash stay, enough to know that a call is new, or when to ask the store.
 
 mod entities;
-mod old_ids;
+mod ids;
+mod loose;
 mod partition;
+mod records;
 mod replies;
+mod shelf;
 mod table;
 mod work;
 
-pub use old_ids::{IdHash, id_hash};
+pub use ids::{IdHash, id_hash};
 pub use partition::Partition;
 pub(crate) use work::Work;
 
@@ -47,7 +50,8 @@ impl State {
         lost
     }
 
-    pub(crate) fn install(&mut self, partition: Partition) {
+    pub(crate) fn install(&mut self, mut partition: Partition) {
+        partition.begin(self.placement.owners.len());
         let id = partition.id() as usize;
         self.partitions.resize_with(self.partitions.len().max(id + 1), || None);
         self.partitions[id] = Some(partition);
@@ -83,17 +87,19 @@ impl State {
         self.partition(key.hash()).read(key)
     }
 
-    /// Pulls the entities with these hashes into the processor's cache. Finding one takes two
-    /// dependent reads of memory; in loops this short, those of many entities overlap.
+    /// Pulls the entities with these hashes into the processor's cache.
     pub(crate) fn warm(&self, hashes: &[u64]) {
-        let tables = || hashes.iter().map(|&hash| (&self.partition(hash).entities, hash));
-        black_box(tables().fold(false, |any, (entities, hash)| any ^ entities.touch(hash)));
-        let found = Vec::from_iter(tables().filter_map(|(entities, hash)| entities.locate(hash)));
-        black_box(found.iter().fold(0, |any, bytes| any ^ bytes[0] ^ bytes[bytes.len() - 1]));
+        entities::warm(hashes.iter().map(|&hash| (&self.partition(hash).entities, hash)));
     }
 
-    /// The same for the replies to these request IDs.
-    pub(crate) fn warm_replies(&self, hashes: impl Iterator<Item = u64>) {
+    /// The same for what says whether these request IDs are new.
+    pub(crate) fn warm_ids(&self, hashes: impl Iterator<Item = u64> + Clone) {
+        ids::warm(hashes.map(|hash| (&self.partition(hash).ids, ids::shorten(hash))));
+    }
+
+    /// The same for all that recording their replies writes to.
+    pub(crate) fn warm_replies(&self, hashes: impl Iterator<Item = u64> + Clone) {
+        self.warm_ids(hashes.clone());
         black_box(hashes.fold(false, |any, hash| any ^ self.partition(hash).replies.touch(hash)));
     }
 
@@ -113,13 +119,13 @@ impl State {
     /// Evicts about `bytes` of replies, from the partitions that have the most. Returns how
     /// many it could.
     pub(crate) fn evict_replies(&mut self, bytes: usize) -> usize {
-        let (count, mut freed) = (self.placement.owners.len(), 0);
+        let mut freed = 0;
         while freed < bytes
             && let Some(fullest) = (self.partitions_mut())
                 .filter(|partition| partition.can_evict())
                 .max_by_key(|partition| partition.reply_bytes())
         {
-            freed += fullest.evict_replies(bytes - freed, count);
+            freed += fullest.evict_replies(bytes - freed);
         }
         freed
     }

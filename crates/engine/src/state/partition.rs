@@ -7,8 +7,8 @@ use serde_bytes::Bytes;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::entities::Entities;
-use super::old_ids::{IdHash, OldIds, shorten};
+use super::entities::{self, Entities};
+use super::ids::{self, IdHash, Ids, shorten};
 use super::replies::{Mark, Replies};
 use crate::admission::Admitted;
 use crate::key::EntityKey;
@@ -29,12 +29,15 @@ const CARRIED: u8 = b'p';
 /// Followed by a request ID. The value is its call's fingerprint and its answer.
 const REPLY: u8 = b'r';
 
+/// Few enough to stay in the processor's cache.
+const UNDONE_AT_ONCE: usize = 256;
+
 /// What is needed to return to the state at one checkpoint, from the state at the next.
 struct Undo {
     /// The checkpoint's epoch, or 0 for the state that was installed.
     epoch: Epoch,
-    /// Each entity that has been written since, as it was: its key, its small fields, and whether
-    /// it has an entry in `large`.
+    /// The entities that have been written since, each as it was before that write: its key, its
+    /// small fields, and whether it has an entry in `large`.
     rows: Vec<u8>,
     large: Vec<Arc<LargeFields>>,
     /// The size of the large values that only `large` keeps alive.
@@ -48,7 +51,7 @@ pub struct Partition {
     id: PartitionId,
     pub(super) entities: Entities,
     pub(super) replies: Replies,
-    old_ids: OldIds,
+    pub(super) ids: Ids,
     pub(crate) carried: Vec<Admitted>,
     /// The large values that it was restored without. Some may have arrived since.
     absent: Vec<Absent>,
@@ -64,8 +67,8 @@ impl Partition {
         Self {
             id,
             entities: Entities::new(id),
-            replies: Replies::new(id),
-            old_ids: OldIds::default(),
+            replies: Replies::default(),
+            ids: Ids::default(),
             carried: Vec::new(),
             absent: Vec::new(),
             changes: Changes::default(),
@@ -77,11 +80,12 @@ impl Partition {
     /// Takes one live entry of a snapshot. Each key comes once, in ascending order. Large values
     /// may be left out, and are then [absent](crate::Engine::absent).
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
+        if let [ENTITY, key @ ..] = key {
+            self.entities.load(key, value);
+            return Ok(());
+        }
+        self.entities.shelve();
         match key {
-            [ENTITY, key @ ..] => {
-                let row = Row { small: SmallVec::from_slice(value), large: None };
-                self.entities.write(&EntityKey::from_bytes(key), &row, 0);
-            }
             [FIELD, key @ .., a, b, c, d] => {
                 let key = EntityKey::from_bytes(key);
                 let mut row = self.entities.read(&key);
@@ -106,7 +110,7 @@ impl Partition {
                 self.carried =
                     postcard::from_bytes(value).map_err(|_| Malformed("snapshot entry"))?;
             }
-            [REPLY, id @ ..] => self.replies.insert(xxh3_64(id), id, value),
+            [REPLY, id @ ..] => self.remember(xxh3_64(id), id, value),
             _ => return Err(Malformed("snapshot key")),
         }
         Ok(())
@@ -114,6 +118,7 @@ impl Partition {
 
     /// Takes one change from a later checkpoint, once restored in full and before it is installed.
     pub fn amend(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Malformed> {
+        self.entities.shelve();
         let mut edit = |key: &[u8], change: &dyn Fn(&mut Row)| {
             let key = EntityKey::from_bytes(key);
             let mut row = self.entities.read(&key);
@@ -137,9 +142,16 @@ impl Partition {
     }
 
     /// Takes the hashes of all IDs whose replies stay in the store. `partitions` is the cluster's
-    /// number of them.
+    /// number of them. This ends a load, and does the work that would otherwise fall to the engine.
     pub fn restore_old_ids(&mut self, lists: &[&[IdHash]], partitions: usize) {
-        self.old_ids = OldIds::new(lists, partitions);
+        self.entities.shelve();
+        self.ids.share_among(partitions);
+        self.ids.extend(lists);
+    }
+
+    /// Its live state: the length of its entities' keys and encoded fields, wherever they are.
+    pub fn live_bytes(&self) -> usize {
+        self.entities.live_bytes()
     }
 
     /// The memory that recent replies take.
@@ -149,7 +161,7 @@ impl Partition {
 
     /// How many replies are only in the store.
     pub fn old_ids(&self) -> usize {
-        self.old_ids.len()
+        self.ids.len() - self.replies.len()
     }
 
     pub fn id(&self) -> PartitionId {
@@ -215,8 +227,9 @@ impl Partition {
         self.replies.get(hash, id)
     }
 
-    pub(crate) fn may_have_evicted(&self, hash: u64) -> bool {
-        self.old_ids.may_contain(shorten(hash))
+    /// False for nearly every ID that has no reply, and for none that has.
+    pub(crate) fn may_have_answered(&self, hash: u64) -> bool {
+        self.ids.may_contain(shorten(hash))
     }
 
     pub(super) fn can_evict(&self) -> bool {
@@ -224,12 +237,10 @@ impl Partition {
     }
 
     /// Evicts the oldest replies until `bytes` are free, if it can. Returns how many are.
-    pub(super) fn evict_replies(&mut self, bytes: usize, partitions: usize) -> usize {
+    pub(super) fn evict_replies(&mut self, bytes: usize) -> usize {
         let (before, stored) = (self.replies.bytes(), self.stored_replies());
-        while before - self.replies.bytes() < bytes
-            && let Some(hash) = self.replies.evict(stored)
-        {
-            self.old_ids.insert(shorten(hash), partitions);
+        while before - self.replies.bytes() < bytes && self.can_evict() {
+            self.replies.evict(stored);
         }
         before - self.replies.bytes()
     }
@@ -240,8 +251,20 @@ impl Partition {
     }
 
     pub(crate) fn record_reply(&mut self, hash: u64, id: &[u8], reply: &[u8]) {
-        self.replies.insert(hash, id, reply);
+        self.remember(hash, id, reply);
         self.changes.put_kind(REPLY, id, reply);
+    }
+
+    fn remember(&mut self, hash: u64, id: &[u8], reply: &[u8]) {
+        self.replies.insert(hash, id, reply);
+        self.ids.insert(shorten(hash));
+    }
+
+    /// Readies it for an engine, in a cluster of so many partitions.
+    pub(super) fn begin(&mut self, partitions: usize) {
+        self.entities.shelve();
+        self.ids.share_among(partitions);
+        self.begin_undo(0);
     }
 
     pub(crate) fn checkpoint(&mut self, epoch: Epoch) -> Changes {
@@ -256,14 +279,14 @@ impl Partition {
     }
 
     /// Makes the present state one that a rollback can return to.
-    pub(crate) fn begin_undo(&mut self, epoch: Epoch) {
+    fn begin_undo(&mut self, epoch: Epoch) {
         self.generation += 1;
         self.undo.push_back(Undo {
             epoch,
             rows: Vec::new(),
             large: Vec::new(),
             replaced_bytes: 0,
-            replies: self.replies.mark(),
+            replies: self.replies.end(),
             carried: self.carried.clone(),
         });
     }
@@ -277,20 +300,27 @@ impl Partition {
     pub(crate) fn roll_back(&mut self, epoch: Epoch) {
         self.changes = Changes::default();
         while let Some(undo) = self.undo.pop_back() {
-            let mut large = undo.large.into_iter();
-            let rows: Vec<_> = read_all::<(&[u8], &[u8], bool)>(&undo.rows).collect();
-            for (key, small, has_large) in rows.into_iter().rev() {
-                let large = has_large.then(|| large.next_back()).flatten();
-                let row = Row { small: SmallVec::from_slice(small), large };
-                self.entities.write(&EntityKey::from_bytes(key), &row, 0);
-            }
-            self.replies.truncate(undo.replies);
+            self.undo_writes(&undo.rows, undo.large);
+            let hashes = self.replies.truncate(undo.replies);
+            ids::warm(hashes.iter().map(|hash| (&self.ids, shorten(*hash))));
+            hashes.into_iter().rev().for_each(|hash| self.ids.remove(shorten(hash)));
             self.carried = undo.carried;
             if undo.epoch <= epoch {
                 return self.begin_undo(undo.epoch);
             }
         }
         panic!("partition {} was asked to roll back to epoch {epoch}, which was released", self.id);
+    }
+
+    fn undo_writes(&mut self, rows: &[u8], mut large: Vec<Arc<LargeFields>>) {
+        let rows = Vec::from_iter(read_all::<(&[u8], &[u8], bool)>(rows));
+        for batch in rows.rchunks(UNDONE_AT_ONCE) {
+            entities::warm(batch.iter().map(|(key, ..)| (&self.entities, EntityKey::hash_of(key))));
+            for &(key, small, has_large) in batch.iter().rev() {
+                let row = Row { large: large.pop_if(|_| has_large), ..Row::of_small(small) };
+                self.entities.write(&EntityKey::from_bytes(key), &row, 0);
+            }
+        }
     }
 
     pub(crate) fn unsaved_bytes(&self) -> usize {

@@ -1,7 +1,8 @@
 //! The recent replies to one partition's request IDs.
 //!
-//! Replies are never changed, so they are appended to a queue of chunks. A rollback takes the
-//! newest chunks away, and eviction takes the oldest replies, one at a time.
+//! Replies are never changed, so they are appended to a queue of chunks, and to the newest of a
+//! queue of indexes. Eviction drops the oldest of both without reading them. A search has to try
+//! every index, but it is made only for an ID that [has been seen before](super::ids).
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
@@ -10,27 +11,40 @@ use serde_bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::table::{Hashed, Table};
+use crate::post::{append, read_all};
 
-/// A chunk is closed at this size, so that growing one never copies much.
-const CHUNK_BYTES: usize = 64 << 10;
-/// About what a reply takes in the index, whose tables are about half full.
-const INDEX_BYTES: usize = 24;
+const CHUNK_BYTES: usize = 16 << 10;
+/// More than the two lengths in an entry take.
+const LENGTH_BYTES: usize = 8;
+/// About what a reply takes in an index.
+const INDEX_BYTES: usize = 12;
+/// A new index is for this share of the replies, so that there are always few.
+const INDEX_DIVISOR: usize = 8;
+const LEAST_INDEXED: usize = 64;
 
-/// Chunks are numbered in order, and the numbers wrap around.
-pub(super) type Mark = u32;
-
-#[derive(PartialEq)]
-struct Place {
-    hash: u32,
-    chunk: Mark,
-    /// Counted from 1, which leaves room to mark a slot as empty.
-    offset: NonZeroU32,
+/// A point between two replies, by how much was appended before it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Mark {
+    bytes: usize,
+    replies: usize,
 }
 
-impl Place {
-    fn new(hash: u64, chunk: Mark, offset: usize) -> Self {
-        Self { hash: hash as u32, chunk, offset: NonZeroU32::MIN.saturating_add(offset as u32) }
-    }
+struct Chunk {
+    start: Mark,
+    /// Each an ID and its reply.
+    entries: Vec<u8>,
+}
+
+struct Index {
+    start: Mark,
+    capacity: usize,
+    places: Table<Place>,
+}
+
+struct Place {
+    hash: u32,
+    /// From the start of the index, counted from 1, which leaves room to mark a slot as empty.
+    offset: NonZeroU32,
 }
 
 impl Hashed for Place {
@@ -39,117 +53,170 @@ impl Hashed for Place {
     }
 }
 
+impl Index {
+    fn offset(&self, position: usize) -> Option<NonZeroU32> {
+        NonZeroU32::new((position - self.start.bytes + 1).try_into().ok()?)
+    }
+
+    fn position(&self, place: &Place) -> usize {
+        self.start.bytes + place.offset.get() as usize - 1
+    }
+}
+
+#[derive(Default)]
 pub(super) struct Replies {
-    index: Table<Place>,
-    /// Never empty.
-    chunks: VecDeque<Vec<u8>>,
-    /// The number of the first chunk, and how much of it has been evicted.
-    first: Mark,
-    evicted: usize,
-    bytes: usize,
+    chunks: VecDeque<Chunk>,
+    indexes: VecDeque<Index>,
+    /// Those before it have been evicted, though the first chunk and index may still have some.
+    start: Mark,
+    end: Mark,
 }
 
 impl Replies {
-    pub(super) fn new(stagger: u32) -> Self {
-        Self {
-            index: Table::new(stagger),
-            chunks: [Vec::new()].into(),
-            first: 0,
-            evicted: 0,
-            bytes: 0,
-        }
+    pub(super) fn len(&self) -> usize {
+        self.end.replies - self.start.replies
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.bytes + self.index.len() * INDEX_BYTES
+        self.end.bytes - self.start.bytes + self.len() * INDEX_BYTES
     }
 
     pub(super) fn get(&self, hash: u64, id: &[u8]) -> Option<&[u8]> {
-        let found = self.index.find(hash as u32, |place| self.at(place).0 == id)?;
-        Some(self.at(&self.index[found]).1)
+        self.indexes.iter().rev().find_map(|index| {
+            let reply = |place: &Place| {
+                let position = Some(index.position(place)).filter(|at| *at >= self.start.bytes)?;
+                self.entries(position).next().filter(|entry| entry.0 == id).map(|entry| entry.1)
+            };
+            reply(&index.places[index.places.find(hash as u32, |place| reply(place).is_some())?])
+        })
     }
 
+    /// Reads the memory that an insertion would wait for.
     pub(super) fn touch(&self, hash: u64) -> bool {
-        self.index.touch(hash as u32)
+        self.indexes.back().is_some_and(|index| index.places.touch(hash as u32))
     }
 
     pub(super) fn insert(&mut self, hash: u64, id: &[u8], reply: &[u8]) {
-        if self.chunks.back().is_some_and(|chunk| chunk.len() + reply.len() >= CHUNK_BYTES) {
-            self.mark();
+        let (start, length) = (self.end, LENGTH_BYTES + id.len() + reply.len());
+        let has_room = |index: &Index| {
+            index.places.len() < index.capacity && index.offset(start.bytes).is_some()
+        };
+        if !self.indexes.back().is_some_and(has_room) {
+            // Partitions fill alike, and would otherwise all make their indexes in one epoch.
+            let capacity = (self.len() / INDEX_DIVISOR).max(LEAST_INDEXED) + hash as usize % 32;
+            self.indexes.push_back(Index { start, capacity, places: Table::holding(capacity) });
         }
-        let (number, chunk) = (self.last(), self.chunks.back_mut().expect("never empty"));
-        let offset = chunk.len();
-        crate::post::append(chunk, &(Bytes::new(id), Bytes::new(reply)));
-        self.bytes += chunk.len() - offset;
-        self.index.insert(Place::new(hash, number, offset));
+        let index = self.indexes.back_mut().expect("it was just made sure of");
+        let offset = index.offset(start.bytes).expect("it has room");
+        index.places.insert(Place { hash: hash as u32, offset });
+
+        if self.chunks.back().is_none_or(|chunk| chunk.entries.len() + length > CHUNK_BYTES) {
+            self.begin_chunk(length.max(CHUNK_BYTES));
+        }
+        let chunk = self.chunks.back_mut().expect("it was just made sure of");
+        append(&mut chunk.entries, &(Bytes::new(id), Bytes::new(reply)));
+        self.end =
+            Mark { bytes: chunk.start.bytes + chunk.entries.len(), replies: start.replies + 1 };
     }
 
-    /// Returns a mark that [`truncate`](Self::truncate) can go back to.
-    pub(super) fn mark(&mut self) -> Mark {
-        if let Some(chunk) = self.chunks.back_mut().filter(|chunk| !chunk.is_empty()) {
-            chunk.shrink_to_fit();
-            self.chunks.push_back(Vec::new());
-        }
-        self.last()
+    pub(super) fn end(&self) -> Mark {
+        self.end
     }
 
-    pub(super) fn truncate(&mut self, mark: Mark) {
-        while self.chunks.len() > mark.wrapping_sub(self.first) as usize {
-            let mut offset = 0;
-            while self.chunks.back().is_some_and(|chunk| offset < chunk.len()) {
-                offset = self.remove(self.last(), offset).1;
+    /// Takes back the replies after `mark`, and returns the hashes of their IDs.
+    pub(super) fn truncate(&mut self, mark: Mark) -> Vec<u64> {
+        assert!(self.start <= mark, "a rollback needs replies that were evicted");
+        let hashes = Vec::from_iter(self.entries(mark.bytes).map(|(id, _)| xxh3_64(id)));
+        while self.indexes.pop_back_if(|index| index.start >= mark).is_some() {}
+        if let Some(index) = self.indexes.back_mut() {
+            let (first, kept) = (index.offset(mark.bytes), mark.replies - index.start.replies);
+            for hash in &hashes[..index.places.len() - kept] {
+                let found = index.places.find(*hash as u32, |place| Some(place.offset) >= first);
+                index.places.remove(found.expect("every reply is in an index"));
             }
-            self.chunks.pop_back();
         }
-        self.chunks.push_back(Vec::new());
+        while self.chunks.pop_back_if(|chunk| chunk.start >= mark).is_some() {}
+        if let Some(chunk) = self.chunks.back_mut() {
+            chunk.entries.truncate(mark.bytes - chunk.start.bytes);
+        }
+        self.end = mark;
+        hashes
     }
 
     pub(super) fn has_any_before(&self, mark: Mark) -> bool {
-        self.first != mark
+        self.start < mark
     }
 
-    /// Removes the oldest reply if it is before `mark`, and returns the hash of its ID.
-    pub(super) fn evict(&mut self, mark: Mark) -> Option<u64> {
-        if !self.has_any_before(mark) {
-            return None;
-        }
-        let hash;
-        (hash, self.evicted) = self.remove(self.first, self.evicted);
-        if self.evicted == self.chunks[0].len() {
+    /// Evicts the oldest chunk, or as much of it as is before `mark`.
+    pub(super) fn evict(&mut self, mark: Mark) {
+        self.start = mark.min(self.chunks.get(1).map_or(self.end, |second| second.start));
+        while self.chunks.get(1).is_some_and(|second| second.start <= self.start) {
             self.chunks.pop_front();
-            (self.first, self.evicted) = (self.first.wrapping_add(1), 0);
         }
-        Some(hash)
+        while self.indexes.get(1).is_some_and(|second| second.start <= self.start) {
+            self.indexes.pop_front();
+        }
+        if self.start == self.end {
+            (self.chunks, self.indexes) = Default::default();
+        }
     }
 
     pub(super) fn fingerprint(&self) -> u64 {
-        let entries = self.index.iter().map(|place| self.at(place));
+        let entries = self.entries(self.start.bytes);
         entries.map(|(id, reply)| xxh3_64_with_seed(reply, xxh3_64(id))).fold(0, u64::wrapping_add)
     }
 
-    /// Takes an entry out of the index. Returns the hash of its ID, and where the next one is.
-    fn remove(&mut self, chunk: Mark, offset: usize) -> (u64, usize) {
-        let bytes = &self.chunk(chunk)[offset..];
-        let ((id, _), rest) =
-            postcard::take_from_bytes::<(&[u8], &[u8])>(bytes).expect("a chunk holds entries");
-        let (hash, length) = (xxh3_64(id), bytes.len() - rest.len());
-        let place = Place::new(hash, chunk, offset);
-        let found = self.index.find(place.hash, |other| *other == place);
-        self.index.remove(found.expect("every entry is in the index"));
-        self.bytes -= length;
-        (hash, offset + length)
+    fn begin_chunk(&mut self, capacity: usize) {
+        let is_sparse = |chunk: &&mut Chunk| chunk.entries.len() < CHUNK_BYTES * 3 / 4;
+        if let Some(chunk) = self.chunks.back_mut().filter(is_sparse) {
+            chunk.entries.shrink_to_fit();
+        }
+        self.chunks.push_back(Chunk { start: self.end, entries: Vec::with_capacity(capacity) });
     }
 
-    fn last(&self) -> Mark {
-        self.first.wrapping_add(self.chunks.len() as Mark - 1)
+    /// Each ID and reply, from the one at `position` on.
+    fn entries(&self, position: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let after = self.chunks.partition_point(|chunk| chunk.start.bytes <= position);
+        self.chunks.range(after.saturating_sub(1)..).flat_map(move |chunk| {
+            read_all(&chunk.entries[position.saturating_sub(chunk.start.bytes)..])
+        })
     }
+}
 
-    fn chunk(&self, number: Mark) -> &[u8] {
-        &self.chunks[number.wrapping_sub(self.first) as usize]
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Dice;
 
-    fn at(&self, place: &Place) -> (&[u8], &[u8]) {
-        postcard::from_bytes(&self.chunk(place.chunk)[place.offset.get() as usize - 1..])
-            .expect("the index points at entries")
+    #[test]
+    fn it_holds_what_was_neither_evicted_nor_taken_back() {
+        let (mut replies, dice) = (Replies::default(), &mut Dice(1));
+        let (mut model, mut marks) = (Vec::new(), vec![Mark::default()]);
+        for step in 0..30_000u32 {
+            match dice.below(400) {
+                0..4 => marks.push(replies.end()),
+                4 if marks.len() > 1 => _ = marks.remove(0),
+                5..8 => replies.evict(marks[0]),
+                8 => {
+                    marks.truncate(1 + dice.below(marks.len() as u64 * 4) as usize);
+                    let mark = marks[marks.len() - 1];
+                    let gone: Vec<([u8; 4], _)> = model.split_off(mark.replies);
+                    assert!(gone.iter().map(|(id, _)| xxh3_64(id)).eq(replies.truncate(mark)));
+                    assert!(gone.iter().all(|(id, _)| replies.get(xxh3_64(id), id).is_none()));
+                }
+                roll => {
+                    let length = if roll == 9 { 2 * CHUNK_BYTES } else { roll as usize };
+                    let (id, reply) = (step.to_le_bytes(), vec![step as u8; length]);
+                    replies.insert(xxh3_64(&id), &id, &reply);
+                    model.push((id, reply));
+                }
+            }
+            let at = dice.below(model.len() as u64 + 1) as usize;
+            if let Some((id, reply)) = model.get(at) {
+                let is_recent = at >= model.len() - replies.len();
+                assert_eq!(replies.get(xxh3_64(id), id), is_recent.then_some(&reply[..]));
+            }
+        }
+        assert!(replies.start.replies > 1_000);
     }
 }

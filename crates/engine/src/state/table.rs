@@ -1,4 +1,4 @@
-//! The hash table of a partition's entities, and of its replies.
+//! The hash table of a partition's loose entities, and of its replies.
 //!
 //! It probes linearly, so that an entry's place in memory follows from its hash alone, present or
 //! not. An epoch can then pull in all the places that it needs at once, where a general table would
@@ -24,6 +24,11 @@ impl<T: Hashed> Table<T> {
         Self { slots: empty(LEAST_SLOTS + spread as usize), len: 0 }
     }
 
+    /// One that takes so many entries before it grows.
+    pub(super) fn holding(entries: usize) -> Self {
+        Self { slots: empty(LEAST_SLOTS + entries * 4 / 3), len: 0 }
+    }
+
     pub(super) fn len(&self) -> usize {
         self.len
     }
@@ -40,6 +45,9 @@ impl<T: Hashed> Table<T> {
 
     /// The place of an entry, which holds until the table is next changed.
     pub(super) fn find(&self, hash: u32, is_it: impl Fn(&T) -> bool) -> Option<usize> {
+        if self.len == 0 {
+            return None;
+        }
         let mut at = self.home(hash);
         loop {
             let entry = self.slots[at].as_ref()?;

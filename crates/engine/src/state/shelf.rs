@@ -1,0 +1,160 @@
+//! A few thousand small entities, with an index of four bytes a slot.
+//!
+//! A slot has no room for a whole hash, so the index can only be made again from the records. That
+//! is why a shelf is small: doing so, or closing the gaps between records, pauses nobody for long.
+
+use super::records::{CHUNK_BYTES, Place, Record, Records};
+use crate::key::EntityKey;
+
+/// Only keys that were chosen to collide can fill a shelf so far.
+const MOST_BYTES: usize = 4 << 20;
+/// Removed records are at most this share of the others.
+const DEAD_DIVISOR: usize = 8;
+const LEAST_SLOTS: usize = 16;
+
+/// The highest eight bits of an entity's hash, and its place counted from 1.
+#[derive(Clone, Copy, PartialEq)]
+struct Slot(u32);
+
+impl Slot {
+    const PLACE_BITS: u32 = 24;
+    const EMPTY: Self = Self(0);
+    /// It has no place, but a search goes on past it.
+    const VACATED: Self = Self(1 << Self::PLACE_BITS);
+
+    fn new(hash: u64, place: Place) -> Self {
+        assert!(place + 1 < 1 << Self::PLACE_BITS, "a shelf outgrew its index");
+        Self(Self::tag(hash) << Self::PLACE_BITS | (place as u32 + 1))
+    }
+
+    fn tag(hash: u64) -> u32 {
+        (hash >> 56) as u32
+    }
+
+    fn place_for(self, hash: u64) -> Option<Place> {
+        let place = (self.0 % (1 << Self::PLACE_BITS)) as Place;
+        (self.0 >> Self::PLACE_BITS == Self::tag(hash)).then_some(place)?.checked_sub(1)
+    }
+}
+
+pub(super) struct Shelf {
+    /// Probed linearly, and at most four fifths taken.
+    slots: Box<[Slot]>,
+    taken: usize,
+    records: Records,
+}
+
+impl Default for Shelf {
+    fn default() -> Self {
+        Self::new(Records::default())
+    }
+}
+
+impl Shelf {
+    /// The records' keys are all different.
+    pub(super) fn new(records: Records) -> Self {
+        let mut slots: Box<_> = vec![Slot::EMPTY; LEAST_SLOTS + records.count() * 7 / 4].into();
+        records.iter().for_each(|(place, record)| {
+            let hash = EntityKey::hash_of(record.key);
+            let at = search(&slots, hash, |_| false).expect_err("nothing matches");
+            slots[at] = Slot::new(hash, place);
+        });
+        Self { slots, taken: records.count(), records }
+    }
+
+    pub(super) fn has_room(records: &Records) -> bool {
+        records.live_bytes() < MOST_BYTES
+    }
+
+    pub(super) fn records(&self) -> &Records {
+        &self.records
+    }
+
+    pub(super) fn into_records(self) -> Records {
+        self.records
+    }
+
+    pub(super) fn get(&self, hash: u64, key: &[u8]) -> Option<&[u8]> {
+        self.find(hash, key).ok().map(|(_, place)| self.records.get(place).small)
+    }
+
+    /// Reads the start of the index that a search for `hash` would read, without a branch.
+    pub(super) fn touch(&self, hash: u64) -> u32 {
+        let home = home(&self.slots, hash);
+        self.slots[home].0 ^ self.slots[(home + 4).min(self.slots.len() - 1)].0
+    }
+
+    /// The memory that the entity with this hash is likely to be in, found without reading it.
+    pub(super) fn locate(&self, hash: u64) -> Option<&[u8]> {
+        let (_, place) = search(&self.slots, hash, |_| true).ok()?;
+        let bytes = self.records.bytes(place);
+        Some(&bytes[..bytes.len().min(64)])
+    }
+
+    /// Adds or replaces a record. Returns false, having done nothing, if the shelf is full.
+    pub(super) fn put(&mut self, hash: u64, record: Record) -> bool {
+        let at = match self.find(hash, record.key) {
+            Ok((_, place)) if self.records.get(place).len() == record.len() => {
+                self.records.small_mut(place).copy_from_slice(record.small);
+                return true;
+            }
+            _ if !Self::has_room(&self.records) => return false,
+            Ok((at, place)) => {
+                self.records.remove(place);
+                at
+            }
+            Err(at) => {
+                self.taken += 1;
+                at
+            }
+        };
+        self.slots[at] = Slot::new(hash, self.records.push(record));
+        self.tidy();
+        true
+    }
+
+    pub(super) fn remove(&mut self, hash: u64, key: &[u8]) {
+        if let Ok((at, place)) = self.find(hash, key) {
+            self.slots[at] = Slot::VACATED;
+            self.records.remove(place);
+            self.tidy();
+        }
+    }
+
+    fn find(&self, hash: u64, key: &[u8]) -> Result<(usize, Place), usize> {
+        search(&self.slots, hash, |place| self.records.get(place).key == key)
+    }
+
+    fn tidy(&mut self) {
+        let allowed = (self.records.live_bytes() / DEAD_DIVISOR).max(CHUNK_BYTES);
+        if self.records.dead_bytes() > allowed {
+            let mut kept = Records::default();
+            std::mem::take(&mut self.records).drain(|record| _ = kept.push(record));
+            *self = Self::new(kept);
+        } else if self.taken * 5 > self.slots.len() * 4 {
+            *self = Self::new(std::mem::take(&mut self.records));
+        }
+    }
+}
+
+/// The slot and place of the first record that `is_it`, or else the empty slot where it would go.
+#[inline]
+fn search(
+    slots: &[Slot],
+    hash: u64,
+    is_it: impl Fn(Place) -> bool,
+) -> Result<(usize, Place), usize> {
+    let mut at = home(slots, hash);
+    while slots[at] != Slot::EMPTY {
+        if let Some(place) = slots[at].place_for(hash).filter(|place| is_it(*place)) {
+            return Ok((at, place));
+        }
+        at = if at + 1 == slots.len() { 0 } else { at + 1 };
+    }
+    Err(at)
+}
+
+/// By bits above those that pick the shelf, and below those that pick the partition.
+fn home(slots: &[Slot], hash: u64) -> usize {
+    ((u64::from((hash >> 8) as u32) * slots.len() as u64) >> 32) as usize
+}
