@@ -5,13 +5,20 @@
 //! call is set aside if that worker sees it offend too. A worker that was killed cannot tell by
 //! whom, so it takes several such trials.
 //!
+//! Each accusation and each trial stops the cluster. So with several cases, a view begins with a
+//! *respite*, in which nobody is tried. In a *storm* more bad calls are probably waiting in the input,
+//! so during the respite the functions of the accused are *doubted*: their calls get `retry`, but
+//! for a random share that doubles again and again. That blames nobody, and whatever the number of
+//! bad calls, others commit before the next one runs.
+//!
 //! The docket is a function of the control log, and a view's rulings are those of the docket when
 //! the view counted, so its members agree on them without talking. No answer depends on a ruling
 //! being kept: what an epoch did with it is in that epoch's plan, and a lost one is made again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use epochwright_engine::{Epoch, RequestHash, Ruling, WorkerIndex};
+use epochwright_engine::{Caution, Epoch, FunctionId, RequestHash, Ruling, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::{View, ViewNumber};
@@ -19,9 +26,17 @@ use crate::{View, ViewNumber};
 /// How long a case stays open after its last accusation. Few epochs pass while a call holds the
 /// cluster up, so this need only outlast the epochs that a rollback takes back.
 const TERM: Epoch = 4096;
-/// Each trial may stop the cluster again. So if there are several, a view first gives this many
-/// epochs to everyone else.
-const RESPITE: Epoch = 16;
+/// Each is about as long as the stop that it follows.
+const RESPITE: Duration = Duration::from_millis(250);
+const RESPITE_AFTER_HANGS: Duration = Duration::from_secs(2);
+/// A respite ends early after this many, which do not count against the cases that wait for a trial.
+const RESPITE_EPOCHS: Epoch = 1024;
+/// This many cases make a storm. If they are in as many functions, every function is doubted.
+const STORM: usize = 3;
+/// A storm lasts until a trial, or until this many epochs have brought no accusation.
+const ALARM: Epoch = 512;
+/// At first, one call in two to the power of this is let through.
+const LONGEST_ODDS: f64 = 20.0;
 const KILLS_TO_CONVICT: u8 = 3;
 /// More than the lines of a batch, and few enough for a cut.
 const MOST_CASES: usize = 16_384;
@@ -42,6 +57,7 @@ pub enum Offence {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Accusation {
     pub request: RequestHash,
+    pub function: Option<FunctionId>,
     pub offence: Offence,
     pub on_trial: bool,
     /// The worker's name, and the view that it was in.
@@ -50,13 +66,18 @@ pub struct Accusation {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Docket(BTreeMap<RequestHash, Case>);
+pub struct Docket {
+    cases: BTreeMap<RequestHash, Case>,
+    alarm_until: Epoch,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Case {
     /// Of the last accusation. Each view can bring one, so a repeat adds no weight.
     accuser: String,
     view: ViewNumber,
+    function: Option<FunctionId>,
+    hung: bool,
     kills_on_trial: u8,
     is_proven: bool,
     expires: Epoch,
@@ -65,32 +86,41 @@ struct Case {
 /// One view's rulings.
 #[derive(Clone, Debug, Default)]
 pub struct Rulings {
+    view: ViewNumber,
+    /// The last one before the view.
+    epoch: Epoch,
     /// Each with its last epoch.
     all: Vec<(RequestHash, Ruling, Epoch)>,
-    first_trial: Epoch,
+    respite: Duration,
+    doubted: Vec<Option<FunctionId>>,
 }
 
 impl Docket {
     /// Says whether the accusation counts. `epoch` is that of the last cut.
     pub(crate) fn hear(&mut self, accusation: &Accusation, epoch: Epoch) -> bool {
-        let Accusation { request, offence, on_trial, worker, view } = accusation;
-        let earlier = self.0.get(request).map(|case| case.view);
-        if earlier.map_or(self.0.len() >= MOST_CASES, |earlier| earlier >= *view) {
+        let Accusation { request, function, offence, on_trial, worker, view } = accusation;
+        let earlier = self.cases.get(request).map(|case| case.view);
+        if earlier.map_or(self.cases.len() >= MOST_CASES, |earlier| earlier >= *view) {
             return false;
         }
-        let case = self.0.entry(*request).or_default();
+        let case = self.cases.entry(*request).or_default();
         if *on_trial && earlier.is_some() && !case.is_proven {
             case.kills_on_trial += u8::from(*offence == Offence::Killed);
             case.is_proven = *offence != Offence::Killed || case.kills_on_trial == KILLS_TO_CONVICT;
         }
         (case.accuser, case.view, case.expires) = (worker.clone(), *view, epoch + TERM);
+        (case.function, case.hung) = (*function, *offence == Offence::Hung);
+        for waiting in self.cases.values_mut().filter(|case| !case.is_proven) {
+            waiting.expires = (waiting.expires + RESPITE_EPOCHS).min(epoch + TERM);
+        }
+        self.alarm_until = if *on_trial { 0 } else { epoch + ALARM };
         true
     }
 
     /// The cases that are still open at `epoch`.
     pub(crate) fn open_at(&self, epoch: Epoch) -> Self {
         let mut open = self.clone();
-        open.0.retain(|_, case| epoch <= case.expires);
+        open.cases.retain(|_, case| epoch <= case.expires);
         open
     }
 
@@ -102,19 +132,38 @@ impl Docket {
             let trial = Ruling::Trial(other.unwrap_or(0) as WorkerIndex);
             if case.is_proven { Ruling::SetAside } else { trial }
         };
-        let all = self.0.iter().map(|(id, case)| (*id, ruling(case), case.expires)).collect();
-        let trials = self.0.values().filter(|case| !case.is_proven).count();
-        Rulings { all, first_trial: epoch + 1 + if trials > 1 { RESPITE } else { 0 } }
+        let all = self.cases.iter().map(|(id, case)| (*id, ruling(case), case.expires)).collect();
+        let respite = match self.cases.len() {
+            ..=1 => Duration::ZERO,
+            _ if self.cases.values().any(|case| case.hung) => RESPITE_AFTER_HANGS,
+            _ => RESPITE,
+        };
+        let is_storm = self.cases.len() >= STORM && epoch < self.alarm_until;
+        let doubted = if is_storm { self.accused_functions() } else { Vec::new() };
+        Rulings { view: view.number, epoch, all, respite, doubted }
+    }
+
+    fn accused_functions(&self) -> Vec<Option<FunctionId>> {
+        let functions = BTreeSet::from_iter(self.cases.values().map(|case| case.function));
+        if functions.len() >= STORM { vec![None] } else { Vec::from_iter(functions) }
     }
 }
 
 impl Rulings {
     pub fn in_force(&self, epoch: Epoch) -> Vec<(RequestHash, Ruling)> {
         let current = self.all.iter().filter(|(.., expires)| epoch <= *expires);
-        let rulings = current.map(|&(request, ruling, _)| match ruling {
-            Ruling::Trial(_) if epoch < self.first_trial => (request, Ruling::Adjourned),
-            _ => (request, ruling),
-        });
-        rulings.collect()
+        current.map(|&(request, ruling, _)| (request, ruling)).collect()
+    }
+
+    /// For a worker that has been running new epochs in this view for so long.
+    pub fn caution(&self, epoch: Epoch, running_for: Duration) -> Caution {
+        let epochs = epoch - self.epoch;
+        if running_for >= self.respite || epochs >= RESPITE_EPOCHS {
+            return Caution::default();
+        }
+        let by_time = running_for.div_duration_f64(self.respite);
+        let passed = by_time.max(epochs as f64 / RESPITE_EPOCHS as f64);
+        let odds = (LONGEST_ODDS * (1.0 - passed)) as u32;
+        Caution { adjourns: true, doubted: self.doubted.clone(), odds, seed: self.view }
     }
 }

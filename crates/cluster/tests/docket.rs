@@ -43,7 +43,8 @@ impl Readers {
 
     fn accuse(&mut self, worker: &str, offence: Offence, on_trial: bool) {
         let (worker, view) = (worker.into(), self.whole.view_number());
-        let accusation = Accusation { request: CALL, offence, on_trial, worker, view };
+        let accusation =
+            Accusation { request: CALL, function: None, offence, on_trial, worker, view };
         self.append(&ControlRecord::Accusation(accusation));
     }
 

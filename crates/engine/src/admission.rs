@@ -197,15 +197,15 @@ impl Requests {
                 request: RequestHash(*hash),
                 home: Handle { worker: state.me, index },
             };
-            let (route, rank) = match directions.direct(&identity, admitted.route) {
+            let Call { entity, key, function, arguments } = admitted.call();
+            let function = runner.catalog.find(entity, function);
+            let (route, rank) = match directions.direct(&identity, function, admitted.route) {
                 Ok(direction) => direction,
                 Err(ending) => {
                     endings.push((identity, ending));
                     continue;
                 }
             };
-            let Call { entity, key, function, arguments } = admitted.call();
-            let function = runner.catalog.find(entity, function);
             let key = runner.catalog.entity(function, key);
             let (root, suspect) = (key.bytes(), directions.suspects(identity.request));
             let packed =

@@ -15,7 +15,7 @@ use crate::Description;
 /// JSON text. Most arguments and results are short enough to need no allocation.
 pub type Json = SmallVec<[u8; 64]>;
 
-/// An index into [`Application::functions`]. It is never stored, so it may change between versions.
+/// An index into [`Application::functions`]. No state holds one, so it may change between versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FunctionId(pub u16);
 

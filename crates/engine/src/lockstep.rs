@@ -56,6 +56,7 @@ impl Lockstep {
                 shards: (0..).zip(input.shards.clone()).skip(me).step_by(workers).collect(),
                 replay: input.replay.clone(),
                 rulings: input.rulings.clone(),
+                ..Opening::default()
             }));
             watch(me);
         }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Function, WorkerIndex};
+use crate::{Function, FunctionId, WorkerIndex};
 
 /// A request ID, hashed: small enough for a signal handler to pass on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -12,7 +13,7 @@ pub struct RequestHash(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl RequestHash {
     pub fn of(id: &str) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(id.as_bytes()))
+        Self(xxh3_64(id.as_bytes()))
     }
 }
 
@@ -20,6 +21,8 @@ impl RequestHash {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Running {
     pub request: RequestHash,
+    /// The one that its client called. An owner that checks a visit does not know it.
+    pub function: Option<FunctionId>,
     /// It has been accused, so it runs alone, on validated state.
     pub suspect: bool,
     /// It is a suspect outside a replay, so it can still be set aside.
@@ -31,10 +34,29 @@ pub struct Running {
 pub enum Ruling {
     /// Run it only on validated state, on this worker.
     Trial(WorkerIndex),
-    /// Carry it to the next epoch without running it.
-    Adjourned,
     /// Abort it without running it.
     SetAside,
+}
+
+/// What one worker holds back from a new epoch, so that others commit between bad calls. Workers
+/// need not agree on it, since what it leads to is in the epoch's plan.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Caution {
+    /// Suspects are carried, not tried.
+    pub adjourns: bool,
+    /// Calls of these functions draw lots. `None` stands for every function.
+    pub doubted: Vec<Option<FunctionId>>,
+    /// One in two to the power of this wins. The rest are shed, unless they are suspects.
+    pub odds: u32,
+    /// While it stays the same, so does each request's lot, however often that is sent.
+    pub seed: u64,
+}
+
+impl Caution {
+    pub(crate) fn sheds(&self, request: RequestHash, function: FunctionId) -> bool {
+        self.doubted.iter().any(|doubted| doubted.is_none_or(|doubted| doubted == function))
+            && xxh3_64_with_seed(&request.0.to_le_bytes(), self.seed).leading_zeros() < self.odds
+    }
 }
 
 /// Watches application code from outside. `enter` and `leave` are on the hot path.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::closing::Ending;
 use crate::post::{append, read_all};
 use crate::transaction::{AFTER_ALL, Identity, Order, Route};
-use crate::{Opening, RequestHash, Ruling, WorkerIndex};
+use crate::{Caution, FunctionId, Opening, RequestHash, Ruling, WorkerIndex};
 
 /// The choices made in an epoch's first run that its input does not dictate. It is logged with the
 /// cut, and a replay follows it. Only the engine can read it. Most are empty.
@@ -69,10 +69,12 @@ impl Plan {
     }
 }
 
-/// What the log has already decided about the running epoch. It is the same on every worker.
+/// What is already decided about the running epoch. All but the caution comes from the log, and is
+/// the same on every worker.
 pub(crate) struct Directions {
     replay: Option<BTreeMap<Order, Exception>>,
     rulings: BTreeMap<RequestHash, Ruling>,
+    caution: Caution,
     /// The worker that runs the serial phase.
     pub(crate) serial_worker: WorkerIndex,
 }
@@ -81,7 +83,7 @@ impl Directions {
     pub(crate) fn new(opening: Opening, workers: u16) -> Self {
         let trials = opening.rulings.iter().filter_map(|(_, ruling)| match ruling {
             Ruling::Trial(worker) => Some(*worker),
-            Ruling::Adjourned | Ruling::SetAside => None,
+            Ruling::SetAside => None,
         });
         // Trials on different workers take turns.
         let turn = opening.epoch as usize % trials.clone().count().max(1);
@@ -89,6 +91,7 @@ impl Directions {
             serial_worker: trials.clone().nth(turn).unwrap_or(WorkerIndex::MAX).min(workers - 1),
             replay: opening.replay.as_ref().map(Plan::decode),
             rulings: opening.rulings.into_iter().collect(),
+            caution: opening.caution,
         }
     }
 
@@ -109,6 +112,7 @@ impl Directions {
     pub(crate) fn direct(
         &self,
         identity: &Identity,
+        function: FunctionId,
         hint: Route,
     ) -> Result<(Route, Option<i64>), Ending> {
         match &self.replay {
@@ -121,11 +125,14 @@ impl Directions {
                 Some(Exception::Dropped) => unreachable!("a replay does not admit it"),
             },
             None => match self.rulings.get(&identity.request) {
+                None if self.caution.sheds(identity.request, function) => Err(Ending::Shed),
                 None => Ok((hint, None)),
-                Some(Ruling::Trial(worker)) if *worker == self.serial_worker => {
+                Some(Ruling::Trial(worker))
+                    if *worker == self.serial_worker && !self.caution.adjourns =>
+                {
                     Ok((Route::Serial, None))
                 }
-                Some(Ruling::Trial(_) | Ruling::Adjourned) => Err(Ending::Carried(hint)),
+                Some(Ruling::Trial(_)) => Err(Ending::Carried(hint)),
                 Some(Ruling::SetAside) => Err(Ending::SetAside),
             },
         }

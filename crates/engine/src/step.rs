@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::transaction::Order;
-use crate::{Batch, GatewayId, Plan, RequestHash, Ruling, Sample};
+use crate::{Batch, Caution, GatewayId, Plan, RequestHash, Ruling, Sample};
 
 /// Epochs count from 1. Epoch 0 is the empty state before the first.
 pub type Epoch = u64;
@@ -30,6 +30,8 @@ pub struct Opening {
     pub replay: Option<Plan>,
     /// The same on every worker. In a replay they only keep requests from running on guessed state.
     pub rulings: Vec<(RequestHash, Ruling)>,
+    /// A replay ignores it.
+    pub caution: Caution,
 }
 
 /// The small things that every worker must know after a step.

@@ -52,6 +52,7 @@ impl Rogue {
 
 fn indulge(vice: &str) {
     match vice {
+        "none" => {}
         "spin" => loop {
             std::hint::spin_loop();
         },

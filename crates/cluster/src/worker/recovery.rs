@@ -135,7 +135,8 @@ impl Replaying {
         let Some(shards) = self.seat.intake.take_until(cx, &ends) else { return false };
         let stamp = (self.seat.me == 0).then_some(stamp);
         let rulings = cx.history.log().rulings().in_force(epoch);
-        let opening = Opening { epoch, stamp, shards, replay: Some(plan), rulings };
+        let opening =
+            Opening { epoch, stamp, shards, replay: Some(plan), rulings, ..Opening::default() };
         self.seat.begin(cx, opening, Agenda::default());
         true
     }

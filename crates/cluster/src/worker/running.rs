@@ -26,6 +26,7 @@ pub(super) struct Running {
     cadence: Cadence,
     /// Each with the time when it finished.
     unconfirmed: VecDeque<(Unconfirmed, Duration)>,
+    began: Duration,
     last_start: Duration,
     /// How long an epoch has lately waited for its cut.
     usual_wait: Duration,
@@ -46,6 +47,7 @@ impl Running {
             seat,
             cadence: Cadence::default(),
             unconfirmed: VecDeque::new(),
+            began: cx.now.elapsed,
             last_start: cx.now.elapsed,
             usual_wait: Duration::ZERO,
             carried,
@@ -161,7 +163,8 @@ impl Running {
         };
         let stamp = self.scribe.as_mut().map(|scribe| scribe.stamp(cx, epoch));
         let rulings = cx.history.log().rulings().in_force(epoch);
-        let opening = Opening { epoch, stamp, shards, replay: None, rulings };
+        let caution = cx.history.log().rulings().caution(epoch, now - self.began);
+        let opening = Opening { epoch, stamp, shards, replay: None, rulings, caution };
         self.seat.begin(cx, opening, agenda);
     }
 

@@ -80,7 +80,8 @@ impl Runner {
         mut source: impl FnMut(&EntityKey, &mut Rations) -> Option<Row>,
     ) -> Run {
         let (request, suspect) = (transaction.identity.request, transaction.suspect);
-        let running = Running { request, suspect, on_trial };
+        let function = Some(transaction.invocation().function);
+        let running = Running { request, function, suspect, on_trial };
         // A second run must find exactly what the first one found. A suspect's would be timed too.
         let mut found = (!suspect && self.repeats()).then(KeyMap::default);
         self.monitor.enter(running);
@@ -107,7 +108,7 @@ impl Runner {
         trace: &[u8],
         row: &Row,
     ) -> (Verdict, Row) {
-        self.monitor.enter(Running { request, suspect: false, on_trial: false });
+        self.monitor.enter(Running { request, function: None, suspect: false, on_trial: false });
         let start = self.monitor.elapsed();
         let checked = check::check(self, key, request, trace, row.clone());
         self.rations.charge(key, self.monitor.elapsed() - start);

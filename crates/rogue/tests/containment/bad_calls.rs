@@ -1,5 +1,7 @@
 //! Calls that hang or kill their worker, and innocent calls that look as if they did.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -7,6 +9,8 @@ use epochwright_local::Role;
 use serde_json::{Value, json};
 
 use crate::rig::{Rig, eventually, line, signal};
+
+const PROMISED: Duration = Duration::from_secs(30);
 
 /// Sends each vice beside an innocent call on the same entity, all in one batch.
 fn contain(rig: &Rig, vices: &[&str]) -> Vec<Value> {
@@ -80,6 +84,52 @@ fn other_calls_commit_between_the_trials_of_dozens() {
     let replies = contain(&Rig::start(4), &["abort"; 24]);
     let last = |first| replies[first..].iter().step_by(2).map(|r| r["position"][0].as_u64()).max();
     assert!(last(1) < last(0), "{replies:?}");
+}
+
+/// It takes over a minute just to accuse them all, and they never stop coming back.
+#[test]
+fn other_calls_commit_while_hundreds_hang() {
+    let rig = Rig::start(3);
+    let spin = |n| line(&format!("bad-{n}"), &format!("{n}"), "commit", json!({"vice": "spin"}));
+    let (bad, is_over) = (Vec::from_iter((0..300).map(spin)), AtomicBool::new(false));
+    let accused = || {
+        let logs = witnesses(&rig, "accused").into_iter().map(|name| rig.log(&name));
+        logs.map(|log| log.matches("accused").count()).sum::<usize>()
+    };
+    thread::scope(|scope| {
+        let rogue = rig.client.clone();
+        let (bad, is_over, began) = (&bad, &is_over, Instant::now());
+        scope.spawn(move || {
+            while !is_over.load(Relaxed) && began.elapsed() < 3 * PROMISED {
+                rogue.attempt(bad);
+                thread::sleep(Duration::from_millis(200));
+            }
+        });
+        let (mut count, mut longest) = (0, Duration::ZERO);
+        while accused() < 9 {
+            let sent = Instant::now();
+            count += 1;
+            assert_eq!(rig.client.call(&format!("good-{count}"), "good", "add")["result"], count);
+            longest = longest.max(sent.elapsed());
+        }
+        is_over.store(true, Relaxed);
+        println!("{count} calls in {:.1?}, the slowest in {longest:.1?}", began.elapsed());
+        assert!(longest < PROMISED, "a call waited for {longest:?}");
+    });
+}
+
+#[test]
+fn innocent_calls_of_a_doubted_function_are_only_delayed() {
+    let rig = Rig::start(3);
+    let vices = (0..60).map(|n| if n % 10 == 0 { "abort" } else { "none" });
+    let call = |(n, vice)| line(&format!("r{n}"), &format!("{n}"), "commit", json!({"vice": vice}));
+    let replies = rig.client.insist(&Vec::from_iter(vices.clone().enumerate().map(call)));
+    for (vice, reply) in vices.zip(replies) {
+        match vice {
+            "none" => assert_eq!(reply["outcome"], "committed", "{reply}"),
+            _ => assert_eq!(reply["error"]["code"], "set_aside", "{reply}"),
+        }
+    }
 }
 
 #[test]

@@ -53,9 +53,9 @@ pub(crate) struct Process {
 
 impl Process {
     fn accusation(&self, running: Running, offence: Offence) -> Accusation {
-        let Running { request, on_trial, .. } = running;
+        let Running { request, function, on_trial, .. } = running;
         let (worker, view) = (self.member.name.clone(), self.condition.get().view);
-        Accusation { request, offence, on_trial, worker, view }
+        Accusation { request, function, offence, on_trial, worker, view }
     }
 }
 

@@ -24,10 +24,15 @@ pub(crate) enum Vice {
 pub(crate) struct Vices(BTreeMap<RequestHash, Vice>);
 
 impl Vices {
-    /// Gives a few of the first IDs of the first two clients a vice, in one run of four.
+    /// Gives a few of the first IDs of the first two clients a vice, in one run of four. Half of
+    /// those have enough for a storm.
     pub(crate) fn draw(mut dice: Dice) -> Self {
         use Offence::{Crashed, Killed};
-        let count = [0, 0, 0, 1 + dice.below(3)][dice.below(4) as usize];
+        let count = match dice.below(8) {
+            0 => 1 + dice.below(3),
+            1 => 3 + dice.below(4),
+            _ => 0,
+        };
         let kinds = [Vice::OnGuesses, Vice::Always(Crashed), Vice::Always(Killed)];
         let vices = (0..count).map(|_| {
             let id = format!("{}-{}", dice.below(2), dice.below(12));

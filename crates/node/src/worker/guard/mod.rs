@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use epochwright_cluster::worker::Observation;
 use epochwright_cluster::{Accusation, ControlRecord, Offence};
-use epochwright_engine::{Monitor, RequestHash, Running};
+use epochwright_engine::{FunctionId, Monitor, RequestHash, Running};
 use epochwright_log::{Log, Stream};
 use tokio::runtime::Handle;
 
@@ -52,6 +52,8 @@ pub(super) struct Limits {
 #[repr(C)]
 struct Slot {
     request: AtomicU64,
+    /// Out of range if it is unknown.
+    function: AtomicU64,
     view: AtomicU64,
     /// 0 between runs. Otherwise the run's number, above two bits for its standing.
     run: AtomicU64,
@@ -61,11 +63,13 @@ impl Slot {
     fn read(&self) -> Option<(u64, Running)> {
         let run = Some(self.run.load(Relaxed)).filter(|run| *run != 0)?;
         let request = RequestHash(self.request.load(Relaxed));
-        Some((run, Running { request, suspect: run & 2 != 0, on_trial: run & 1 != 0 }))
+        let function = self.function.load(Relaxed).try_into().ok().map(FunctionId);
+        Some((run, Running { request, function, suspect: run & 2 != 0, on_trial: run & 1 != 0 }))
     }
 
     fn enter(&self, number: u64, running: Running) {
         self.request.store(running.request.0, Relaxed);
+        self.function.store(running.function.map_or(u64::MAX, |id| id.0.into()), Relaxed);
         let standing = u64::from(running.suspect) << 1 | u64::from(running.on_trial);
         self.run.store(number << 2 | standing, Relaxed);
     }
@@ -75,9 +79,9 @@ impl Slot {
     }
 
     fn accusation(&self, running: Running, offence: Offence, worker: &str) -> Accusation {
-        let Running { request, on_trial, .. } = running;
+        let Running { request, function, on_trial, .. } = running;
         let view = self.view.load(Relaxed);
-        Accusation { request, offence, on_trial, worker: worker.into(), view }
+        Accusation { request, function, offence, on_trial, worker: worker.into(), view }
     }
 }
 
