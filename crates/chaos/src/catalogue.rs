@@ -56,7 +56,7 @@ pub(crate) const CATALOGUE: &[Fault] = &[
     fault("cut-worker-from-store", Resumes(3), 12, |c| c.cut(Worker, c.all(Support), Both)),
     fault("cut-worker-from-one-log", Resumes(3), 8, |c| c.cut(Worker, c.some(Log, 1), Both)),
     fault("cut-worker-from-coordinators", Checkpoints, 15, |c| c.cut(Worker, c.all(Coordinator), Both)),
-    fault("cut-worker-from-gateways", PromisesOnly, 8, |c| c.cut(Worker, c.all(Gateway), Both)),
+    fault("cut-worker-from-gateways", Resumes(3), 12, |c| c.cut(Worker, c.all(Gateway), Both)),
     fault("split-workers", Resumes(3), 8, |c| {
         let mut side = c.all(Worker);
         let peers = side.split_off(side.len() / 2);

@@ -1,5 +1,7 @@
 //! How a connection to a worker begins.
 
+use std::time::Duration;
+
 use epochwright_engine::{GatewayId, Malformed};
 use serde::{Deserialize, Serialize};
 
@@ -10,8 +12,12 @@ use crate::Member;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Greeting {
     Peer(Member),
-    /// The worker answers with frames of whole replies, and an empty frame after a silent second.
+    /// The worker answers with frames of whole replies, and an empty frame after each
+    /// [`KEEPALIVE`](Self::KEEPALIVE) of silence.
     Gateway(GatewayId),
+    /// From a gateway that cannot reach the member with this incarnation. The worker greets that
+    /// member in the gateway's name, answers with an empty frame, and passes on all that follows.
+    Detour(GatewayId, u64),
     /// The worker answers this frame, and each later one, with its incarnation.
     Probe,
     /// The worker answers with one frame of [`Bulletin`](crate::Bulletin).
@@ -19,6 +25,8 @@ pub enum Greeting {
 }
 
 impl Greeting {
+    pub const KEEPALIVE: Duration = Duration::from_millis(250);
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a vector takes any write")
     }

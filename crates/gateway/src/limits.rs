@@ -62,7 +62,9 @@ pub(crate) const SICK_SHARD: Duration = Duration::from_secs(1);
 pub(crate) const UNREAD_SHARD: Duration = Duration::from_millis(300);
 pub(crate) const REPLY_OVERDUE: Duration = Duration::from_secs(1);
 pub(crate) const REPLY_OVERDUE_AFTER_BREAK: Duration = Duration::from_millis(50);
-pub(crate) const SILENT_WORKER: Duration = Duration::from_secs(3);
+pub(crate) const SILENT_WORKER: Duration = Duration::from_millis(1250);
+pub(crate) const DIALLING: Duration = Duration::from_secs(1);
+pub(crate) const DETOUR_REVIEW: Duration = Duration::from_secs(2);
 pub(crate) const REDIAL: Duration = Duration::from_millis(50);
 
 // Readiness.

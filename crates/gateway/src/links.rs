@@ -1,7 +1,9 @@
 //! A connection to each worker of the newest view, on which its replies arrive.
 //!
 //! Workers send only what is final, so it does not matter which of them a reply comes from, nor
-//! whether that worker has been evicted since.
+//! whether that worker has been evicted since. Nor does the way matter: while a worker cannot be
+//! reached, its replies take a *detour* through another member. Members reach each other, or one of
+//! them is evicted, so a gateway that reaches any of them hears from all.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,6 +13,7 @@ use epochwright_cluster::{Greeting, Member};
 use epochwright_engine::GatewayId;
 use epochwright_link::{Link, Links};
 use futures::{SinkExt, TryStreamExt};
+use rand::seq::IndexedRandom;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -43,7 +46,8 @@ pub(crate) async fn maintain(
         while tasks.try_join_next().is_some() {}
         for member in members {
             let link = |member: &Member| {
-                tasks.spawn(keep(workers.clone(), gateway, member.clone(), events.clone()))
+                let (workers, view, events) = (workers.clone(), view.clone(), events.clone());
+                tasks.spawn(Line { workers, gateway, member: member.clone(), view, events }.keep())
             };
             links.entry(member).or_insert_with_key(link);
         }
@@ -51,18 +55,77 @@ pub(crate) async fn maintain(
     }
 }
 
-async fn keep(workers: Links, gateway: GatewayId, member: Member, events: mpsc::Sender<LinkEvent>) {
-    let greeting = Greeting::Gateway(gateway);
-    loop {
-        match timeout(limits::SILENT_WORKER, dial(&workers, &greeting, &member.address)).await {
-            Ok(Ok(link)) => {
-                let _ = events.send(LinkEvent::Changed).await;
-                let reason = relay(link, &events).await;
-                tracing::info!(worker = member.name, %reason, "lost a worker's connection");
+/// The way from this gateway to one worker.
+struct Line {
+    workers: Links,
+    gateway: GatewayId,
+    member: Member,
+    view: watch::Receiver<Vec<Member>>,
+    events: mpsc::Sender<LinkEvent>,
+}
+
+impl Line {
+    async fn keep(self) {
+        loop {
+            let greeting = Greeting::Gateway(self.gateway);
+            let direct = self.carry(dial(&self.workers, &greeting, &self.member.address)).await;
+            // A worker that hung up can be reached.
+            if direct.kind() != io::ErrorKind::UnexpectedEof
+                && let Some(through) = self.go_between()
+            {
+                tokio::select! {
+                    _ = self.carry(self.detour(&through)) => {}
+                    () = self.reachable() => {}
+                }
             }
-            failure => tracing::debug!(worker = member.name, ?failure, "cannot reach a worker"),
+            sleep(limits::REDIAL).await;
         }
-        sleep(limits::REDIAL).await;
+    }
+
+    /// Passes on the replies from one connection, and says how it failed.
+    async fn carry(&self, dialling: impl Future<Output = io::Result<Frames>>) -> io::Error {
+        let worker = &self.member.name;
+        match timeout(limits::DIALLING, dialling).await.unwrap_or_else(|late| Err(late.into())) {
+            Ok(link) => {
+                let _ = self.events.send(LinkEvent::Changed).await;
+                let reason = relay(link, &self.events).await;
+                tracing::info!(worker, %reason, "lost a worker's connection");
+                reason
+            }
+            Err(failure) => {
+                tracing::debug!(worker, %failure, "cannot reach a worker");
+                failure
+            }
+        }
+    }
+
+    /// Any other member, since that one may be out of reach too.
+    fn go_between(&self) -> Option<Member> {
+        let members = self.view.borrow();
+        let others = Vec::from_iter(members.iter().filter(|member| **member != self.member));
+        others.choose(&mut rand::rng()).copied().cloned()
+    }
+
+    async fn detour(&self, through: &Member) -> io::Result<Frames> {
+        let greeting = Greeting::Detour(self.gateway, self.member.incarnation);
+        let mut link = dial(&self.workers, &greeting, &through.address).await?;
+        link.try_next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let (worker, through) = (&self.member.name, &through.name);
+        tracing::warn!(worker, through, "cannot reach a worker, so its replies take a detour");
+        Ok(link)
+    }
+
+    /// Returns once the worker answers directly.
+    async fn reachable(&self) {
+        let probe = async || {
+            dial(&self.workers, &Greeting::Probe, &self.member.address).await?.try_next().await
+        };
+        loop {
+            sleep(limits::DETOUR_REVIEW).await;
+            if let Ok(Ok(Some(_))) = timeout(limits::DIALLING, probe()).await {
+                return;
+            }
+        }
     }
 }
 

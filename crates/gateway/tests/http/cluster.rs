@@ -208,12 +208,15 @@ impl Cluster {
             let codec = LengthDelimitedCodec::builder().max_frame_length(1 << 30).new_codec();
             let mut link = Framed::new(socket, codec);
             let greeting = Greeting::decode(&link.next().await.unwrap().unwrap());
+            if matches!(greeting, Ok(Greeting::Detour(..))) {
+                continue;
+            }
             assert!(matches!(greeting, Ok(Greeting::Gateway(_))));
             let (sender, mut frames) = mpsc::unbounded_channel();
             self.change(|state| state.gateway = Some(sender));
-            let second = std::time::Duration::from_secs(1);
-            while let Some(frame) =
-                tokio::time::timeout(second, frames.recv()).await.unwrap_or(Some(Vec::new()))
+            while let Some(frame) = tokio::time::timeout(Greeting::KEEPALIVE, frames.recv())
+                .await
+                .unwrap_or(Some(Vec::new()))
                 && link.send(Bytes::from(frame)).await.is_ok()
             {}
         }

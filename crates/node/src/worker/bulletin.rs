@@ -53,6 +53,12 @@ impl Noticeboard {
         })))
     }
 
+    /// Of the newest view.
+    pub(super) fn member(&self, incarnation: u64) -> Option<Member> {
+        let [_, newest] = &self.0.lock().members;
+        newest.iter().find(|member| member.incarnation == incarnation).cloned()
+    }
+
     pub(super) fn worked(&self, time: Duration) {
         self.0.lock().bulletin.busy_seconds += time.as_secs_f64();
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use epochwright_cluster::Greeting;
 use epochwright_engine::GatewayId;
 use epochwright_link::Link;
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ use super::inbox::Task;
 const QUEUE_BYTES: usize = 256 << 20;
 /// So does one that leaves them for this long, or has not connected by then.
 const PATIENCE: Duration = Duration::from_secs(3);
-const SILENCE: Duration = Duration::from_secs(1);
+const SWEEP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub(super) struct Gateways(Arc<Mutex<HashMap<GatewayId, Outlet>>>);
@@ -83,7 +84,7 @@ impl Gateways {
                 socket.write_all(&frame).await?;
             }
             socket.flush().await?;
-            if timeout(SILENCE, more.notified()).await.is_err() {
+            if timeout(Greeting::KEEPALIVE, more.notified()).await.is_err() {
                 socket.write_u32(0).await?;
             }
         }
@@ -98,7 +99,7 @@ impl Gateways {
 
     async fn sweep(self) {
         loop {
-            sleep(SILENCE).await;
+            sleep(SWEEP).await;
             let is_over = |outlet: &Outlet| match outlet.since {
                 Some(since) => since.elapsed() > PATIENCE,
                 None => outlet.writer.as_ref().is_none_or(|(task, _)| task.is_finished()),

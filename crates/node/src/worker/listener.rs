@@ -11,13 +11,14 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::bulletin::Noticeboard;
+use super::detour;
 use super::gateways::Gateways;
 use super::inbox::{Arrival, Inbox};
 use crate::pulse::Pulse;
 
 const GREETING_BYTES: u32 = 4096;
 const GREETING_WAIT: Duration = Duration::from_secs(5);
-/// The connections that may be waiting to greet.
+/// The connections that may be waiting to greet, or be detours.
 const STRANGERS: usize = 1024;
 
 /// Those who take connections.
@@ -42,7 +43,7 @@ pub(super) async fn accept(listener: TcpListener, desk: Desk) {
                 let routed = route(socket, desk.clone());
                 strangers.spawn(async move {
                     if let Err(error) = routed.await {
-                        tracing::debug!(%from, %error, "dropped a connection before its greeting");
+                        tracing::debug!(%from, %error, "dropped a connection");
                     }
                 });
             }
@@ -60,6 +61,10 @@ async fn route(socket: TcpStream, desk: Desk) -> io::Result<()> {
     match timeout(GREETING_WAIT, greeting(&mut socket)).await?? {
         Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_polled()?)).await,
         Greeting::Gateway(gateway) => gateways.attach(gateway, socket),
+        Greeting::Detour(gateway, incarnation) => {
+            let member = noticeboard.member(incarnation).ok_or(io::ErrorKind::NotFound)?;
+            detour::pass_on(&links, &member, gateway, socket).await?;
+        }
         Greeting::Probe => pulse.answer_probes(socket),
         Greeting::Bulletin => {
             let bulletin = noticeboard.read().encode();

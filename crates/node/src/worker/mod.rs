@@ -7,6 +7,7 @@
 //! - The [`Pulse`] has a thread of its own, and so has the [`Guard`]'s watchdog.
 
 mod bulletin;
+mod detour;
 mod driver;
 mod gateways;
 mod guard;

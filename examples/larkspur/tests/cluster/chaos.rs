@@ -28,3 +28,14 @@ fn a_trial_sees_a_frozen_worker_go_and_return() {
     assert!(trial["evicted"].as_array().unwrap().contains(&"worker-0".into()), "{trial}");
     assert!(trial["resumed_ms"].is_u64() && trial["whole_again_ms"].is_u64(), "{trial}");
 }
+
+/// A gateway says `retry` for a call whose reply has not come in five seconds.
+#[test]
+#[ignore = "slow: holds a fault for twelve seconds, with load before and after"]
+fn a_worker_that_no_gateway_reaches_still_answers() {
+    let line = chaos("--fault cut-worker-from-gateways");
+    if line["network_faults"] == true {
+        let trial = &line["figures"]["trials"][0];
+        assert_eq!((&trial["load"]["refused"], &trial["views"]), (&0.into(), &0.into()));
+    }
+}

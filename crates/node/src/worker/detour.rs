@@ -1,0 +1,38 @@
+//! Carries another member's replies to a gateway that cannot reach it.
+
+use std::io;
+use std::time::Duration;
+
+use epochwright_cluster::{Greeting, Member};
+use epochwright_engine::GatewayId;
+use epochwright_link::{Link, Links};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+
+/// For either end. The gateway has given up long before.
+const PATIENCE: Duration = Duration::from_secs(5);
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// Lasts until either connection fails.
+pub(super) async fn pass_on(
+    links: &Links,
+    member: &Member,
+    gateway: GatewayId,
+    mut to: Link,
+) -> io::Result<()> {
+    let greeting = Greeting::Gateway(gateway).encode();
+    let frame = [&(greeting.len() as u32).to_be_bytes()[..], &greeting].concat();
+    let mut from = timeout(PATIENCE, links.dial(&member.address)).await??;
+    send(&mut from, &frame).await?;
+    send(&mut to, &0u32.to_be_bytes()).await?;
+    let mut buffer = vec![0; BUFFER_BYTES];
+    while let length @ 1.. = timeout(PATIENCE, from.read(&mut buffer)).await?? {
+        send(&mut to, &buffer[..length]).await?;
+    }
+    Ok(())
+}
+
+async fn send(link: &mut Link, bytes: &[u8]) -> io::Result<()> {
+    timeout(PATIENCE, link.write_all(bytes)).await??;
+    timeout(PATIENCE, link.flush()).await?
+}
