@@ -144,6 +144,7 @@ impl ChaosArgs {
                 trials.push(trial);
             }
         }
+        eprintln!("{}", trial::table(&trials));
         Ok(json!({ "trials": trials }))
     }
 

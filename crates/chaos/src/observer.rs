@@ -35,6 +35,11 @@ impl Status {
         [shares().min(), shares().max()].map(Option::unwrap_or_default)
     }
 
+    pub(crate) fn is_even_among(&self, workers: usize) -> bool {
+        let [fewest, most] = self.balance();
+        self.workers.len() == workers && most - fewest <= 1
+    }
+
     pub(crate) fn lists(&self, worker: &str) -> bool {
         self.workers.iter().any(|share| share.name == worker)
     }

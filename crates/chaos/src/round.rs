@@ -14,6 +14,8 @@ use crate::testbed::{Moment, Testbed};
 pub(crate) const PROMISED: Duration = Duration::from_secs(30);
 /// For every worker to own partitions again. Probation can take half a minute of it.
 const REJOIN_PATIENCE: Duration = Duration::from_secs(90);
+/// For a cluster that placed by load to see that it is idle, and to make counts equal again.
+const EVENING_PATIENCE: Duration = Duration::from_secs(60);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(300);
 
 pub(crate) struct Round {
@@ -90,6 +92,19 @@ impl Round {
             testbed.say("not every worker has come back");
             Comeback::Never
         };
+        Ok(())
+    }
+
+    /// Once the load has ended, nothing excuses uneven counts.
+    pub(crate) fn await_even_shares(&mut self, testbed: &Testbed) -> anyhow::Result<()> {
+        let workers = testbed.manifest().with_role(Role::Worker).count();
+        let is_even = || testbed.observer.status().is_even_among(workers);
+        if let Comeback::Whole { is_fair, .. } = &mut self.comeback
+            && !testbed.wait_until(EVENING_PATIENCE, is_even)?
+        {
+            testbed.say("the load has ended, and the shares have stayed uneven");
+            *is_fair = false;
+        }
         Ok(())
     }
 

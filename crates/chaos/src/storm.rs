@@ -44,6 +44,7 @@ pub(crate) fn run(
     }
     testbed.say("reading back and checking");
     let reports = load.finish(testbed)?;
+    rounds.last_mut().map_or(Ok(()), |last| last.await_even_shares(testbed))?;
     evidence.add(&rounds, &reports);
 
     let describe = |round: &Round| {

@@ -37,6 +37,7 @@ pub(crate) struct Trial {
     longest_gap_after_healing_ms: u64,
     p99_before_ms: f64,
     p99_during_ms: f64,
+    p99_after_healing_ms: f64,
     /// From the fault until its victim owned no partitions.
     relieved_ms: Option<u64>,
     /// These four are of the time from the fault to the healing.
@@ -69,6 +70,7 @@ pub(crate) fn run(
     testbed.sleep(CALM)?;
     let mut reports = load.finish(testbed)?;
     round.await_replicas(testbed)?;
+    round.await_even_shares(testbed)?;
     evidence.add(std::slice::from_ref(&round), &reports);
 
     let mut views = testbed.observer.views_after(round.status_before.view);
@@ -104,6 +106,7 @@ impl Trial {
             // Calls that were due just before the fault are caught by it too.
             p99_before_ms: load.p99_ms_between(began - CALM, began - Duration::from_secs(1)),
             p99_during_ms: load.p99_ms_between(began, healed),
+            p99_after_healing_ms: load.p99_ms_between(healed, SystemTime::now()),
             relieved_ms: relief.and_then(|(at, _)| at.duration_since(began).ok()).map(millis),
             views: during.view - before.view,
             evicted: workers.filter(|w| views.iter().any(|(_, view)| !view.lists(w))).collect(),
@@ -132,6 +135,32 @@ impl Trial {
             Target::PromisesOnly => return None,
         })
     }
+}
+
+/// A line for each fault, with its trials side by side.
+pub(crate) fn table(trials: &[Trial]) -> String {
+    type Cell = fn(&Trial) -> String;
+    fn time(time: Option<u64>) -> String {
+        time.map_or("-".into(), |time| time.to_string())
+    }
+    let columns: [(_, Cell); _] = [
+        ("resumed", |trial| time(trial.resumed_ms)),
+        ("longest gap", |trial| trial.longest_gap_ms.to_string()),
+        ("evicted in", |trial| time(trial.relieved_ms)),
+        ("p99 before", |trial| format!("{:.0}", trial.p99_before_ms)),
+        ("p99 during", |trial| format!("{:.0}", trial.p99_during_ms)),
+        ("p99 healed", |trial| format!("{:.0}", trial.p99_after_healing_ms)),
+        ("refused", |trial| trial.load.refused.to_string()),
+        ("met", |trial| trial.met_target.map_or("-", |met| if met { "yes" } else { "NO" }).into()),
+    ];
+    let mut table =
+        format!("| fault (times in ms) | {} |\n", columns.map(|(name, _)| name).join(" | "));
+    table += &format!("|---{}|", "|---".repeat(columns.len()));
+    for alike in trials.chunk_by(|a, b| a.fault == b.fault) {
+        let cells = columns.map(|(_, cell)| Vec::from_iter(alike.iter().map(cell)).join(", "));
+        table += &format!("\n| {} | {} |", alike[0].fault, cells.join(" | "));
+    }
+    table
 }
 
 impl fmt::Display for Trial {
