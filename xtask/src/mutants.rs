@@ -125,17 +125,38 @@ const MUTANTS: &[Mutant] = &[
     },
 ];
 
+/// These need a store that gives a wrong answer with a right checksum, which the simulated one never
+/// does. The snapshots' own tests must find them.
+const STORE_MUTANTS: &[Mutant] = &[Mutant {
+    bug: "a large value is taken without a look at its hash",
+    edits: &[("engine/src/large.rs", "(Summary::of(value) == self.summary)", "true")],
+}];
+
+/// Builds the sources in a folder, and says how they first fail, if they do.
+type Finder = fn(&Path) -> anyhow::Result<Option<String>>;
+
 pub(crate) fn run() -> anyhow::Result<()> {
     let copy = Path::new("target/mutants/sources");
     fs::remove_dir_all(copy).ok();
     for part in ["Cargo.toml", "Cargo.lock", "crates", "examples", "python", "xtask"] {
         copy_tree(Path::new(part), &copy.join(part))?;
     }
+    let survivors =
+        survivors(copy, STORE_MUTANTS, failed_test)? + survivors(copy, MUTANTS, failed_seed)?;
+    ensure!(survivors == 0, "{survivors} planted bugs survived the tests and {SEEDS} seeds");
+    let (simulated, tested) = (MUTANTS.len(), STORE_MUTANTS.len());
+    println!(
+        "The simulator found all {simulated} of its planted bugs, and tests the other {tested}."
+    );
+    Ok(())
+}
+
+fn survivors(copy: &Path, mutants: &[Mutant], first_failure: Finder) -> anyhow::Result<usize> {
     if let Some(failure) = first_failure(copy)? {
-        anyhow::bail!("the simulator fails with no bug planted: {failure}");
+        anyhow::bail!("there is a failure with no bug planted: {failure}");
     }
     let mut survivors = 0;
-    for Mutant { bug, edits } in MUTANTS {
+    for Mutant { bug, edits } in mutants {
         for (file, text, replacement) in *edits {
             let path = copy.join("crates").join(file);
             let source = fs::read_to_string(&path)?;
@@ -150,23 +171,35 @@ pub(crate) fn run() -> anyhow::Result<()> {
             copy_tree(&Path::new("crates").join(file), &copy.join("crates").join(file))?;
         }
     }
-    ensure!(survivors == 0, "{survivors} planted bugs survived {SEEDS} seeds");
-    println!("The simulator found all {} planted bugs.", MUTANTS.len());
-    Ok(())
+    Ok(survivors)
 }
 
-fn first_failure(sources: &Path) -> anyhow::Result<Option<String>> {
+fn failed_seed(sources: &Path) -> anyhow::Result<Option<String>> {
+    let run = format!("run --package epochwright-sim -- run --seeds {SEEDS} --most-failures 1");
+    failure(sources, &run, |line| line.starts_with("seed "))
+}
+
+fn failed_test(sources: &Path) -> anyhow::Result<Option<String>> {
+    let test = "test --package epochwright-snapshot --test snapshots values";
+    failure(sources, test, |line| line.ends_with("... FAILED"))
+}
+
+fn failure(
+    sources: &Path,
+    cargo: &str,
+    is_failure: fn(&&str) -> bool,
+) -> anyhow::Result<Option<String>> {
     let output = Command::new("cargo")
-        .args(["run", "--quiet", "--package", "epochwright-sim", "--target-dir", "../target"])
-        .args(["--", "run", "--seeds", SEEDS, "--most-failures", "1"])
+        .args(cargo.split(' '))
+        .env("CARGO_TARGET_DIR", "../target")
         .current_dir(sources)
         .output()
         .context("cannot run cargo")?;
     let printed = String::from_utf8_lossy(&output.stdout);
-    let failure = printed.lines().find(|line| line.starts_with("seed "));
+    let failure = printed.lines().find(is_failure);
     ensure!(
         output.status.success() || failure.is_some(),
-        "the simulator did not run to its end:\n{}",
+        "`cargo {cargo}` did not run to its end:\n{}",
         String::from_utf8_lossy(&output.stderr)
     );
     Ok(failure.map(str::to_owned))

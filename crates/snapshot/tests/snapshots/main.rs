@@ -6,3 +6,4 @@ mod damage;
 mod model;
 mod recall;
 mod unreliable;
+mod values;
