@@ -1,22 +1,26 @@
 //! The commit rule alone: Larkspur's hot spots on a cluster of engines in one thread.
 //!
-//!     cargo bench --bench engine -- [WORKERS] [CALLS_PER_EPOCH] [WORKLOAD]
+//!     cargo bench --bench engine -- [WORKERS] [CALLS_PER_EPOCH] [WORKLOAD,...]
 //!
 //! The critical path is the sum, over an epoch's steps, of the slowest worker's time in that step:
-//! what the epoch would take with a core for each worker and a network that costs nothing.
+//! what the epoch would take with a core for each worker and a network that costs nothing. The last
+//! column adds [`EXCHANGE`] for each step. Times are those of the median epoch.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_engine::testing::Dice;
 use epochwright_engine::{
-    Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Monitor, Placement, Request,
+    Application, Batch, BatchWriter, Call, EpochReport, GatewayId, Input, Lockstep, Monitor, Placement, Request,
 };
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const EPOCHS: u64 = 40;
+const EPOCHS: u64 = 200;
+/// About what a step costs on one busy machine, beyond the engines' own work.
+const EXCHANGE: Duration = Duration::from_micros(500);
 const FANS: u64 = 1_000_000;
 const TRADERS: u64 = 10_000;
 
@@ -27,7 +31,7 @@ type MakeCall = dyn Fn(u64, &mut Dice) -> Line;
 
 struct Workload {
     name: &'static str,
-    setup: Vec<Line>,
+    setup: Box<dyn Iterator<Item = Line>>,
     /// Makes the n-th call.
     call: Box<MakeCall>,
 }
@@ -56,7 +60,7 @@ fn workloads(calls: u64) -> Vec<Workload> {
         let presold: Vec<_> = (0..calls / 5).map(|_| buy(dice.below(calls * 2), dice)).collect();
         Workload {
             name: if count == 1 { "best-available-1" } else { "best-available" },
-            setup: fans().chain(seats(calls * 2, 1)).chain(open).chain(presold).collect(),
+            setup: Box::new(fans().chain(seats(calls * 2, 1)).chain(open).chain(presold)),
             call: Box::new(move |_, dice| {
                 ("section", dice.below(count).to_string(), "best_available", fan(dice))
             }),
@@ -78,38 +82,38 @@ fn workloads(calls: u64) -> Vec<Workload> {
         };
         Workload {
             name,
-            setup: (0..TRADERS).map(|n| fund(n, funds)).collect(),
+            setup: Box::new((0..TRADERS).map(move |n| fund(n, funds))),
             call: Box::new(call),
         }
     };
     let all_buy = |name, promoters| Workload {
         name,
-        setup: fans().chain(seats(calls, promoters)).collect(),
+        setup: Box::new(fans().chain(seats(calls, promoters))),
         call: Box::new(buy),
     };
     let floor = r#"{"capacity":1000000000,"price":100,"promoter":"promoter-0"}"#;
     vec![
         Workload {
             name: "sale",
-            setup: fans().chain(seats(calls + 5_000, 1)).collect(),
+            setup: Box::new(fans().chain(seats(calls + 5_000, 1))),
             call: Box::new(move |n, dice| buy(n + dice.below(5_000), dice)),
         },
         all_buy("all-buy", 1),
         all_buy("all-buy-1000", 1000),
         Workload {
             name: "floor",
-            setup: fans().chain([("floor", "pit".into(), "open", floor.into())]).collect(),
+            setup: Box::new(fans().chain([("floor", "pit".into(), "open", floor.into())])),
             call: Box::new(move |_, dice| ("floor", "pit".into(), "purchase", fan(dice))),
         },
         sections(50),
         sections(1),
         transfers("transfer-uniform", 200, 0.0),
         transfers("transfer-zipf-ample", 1_000_000_000, 0.99),
-        transfers("transfer-zipf-tight", 200, 0.99),
+        transfers("transfer-zipf-tight", 100, 0.99),
         // A truly serial chain beside ordinary purchases: one cent, passed from hand to hand.
         Workload {
             name: "relay",
-            setup: fans().chain(seats(calls, 1)).chain([fund(FANS, 1)]).collect(),
+            setup: Box::new(fans().chain(seats(calls, 1)).chain([fund(FANS, 1)])),
             call: Box::new(move |n, dice| match (n % 8, FANS + n / 8) {
                 (0, from) => {
                     let arguments = format!(r#"{{"amount":1,"to":"fan-{}"}}"#, from + 1);
@@ -121,11 +125,17 @@ fn workloads(calls: u64) -> Vec<Workload> {
     ]
 }
 
-struct Clock(Instant);
+thread_local! {
+    /// When the present step began, had the workers run side by side, and when this worker's part did.
+    static STEP: Cell<(Duration, Instant)> = Cell::new((Duration::ZERO, Instant::now()));
+}
+
+struct Clock;
 
 impl Monitor for Clock {
     fn elapsed(&self) -> Duration {
-        self.0.elapsed()
+        let (step, part) = STEP.get();
+        step + part.elapsed()
     }
 }
 
@@ -139,20 +149,43 @@ fn input(lines: &[Line], ids: &mut impl Iterator<Item = u64>) -> Input {
     Input { shards: writers.into_iter().map(batch).collect(), ..Input::default() }
 }
 
-fn measure(workload: &Workload, workers: u16, size: u64) {
+struct Timed {
+    reports: Vec<EpochReport>,
+    total: Duration,
+    critical: Duration,
+}
+
+fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
+    let (mut total, mut critical, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
+    let last = cluster.engines.len() - 1;
+    STEP.set((STEP.get().0, Instant::now()));
+    let reports = cluster.run_watched(input, |worker| {
+        let (mut step, part) = STEP.get();
+        let took = part.elapsed();
+        (total, slowest) = (total + took, slowest.max(took));
+        if worker == last {
+            step += slowest + EXCHANGE;
+            critical += std::mem::take(&mut slowest);
+        }
+        STEP.set((step, Instant::now()));
+    });
+    Timed { reports, total, critical }
+}
+
+fn measure(workload: Workload, workers: u16, size: u64) {
     let application: Arc<dyn Application> = Arc::new(larkspur::application());
     let placement = Placement::even(1024, workers);
-    let mut cluster = Lockstep::new(&application, &placement, || Box::new(Clock(Instant::now())));
+    let mut cluster = Lockstep::new(&application, &placement, || Box::new(Clock));
     let (ids, dice) = (&mut (0..), &mut Dice(1));
-    for lines in workload.setup.chunk_by(|a, b| a.2 == b.2).flat_map(|lines| lines.chunks(2_000)) {
-        let mut carried = cluster.run(&input(lines, ids))[0].carried;
+    let setup = Vec::from_iter(workload.setup);
+    for lines in setup.chunk_by(|a, b| a.2 == b.2).flat_map(|lines| lines.chunks(2_000)) {
+        let mut carried = run(&mut cluster, &input(lines, ids)).reports[0].carried;
         while carried > 0 {
-            carried = cluster.run(&input(&[], ids))[0].carried;
+            carried = run(&mut cluster, &input(&[], ids)).reports[0].carried;
         }
     }
 
-    let (mut total, mut critical, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
-    let mut reports = Vec::new();
+    let mut epochs = Vec::new();
     for epoch in 0..EPOCHS {
         let lines: Vec<_> = (0..size).map(|n| (workload.call)(epoch * size + n, dice)).collect();
         if epoch % 10 == 0 {
@@ -161,19 +194,17 @@ fn measure(workload: &Workload, workers: u16, size: u64) {
                 engine.release(cluster.epoch);
             }
         }
-        let (input, mut since) = (input(&lines, ids), Instant::now());
-        reports.push(cluster.run_watched(&input, |worker| {
-            let took = std::mem::replace(&mut since, Instant::now()).elapsed();
-            (total, slowest) = (total + took, slowest.max(took));
-            if worker + 1 == usize::from(workers) {
-                critical += std::mem::take(&mut slowest);
-            }
-        }));
+        epochs.push(run(&mut cluster, &input(&lines, ids)));
     }
-    let tallies = || reports.iter().flatten().map(|report| &report.tally);
+    let median = |time: fn(&Timed) -> Duration| {
+        let mut times = Vec::from_iter(epochs.iter().map(time));
+        times.select_nth_unstable(epochs.len() / 2).1.as_secs_f64()
+    };
+    let reports = Vec::from_iter(epochs.iter().map(|epoch| &epoch.reports));
+    let tallies = || reports.iter().copied().flatten().map(|report| &report.tally);
     let finished = tallies().map(|tally| tally.committed + tally.aborted).sum::<u64>() as f64;
     println!(
-        "{:20} {:8.1}% {:6.1} {:6.2} {:7.2} {:6.1}% {:7} {:8.2} {:12.2}",
+        "{:20} {:8.1}% {:6.1} {:6.2} {:7.2} {:6.1}% {:7} {:8.2} {:12.2} {:9.1}",
         workload.name,
         100.0 * finished / (EPOCHS * size) as f64,
         reports.iter().map(|epoch| f64::from(epoch[0].tally.steps)).sum::<f64>() / EPOCHS as f64,
@@ -181,8 +212,9 @@ fn measure(workload: &Workload, workers: u16, size: u64) {
         tallies().map(|tally| tally.checks).sum::<u64>() as f64 / finished,
         100.0 * tallies().map(|tally| tally.serial).sum::<u64>() as f64 / finished,
         reports.iter().map(|epoch| epoch[0].most_epochs).max().unwrap_or(0),
-        total.as_secs_f64() * 1e6 / finished,
-        critical.as_secs_f64() * 1e6 / finished,
+        median(|epoch| epoch.total) * 1e6 / size as f64,
+        median(|epoch| epoch.critical) * 1e6 / size as f64,
+        median(|epoch| epoch.critical + EXCHANGE * epoch.reports[0].tally.steps) * 1e3,
     );
 }
 
@@ -192,11 +224,11 @@ fn main() {
     let workers = arguments.first().map_or(8, |n| n.parse().expect("a number of workers"));
     let size = arguments.get(1).map_or(2_500, |n| n.parse().expect("a number of calls"));
     println!(
-        "workload              finished  steps   runs  checks  serial  epochs   CPU µs  critical µs"
+        "workload              finished  steps   runs  checks  serial  epochs   CPU µs  critical µs  epoch ms"
     );
     for workload in workloads(EPOCHS * size) {
-        if arguments.get(2).is_none_or(|name| workload.name.starts_with(name.as_str())) {
-            measure(&workload, workers, size);
+        if arguments.get(2).is_none_or(|name| name.split(',').any(|name| workload.name == name)) {
+            measure(workload, workers, size);
         }
     }
 }
