@@ -27,7 +27,7 @@ Three details came from asking what would happen to the promoter, which must nev
 
 The [simulator](simulator.md) found that rations alone can stop all progress: a run spends one
 entity's ration and is then turned away at another. So in each epoch, each worker sends its oldest
-transaction that has waited 48 epochs to the serial phase, which has no rations.
+transaction that has waited 48 epochs straight to the serial phase, where it is not rationed.
 
 ## What it leaves
 

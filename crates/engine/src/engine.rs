@@ -140,6 +140,7 @@ impl Engine {
             admission::distribute(*shard, batches, &self.state, &mut post);
         }
         self.runner.rations = Rations::default();
+        self.experience.contest.abandon();
         let running = RunningEpoch {
             epoch: opening.epoch,
             directions: Directions::new(opening, self.state.placement.workers),
@@ -186,10 +187,11 @@ impl Engine {
                 let door = Door { recalls, mistake_one_in, short_of_memory };
                 let requests = Requests::admit(*epoch, &parcels, door, context);
                 requests.dispatch(context);
+                commit::choose_approach(context);
                 Phase::Dispatching(requests)
             }
             Phase::Dispatching(requests) => {
-                let commit = Box::new(Commit::start(*epoch, &parcels, context));
+                let commit = Box::new(Commit::start(*epoch, &parcels, &facts, context));
                 Phase::committing(*epoch, requests, commit, context)
             }
             Phase::Committing(requests, mut commit) => {
@@ -217,6 +219,7 @@ impl Engine {
         let (fates, plan) = closing::receive(&parcels);
         let replies = requests.close(fates, &mut self.state);
         self.evict_replies();
+        self.experience.contest.score(self.runner.monitor.elapsed(), tally.steps);
         Progress::Finished(EpochReport {
             stamp: self.runner.stamp,
             digest: facts.digest,

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::commit::Approach;
 use crate::transaction::Order;
 use crate::{Batch, Caution, GatewayId, Plan, RequestHash, Ruling, Sample};
 
@@ -38,12 +39,16 @@ pub struct Opening {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts {
     pub(crate) stamp: Option<Stamp>,
+    /// Worker 0's choice for this epoch.
+    pub(crate) approach: Approach,
     /// The first transaction whose outcome is still open.
     pub(crate) unsettled: Option<Order>,
     /// Some transaction is waiting for the serial phase.
     pub(crate) serial: bool,
     /// Some visit did not stand.
     pub(crate) corrected: bool,
+    /// Some transaction asked for a copy of an entity.
+    pub(crate) fetched: bool,
     /// Some worker is near its memory limit.
     pub(crate) short_of_memory: bool,
     /// How many workers have offered to close the epoch in this step.
@@ -57,9 +62,11 @@ impl Facts {
     /// Order and grouping do not matter, but each worker's facts must be merged exactly once.
     pub fn merge(&mut self, other: &Self) {
         self.stamp = self.stamp.or(other.stamp);
+        self.approach = self.approach.max(other.approach);
         self.unsettled = self.unsettled.into_iter().chain(other.unsettled).min();
         self.serial |= other.serial;
         self.corrected |= other.corrected;
+        self.fetched |= other.fetched;
         self.short_of_memory |= other.short_of_memory;
         self.offers += other.offers;
         self.digest = self.digest.wrapping_add(other.digest);

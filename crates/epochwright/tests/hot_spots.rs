@@ -11,8 +11,10 @@ use epochwright_engine::{
     Reply, Request, RequestHash, Ruling, Running,
 };
 
+const EXCHANGE: Duration = Duration::from_micros(10);
+
 thread_local! {
-    /// Time passes only where a function says so.
+    /// Time passes only between steps, and where a function says so.
     static CLOCK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static ON_TRIAL: Cell<bool> = const { Cell::new(false) };
 }
@@ -165,6 +167,8 @@ impl Cluster {
             slowest = slowest.max(CLOCK.get() - std::mem::replace(&mut since, CLOCK.get()));
             if worker == 7 {
                 self.took += std::mem::take(&mut slowest);
+                since += EXCHANGE;
+                CLOCK.set(since);
             }
         });
         for reply in
@@ -242,6 +246,41 @@ fn a_truly_serial_chain_finishes_in_its_first_epoch() {
     }
     assert!(cluster.epoch() <= 25);
     assert_eq!(cluster.carried, 0);
+    cluster.finish();
+}
+
+#[test]
+fn chains_that_keep_coming_are_gathered_at_once_until_they_stop() {
+    let mut cluster = Cluster::new();
+    let mut epoch = |function, field| {
+        for n in 0..200 {
+            cluster.send(n % 7, function, &format!(r#"{{"{field}":"{}"}}"#, 7 + n % 5));
+        }
+        let steps = cluster.epoch();
+        assert_eq!(cluster.carried, 0);
+        steps
+    };
+    let tangled = Vec::from_iter((0..50).map(|_| epoch("entangle", "other")));
+    assert!(tangled[0] > 12 && tangled[5..] == [6; 45], "{tangled:?}");
+    let loose = Vec::from_iter((0..4_000).map(|_| epoch("pay", "to")));
+    assert_eq!(loose[3_990..], [4; 10]);
+    cluster.finish();
+}
+
+#[test]
+fn an_entity_that_turns_expensive_while_epochs_gather_gets_its_ration() {
+    let mut cluster = Cluster::new();
+    for _ in 0..10 {
+        for n in 0..200 {
+            cluster.send(n % 7, "entangle", &format!(r#"{{"other":"{}"}}"#, 7 + n % 5));
+        }
+        cluster.epoch();
+    }
+    for n in 0..200 {
+        cluster.send(n, "delegate", r#"{"to":"slow"}"#);
+    }
+    assert_eq!(cluster.epoch(), 6);
+    assert!(cluster.took < Duration::from_millis(20), "{:?}", cluster.took);
     cluster.finish();
 }
 

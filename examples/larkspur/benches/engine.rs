@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 
 use epochwright_engine::testing::Dice;
 use epochwright_engine::{
-    Application, Batch, BatchWriter, Call, EpochReport, GatewayId, Input, Lockstep, Monitor, Placement, Request,
+    Application, Batch, BatchWriter, Call, EpochReport, GatewayId, Input, Lockstep, Monitor,
+    Placement, Request,
 };
 
 #[global_allocator]

@@ -45,6 +45,7 @@ impl Copies {
         let at = self.0.find_or_push(key, Copy::default);
         if self.0[at].asked.max(self.0[at].received) < Some(need) {
             self.0[at].asked = Some(need);
+            context.post.facts.fetched = true;
             context.post.send(context.state.owner(key.hash()), &Message::Fetch(wire(key), need));
         }
     }

@@ -20,6 +20,9 @@
 //! runs them after all the others at the speed of memory, and sends the entities back. Only a
 //! transaction that keeps needing more entities is carried to the next epoch.
 //!
+//! **Gathering.** Where repair keeps taking many rounds, an epoch may skip it: every transaction that
+//! needs a second worker goes to the serial phase after its first run. See [`approach`].
+//!
 //! **Absent values.** A run that lacks a large value fetches it from its owner, even if that is its
 //! own worker. If the answer lacks it too, it is still in the store, and the transaction is carried.
 //!
@@ -27,6 +30,7 @@
 //! moved in the order goes into the [`Plan`](crate::Plan).
 
 mod agenda;
+mod approach;
 mod attempt;
 mod copies;
 mod repair;
@@ -36,19 +40,22 @@ mod timelines;
 use std::collections::BTreeMap;
 
 use agenda::Agenda;
+pub(crate) use approach::Approach;
+use approach::Contest;
 use bytes::Bytes;
 use copies::Copies;
 use repair::{Repair, Stage};
 use serde::{Deserialize, Serialize};
 use serial::Serial;
+use timelines::Timelines;
 
 use crate::closing::{Ending, close};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::post::{Post, messages};
 use crate::row::{PackedRow, Row};
-use crate::run::{Need, Refusal};
-use crate::transaction::{Identity, Order, PackedTransaction, Route};
+use crate::run::{Need, Refusal, Run};
+use crate::transaction::{Identity, Order, PackedTransaction, Route, Transaction};
 use crate::{Epoch, Facts, RequestHash, WorkerIndex};
 
 /// A round is two steps: visits out, corrections back.
@@ -100,6 +107,14 @@ pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = EntityKey
     })
 }
 
+/// Has worker 0 tell the others how to commit, in the step before they start.
+pub(crate) fn choose_approach(context: &mut Context) {
+    if context.state.me == 0 && !context.directions.is_replay() {
+        let now = context.runner.monitor.elapsed();
+        context.post.facts.approach = context.experience.contest.choose(now);
+    }
+}
+
 pub(crate) fn send_offer(to: WorkerIndex, parcel: &[u8], post: &mut Post) {
     post.send(to, &Message::Offer(parcel));
 }
@@ -128,6 +143,20 @@ fn wait_for_store(identity: &Identity, context: &Context) -> Ending {
     }
 }
 
+/// What becomes of a transaction that came to an entity after it had had its ration.
+///
+/// A ration can go to runs that are turned away elsewhere, so that nobody finishes. So the oldest
+/// of a worker's is rescued: it goes straight to the next serial phase, and is not rationed there.
+fn turn_away(identity: &Identity, refusal: Refusal, has_rescued: &mut bool) -> Ending {
+    match (identity.age(), refusal) {
+        (EPOCHS_BEFORE_RESCUE.., _) if !std::mem::replace(has_rescued, true) => {
+            Ending::Carried(Route::Serial)
+        }
+        (..MOST_EPOCHS_WAITING, Refusal::Wait) => Ending::Carried(Route::Ordinary),
+        _ => Ending::Shed,
+    }
+}
+
 /// An entity that this worker owns and the epoch has touched.
 struct Settled {
     /// As the epoch found it.
@@ -142,6 +171,7 @@ pub(crate) struct Experience {
     footprints: BTreeMap<RequestHash, Vec<(EntityKey, Need)>>,
     /// The first round made corrections.
     corrected: bool,
+    pub(crate) contest: Contest,
 }
 
 pub(crate) struct Commit {
@@ -155,13 +185,45 @@ enum Phase {
     Serial { serial: Serial, entities: KeyMap<Settled> },
 }
 
+impl Phase {
+    /// Starts from the entities as the transactions before `end` leave them.
+    fn serial(
+        timelines: &Timelines,
+        end: Order,
+        withdrawn: Vec<(Transaction, Run)>,
+        context: &mut Context,
+    ) -> Self {
+        let mut entities = KeyMap::with_capacity(2 * timelines.len());
+        for (key, base, row) in timelines.rows(end) {
+            entities.push(key.clone(), Settled { base: base.clone(), row: row.clone() });
+        }
+        Self::Serial { serial: Serial::start(withdrawn, context), entities }
+    }
+}
+
 impl Commit {
     /// Takes the transactions whose roots this worker owns, and runs them for the first time.
-    pub(crate) fn start(epoch: Epoch, parcels: &[Bytes], context: &mut Context) -> Self {
+    pub(crate) fn start(
+        epoch: Epoch,
+        parcels: &[Bytes],
+        facts: &Facts,
+        context: &mut Context,
+    ) -> Self {
         let mut repair = Repair::new(parcels, context.state);
-        repair.step(&[], Self::stage(0, context), context);
+        let phase = match facts.approach {
+            Approach::Repair => {
+                repair.step(&[], Self::stage(0, context), context);
+                Phase::Repair { repair, steps: 1 }
+            }
+            // No worker sends a visit, so each knows by itself that repair is over.
+            Approach::Gather => {
+                repair.step(&[], Stage::Draining, context);
+                let (timelines, withdrawn) = repair.settle(None, context);
+                Phase::serial(&timelines, Order::MAX, withdrawn, context)
+            }
+        };
         let offer_budget = if context.state.placement.workers > 1 { OFFER_BUDGET } else { 0 };
-        Self { epoch, phase: Phase::Repair { repair, steps: 1 }, offer_budget }
+        Self { epoch, phase, offer_budget }
     }
 
     /// Returns whether it has closed the epoch.
@@ -171,6 +233,9 @@ impl Commit {
                 if *steps == 2 {
                     context.experience.corrected = facts.corrected;
                 }
+                if *steps > 1 && facts.fetched {
+                    context.experience.contest.note_exploring();
+                }
                 if facts.unsettled.is_some() && *steps < REPAIR_STEPS + DRAIN_STEPS {
                     repair.step(parcels, Self::stage(*steps, context), context);
                     *steps += 1;
@@ -178,16 +243,12 @@ impl Commit {
                 }
                 let (timelines, withdrawn) =
                     std::mem::take(repair).settle(facts.unsettled, context);
-                let rows = timelines.rows(facts.unsettled.unwrap_or(Order::MAX));
+                let end = facts.unsettled.unwrap_or(Order::MAX);
                 if facts.unsettled.is_none() && !facts.serial {
-                    close(self.epoch, rows, facts, context);
+                    close(self.epoch, timelines.rows(end), facts, context);
                     return true;
                 }
-                let mut entities = KeyMap::default();
-                for (key, base, row) in rows {
-                    entities.push(key.clone(), Settled { base: base.clone(), row: row.clone() });
-                }
-                self.phase = Phase::Serial { serial: Serial::start(withdrawn, context), entities };
+                self.phase = Phase::serial(&timelines, end, withdrawn, context);
                 false
             }
             Phase::Serial { serial, entities } => {

@@ -8,14 +8,12 @@ use bytes::Bytes;
 
 use super::attempt::{Attempt, Correction, Status};
 use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
-use super::{
-    Agenda, Copies, EPOCHS_BEFORE_RESCUE, Forecast, MOST_EPOCHS_WAITING, Message, copies, wire,
-};
+use super::{Agenda, Copies, Forecast, Message, copies, wire};
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::post::messages;
-use crate::run::{Refusal, Run, Trace, Verdict};
+use crate::run::{Run, Trace, Verdict};
 use crate::state::State;
 use crate::state::Work;
 use crate::transaction::{Handle, Order, PackedTransaction, Route, Transaction};
@@ -158,16 +156,7 @@ impl Repair {
                     withdrawn.push((transaction, run));
                     continue;
                 }
-                // A ration can go to runs that are turned away elsewhere, so that nobody finishes.
-                // The serial phase has no rations, and takes each worker's oldest.
-                Status::Refused(_) if identity.age() >= EPOCHS_BEFORE_RESCUE && !has_rescued => {
-                    has_rescued = true;
-                    Ending::Carried(Route::Serial)
-                }
-                Status::Refused(Refusal::Wait) if identity.age() < MOST_EPOCHS_WAITING => {
-                    Ending::Carried(Route::Ordinary)
-                }
-                Status::Refused(_) => Ending::Shed,
+                Status::Refused(refusal) => super::turn_away(&identity, refusal, &mut has_rescued),
                 Status::AwaitsStore => super::wait_for_store(&identity, context),
             };
             context.endings.push((identity, ending));

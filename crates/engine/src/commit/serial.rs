@@ -15,7 +15,7 @@ use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::post::messages;
 use crate::row::Row;
-use crate::run::{Manner, Need, Run};
+use crate::run::{Manner, Need, Rations, Run};
 use crate::state::State;
 use crate::transaction::{AFTER_ALL, Route, Transaction};
 
@@ -51,6 +51,7 @@ pub(super) struct Serial {
     written: KeyMap<Row>,
     finished: i64,
     began: Duration,
+    has_rescued: bool,
 }
 
 impl Serial {
@@ -74,8 +75,10 @@ impl Serial {
             post.send(directions.serial_worker, &Message::Withdrawn(transaction.pack()));
         }
         post.unsettled(AFTER_ALL);
+        // Or the runs that were withdrawn could use up what these need, and nobody would finish.
+        context.runner.rations = Rations::default();
         let (lent, queue, copies, written, began) = Default::default();
-        Self { steps: 0, lent, queue, copies, written, finished: 0, began }
+        Self { steps: 0, lent, queue, copies, written, finished: 0, began, has_rescued: false }
     }
 
     pub(super) fn step(
@@ -157,7 +160,13 @@ impl Serial {
             };
             let (state, on_trial) = (&*context.state, transaction.suspect && !is_replay);
             context.tally.runs += 1;
-            let run = context.runner.run(transaction, manner, on_trial, |key, _| {
+            let is_rationed = transaction.route == Route::Ordinary && *runs == 0 && !is_replay;
+            let mut refused = None;
+            let run = context.runner.run(transaction, manner, on_trial, |key, rations| {
+                if is_rationed && rations.is_exhausted(key) {
+                    refused = refused.or_else(|| rations.refuse(key));
+                    return None;
+                }
                 let guess = scratch.get(key).filter(|_| !transaction.suspect);
                 blocked |= guess.is_some();
                 if state.owns(key) {
@@ -167,6 +176,12 @@ impl Serial {
                 }
             });
 
+            if let Some(refusal) = refused {
+                let ending =
+                    super::turn_away(&transaction.identity, refusal, &mut self.has_rescued);
+                context.endings.push((transaction.identity, ending));
+                continue;
+            }
             if run.outcome.is_some() && !blocked {
                 self.commit(transaction, run, entities, context);
                 continue;
