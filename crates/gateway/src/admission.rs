@@ -49,8 +49,11 @@ pub(crate) struct Charge {
 
 impl Charge {
     pub(crate) fn set(&mut self, amount: usize) {
-        self.budget.fetch_add(amount.wrapping_sub(self.amount), Relaxed);
-        self.amount = amount;
+        // Every thread reads the count, and a write takes it out of their caches.
+        if amount != self.amount {
+            self.budget.fetch_add(amount.wrapping_sub(self.amount), Relaxed);
+            self.amount = amount;
+        }
     }
 
     pub(crate) fn split_off(&mut self, amount: usize) -> Self {
@@ -61,9 +64,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        if self.amount > 0 {
-            self.set(0);
-        }
+        self.set(0);
     }
 }
 

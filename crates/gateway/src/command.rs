@@ -14,10 +14,10 @@ use nix::unistd::close;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::sync::oneshot;
 
-use crate::{Access, limits, serve};
+use crate::{Access, http, serve_on, threads};
 
-/// More threads than a gateway has work for only wake each other up.
-const MOST_DEFAULT_THREADS: usize = 6;
+/// With more threads, each finds fewer calls when it wakes.
+const MOST_DEFAULT_THREADS: usize = 4;
 /// Room for a crowd of clients that connect at once, as they do when another gateway dies.
 const WAITING_CONNECTIONS: u32 = 4096;
 
@@ -29,7 +29,7 @@ pub struct Args {
     /// The log: embedded://HOST:PORT or kafka://HOST:PORT,HOST:PORT
     #[arg(long)]
     log: LogAddress,
-    /// How many threads serve clients [default: one a core, up to 6]
+    /// How many threads serve clients [default: one a core, up to 4]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     #[command(flatten)]
@@ -48,14 +48,13 @@ impl Args {
             tracing::warn!(%error, "cannot raise the limit on open files; see `ulimit -n`");
         }
         // The table of files grows by doubling, and each time every `accept` stops for a while.
-        let last_file = FcntlArg::F_DUPFD(limits::CONNECTIONS as i32);
+        let last_file = FcntlArg::F_DUPFD(http::most_connections() as i32);
         let _ = fcntl(std::io::stderr(), last_file).and_then(close);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(MOST_DEFAULT_THREADS), usize::from);
-        let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        runtime.worker_threads(threads).thread_name("gateway").enable_all();
+        let threads = threads::start(threads)?;
 
-        runtime.build()?.block_on(async {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let listener = listen(&self.listen).await.with_context(|| {
                 format!("cannot listen on {}; choose another --listen", self.listen)
             })?;
@@ -63,12 +62,12 @@ impl Args {
             tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
             let (connected, log) = oneshot::channel();
             let log = log.map(|log| log.expect("serving stops if connecting fails"));
-            let serving = serve(listener, application, log, access, links.clone()).map(anyhow::Ok);
+            let serving = serve_on(threads, listener, application, log, access, links.clone());
             let connecting = async {
                 let _ = connected.send(epochwright_log::connect_over(&links, &self.log).await?);
                 Ok(())
             };
-            tokio::try_join!(serving, connecting).map(drop)
+            tokio::try_join!(serving.map(anyhow::Ok), connecting).map(drop)
         })
     }
 }

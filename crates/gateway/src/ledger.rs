@@ -238,7 +238,7 @@ impl Ledger {
             return false;
         }
         let Submission { calls, client, .. } = &mut pending.submission;
-        let Some((id, turnstile)) = calls.answer(index as usize) else { return false };
+        let Some((id, turnstile, tag)) = calls.answer(index as usize) else { return false };
         self.turnstiles.leave(turnstile);
         if !pending.abandoned {
             if !client.has_lines() {
@@ -248,7 +248,7 @@ impl Ledger {
                     self.flush_at.get_or_insert(now + limits::REPLY_LINGER);
                 }
             }
-            client.write(&self.metrics, |out| match reply.answer {
+            client.write(tag, &self.metrics, |out| match reply.answer {
                 Answer::Committed { result, .. } if !has_room(result, &self.admission) => {
                     Refusal::OVERLOADED.write(Some(id), out)
                 }

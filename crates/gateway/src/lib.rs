@@ -7,10 +7,10 @@
 //!                         control log: who the workers are, what has been executed
 //! ```
 //!
-//! A connection's task checks its calls and packs them into *submissions*. One dispatcher task
-//! keeps the ledger of submissions: it gathers them into records, appends those, and turns the
-//! workers' replies into response text. Tasks, channels and allocations are spent on submissions,
-//! never on calls.
+//! A connection's task checks its calls and packs them into *submissions*: a batch into its own, and
+//! single calls into those of its thread's *desk*. One dispatcher, on a thread without clients, keeps
+//! the ledger of submissions: it gathers them into records, appends those, and turns the workers'
+//! replies into response text. Only submissions pass between threads, never calls.
 //!
 //! Invariants:
 //!
@@ -38,6 +38,7 @@ mod openapi;
 mod outcome;
 mod shards;
 mod submission;
+mod threads;
 mod turnstiles;
 mod validate;
 
@@ -47,6 +48,7 @@ use epochwright_engine::{Application, GatewayId};
 use epochwright_link::Links;
 use epochwright_log::Log;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -60,8 +62,20 @@ use crate::dispatch::Dispatcher;
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 
-/// Serves until it is dropped. Until `log` is ready, calls are answered with `retry`.
+/// Serves on the caller's runtime until it is dropped. Until `log` is ready, calls get `retry`.
 pub async fn serve(
+    listener: TcpListener,
+    application: Arc<dyn Application>,
+    log: impl Future<Output = Arc<dyn Log>>,
+    access: Access,
+    workers: Links,
+) {
+    serve_on(vec![Handle::current()], listener, application, log, access, workers).await;
+}
+
+/// The same, with the clients' connections spread over `threads`.
+async fn serve_on(
+    threads: Vec<Handle>,
     listener: TcpListener,
     application: Arc<dyn Application>,
     log: impl Future<Output = Arc<dyn Log>>,
@@ -73,19 +87,27 @@ pub async fn serve(
     let metrics = Arc::new(Metrics::new());
     let (submit, mut submissions) = mpsc::channel(limits::QUEUED_SUBMISSIONS);
     let (publish, control) = watch::channel(Default::default());
-    let front = http::Front {
-        catalog: validate::Catalog::new(application.clone()),
-        openapi: openapi(&*application).into(),
-        access,
-        admission: admission.clone(),
-        metrics: metrics.clone(),
-        control: control.clone(),
-        console: console::Console::new(workers.clone()),
-        submit,
-    };
+    let (access, console) = (Arc::new(access), Arc::new(console::Console::new(workers.clone())));
+    let openapi = bytes::Bytes::from(openapi(&*application));
 
     let mut tasks = JoinSet::new();
-    tasks.spawn(http::accept(listener, Arc::new(front)));
+    let fronts = Vec::from_iter(threads.into_iter().map(|thread| {
+        let (desk, work) = http::Desk::open(admission.clone(), submit.clone());
+        tasks.spawn_on(work, &thread);
+        let front = http::Front {
+            catalog: validate::Catalog::new(application.clone()),
+            openapi: openapi.clone(),
+            access: access.clone(),
+            admission: admission.clone(),
+            metrics: metrics.clone(),
+            control: control.clone(),
+            console: console.clone(),
+            desk,
+            submit: submit.clone(),
+        };
+        (thread, Arc::new(front))
+    }));
+    tasks.spawn(async move { http::accept(listener, &fronts).await });
     let log = dispatch::refuse_until(log, &mut submissions, &metrics).await;
 
     let (announce, view) = watch::channel(Vec::new());

@@ -15,6 +15,8 @@ pub(crate) const NESTING: usize = 100;
 
 // How long a client may take.
 pub(crate) const CONNECTIONS: usize = 20_000;
+/// The files that are kept from clients, for the log and the workers.
+pub(crate) const OWN_FILES: usize = 512;
 pub(crate) const STREAMS_PER_CONNECTION: u32 = 1024;
 pub(crate) const IDLE_CONNECTION: Duration = Duration::from_secs(60);
 pub(crate) const SENDING_A_BODY: Duration = Duration::from_secs(30);
@@ -39,6 +41,7 @@ pub(crate) const LEAST_BACKLOG_CALLS: usize = 1000;
 // Crowds at one entity: see `turnstiles`.
 pub(crate) const FIRST_WINDOW_CALLS: usize = 4096;
 pub(crate) const LEAST_WINDOW_CALLS: usize = 128;
+pub(crate) const ACCEPTABLE_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const LINE_CALLS: usize = 3 * BATCH_LINES;
 pub(crate) const WAITING_IN_LINE: Duration = Duration::from_secs(3);
 

@@ -11,7 +11,10 @@ use crate::metrics::Metrics;
 use crate::outcome::Refusal;
 use crate::turnstiles::Turnstile;
 
-/// Calls from one HTTP request, packed into two allocations.
+/// Tells whose a reply is, where a submission has the calls of many clients.
+pub(crate) type Tag = u32;
+
+/// Calls from one batch or one desk, packed into two allocations.
 #[derive(Default)]
 pub(crate) struct Calls {
     /// Each call's ID, key and canonical arguments.
@@ -25,7 +28,14 @@ struct Entry {
     /// `None` for a lookup.
     function: Option<FunctionId>,
     turnstile: Turnstile,
+    tag: Tag,
     answered: bool,
+}
+
+impl Entry {
+    fn id<'a>(&self, text: &'a str) -> &'a str {
+        &text[self.bounds[0] as usize..self.bounds[1] as usize]
+    }
 }
 
 impl Calls {
@@ -33,13 +43,13 @@ impl Calls {
         Self { text: String::with_capacity(bytes), entries: Vec::with_capacity(calls) }
     }
 
-    pub(crate) fn lookup(id: &str) -> Self {
-        let end = id.len() as u32;
+    pub(crate) fn push_lookup(&mut self, id: &str) {
+        let start = self.text.len() as u32;
+        self.text.push_str(id);
+        let end = self.text.len() as u32;
         // A lookup enters no entity, so any turnstile will do.
-        let turnstile = rand::random();
-        let entry =
-            Entry { bounds: [0, end, end, end], function: None, turnstile, answered: false };
-        Self { text: id.to_owned(), entries: vec![entry] }
+        let (bounds, turnstile) = ([start, end, end, end], rand::random());
+        self.entries.push(Entry { bounds, function: None, turnstile, tag: 0, answered: false });
     }
 
     /// Adds a call, unless `write_arguments` refuses it. That may only add to the text it is given.
@@ -56,7 +66,8 @@ impl Calls {
         let arguments = self.text.len();
         write_arguments(&mut self.text).inspect_err(|_| self.text.truncate(start))?;
         let bounds = [start, start + id.len(), arguments, self.text.len()].map(|at| at as u32);
-        self.entries.push(Entry { bounds, function: Some(function), turnstile, answered: false });
+        let function = Some(function);
+        self.entries.push(Entry { bounds, function, turnstile, tag: 0, answered: false });
         Ok(())
     }
 
@@ -72,11 +83,11 @@ impl Calls {
         self.text.len()
     }
 
-    /// Marks a call as answered and returns its ID and turnstile, the first time.
-    pub(crate) fn answer(&mut self, index: usize) -> Option<(&str, Turnstile)> {
+    /// Marks a call as answered and returns its ID, turnstile and tag, the first time.
+    pub(crate) fn answer(&mut self, index: usize) -> Option<(&str, Turnstile, Tag)> {
         let entry = self.entries.get_mut(index).filter(|entry| !entry.answered)?;
         entry.answered = true;
-        Some((&self.text[entry.bounds[0] as usize..entry.bounds[1] as usize], entry.turnstile))
+        Some((entry.id(&self.text), entry.turnstile, entry.tag))
     }
 
     /// Those of the calls that have no answer yet.
@@ -114,9 +125,8 @@ impl Calls {
         })
     }
 
-    fn unanswered_ids(&self) -> impl Iterator<Item = &str> {
-        let unanswered = self.entries.iter().filter(|entry| !entry.answered);
-        unanswered.map(|entry| &self.text[entry.bounds[0] as usize..entry.bounds[1] as usize])
+    fn memory(&self) -> usize {
+        self.text.capacity() + self.entries.capacity() * size_of::<Entry>()
     }
 }
 
@@ -125,7 +135,7 @@ pub(crate) struct Submission {
     pub(crate) calls: Calls,
     pub(crate) client: Client,
     pub(crate) backlog: Charge,
-    _memory: Charge,
+    memory: Charge,
 }
 
 impl Submission {
@@ -136,9 +146,15 @@ impl Submission {
         admitted: &mut Charge,
         admission: &Admission,
     ) -> Self {
-        let bytes = calls.text.capacity() + calls.entries.capacity() * size_of::<Entry>();
-        let backlog = admitted.split_off(calls.len());
-        Self { calls, client, backlog, _memory: admission.backlog_bytes.charge(bytes) }
+        let memory = admission.backlog_bytes.charge(calls.memory());
+        Self { backlog: admitted.split_off(calls.len()), calls, client, memory }
+    }
+
+    /// Tags the call that was just added, and charges for it.
+    pub(crate) fn admit_last(&mut self, tag: Tag) {
+        self.calls.entries.last_mut().expect("a call was added").tag = tag;
+        self.backlog.set(self.calls.len());
+        self.memory.set(self.calls.memory());
     }
 
     /// Makes a submission of its own of the calls for one turnstile.
@@ -149,8 +165,9 @@ impl Submission {
 
     /// Tells the client about every call that has no answer yet.
     pub(crate) fn refuse(&mut self, refusal: &Refusal, metrics: &Metrics) {
-        for id in self.calls.unanswered_ids() {
-            self.client.write(metrics, |out| refusal.write(Some(id), out));
+        let Calls { text, entries } = &self.calls;
+        for entry in entries.iter().filter(|entry| !entry.answered) {
+            self.client.write(entry.tag, metrics, |out| refusal.write(Some(entry.id(text)), out));
         }
         self.client.flush();
     }
@@ -159,10 +176,21 @@ impl Submission {
 /// Whole reply lines.
 pub(crate) struct Chunk {
     text: Vec<u8>,
-    pub(crate) lines: usize,
-    /// That of the last line.
-    pub(crate) status: StatusCode,
+    pub(crate) lines: Vec<Line>,
     _memory: Charge,
+}
+
+pub(crate) struct Line {
+    tag: Tag,
+    pub(crate) status: StatusCode,
+    length: usize,
+}
+
+impl Chunk {
+    pub(crate) fn into_lines(mut self) -> impl Iterator<Item = (Tag, StatusCode, Bytes)> {
+        let (lines, mut text) = (std::mem::take(&mut self.lines), Bytes::from(self));
+        lines.into_iter().map(move |line| (line.tag, line.status, text.split_to(line.length)))
+    }
 }
 
 impl AsRef<[u8]> for Chunk {
@@ -181,19 +209,18 @@ impl From<Chunk> for Bytes {
 /// Chunks are bounded by [`Admission::unread_bytes`], so that nobody ever waits for a slow client.
 pub(crate) type Chunks = mpsc::UnboundedReceiver<Chunk>;
 
-/// Gathers reply lines for one HTTP response.
+/// Gathers reply lines for one batch or one desk.
 pub(crate) struct Client {
     sender: mpsc::UnboundedSender<Chunk>,
     text: Vec<u8>,
-    lines: usize,
-    status: StatusCode,
+    lines: Vec<Line>,
     memory: Charge,
 }
 
 impl Client {
     pub(crate) fn new(sender: mpsc::UnboundedSender<Chunk>, admission: &Admission) -> Self {
         let memory = admission.unread_bytes.charge(0);
-        Self { sender, text: Vec::new(), lines: 0, status: StatusCode::OK, memory }
+        Self { sender, text: Vec::new(), lines: Vec::new(), memory }
     }
 
     pub(crate) fn is_gone(&self) -> bool {
@@ -201,22 +228,25 @@ impl Client {
     }
 
     pub(crate) fn has_lines(&self) -> bool {
-        self.lines > 0
+        !self.lines.is_empty()
     }
 
     /// Makes room for the given number of ordinary replies.
     pub(crate) fn expect(&mut self, lines: usize) {
         self.text.reserve(lines * 128);
+        self.lines.reserve(lines);
     }
 
     pub(crate) fn write(
         &mut self,
+        tag: Tag,
         metrics: &Metrics,
         line: impl FnOnce(&mut Vec<u8>) -> StatusCode,
     ) {
-        self.status = line(&mut self.text);
-        self.lines += 1;
-        metrics.replied(self.status, 1);
+        let start = self.text.len();
+        let status = line(&mut self.text);
+        self.lines.push(Line { tag, status, length: self.text.len() - start });
+        metrics.replied(status, 1);
         if self.text.len() >= limits::CHUNK_BYTES {
             self.flush();
         }
@@ -225,10 +255,11 @@ impl Client {
     pub(crate) fn flush(&mut self) {
         if self.has_lines() {
             let (text, lines) = (std::mem::take(&mut self.text), std::mem::take(&mut self.lines));
-            self.memory.set(text.capacity());
-            let _memory = self.memory.split_off(text.capacity());
+            let bytes = text.capacity() + lines.capacity() * size_of::<Line>();
+            self.memory.set(bytes);
+            let _memory = self.memory.split_off(bytes);
             // If the client has gone, so have its replies.
-            let _ = self.sender.unbounded_send(Chunk { text, lines, status: self.status, _memory });
+            let _ = self.sender.unbounded_send(Chunk { text, lines, _memory });
         }
     }
 }

@@ -4,9 +4,10 @@
 //! have only a *window* of calls in the cluster. The rest wait here, at its turnstile, where they
 //! delay nobody; and once that line is long, newcomers are refused.
 //!
-//! The window starts wide, and follows the delay that all calls see. It grows while that is near
-//! what it was without any line, and otherwise shrinks, though never below its first width unless
-//! the line has overflowed. So a hot entity that keeps up is never refused for a slow log.
+//! The window starts wide, and follows the delay that all calls see. An entity whose line has not
+//! overflowed is keeping up: its window grows while that delay is acceptable, and never falls below
+//! its first width, so it is not refused for a slow log. Once the line overflows, the window shrinks
+//! until the delay is near what it was without any line.
 //!
 //! Entities are told apart by a short hash. One in 65,536 shares the line of a crowded one.
 
@@ -99,14 +100,14 @@ impl Turnstiles {
         let tolerated = self.calm_delay.mul_f64(TOLERANCE.0) + TOLERANCE.1;
         self.lines.retain(|_, line| {
             line.overflowed.take_if(|at| now - *at >= limits::CONGESTION_ENDS);
+            let (least, tolerated) = match line.overflowed {
+                Some(_) => (limits::LEAST_WINDOW_CALLS, tolerated),
+                None => (limits::FIRST_WINDOW_CALLS, tolerated.max(limits::ACCEPTABLE_DELAY)),
+            };
             if !line.waiting.is_empty() {
                 line.last_used = now;
                 line.window *= if delay > tolerated { 1.0 / STEP } else { STEP };
             }
-            let least = match line.overflowed {
-                Some(_) => limits::LEAST_WINDOW_CALLS,
-                None => limits::FIRST_WINDOW_CALLS,
-            };
             line.window = line.window.clamp(least as f64, limits::BACKLOG_CALLS as f64);
             now - line.last_used < limits::CONGESTION_ENDS
         });

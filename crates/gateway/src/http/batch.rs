@@ -47,7 +47,7 @@ impl Front {
         Ok(match chunks.next().await {
             None if count == 0 => whole(StatusCode::OK, NDJSON, ""),
             None => return Err(Refusal::UNAVAILABLE),
-            Some(all) if all.lines == count => whole(StatusCode::OK, NDJSON, all),
+            Some(all) if all.lines.len() == count => whole(StatusCode::OK, NDJSON, all),
             Some(first) => streamed(NDJSON, relay(first, chunks, count)),
         })
     }
@@ -69,7 +69,8 @@ impl Front {
         {
             read += line.len();
             if let Err(refusal) = validator.line(line, &mut calls) {
-                client.write(&self.metrics, |out| refusal.write(salvage_id(line).as_deref(), out));
+                let id = salvage_id(line);
+                client.write(0, &self.metrics, |out| refusal.write(id.as_deref(), out));
             }
         }
         client.flush();
@@ -121,7 +122,7 @@ fn relay(first: Chunk, mut chunks: Chunks, count: usize) -> Frames {
             return Ok(None);
         }
         let chunk: Chunk = receiver.recv().await.ok_or(io::ErrorKind::TimedOut)?;
-        let missing = missing - chunk.lines;
+        let missing = missing - chunk.lines.len();
         Ok(Some((Frame::data(chunk.into()), (receiver, missing))))
     });
     frames.boxed()

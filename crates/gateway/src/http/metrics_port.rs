@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hyper::body::Incoming;
 use hyper::{Request, StatusCode};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 
 use super::access::{Access, Right};
 use super::response::{JSON, Response, whole};
@@ -18,7 +19,7 @@ pub async fn serve_metrics(
     access: Access,
     render: impl Fn() -> String + Send + Sync + 'static,
 ) {
-    accept(listener, Arc::new(MetricsPort { access, render })).await;
+    accept(listener, &[(Handle::current(), Arc::new(MetricsPort { access, render }))]).await;
 }
 
 struct MetricsPort<F> {

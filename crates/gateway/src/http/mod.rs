@@ -3,6 +3,7 @@
 mod access;
 mod batch;
 mod body;
+mod desk;
 mod metrics_port;
 mod response;
 mod routes;
@@ -20,12 +21,15 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
+use nix::sys::resource::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 pub use access::Access;
+pub(crate) use desk::Desk;
 pub use metrics_port::serve_metrics;
 
 use self::response::Response;
@@ -36,15 +40,16 @@ use crate::metrics::Metrics;
 use crate::submission::Submission;
 use crate::validate::Catalog;
 
-/// What every connection shares.
+/// What the connections of one thread share.
 pub(crate) struct Front {
     pub(crate) catalog: Catalog,
     pub(crate) openapi: Bytes,
-    pub(crate) access: Access,
+    pub(crate) access: Arc<Access>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) control: watch::Receiver<ControlLog>,
-    pub(crate) console: Console,
+    pub(crate) console: Arc<Console>,
+    pub(crate) desk: Arc<Desk>,
     pub(crate) submit: mpsc::Sender<Submission>,
 }
 
@@ -54,15 +59,25 @@ pub(crate) trait Responder: Send + Sync + 'static {
     fn respond(&self, request: Request<Incoming>) -> impl Future<Output = Response> + Send;
 }
 
-pub(crate) async fn accept(listener: TcpListener, front: Arc<impl Responder>) {
-    let mut connections = JoinSet::new();
+/// As many as the limit on open files allows, leaving some for the log and the workers.
+pub(crate) fn most_connections() -> usize {
+    let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(now, _)| now as usize);
+    limits::CONNECTIONS.min(files - limits::OWN_FILES.min(files / 2))
+}
+
+/// Gives connections to the threads in turn.
+pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl Responder>)]) {
+    let (mut connections, most) = (JoinSet::new(), most_connections());
+    let mut turn = 0;
     loop {
         tokio::select! {
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < limits::CONNECTIONS => {
-                match accepted {
-                    Ok((socket, _)) => {
-                        connections.spawn(converse(socket, front.clone()));
+            accepted = listener.accept(), if connections.len() < most => {
+                match accepted.and_then(|(socket, _)| socket.into_std()) {
+                    Ok(socket) => {
+                        turn = (turn + 1) % threads.len();
+                        let (thread, front) = &threads[turn];
+                        connections.spawn_on(converse(socket, front.clone()), thread);
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection; see `ulimit -n`");
@@ -76,7 +91,8 @@ pub(crate) async fn accept(listener: TcpListener, front: Arc<impl Responder>) {
 
 /// Serves one connection until no request has begun for a long time. That one rule ends idle
 /// connections, headers that never finish, and clients that never read.
-async fn converse(socket: TcpStream, front: Arc<impl Responder>) {
+async fn converse(socket: std::net::TcpStream, front: Arc<impl Responder>) {
+    let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = front.access().acceptor.accept(socket).await else { return };
     let active = AtomicBool::new(false);
     let service = service_fn(|request| {

@@ -2,8 +2,6 @@
 
 use std::borrow::Cow;
 
-use futures::StreamExt;
-use futures::channel::mpsc;
 use hyper::body::Incoming;
 use hyper::header::{ALLOW, CONTENT_SECURITY_POLICY, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
@@ -12,11 +10,11 @@ use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
 
 use super::access::{Access, Right};
+use super::desk::Reply;
 use super::response::{JSON, Response, whole};
 use super::{Front, Responder, body};
 use crate::control::Status;
 use crate::outcome::Refusal;
-use crate::submission::{Calls, Chunk, Client, Submission};
 use crate::validate::{Unchecked, Validator, check_id, make_id, utf8};
 use crate::{console, limits, metrics};
 
@@ -120,7 +118,7 @@ impl Front {
             return Err(Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "bad_request", message));
         }
         let id = || id.ok_or_else(|| Refusal::bad_request(UNREADABLE_ID));
-        let reply = |chunk: Chunk| whole(chunk.status, JSON, chunk);
+        let reply = |(status, line): Reply| whole(status, JSON, line);
         let status = || Status::of(&self.control.borrow());
         Ok(match route {
             Route::Call(path) => reply(self.call(id()?, path, body).await?),
@@ -152,7 +150,7 @@ impl Front {
         })
     }
 
-    async fn call(&self, id: &str, path: &str, body: &mut Incoming) -> Result<Chunk, Refusal> {
+    async fn call(&self, id: &str, path: &str, body: &mut Incoming) -> Result<Reply, Refusal> {
         let mut segments = path.split('/');
         let [Some(entity), Some(key), Some(function), None] = [(); 4].map(|()| segments.next())
         else {
@@ -166,16 +164,19 @@ impl Front {
         let body = body::receive(body, "a call", limits::CALL_BYTES, &self.admission).await?;
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 
-        let mut calls = Calls::with_capacity(1, id.len() + key.len() + arguments.len());
         let call = Unchecked { id, entity, key, function, arguments };
-        Validator::new(&self.catalog).call(&call, &mut calls)?;
+        let reply = self.desk.ask(|calls| Validator::new(&self.catalog).call(&call, calls))?;
         drop(body);
-        self.ask(calls).await
+        reply.await.map_err(|_| Refusal::UNAVAILABLE)
     }
 
-    async fn lookup(&self, id: &str) -> Result<Chunk, Refusal> {
+    async fn lookup(&self, id: &str) -> Result<Reply, Refusal> {
         check_id(id)?;
-        self.ask(Calls::lookup(id)).await
+        let reply = self.desk.ask(|calls| {
+            calls.push_lookup(id);
+            Ok(())
+        })?;
+        reply.await.map_err(|_| Refusal::UNAVAILABLE)
     }
 
     /// A lookup takes every step that a call does, so its answer shows that a call could commit.
@@ -184,16 +185,6 @@ impl Front {
             let _ = timeout(limits::PROBE, self.lookup(&make_id())).await;
         }
         self.admission.answered_within(limits::RECENT_REPLY)
-    }
-
-    /// Submits one call, and waits for its reply.
-    async fn ask(&self, call: Calls) -> Result<Chunk, Refusal> {
-        let mut admitted = self.admission.admit(1)?;
-        let (sender, mut chunks) = mpsc::unbounded();
-        let client = Client::new(sender, &self.admission);
-        let submission = Submission::new(call, client, &mut admitted, &self.admission);
-        self.submit.send(submission).await.map_err(|_| Refusal::UNAVAILABLE)?;
-        chunks.next().await.ok_or(Refusal::UNAVAILABLE)
     }
 }
 
@@ -208,6 +199,9 @@ fn call_id(head: &Parts) -> Option<Cow<'_, str>> {
 
 /// Decodes a path segment. A stray `%` is refused, since guessing could name the wrong entity.
 fn decode<'a>(what: &str, segment: &'a str) -> Result<Cow<'a, str>, Refusal> {
+    if !segment.contains('%') {
+        return Ok(segment.into());
+    }
     let is_escape = |after: &str| after.bytes().take(2).filter(u8::is_ascii_hexdigit).count() == 2;
     if !segment.split('%').skip(1).all(is_escape) {
         return Err(Refusal::bad_request(format!("{what} has a stray `%`; write it as %25")));

@@ -181,9 +181,9 @@ impl Run {
             seen.backlog = ledger.admission.backlog_calls.used();
             waiting.retain_mut(|(sent, chunks)| {
                 while let Ok(chunk) = chunks.try_recv() {
-                    let committed = chunk.status.is_success();
+                    let committed = chunk.lines[0].status.is_success();
                     *(if committed { &mut seen.committed } else { &mut seen.timed_out }) +=
-                        chunk.lines;
+                        chunk.lines.len();
                     seen.latency = seen.latency.max(time - *sent);
                 }
                 !chunks.is_terminated()
@@ -320,7 +320,8 @@ fn a_crowd_at_one_entity_waits_and_is_refused_while_others_pass() {
     assert_eq!(rounds[0].1, BATCHES);
     let served: usize = rounds.iter().map(|(crowd, _)| crowd).sum();
     assert!((limits::LINE_CALLS..2 * limits::LINE_CALLS).contains(&served));
-    let refusals = std::iter::from_fn(|| chunks.try_recv().ok()).filter(|c| !c.status.is_success());
-    assert_eq!(served + refusals.map(|chunk| chunk.lines).sum::<usize>(), BATCHES * CROWD);
+    let refusals =
+        std::iter::from_fn(|| chunks.try_recv().ok()).filter(|c| !c.lines[0].status.is_success());
+    assert_eq!(served + refusals.map(|chunk| chunk.lines.len()).sum::<usize>(), BATCHES * CROWD);
     assert_eq!(ledger.admission.backlog_calls.used(), 0);
 }

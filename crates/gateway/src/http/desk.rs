@@ -1,0 +1,106 @@
+//! Single calls, gathered by the thread that serves their connections.
+//!
+//! Waking another thread costs more than all the rest of a call. So the calls that one thread reads
+//! in one turn of its event loop go to the dispatcher as one submission, and their replies come back
+//! as one chunk, which is dealt out on that same thread. Nothing waits for company: a lone call is a
+//! submission of its own, and submissions grow as the thread gets busier.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use hyper::StatusCode;
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use crate::admission::Admission;
+use crate::outcome::Refusal;
+use crate::submission::{Calls, Chunk, Chunks, Client, Submission};
+
+/// Room for a turn's worth of ordinary calls.
+const USUAL_CALLS: usize = 16;
+const USUAL_BYTES: usize = USUAL_CALLS * 64;
+
+pub(super) type Reply = (StatusCode, Bytes);
+
+pub(crate) struct Desk {
+    /// Only one thread takes this lock.
+    papers: Mutex<Papers>,
+    gathered: Notify,
+    replies: UnboundedSender<Chunk>,
+    admission: Arc<Admission>,
+}
+
+/// Both are bounded by admission.
+#[derive(Default)]
+struct Papers {
+    /// All but the last are full.
+    unsent: Vec<Submission>,
+    /// By the tag of the call. Every call gets exactly one reply, which frees its tag.
+    callers: Slab<oneshot::Sender<Reply>>,
+}
+
+impl Desk {
+    /// Also returns the desk's work, which belongs on the thread of its connections.
+    pub(crate) fn open(
+        admission: Arc<Admission>,
+        submit: mpsc::Sender<Submission>,
+    ) -> (Arc<Self>, impl Future<Output = ()>) {
+        let (replies, chunks) = unbounded();
+        let (papers, gathered) = Default::default();
+        let desk = Arc::new(Self { papers, gathered, replies, admission });
+        (desk.clone(), async move {
+            tokio::select! {
+                () = desk.hand_in(submit) => {}
+                () = desk.deal_out(chunks) => {}
+            }
+        })
+    }
+
+    /// Submits the one call that `push` adds, unless that refuses it.
+    pub(super) fn ask<Push: FnOnce(&mut Calls) -> Result<(), Refusal>>(
+        &self,
+        push: Push,
+    ) -> Result<oneshot::Receiver<Reply>, Refusal> {
+        self.admission.check()?;
+        let Papers { unsent, callers } = &mut *self.papers.lock();
+        if unsent.last().is_none_or(|last| last.calls.is_full()) {
+            let calls = Calls::with_capacity(USUAL_CALLS, USUAL_BYTES);
+            let client = Client::new(self.replies.clone(), &self.admission);
+            let mut none = self.admission.backlog_calls.charge(0);
+            unsent.push(Submission::new(calls, client, &mut none, &self.admission));
+            self.gathered.notify_one();
+        }
+        let submission = unsent.last_mut().expect("there is one with room");
+        push(&mut submission.calls)?;
+        let (caller, reply) = oneshot::channel();
+        submission.admit_last(callers.insert(caller) as u32);
+        Ok(reply)
+    }
+
+    async fn hand_in(&self, submit: mpsc::Sender<Submission>) {
+        loop {
+            self.gathered.notified().await;
+            // The connections that are ready go first.
+            tokio::task::yield_now().await;
+            let unsent = std::mem::take(&mut self.papers.lock().unsent);
+            for submission in unsent {
+                if submit.send(submission).await.is_err() {
+                    return;
+                }
+            }
+        }
+    }
+
+    async fn deal_out(&self, mut chunks: Chunks) {
+        while let Some(chunk) = chunks.next().await {
+            let callers = &mut self.papers.lock().callers;
+            for (tag, status, line) in chunk.into_lines() {
+                // If the client has gone, so has its reply.
+                let _ = callers.remove(tag as usize).send((status, line));
+            }
+        }
+    }
+}

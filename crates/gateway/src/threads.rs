@@ -1,0 +1,21 @@
+//! The threads that serve clients' connections.
+//!
+//! Each has an event loop of its own, and a connection stays where it began. A pool that shares its
+//! tasks spends more on waking its threads than on a single call, and puts the dispatcher in line
+//! behind thousands of connections.
+
+use std::io;
+use std::thread;
+
+use tokio::runtime::{Builder, Handle};
+
+/// They last as long as the process.
+pub(crate) fn start(count: usize) -> io::Result<Vec<Handle>> {
+    let start = |_| {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        let serve = move || runtime.block_on(std::future::pending::<()>());
+        thread::Builder::new().name("connections".into()).spawn(serve).map(|_| handle)
+    };
+    (0..count).map(start).collect()
+}
