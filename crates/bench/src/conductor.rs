@@ -22,8 +22,6 @@ use crate::workload::{Calls, Script};
 const OPEN_CHORES: usize = 32_000;
 /// Beyond this, new calls wait. Their clocks run all the same.
 const OPEN_LOAD: usize = 4_000_000;
-/// HTTP requests, over all lanes. Each may need a connection, and a machine has only so many ports.
-pub(crate) const IN_FLIGHT: usize = 8_192;
 /// For the lanes' threads to start before the first call is due.
 const HEAD_START: Micros = 20_000;
 
@@ -52,7 +50,7 @@ impl<'a, 'w> Conductor<'a, 'w> {
         schedule: &Schedule,
     ) -> Self {
         let (options, part) = (&sender.options, sender.options.part);
-        let lane_rate = if options.transport == Transport::Batch { 200_000 } else { 8_000 };
+        let lane_rate = if options.transport == Transport::Batch { 200_000 } else { 15_000 };
         let wanted = (schedule.peak_rate() / part.count as u64).div_ceil(lane_rate) as usize;
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let lanes = options.threads.unwrap_or(wanted.clamp(1, cores));
@@ -104,7 +102,7 @@ impl<'a, 'w> Conductor<'a, 'w> {
         let pace = Pace {
             transport: options.transport,
             max_open: OPEN_LOAD / self.lanes,
-            max_in_flight: IN_FLIGHT.div_ceil(self.lanes),
+            max_in_flight: self.sender.connections.div_ceil(self.lanes),
             keep: Keep::Purchases { one_in: schedule.calls().div_ceil(options.closing_reads) },
         };
         let (Part { index, count }, lanes) = (self.part, self.lanes);
@@ -171,7 +169,8 @@ impl<'a, 'w> Conductor<'a, 'w> {
             })
         };
         let open = OPEN_CHORES * self.sender.options.threads.unwrap_or(1);
-        let [max_open, max_in_flight] = [open, IN_FLIGHT].map(|all| all.div_ceil(lanes.max(1)));
+        let [max_open, max_in_flight] =
+            [open, self.sender.connections].map(|all| all.div_ceil(lanes.max(1)));
         let pace = Pace { transport: Transport::Batch, max_open, max_in_flight, keep };
         self.watcher.begin(phase, due);
         self.drive(total as u64, lanes, pace, tasks)

@@ -13,7 +13,7 @@ use nix::unistd::close;
 use rand::Rng;
 
 use crate::call::Call;
-use crate::conductor::{Conductor, IN_FLIGHT};
+use crate::conductor::Conductor;
 use crate::history::{self, Heading, History};
 use crate::load::{Clock, Sender, Tally};
 use crate::options::Options;
@@ -25,6 +25,11 @@ use crate::target::Target;
 use crate::watcher::Watcher;
 use crate::wire::Wire;
 use crate::workload::{Footprint, Script, Workload};
+
+/// A machine has only so many ports. Calls beyond this wait, and their clocks run all the same.
+const MOST_CONNECTIONS: usize = 20_000;
+/// The files that are not for connections.
+const OWN_FILES: usize = 512;
 
 /// Runs a workload against a cluster, and blocks until it has been checked.
 ///
@@ -47,11 +52,11 @@ pub fn run(
     let sender = Arc::new(Sender {
         options: options.clone(),
         target: Target::of(options)?,
+        connections: allow_many_connections(),
         wire: Wire::new(&run),
         clock: Clock::start(),
         tally: Tally::default(),
     });
-    allow_many_connections();
 
     let mut watcher = Watcher::new(&sender, &mut watch);
     let (load, blocks) = history::record(options.history_memory, |recorder| {
@@ -95,10 +100,13 @@ fn fresh_name() -> String {
     rand::rng().sample_iter(rand::distr::Alphanumeric).take(6).map(char::from).collect()
 }
 
-fn allow_many_connections() {
-    // If this fails, connections beyond the limit fail too, and are reported and tried again.
+/// Returns how many there may be.
+fn allow_many_connections() -> usize {
     let files = Resource::RLIMIT_NOFILE;
     let _ = getrlimit(files).and_then(|(_, most)| setrlimit(files, most, most));
+    let files = getrlimit(files).map_or(usize::MAX, |(now, _)| now as usize);
+    let connections = MOST_CONNECTIONS.min(files - OWN_FILES.min(files / 2));
     // The table of files grows by doubling, and each time every `connect` stops for a while.
-    let _ = fcntl(std::io::stderr(), FcntlArg::F_DUPFD(2 * IN_FLIGHT as i32)).and_then(close);
+    let _ = fcntl(std::io::stderr(), FcntlArg::F_DUPFD(connections as i32)).and_then(close);
+    connections
 }

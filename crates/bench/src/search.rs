@@ -1,6 +1,7 @@
 //! Finds the highest rate that holds a p99 with no call refused.
 //!
-//! The rate doubles until a trial fails, or halves until one holds, and then the gap is bisected.
+//! The rate rises until a trial fails, or falls until one holds, and then the gap is bisected. The
+//! strides start short and lengthen, so a good first guess takes three trials and a bad one a dozen.
 //! Each trial is a whole checked run on fresh keys, so the cluster's state grows as it goes.
 
 use std::ops::ControlFlow;
@@ -16,7 +17,9 @@ use crate::run::run;
 use crate::workload::Workload;
 
 /// The search ends when a failed rate is within this factor of one that held.
-const PRECISION: f64 = 1.07;
+const PRECISION: f64 = 1.1;
+/// The factors between rates while all trials agree. The last one repeats.
+const STRIDES: [f64; 3] = [1.2, 1.44, 2.0];
 const LOWEST_RATE: u64 = 10;
 
 #[derive(Serialize)]
@@ -74,7 +77,7 @@ pub fn find_rate(
         let trial = Trial { target_rate: rate, held, report };
         tried(&trial);
         search.trials.push(trial);
-        next = next_rate(search.highest_rate, lowest_failed);
+        next = next_rate(search.highest_rate, lowest_failed, search.trials.len());
     }
     Ok(search)
 }
@@ -88,10 +91,13 @@ fn is_hopeless(progress: &Progress, rate: u64, duration: Duration, p99_limit: Du
     progress.phase == Phase::Load && (progress.refused > 0 || overdue > progress.total / 20)
 }
 
-fn next_rate(held: u64, failed: Option<u64>) -> Option<u64> {
+fn next_rate(held: u64, failed: Option<u64>, trials: usize) -> Option<u64> {
+    let stride = STRIDES[trials.min(STRIDES.len()) - 1];
     match (held, failed) {
-        (_, None) => Some(held * 2),
-        (0, Some(failed)) => Some(failed / 2).filter(|&rate| rate >= LOWEST_RATE),
+        (_, None) => Some((held as f64 * stride).ceil() as u64),
+        (0, Some(failed)) => {
+            Some((failed as f64 / stride) as u64).filter(|&rate| rate >= LOWEST_RATE)
+        }
         (_, Some(failed)) => {
             let middle = (held as f64 * failed as f64).sqrt() as u64;
             Some(middle).filter(|_| middle > held && failed as f64 > held as f64 * PRECISION)
@@ -107,16 +113,19 @@ mod tests {
     fn the_search_closes_in_from_either_side() {
         for capacity in [5, 13, 700, 10_000, 412_345] {
             let (mut held, mut failed, mut next) = (0, None, Some(10_000));
+            let mut trials = 0;
             while let Some(rate) = next {
                 if rate <= capacity {
                     held = rate
                 } else {
                     failed = Some(rate)
                 }
-                next = next_rate(held, failed);
+                trials += 1;
+                next = next_rate(held, failed, trials);
             }
             assert!(held <= capacity);
             assert!(capacity < 2 * LOWEST_RATE || held as f64 * PRECISION >= capacity as f64);
+            assert!(capacity != 10_000 || trials == 3);
         }
     }
 }

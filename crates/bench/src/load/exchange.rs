@@ -6,15 +6,21 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, HOST, HeaderName};
 use hyper::{Method, Request, Response, StatusCode};
 
+use super::gateways::Way;
 use super::lane::{Failure, Lane, Open};
+use super::pool::Connection;
 use crate::history::{Ask, Reply};
 use crate::wire::Heard;
+
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 
 pub(super) struct Exchange {
     lane: Rc<Lane>,
     route: usize,
+    connection: Option<Connection>,
     /// Sorted by ID. A call is taken out when its reply has been read.
     calls: Vec<(u64, Option<Open>)>,
     gateway_failed: bool,
@@ -25,19 +31,24 @@ impl Exchange {
         let route = lane.gateways.take(lane.sender.clock.now());
         let mut calls: Vec<_> = calls.into_iter().map(|open| (open.task.id, Some(open))).collect();
         calls.sort_by_key(|&(id, _)| id);
-        Self { lane, route, calls, gateway_failed: false }
+        Self { lane, route, connection: None, calls, gateway_failed: false }
     }
 
     /// Every call ends up settled, or back with the lane for another attempt.
     pub(super) async fn run(mut self, batched: bool) {
         let timeout = self.lane.sender.options.timeout;
-        let attempt = async { if batched { self.batch().await } else { self.single().await } };
+        let attempt =
+            async { if batched { Box::pin(self.batch()).await } else { self.single().await } };
         let outcome = tokio::time::timeout(timeout, attempt).await.context("no reply in time");
         if let Err(error) = outcome.flatten() {
             let url = &self.lane.gateways.route(self.route).url;
             self.lane.complain(format!("{url}: {}", error.root_cause()));
             self.gateway_failed = true;
             self.retry_the_rest(Failure::Lost);
+        } else if let Some(connection) = self.connection
+            && let Some(pool) = self.lane.gateways.route(self.route).pool()
+        {
+            pool.give_back(connection);
         }
         self.lane.gateways.release(self.route, self.gateway_failed, self.lane.sender.clock.now());
     }
@@ -49,7 +60,7 @@ impl Exchange {
                 self.lane.sender.wire.write_line(open.task.id, call, &mut lines);
             }
         }
-        let response = self.send(Method::POST, "/v1/batch", None, lines).await?;
+        let response = self.send(Method::POST, "/v1/batch".into(), None, lines).await?;
         let (status, mut body) = (response.status(), response.into_body());
         if status != StatusCode::OK {
             return self.turned_away(status, &body.collect().await?.to_bytes());
@@ -96,16 +107,17 @@ impl Exchange {
 
     async fn single(&mut self) -> anyhow::Result<()> {
         let task = self.calls[0].1.as_ref().expect("the call has no reply yet").task;
-        let wire = &self.lane.sender.wire;
+        let lane = self.lane.clone();
+        let wire = &lane.sender.wire;
         let id = wire.request_id(task.id);
         let response = match task.ask {
             Ask::Lookup => {
-                self.send(Method::GET, &format!("/v1/requests/{id}"), None, Vec::new()).await?
+                self.send(Method::GET, format!("/v1/requests/{id}"), None, Vec::new()).await?
             }
             Ask::Call(call) => {
                 let mut arguments = Vec::with_capacity(64);
                 wire.write_arguments(call, &mut arguments);
-                self.send(Method::POST, &wire.path(call), Some(id), arguments).await?
+                self.send(Method::POST, wire.path(call), Some(id), arguments).await?
             }
         };
         let status = response.status();
@@ -127,21 +139,30 @@ impl Exchange {
     }
 
     async fn send(
-        &self,
+        &mut self,
         method: Method,
-        path: &str,
+        path: String,
         id: Option<String>,
         body: Vec<u8>,
     ) -> anyhow::Result<Response<Incoming>> {
         let route = self.lane.gateways.route(self.route);
-        let mut request = Request::builder().method(method).uri([&route.url, path].concat());
+        let mut request = Request::builder().method(method);
         if let Some(id) = id {
-            request = request.header("idempotency-key", id);
+            request = request.header(IDEMPOTENCY_KEY, id);
         }
         if let Some(token) = &self.lane.sender.target.token {
-            request = request.header("authorization", format!("Bearer {token}"));
+            request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
-        Ok(route.client.request(request.body(Full::new(Bytes::from(body)))?).await?)
+        let body = Full::new(Bytes::from(body));
+        Ok(match &route.way {
+            Way::Http1(pool) => {
+                let request = request.uri(path).header(HOST, &pool.host).body(body)?;
+                self.connection.insert(pool.take().await?).send_request(request).await?
+            }
+            Way::Http2(client) => {
+                client.request(request.uri([&*route.url, &path].concat()).body(body)?).await?
+            }
+        })
     }
 
     fn hear(&mut self, open: Open, heard: Heard, now: u64) {

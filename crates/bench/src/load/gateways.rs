@@ -7,6 +7,7 @@ use http_body_util::Full;
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 
+use super::pool::Pool;
 use crate::history::Micros;
 use crate::options::Transport;
 use crate::target::{Connector, Target};
@@ -19,30 +20,47 @@ const HTTP2_CONNECTIONS: usize = 8;
 pub(super) struct Gateways {
     routes: Vec<Route>,
     turn: Cell<usize>,
+    most_connections: usize,
 }
 
-/// A pool of HTTP/1.1 connections to one gateway, or one HTTP/2 connection.
+pub(super) enum Way {
+    Http1(Pool),
+    /// One connection.
+    Http2(Box<Client<Connector, Full<Bytes>>>),
+}
+
 pub(super) struct Route {
     pub url: String,
-    pub client: Client<Connector, Full<Bytes>>,
+    pub way: Way,
     in_flight: Cell<usize>,
     shunned_until: Cell<Micros>,
 }
 
+impl Route {
+    pub(super) fn pool(&self) -> Option<&Pool> {
+        if let Way::Http1(pool) = &self.way { Some(pool) } else { None }
+    }
+}
+
 impl Gateways {
-    pub(super) fn new(target: &Target, transport: Transport) -> Self {
+    pub(super) fn new(target: &Target, transport: Transport, most_connections: usize) -> Self {
         let http2 = transport == Transport::Http2;
-        let (urls, connector) = (&target.urls, if http2 { &target.http2 } else { &target.http1 });
+        let way = |url| {
+            if !http2 {
+                return Way::Http1(Pool::new(url, target.http1.clone()));
+            }
+            let mut client = Client::builder(TokioExecutor::new());
+            Way::Http2(client.http2_only(true).build(target.http2.clone()).into())
+        };
+        let urls = &target.urls;
         let routes =
             (0..if http2 { HTTP2_CONNECTIONS } else { 1 }).flat_map(|_| urls).map(|url| Route {
                 url: url.clone(),
-                client: Client::builder(TokioExecutor::new())
-                    .http2_only(http2)
-                    .build(connector.clone()),
+                way: way(url),
                 in_flight: Cell::new(0),
                 shunned_until: Cell::new(0),
             });
-        Self { routes: routes.collect(), turn: Cell::new(0) }
+        Self { routes: routes.collect(), turn: Cell::new(0), most_connections }
     }
 
     /// Takes the least busy route that has not just failed, so a frozen gateway soon gets nothing.
@@ -52,7 +70,18 @@ impl Gateways {
         let in_turn = (first..self.routes.len()).chain(0..first);
         let best = in_turn.min_by_key(|&index| cost(&self.routes[index])).unwrap_or(first);
         self.routes[best].in_flight.update(|count| count + 1);
+        if self.routes[best].pool().is_some_and(|pool| pool.idle() == 0) {
+            self.make_room();
+        }
         best
+    }
+
+    /// Closes an idle connection to some other gateway, if a new one would be one too many.
+    fn make_room(&self) {
+        let mut pools = self.routes.iter().filter_map(Route::pool);
+        if self.in_flight() + pools.clone().map(Pool::idle).sum::<usize>() > self.most_connections {
+            drop(pools.find_map(Pool::take_idle));
+        }
     }
 
     pub(super) fn route(&self, index: usize) -> &Route {

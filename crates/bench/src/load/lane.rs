@@ -104,7 +104,7 @@ pub(crate) fn drive(
         deferred: VecDeque::new(),
         last_progress: sender.clock.now(),
     });
-    let gateways = Gateways::new(&sender.target, pace.transport);
+    let gateways = Gateways::new(&sender.target, pace.transport, pace.max_in_flight);
     let lane = Rc::new(Lane { sender, gateways, pace, books });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, lane.run(tasks.peekable()));

@@ -10,6 +10,7 @@
 mod exchange;
 mod gateways;
 mod lane;
+mod pool;
 mod tally;
 
 use std::time::{Instant, SystemTime};
@@ -26,6 +27,8 @@ use crate::wire::Wire;
 pub(crate) struct Sender {
     pub options: Options,
     pub target: Target,
+    /// The most HTTP requests in flight, over all lanes.
+    pub connections: usize,
     pub wire: Wire,
     pub clock: Clock,
     pub tally: Tally,

@@ -34,15 +34,15 @@ impl Wire {
     }
 
     pub(crate) fn request_id(&self, id: u64) -> String {
-        format!("{}{id}", self.prefix)
+        [&self.prefix, itoa::Buffer::new().format(id)].concat()
     }
 
     /// The path of a call that is sent alone.
     pub(crate) fn path(&self, call: Call) -> String {
         let (entity, key, function) = route(call);
-        let mut encoded = Vec::new();
+        let mut encoded = Vec::with_capacity(32);
         self.write_key(key, "%23", &mut encoded);
-        format!("/v1/call/{entity}/{}/{function}", String::from_utf8_lossy(&encoded))
+        ["/v1/call/", entity, "/", &String::from_utf8_lossy(&encoded), "/", function].concat()
     }
 
     pub(crate) fn write_arguments(&self, call: Call, out: &mut Vec<u8>) {
