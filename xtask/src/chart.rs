@@ -45,7 +45,7 @@ pub(crate) struct Chart {
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub(crate) enum Axis {
-    /// A point for each run, and for each trial of a --find-rate
+    /// A point for each rate among the runs and the trials of a --find-rate
     Load,
     /// The --timeline of the file's last run
     Time,
@@ -168,7 +168,9 @@ impl Axis {
                 .filter_map(|it| Some((it["at_s"].as_f64()?, it["bytes"].as_f64()? / 1e9)))
                 .collect(),
         };
-        points.sort_by(|a, b| a.0.total_cmp(&b.0));
+        // Of several runs at one rate, the worst is drawn.
+        points.sort_by(|a, b| a.0.total_cmp(&b.0).then(b.1.total_cmp(&a.1)));
+        points.dedup_by_key(|point| point.0);
         points
     }
 }

@@ -1,4 +1,5 @@
-//! A build of Larkspur as a contender: its highest rate with a p99 of 100 ms and no refusal.
+//! A build of Larkspur as a contender: its highest rate with a p99 of 100 ms and no refusal, or its
+//! p99 at a given rate.
 
 use std::fs::File;
 use std::io::Write;
@@ -21,7 +22,12 @@ impl Larkspur {
         Self::build("Epochwright".into(), &std::env::current_dir()?)
     }
 
-    pub(super) fn build_revision(revision: &str) -> anyhow::Result<Self> {
+    pub(super) fn build_rival(revision: &str) -> anyhow::Result<Self> {
+        if Path::new(revision).join("Cargo.toml").exists() {
+            let folder = std::fs::canonicalize(revision)?;
+            let name = folder.file_name().unwrap_or_default().display().to_string();
+            return Self::build(name, &folder);
+        }
         let git = |folder: &Path, arguments: &[&str]| {
             output(Command::new("git").arg("-C").arg(folder).args(arguments))
         };
@@ -37,14 +43,15 @@ impl Larkspur {
     }
 
     fn build(name: String, folder: &Path) -> anyhow::Result<Self> {
-        cargo_in(folder, "build --release --locked --target-dir target")?;
+        cargo_in(folder, "build --quiet --release --locked --target-dir target")?;
         Ok(Self { name, program: folder.join("target/release/larkspur") })
     }
 
     /// The load always comes from `generator`, so that only the cluster differs.
-    pub(super) fn highest_rate(
+    pub(super) fn score(
         &self,
         workload: &str,
+        first_rate: u64,
         generator: &Self,
         comparison: &Comparison,
     ) -> anyhow::Result<Score> {
@@ -53,13 +60,8 @@ impl Larkspur {
         let mut cluster = Cluster::start(&self.program, folder.path(), &options)?;
         let mut bench = Command::new(&generator.program);
         bench.arg("bench").args(workload.split_whitespace()).arg("--dir").arg(folder.path());
-        bench.args([
-            "--find-rate",
-            "--rate",
-            "1k",
-            "--duration",
-            &format!("{}s", comparison.seconds),
-        ]);
+        bench.args([format!("--rate={first_rate}"), format!("--duration={}s", comparison.seconds)]);
+        bench.args((!comparison.no_search).then_some("--find-rate"));
         let json = output(&mut bench)?;
         cluster.stop()?;
 
@@ -68,14 +70,17 @@ impl Larkspur {
             File::options().create(true).append(true).open(comparison.results.join(name))?;
         file.write_all(json.as_bytes())?;
 
-        let search: Value = serde_json::from_str(&json)?;
-        let mut trials = search["trials"].as_array().into_iter().flatten();
-        let best = trials.find(|trial| trial["target_rate"] == search["highest_rate"]);
+        let json: Value = serde_json::from_str(&json)?;
+        let best = match json["trials"].as_array() {
+            Some(trials) => trials.iter().find(|it| it["target_rate"] == json["highest_rate"]),
+            None => Some(&json),
+        };
+        let best = best.unwrap_or(&Value::Null);
+        let count = |name| best[name].as_u64().unwrap_or(0);
         Ok(Score {
-            rate: search["highest_rate"].as_u64().unwrap_or(0),
-            p99_ms: best
-                .and_then(|trial| trial["committed"]["p99_ms"].as_f64())
-                .unwrap_or(f64::NAN),
+            rate: count("rate"),
+            p99_ms: best["committed"]["p99_ms"].as_f64().unwrap_or(f64::NAN),
+            retried: count("refused") + count("lost"),
         })
     }
 }

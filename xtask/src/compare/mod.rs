@@ -10,17 +10,19 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
+use epochwright_bench::count;
 use larkspur::Larkspur;
 use postgres::{Isolation, Postgres};
 
+/// Each with about the highest rates of the baseline, commit 5f1856b, and of this checkout.
 const WORKLOADS: [&str; 7] = [
-    "sale",
-    "all-buy",
-    "all-buy --promoters 1000",
-    "floor",
-    "best-available",
-    "transfer",
-    "transfer --zipf 0.99 --tight-funds",
+    "sale@700,300k",
+    "all-buy@900,400k",
+    "all-buy --promoters 1000@90k,450k",
+    "floor@120,200k",
+    "best-available@800,100k",
+    "transfer@80k,400k",
+    "transfer --zipf 0.99 --tight-funds@900,200k",
 ];
 const POSTGRES_FANS: u32 = 1_000_000;
 
@@ -32,8 +34,11 @@ pub(crate) struct Comparison {
     #[arg(long, global = true, default_value = "3")]
     rounds: usize,
     /// The length of each timed run
-    #[arg(long, global = true, default_value = "20")]
+    #[arg(long, global = true, default_value = "10")]
     seconds: u32,
+    /// Run each first rate and report its p99, in a third of the time of a search from there
+    #[arg(long, global = true)]
+    no_search: bool,
     /// The options of `up`
     #[arg(
         long,
@@ -49,19 +54,41 @@ pub(crate) struct Comparison {
 
 #[derive(Subcommand)]
 enum Rival {
-    /// A stored procedure in Debian's PostgreSQL, on `all-buy` with 1 and with 1,000 promoters
+    /// A stored procedure in Debian's PostgreSQL, on `all-buy`
     Postgres {
         /// Numbers of connections to try; the best counts
-        #[arg(long, default_value = "1,4,16,64", value_delimiter = ',')]
+        #[arg(long, default_value = "1,8,64", value_delimiter = ',')]
         clients: Vec<u32>,
+        #[arg(long, default_value = "1,1000", value_delimiter = ',')]
+        promoters: Vec<u32>,
+        /// Epochwright's first rate
+        #[arg(long, default_value = "400k", value_parser = count::<u64>)]
+        rate: u64,
     },
     /// An earlier commit, on every workload
     Commit {
+        /// A revision, or the folder of another checkout
         revision: String,
-        /// Only this workload, with its options. May be repeated
-        #[arg(long, default_values = WORKLOADS)]
-        workload: Vec<String>,
+        /// WORKLOAD@THEIRS,OURS: a workload with its options, and the first rates. May be repeated
+        #[arg(long, default_values = WORKLOADS, value_parser = Contest::parse)]
+        workload: Vec<Contest>,
     },
+}
+
+#[derive(Clone)]
+struct Contest {
+    workload: String,
+    /// The rival's, and ours.
+    rates: [u64; 2],
+}
+
+impl Contest {
+    fn parse(text: &str) -> anyhow::Result<Self> {
+        const FORM: &str = "write it like sale@700,250k";
+        let (workload, rates) = text.split_once('@').context(FORM)?;
+        let (theirs, ours) = rates.split_once(',').context(FORM)?;
+        Ok(Self { workload: workload.into(), rates: [count(theirs)?, count(ours)?] })
+    }
 }
 
 /// The outcome of one turn.
@@ -69,6 +96,8 @@ enum Rival {
 struct Score {
     rate: u64,
     p99_ms: f64,
+    /// Calls that were refused or lost.
+    retried: u64,
 }
 
 /// Scores by workload and contender.
@@ -81,23 +110,23 @@ impl Comparison {
         let ours = Larkspur::build_checkout()?;
         let mut table = Table::default();
         match &self.rival {
-            Rival::Postgres { clients } => {
+            Rival::Postgres { clients, promoters, rate } => {
                 let postgres = Postgres::find()?;
-                for promoters in (0..self.rounds).flat_map(|_| [1, 1_000]) {
+                for &promoters in (0..self.rounds).flat_map(|_| promoters) {
                     let workload =
                         format!("all-buy --fans {POSTGRES_FANS} --promoters {promoters}");
                     for isolation in [Isolation::Serializable, Isolation::RowLocks] {
                         let score = postgres.best(isolation, promoters, clients, self.seconds)?;
                         table.add(&workload, isolation.name(), score);
                     }
-                    table.add(&workload, &ours.name, ours.highest_rate(&workload, &ours, self)?);
+                    table.add(&workload, &ours.name, ours.score(&workload, *rate, &ours, self)?);
                 }
             }
             Rival::Commit { revision, workload } => {
-                let theirs = Larkspur::build_revision(revision)?;
-                for workload in (0..self.rounds).flat_map(|_| workload) {
-                    for contender in [&theirs, &ours] {
-                        let score = contender.highest_rate(workload, &ours, self)?;
+                let theirs = Larkspur::build_rival(revision)?;
+                for Contest { workload, rates } in (0..self.rounds).flat_map(|_| workload) {
+                    for (contender, &rate) in [&theirs, &ours].into_iter().zip(rates) {
+                        let score = contender.score(workload, rate, &ours, self)?;
                         table.add(workload, &contender.name, score);
                     }
                 }
@@ -118,12 +147,17 @@ impl Table {
     }
 
     fn print(self) {
-        println!("| workload | system | calls a second, worst round | its p99, ms | best round |");
-        println!("|---|---|--:|--:|--:|");
+        println!(
+            "| workload | system | calls a second, worst round | its p99, ms | retried | best round | its p99 |"
+        );
+        println!("|---|---|--:|--:|--:|--:|--:|");
         for (workload, contender, mut scores) in self.0 {
-            scores.sort_by_key(|score| score.rate);
-            let (Score { rate, p99_ms }, best) = (scores[0], scores[scores.len() - 1].rate);
-            println!("| `{workload}` | {contender} | {rate} | {p99_ms:.1} | {best} |");
+            scores.sort_by(|a, b| {
+                (a.rate, b.retried).cmp(&(b.rate, a.retried)).then(b.p99_ms.total_cmp(&a.p99_ms))
+            });
+            let (Score { rate, p99_ms, retried }, best) = (scores[0], scores[scores.len() - 1]);
+            print!("| `{workload}` | {contender} | {rate} | {p99_ms:.1} | {retried} ");
+            println!("| {} | {:.1} |", best.rate, best.p99_ms);
         }
     }
 }

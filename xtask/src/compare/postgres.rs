@@ -91,7 +91,7 @@ impl Postgres {
             let p99 = latencies.get(latencies.len() * 99 / 100).context("nothing was sold")?;
             let rate = latencies.len() as u64 / u64::from(seconds);
             eprintln!("{}, {clients} connections: {rate} a second", isolation.name());
-            scores.push(Score { rate, p99_ms: *p99 as f64 / 1000.0 });
+            scores.push(Score { rate, p99_ms: *p99 as f64 / 1000.0, retried: 0 });
         }
         scores.into_iter().max_by_key(|score| score.rate).context("give at least one --clients")
     }

@@ -5,11 +5,13 @@ mod rig;
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::anyhow;
 use clap::{Args, ValueEnum};
+use epochwright_bench::count;
 use rig::{Rig, Run};
 
 use crate::cargo_in;
+use crate::chart::{Axis, Chart};
 
 const TRANSFER: &str = "transfer --zipf 0.99 --tight-funds";
 const BYSTANDERS: &str = "transfer --rate 20k";
@@ -22,26 +24,37 @@ const CALM_SECONDS: u32 = 10;
 
 #[derive(Args)]
 pub(crate) struct Figures {
-    #[arg(required = true)]
-    parts: Vec<Part>,
+    /// Each is PART, or PART@RATE,RATE to measure those rates and search for none: sale@250k
+    #[arg(required = true, value_parser = Order::parse, long_help = Order::help())]
+    parts: Vec<Order>,
     /// How often to measure each part
     #[arg(long, default_value = "1")]
     rounds: usize,
     /// The length of each timed run
     #[arg(long, default_value = "60")]
     seconds: u32,
-    /// The rate to use, or to search from, in place of each part's target
+    /// The rate to search from, in place of each part's target
+    #[arg(long, value_parser = count::<u64>)]
+    from: Option<u64>,
+    /// Run all the rates of a part on one cluster, which saves time but lets its state grow
     #[arg(long)]
-    rate: Option<u64>,
-    /// Measure that one rate, and do not search for the highest
-    #[arg(long)]
-    no_search: bool,
+    one_cluster: bool,
+    /// Draw p99 against load, from all the runs of these parts in --results
+    #[arg(long, value_name = "SVG")]
+    chart: Option<PathBuf>,
     /// The options of `up`
     #[arg(long, default_value = "--replicated --workers 8", allow_hyphen_values = true)]
     up: String,
     /// Where the JSON of every run is appended, for `cargo xtask chart`
     #[arg(long, default_value = "target/figures")]
     results: PathBuf,
+}
+
+#[derive(Clone)]
+struct Order {
+    part: Part,
+    name: String,
+    rates: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -56,62 +69,84 @@ enum Part {
     BestAvailable,
     SingleHttp1,
     SingleHttp2,
-    /// Latency against load: the sale at a fifth to seven fifths of the rate
-    Curve,
-    /// all-buy at twice its highest rate, which --rate gives, and then at half
+    /// all-buy at twice its highest rate, which @RATE gives, and then at half
     Overload,
-    /// Transfers alone, beside a flooded floor, and beside very long transactions
+    /// Transfers alone, beside a floor flooded at @RATE, and beside very long transactions
     Bystanders,
     /// 100 calls a second, and none
     Light,
 }
 
+impl Order {
+    fn parse(text: &str) -> anyhow::Result<Self> {
+        let (name, rates) = text.split_once('@').unwrap_or((text, ""));
+        let part = Part::from_str(name, false).map_err(|_| anyhow!("--help lists the parts"))?;
+        let rates = rates.split_terminator(',').map(count).collect::<Result<_, _>>()?;
+        Ok(Self { part, name: name.into(), rates })
+    }
+
+    fn help() -> String {
+        let parts = Part::value_variants().iter().filter_map(ValueEnum::to_possible_value);
+        let lines = parts.map(|part| {
+            format!("\n{:<16}{}", part.get_name(), part.get_help().cloned().unwrap_or_default())
+        });
+        format!("PART, or PART@RATE,RATE to measure just those rates\n{}", String::from_iter(lines))
+    }
+}
+
 impl Figures {
     pub(crate) fn run(&self) -> anyhow::Result<()> {
         fs::create_dir_all(&self.results)?;
-        cargo_in(&std::env::current_dir()?, "build --release --locked --target-dir target")?;
-        for &part in (0..self.rounds).flat_map(|_| &self.parts) {
-            let name = part.to_possible_value().context("every part has a name")?;
-            println!("## {}", name.get_name());
-            let results = self.results.join(format!("{}.jsonl", name.get_name()));
-            self.measure(part, &|| Rig::start(&self.up, &results))?;
+        cargo_in(
+            &std::env::current_dir()?,
+            "build --quiet --release --locked --target-dir target",
+        )?;
+        let results = |order: &Order| self.results.join(format!("{}.jsonl", order.name));
+        for order in (0..self.rounds).flat_map(|_| &self.parts) {
+            self.measure(order, &|| Rig::start(&self.up, &results(order)))?;
         }
-        Ok(())
+        let Some(output) = self.chart.clone() else { return Ok(()) };
+        Chart::new(Axis::Load, "", self.parts.iter().map(results).collect(), output).draw()
     }
 
-    fn measure(&self, part: Part, fresh: &dyn Fn() -> anyhow::Result<Rig>) -> anyhow::Result<()> {
-        let at = |workload: &str, rate: u64| {
-            let run = fresh()?.bench(&format!("{workload} --rate {rate}"), self.seconds)?;
-            println!("{run}");
+    fn measure(
+        &self,
+        order: &Order,
+        fresh: &dyn Fn() -> anyhow::Result<Rig>,
+    ) -> anyhow::Result<()> {
+        let given = order.rates.first().copied();
+        let (workload, target) = match order.part {
+            Part::Sale => ("sale", 250_000),
+            Part::AllBuy => ("all-buy", 400_000),
+            Part::ManyPromoters => ("all-buy --promoters 1000", 400_000),
+            Part::Transfer => (TRANSFER, 250_000),
+            Part::Floor => ("floor", 100_000),
+            Part::BestAvailable => ("best-available", 30_000),
+            Part::SingleHttp1 => ("all-buy --transport http1", 100_000),
+            Part::SingleHttp2 => ("all-buy --transport http2", 100_000),
+            Part::Overload => return self.overload(&fresh()?, given.unwrap_or(400_000)),
+            Part::Bystanders => return self.bystanders(&fresh()?, given.unwrap_or(2_000_000)),
+            Part::Light => return self.light(&fresh()?),
+        };
+        let shared = self.one_cluster.then(fresh).transpose()?;
+        let at = |rate: u64| {
+            let bench = |rig: &Rig| rig.bench(&format!("{workload} --rate {rate}"), self.seconds);
+            let run = shared.as_ref().map_or_else(|| bench(&fresh()?), bench)?;
+            println!("{} {run}", order.name);
             anyhow::Ok(run)
         };
-        let highest = |workload, target| self.search(target, |rate| at(workload, rate));
-        match part {
-            Part::Sale => at("sale", self.rate.unwrap_or(250_000)).map(drop),
-            Part::AllBuy => highest("all-buy", 400_000),
-            Part::ManyPromoters => highest("all-buy --promoters 1000", 400_000),
-            Part::Transfer => highest(TRANSFER, 250_000),
-            Part::Floor => highest("floor", 100_000),
-            Part::BestAvailable => highest("best-available", 30_000),
-            Part::SingleHttp1 => highest("all-buy --transport http1", 100_000),
-            Part::SingleHttp2 => highest("all-buy --transport http2", 100_000),
-            Part::Curve => (1..=7).try_for_each(|fifths| {
-                at("sale", self.rate.unwrap_or(250_000) * fifths / 5).map(drop)
-            }),
-            Part::Overload => self.overload(&fresh()?),
-            Part::Bystanders => self.bystanders(&fresh()?),
-            Part::Light => self.light(&fresh()?),
+        match (order.part, given) {
+            (_, Some(_)) => order.rates.iter().try_for_each(|&rate| at(rate).map(drop)),
+            (Part::Sale, None) => at(target).map(drop),
+            (_, None) => self.search(target, at),
         }
     }
 
     /// Climbs from the first rate while runs hold, or descends until one does.
     fn search(&self, target: u64, at: impl Fn(u64) -> anyhow::Result<Run>) -> anyhow::Result<()> {
         let holds = |rate| at(rate).map(|run| run.p99_ms() <= P99_LIMIT_MS && run.retried() == 0);
-        let mut rate = self.rate.unwrap_or(target);
+        let mut rate = self.from.unwrap_or(target);
         let climbing = holds(rate)?;
-        if self.no_search {
-            return Ok(());
-        }
         for _ in 0..MOST_RUNGS {
             let next = (rate as f64 * if climbing { RUNG } else { 1.0 / RUNG }).round() as u64;
             if holds(next)? != climbing {
@@ -120,12 +155,12 @@ impl Figures {
             }
             rate = next;
         }
-        println!("gave up at {rate}; start from another --rate");
+        println!("gave up at {rate}; start from another rate with --from");
         Ok(())
     }
 
-    fn overload(&self, rig: &Rig) -> anyhow::Result<()> {
-        let (best, seconds) = (self.rate.unwrap_or(400_000), self.seconds);
+    fn overload(&self, rig: &Rig, best: u64) -> anyhow::Result<()> {
+        let seconds = self.seconds;
         let waves = format!("{}:{seconds}s,{}:{CALM_SECONDS}s", 2 * best, best / 2);
         let run =
             rig.bench(&format!("all-buy --defer-refused --waves {waves}"), seconds + CALM_SECONDS)?;
@@ -143,11 +178,10 @@ impl Figures {
         Ok(())
     }
 
-    fn bystanders(&self, rig: &Rig) -> anyhow::Result<()> {
+    fn bystanders(&self, rig: &Rig, flood: u64) -> anyhow::Result<()> {
         let alone = rig.bench(BYSTANDERS, self.seconds)?;
         println!("alone: {alone}");
-        let flood =
-            format!("floor --fans 10k --defer-refused --rate {}", self.rate.unwrap_or(2_000_000));
+        let flood = format!("floor --fans 10k --defer-refused --rate {flood}");
         for neighbour in ["reports --rate 5", &flood] {
             let _neighbour = rig.disturb(neighbour, self.seconds + CALM_SECONDS)?;
             let run = rig.bench(BYSTANDERS, self.seconds)?;

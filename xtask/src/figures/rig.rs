@@ -183,13 +183,14 @@ impl fmt::Display for Run {
         let [p50, p99, p999, worst] = ["p50_ms", "p99_ms", "p999_ms", "worst_second_p99_ms"]
             .map(|figure| number(&report["committed"][figure]));
         let (rate, retried) = (&report["rate"], self.retried());
+        let lag = number(&report["lag"]["p99_ms"]);
         let (steps, late) = (usage.mean("worker_epoch_steps"), usage.late_percent());
         let epoch = 1000.0 * usage.mean("worker_epoch_seconds");
         let append = 1000.0 * usage.mean("gateway_append_duration_seconds");
         write!(
             f,
             "{rate}/s: p50 {p50:.1} p99 {p99:.0} p99.9 {p999:.0} worst second {worst:.0} ms, \
-             {retried} retried; append {append:.1} ms, epoch {epoch:.1} ms of {steps:.1} steps, \
+             {retried} retried; lag {lag:.0}, append {append:.1} ms, epoch {epoch:.1} ms of {steps:.1} steps, \
              {late:.3}% over 2 epochs; {usage}"
         )
     }
