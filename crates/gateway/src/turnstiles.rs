@@ -4,10 +4,10 @@
 //! have only a *window* of calls in the cluster. The rest wait here, at its turnstile, where they
 //! delay nobody; and once that line is long, newcomers are refused.
 //!
-//! The window starts wide, and follows the delay that all calls see. An entity whose line has not
-//! overflowed is keeping up: its window grows while that delay is acceptable, and never falls below
-//! its first width, so it is not refused for a slow log. Once the line overflows, the window shrinks
-//! until the delay is near what it was without any line.
+//! The window starts wide, and follows the delay that all calls see. It grows while that delay is
+//! acceptable, and never falls below its first width, so a busy entity gets all that it can do and
+//! is not refused for a slow log. But an entity that is *flooded*, with most of its calls refused,
+//! has nothing to lose: its window shrinks until the delay is near what it was without any line.
 //!
 //! Entities are told apart by a short hash. One in 65,536 shares the line of a crowded one.
 
@@ -23,6 +23,10 @@ pub(crate) type Turnstile = u16;
 const STEP: f64 = 1.04;
 /// The delay that a crowd may cause: so many times the calm delay, and a little more.
 const TOLERANCE: (f64, Duration) = (1.25, Duration::from_millis(3));
+/// A flood has more calls than this refused for each that is let through.
+const FLOOD_REFUSALS: usize = 3;
+/// Calls are let through an epoch at a time, and credit must last from one to the next.
+const MOST_CREDIT: usize = 2 * limits::LINE_CALLS;
 /// The adjustments over which the calm delay is averaged.
 const CALM_MEMORY: u32 = 64;
 
@@ -31,7 +35,9 @@ struct Line {
     waiting: VecDeque<(u64, usize)>,
     calls: usize,
     window: f64,
-    overflowed: Option<Instant>,
+    /// The refusals that it takes to make a flood. Each call that is let through earns some.
+    credit: usize,
+    flooded: Option<Instant>,
     last_used: Instant,
 }
 
@@ -68,11 +74,15 @@ impl Turnstiles {
             waiting: VecDeque::new(),
             calls: 0,
             window: limits::FIRST_WINDOW_CALLS as f64,
-            overflowed: None,
+            credit: limits::FIRST_WINDOW_CALLS,
+            flooded: None,
             last_used: now,
         });
         if line.calls >= limits::LINE_CALLS {
-            line.overflowed = Some(now);
+            line.credit = line.credit.saturating_sub(calls);
+            if line.credit == 0 {
+                line.flooded = Some(now);
+            }
             return false;
         }
         line.waiting.push_back((number, calls));
@@ -86,6 +96,7 @@ impl Turnstiles {
             let has_room = f64::from(self.inside[usize::from(*turnstile)]) < line.window;
             let (number, calls) = line.waiting.pop_front_if(|_| has_room)?;
             line.calls -= calls;
+            line.credit = MOST_CREDIT.min(line.credit + FLOOD_REFUSALS * calls);
             Some(number)
         })
     }
@@ -99,8 +110,8 @@ impl Turnstiles {
         }
         let tolerated = self.calm_delay.mul_f64(TOLERANCE.0) + TOLERANCE.1;
         self.lines.retain(|_, line| {
-            line.overflowed.take_if(|at| now - *at >= limits::CONGESTION_ENDS);
-            let (least, tolerated) = match line.overflowed {
+            line.flooded.take_if(|at| now - *at >= limits::CONGESTION_ENDS);
+            let (least, tolerated) = match line.flooded {
                 Some(_) => (limits::LEAST_WINDOW_CALLS, tolerated),
                 None => (limits::FIRST_WINDOW_CALLS, tolerated.max(limits::ACCEPTABLE_DELAY)),
             };

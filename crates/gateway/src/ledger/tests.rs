@@ -18,6 +18,7 @@ use crate::admission::Admission;
 use crate::limits;
 use crate::metrics::Metrics;
 use crate::submission::{Calls, Chunk, Chunks, Client, Submission};
+use crate::turnstiles::Turnstile;
 
 /// Times are in milliseconds, and rates in calls a millisecond.
 const APPEND: usize = 9;
@@ -58,10 +59,19 @@ fn submit(
     to: &mpsc::UnboundedSender<Chunk>,
     now: Instant,
 ) -> bool {
+    submit_at(rand::random, ledger, count, to, now)
+}
+
+fn submit_at(
+    turnstile: fn() -> Turnstile,
+    ledger: &mut Ledger,
+    count: usize,
+    to: &mpsc::UnboundedSender<Chunk>,
+    now: Instant,
+) -> bool {
     let Ok(mut admitted) = ledger.admission.admit(count) else { return false };
     let mut calls = Calls::default();
-    (0..count)
-        .for_each(|_| calls.push("i", "k", FunctionId(0), rand::random(), |_| Ok(())).unwrap());
+    (0..count).for_each(|_| calls.push("i", "k", FunctionId(0), turnstile(), |_| Ok(())).unwrap());
     let client = Client::new(to.clone(), &ledger.admission);
     ledger.submit(Submission::new(calls, client, &mut admitted, &ledger.admission), now);
     true
@@ -156,6 +166,16 @@ impl Run {
         pause: Range<usize>,
         load: impl Fn(usize) -> usize,
     ) -> Self {
+        Self::at(rand::random, capacity, length, pause, load)
+    }
+
+    fn at(
+        turnstile: fn() -> Turnstile,
+        capacity: usize,
+        length: usize,
+        pause: Range<usize>,
+        load: impl Fn(usize) -> usize,
+    ) -> Self {
         let start = Instant::now();
         let mut ledger = ledger(start);
         let mut cluster = Cluster { capacity, ..Cluster::default() };
@@ -166,7 +186,7 @@ impl Run {
             let (sender, chunks) = mpsc::unbounded();
             for first in (0..load(time)).step_by(1000) {
                 let count = (load(time) - first).min(1000);
-                if !submit(&mut ledger, count, &sender, now) {
+                if !submit_at(turnstile, &mut ledger, count, &sender, now) {
                     seen.refused += count;
                 }
             }
@@ -324,4 +344,22 @@ fn a_crowd_at_one_entity_waits_and_is_refused_while_others_pass() {
         std::iter::from_fn(|| chunks.try_recv().ok()).filter(|c| !c.lines[0].status.is_success());
     assert_eq!(served + refusals.map(|chunk| chunk.lines.len()).sum::<usize>(), BATCHES * CROWD);
     assert_eq!(ledger.admission.backlog_calls.used(), 0);
+}
+
+#[test]
+fn one_entity_gets_most_of_the_capacity_also_after_a_pause() {
+    for pause in [0..0, 1000..1150, 1000..2000] {
+        let load = |time| if time < 500 { 5 } else { 170 };
+        assert_eq!(Run::at(|| 0, 200, 8000, pause, load).retries(7000..8000), 0);
+    }
+}
+
+#[test]
+fn a_flooded_entity_leaves_the_cluster_room_and_a_busy_one_need_not() {
+    let served = |load| {
+        let run = Run::at(|| 0, 200, 6000, 0..0, |time| if time < 1000 { 5 } else { load });
+        run.total(5000..6000, |seen| seen.committed) / 1000
+    };
+    assert!(served(350) > 160);
+    assert!(served(2000) < 140);
 }

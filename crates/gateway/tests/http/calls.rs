@@ -148,3 +148,15 @@ async fn status_and_metrics_follow_the_cluster() {
     assert_eq!(client.metric(r#"replies_total{outcome="committed"}"#).await, 3);
     assert_eq!(client.metric("backlog_calls").await, 0);
 }
+
+#[tokio::test]
+async fn calls_that_travel_together_each_get_their_own_reply() {
+    let client = Client::new(Cluster::start().await.1);
+    let calls = (0..300).map(|nth| async move {
+        let (function, arguments, status) =
+            [("say", "", 200), ("refuse", "", 409), ("say", r#"{"wrong":1}"#, 400)][nth % 3];
+        let reply = client.call(&nth.to_string(), &format!("echo/k/{function}"), arguments).await;
+        assert_eq!((reply.status, &reply.json()["id"]), (status, &json!(nth.to_string())));
+    });
+    futures::future::join_all(calls).await;
+}
