@@ -24,6 +24,10 @@ const OPEN_CHORES: usize = 32_000;
 const OPEN_LOAD: usize = 4_000_000;
 /// For the lanes' threads to start before the first call is due.
 const HEAD_START: Micros = 20_000;
+/// Single calls over HTTP/1.1 begin with a connection for each call of this long.
+const CONNECTED_FOR: Micros = 100_000;
+/// The time allowed for a lane to open one.
+const CONNECTING: Micros = 500;
 
 pub(crate) struct Conductor<'a, 'w> {
     sender: &'a Arc<Sender>,
@@ -98,11 +102,17 @@ impl<'a, 'w> Conductor<'a, 'w> {
         let Sender { options, clock, tally, .. } = &**self.sender;
         let appointed =
             options.start_at.map_or(0, |at| (at * 1_000_000).saturating_sub(clock.origin));
-        let start = appointed.max(clock.now() + HEAD_START);
+        let lane_rate = schedule.peak_rate() / (self.part.count * self.lanes) as u64;
+        let first_connections = match options.transport {
+            Transport::Http1 => lane_rate * CONNECTED_FOR / 1_000_000,
+            Transport::Batch | Transport::Http2 => 0,
+        };
+        let start = appointed.max(clock.now() + HEAD_START + first_connections * CONNECTING);
         let pace = Pace {
             transport: options.transport,
             max_open: OPEN_LOAD / self.lanes,
             max_in_flight: self.sender.connections.div_ceil(self.lanes),
+            first_connections: first_connections as usize,
             keep: Keep::Purchases { one_in: schedule.calls().div_ceil(options.closing_reads) },
         };
         let (Part { index, count }, lanes) = (self.part, self.lanes);
@@ -171,7 +181,13 @@ impl<'a, 'w> Conductor<'a, 'w> {
         let open = OPEN_CHORES * self.sender.options.threads.unwrap_or(1);
         let [max_open, max_in_flight] =
             [open, self.sender.connections].map(|all| all.div_ceil(lanes.max(1)));
-        let pace = Pace { transport: Transport::Batch, max_open, max_in_flight, keep };
+        let pace = Pace {
+            transport: Transport::Batch,
+            max_open,
+            max_in_flight,
+            first_connections: 0,
+            keep,
+        };
         self.watcher.begin(phase, due);
         self.drive(total as u64, lanes, pace, tasks)
     }

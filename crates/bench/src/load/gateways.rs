@@ -63,6 +63,13 @@ impl Gateways {
         Self { routes: routes.collect(), turn: Cell::new(0), most_connections }
     }
 
+    /// Opens so many HTTP/1.1 connections, over all the gateways.
+    pub(super) async fn open(&self, connections: usize) {
+        for pool in self.routes.iter().filter_map(Route::pool) {
+            pool.open(connections.min(self.most_connections) / self.routes.len()).await;
+        }
+    }
+
     /// Takes the least busy route that has not just failed, so a frozen gateway soon gets nothing.
     pub(super) fn take(&self, now: Micros) -> usize {
         let first = self.turn.replace((self.turn.get() + 1) % self.routes.len());

@@ -45,6 +45,8 @@ pub(crate) struct Pace {
     pub max_open: usize,
     /// HTTP requests.
     pub max_in_flight: usize,
+    /// Opened in the time before the first call is due, as by clients who were there already.
+    pub first_connections: usize,
     pub keep: Keep,
 }
 
@@ -113,6 +115,10 @@ pub(crate) fn drive(
 
 impl Lane {
     async fn run(self: &Rc<Self>, mut tasks: Peekable<impl Iterator<Item = Task>>) {
+        let early = tasks.peek().map_or(0, |task| task.due.saturating_sub(self.sender.clock.now()));
+        let opening = self.gateways.open(self.pace.first_connections);
+        let _ = tokio::time::timeout(Duration::from_micros(early), opening).await;
+
         let patience = self.sender.options.patience.as_micros() as Micros;
         let mut ticks = tokio::time::interval(Duration::from_micros(TICK));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);

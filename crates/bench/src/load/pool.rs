@@ -44,6 +44,15 @@ impl Pool {
         Box::pin(self.connect()).await
     }
 
+    /// If it cannot, the calls will find out why.
+    pub(super) async fn open(&self, connections: usize) {
+        while self.idle() < connections
+            && let Ok(connection) = self.connect().await
+        {
+            self.give_back(connection);
+        }
+    }
+
     pub(super) fn take_idle(&self) -> Option<Connection> {
         self.idle.borrow_mut().pop()
     }
