@@ -77,7 +77,7 @@ pub struct Heartbeat {
     pub condition: Condition,
     pub vitals: Vitals,
     pub load: Load,
-    /// A member speaks of its neighbours, and a spare of every member.
+    /// Of the members that it watches.
     pub peers: Vec<Testimony>,
 }
 

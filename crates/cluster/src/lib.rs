@@ -13,6 +13,7 @@ mod intent;
 mod liveness;
 mod placement;
 mod view;
+mod watchlist;
 pub mod worker;
 
 pub use bulletin::{Bulletin, HotEntity, Recovery};

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::awake::AwakeClock;
-use crate::{Condition, Heartbeat, Load, Member, Routes, Testimony, View, Vitals};
+use crate::coordinator::SUSPICION;
+use crate::watchlist::to_watch;
+use crate::{Condition, Heartbeat, Load, Member, Testimony, View, Vitals};
 
 /// One pause is forgotten after this long, well before a coordinator would call it slowness.
 const RECENT: Duration = Duration::from_millis(1500);
@@ -95,19 +97,14 @@ impl Liveness {
         }
     }
 
-    /// A member watches its neighbours. A spare watches every member, because it must show that it
-    /// reaches them before it is admitted.
+    /// A spare goes on watching a member that it cannot reach, since that may be why it is a spare.
     pub fn set_view(&mut self, now: Duration, view: &View) {
         let now = self.clock.read(now);
-        let peers: Vec<&Member> = match view.index_of(&self.me) {
-            Some(me) => Routes::new(view.placement.workers, me)
-                .neighbours()
-                .into_iter()
-                .map(|index| &view.members[usize::from(index)])
-                .collect(),
-            None => view.members.iter().collect(),
-        };
-        self.watches.retain(|_, watch| peers.contains(&&watch.member));
+        let (peers, is_spare) = (to_watch(view, &self.me), view.index_of(&self.me).is_none());
+        self.watches.retain(|_, Watch { member, heard, .. }| {
+            let is_lost = is_spare && now - *heard >= SUSPICION && view.members.contains(member);
+            is_lost || peers.contains(&&*member)
+        });
         for peer in peers {
             self.watches.entry(peer.incarnation).or_insert_with(|| Watch {
                 member: peer.clone(),

@@ -16,6 +16,13 @@ pub struct Member {
     pub address: String,
 }
 
+impl Member {
+    /// Workers that give the same one are taken to share a machine.
+    pub(crate) fn host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     pub number: ViewNumber,

@@ -20,6 +20,8 @@ const GRACE: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub(crate) struct Shape {
     pub(crate) workers: usize,
+    /// How many host names the workers share, which decides their routes.
+    pub(crate) hosts: usize,
     pub(crate) coordinators: usize,
     pub(crate) partitions: u32,
     pub(crate) shards: u16,
@@ -47,6 +49,7 @@ impl Shape {
         let usual = Settings::default();
         Self {
             workers: Self::draw_workers(dice),
+            hosts: pick(dice, &[1, 2, 3, usize::MAX]),
             coordinators: pick(dice, &[1, 2, 3]),
             partitions: pick(dice, &[1, 3, 8, 16, 32]),
             shards: pick(dice, &[1, 2, 3, 8]),

@@ -14,7 +14,7 @@ use crate::{Member, Testimony};
 const SILENCE: Duration = Duration::from_millis(900);
 /// One cut silences many links, and their timers run out one by one. Once the first has, those
 /// that have been silent for this long count too, or the wrong end of the first might be blamed.
-pub(super) const SUSPICION: Duration = Duration::from_millis(500);
+pub(crate) const SUSPICION: Duration = Duration::from_millis(500);
 
 pub(super) fn find<'a>(standing: &Standing<'a>) -> Vec<(&'a Member, Fault)> {
     let doubts: Vec<Link> = doubtful_links(standing).collect();

@@ -33,6 +33,7 @@ use std::time::Duration;
 use self::ailment::Ailments;
 use self::balance::Balance;
 pub use self::balance::Imbalance;
+pub(crate) use self::failure::SUSPICION;
 use self::moves::Moves;
 use self::probation::Probation;
 use self::roll::{Roll, Standing};

@@ -1,8 +1,9 @@
 //! When a spare may join.
 //!
-//! It must reach every member, the log and the store, and keep up with the members. One that was
-//! evicted must do so without a break for a while, which doubles each time it is evicted soon after
-//! it returns. Evictions are read from the control log, so all coordinators count them alike.
+//! It must reach every member that it watches, the log and the store, and keep up with the members.
+//! One that was evicted must do so without a break for a while, which doubles each time it is
+//! evicted soon after it returns. Evictions are read from the control log, so all coordinators count
+//! them alike.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use super::failure::SUSPICION;
 use super::roll::Standing;
 use super::slowness::Pace;
+use crate::watchlist::sample;
 use crate::{Heartbeat, Member, View};
 
 const FIRST_TERM: Duration = Duration::from_secs(1);
@@ -81,9 +83,9 @@ impl Probation {
 }
 
 fn reaches_all(spare: &Heartbeat, standing: &Standing<'_>) -> bool {
-    standing.members.iter().all(|member| {
-        spare.testimony_on(member).is_some_and(|testimony| {
+    let testimony = |member| spare.testimony_on(member);
+    sample(standing.members, &spare.member).all(|member| testimony(member).is_some())
+        && standing.members.iter().filter_map(testimony).all(|testimony| {
             testimony.round_trip.is_some() && !testimony.refused && testimony.silence < SUSPICION
         })
-    })
 }

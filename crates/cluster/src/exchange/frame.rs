@@ -18,8 +18,18 @@ pub struct StepId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Hop {
+    /// From a crew to its hub.
+    Gather,
     Row,
     Column,
+    /// From a hub to its crew.
+    Scatter,
+}
+
+impl Hop {
+    pub(super) fn next(self) -> Option<Self> {
+        [Self::Row, Self::Column, Self::Scatter].get(self as usize).copied()
+    }
 }
 
 /// What one engine says to another in one step. Empty parcels do not travel.

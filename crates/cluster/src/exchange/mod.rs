@@ -1,9 +1,10 @@
 //! The exchange: one step's all-to-all delivery, which is also its barrier.
 //!
-//! A step takes two hops. In the first a worker sends, to one relay in each column of the grid, its
-//! parcels for that whole column. In the second each relay passes them up and down its column. A
-//! small cluster is one row, so that the second hop has nobody to talk to. Facts ride on every
-//! frame and are merged along the way.
+//! A step takes up to four hops ([`Routes`]). Each machine's hub gathers its crew's parcels. It
+//! sends, to one relay in each column of the grid of hubs, those for that whole column. Each relay
+//! passes them up and down its column, and each hub hands its crew theirs. Up to 32 machines are
+//! one row, so that a step crosses the network once. Facts ride on every frame and are merged along
+//! the way.
 //!
 //! - Every parcel reaches its worker, and every worker's facts are merged, exactly once.
 //! - A step completes only after every worker has begun it, so no two are more than a step apart.
@@ -64,7 +65,7 @@ impl<F: Merge> Exchange<F> {
         step: StepId,
         parcels: Vec<Bytes>,
         facts: F,
-        send: impl FnMut(Frame<F>),
+        mut send: impl FnMut(Frame<F>),
     ) {
         assert!(self.waiting.is_none(), "a step began before the last one completed");
         assert_eq!(parcels.len(), usize::from(self.routes.workers()));
@@ -74,19 +75,31 @@ impl<F: Merge> Exchange<F> {
         let from = self.routes.me();
         let parcels = (0..).zip(parcels).filter(|(_, bytes)| !bytes.is_empty());
         let parcels = parcels.map(|(to, bytes)| Parcel { from, to, bytes }).collect();
-        self.forward(Waiting { step, hop: Hop::Row, parcels, facts }, send);
+        if step.step == 1 {
+            // A crew hears only from its hub, so this is how it learns that an epoch has begun.
+            for &to in self.routes.senders(Hop::Gather) {
+                let (hop, facts) = (Hop::Gather, facts.clone());
+                let summons = Frame { step, hop, from, to, facts, parcels: Vec::new() };
+                self.sent.push(summons.clone());
+                send(summons);
+            }
+        }
+        self.forward(Waiting { step, hop: Hop::Gather, parcels, facts }, &mut send);
     }
 
-    /// Passes on the first hop's parcels, once they are all here.
-    pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, send: impl FnMut(Frame<F>)) {
-        if let Some(held) = self.gather(Hop::Row, mailbox) {
-            self.forward(Waiting { hop: Hop::Column, ..held }, send);
+    /// Takes every hop but the last whose frames are all here, and passes their parcels on.
+    pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, mut send: impl FnMut(Frame<F>)) {
+        while let Some(hop) = self.waiting.as_ref().map(|held| held.hop)
+            && let Some(next) = hop.next()
+            && let Some(held) = self.gather(hop, mailbox)
+        {
+            self.forward(Waiting { hop: next, ..held }, &mut send);
         }
     }
 
-    /// Completes the step, once the second hop's parcels are all here.
+    /// Completes the step, once the last hop's parcels are here.
     pub(crate) fn deliver(&mut self, mailbox: &mut Mailbox<F>) -> Option<Delivery<F>> {
-        let held = self.gather(Hop::Column, mailbox)?;
+        let held = self.gather(Hop::Scatter, mailbox)?;
         let mut parcels = vec![Bytes::new(); self.routes.workers().into()];
         for parcel in held.parcels {
             parcels[usize::from(parcel.from)] = parcel.bytes;
@@ -104,7 +117,11 @@ impl<F: Merge> Exchange<F> {
         let frames = mailbox.take(step, hop, self.routes.me(), self.routes.senders(hop))?;
         let mut held = self.waiting.take()?;
         for frame in frames {
-            held.facts.merge(&frame.facts);
+            match hop {
+                // The hub has merged this worker's already.
+                Hop::Scatter => held.facts = frame.facts,
+                _ => held.facts.merge(&frame.facts),
+            }
             held.parcels.extend(frame.parcels);
         }
         Some(held)

@@ -1,56 +1,99 @@
 //! Who sends to whom in each hop of a step.
+//!
+//! Workers that share a machine form a *crew*, and the first of them is its *hub*. Only hubs talk
+//! across the network, and they stand in a grid. A worker that has a machine to itself is its own
+//! hub, and a few hubs are a grid of one row, so most clusters leave some of the four hops empty.
 
 use epochwright_engine::WorkerIndex;
 
 use super::Hop;
+use crate::View;
 
-/// Up to this many workers, one hop with more frames is quicker than two with fewer.
-const MOST_IN_ONE_ROW: u16 = 24;
+/// Up to this many hubs, one hop with more frames is quicker than two with fewer.
+const MOST_IN_ONE_ROW: usize = 24;
+/// The same for hubs that each spare a crew its frames.
+const MOST_CREWS_IN_ONE_ROW: usize = 32;
+/// A larger crew is split, so that no hub's frames grow with the size of its machine.
+const LARGEST_CREW: usize = 16;
 
-/// One worker's routes through a grid that is filled row by row. The last row may be short; its
-/// members then borrow the relays that it lacks from the row above.
+/// One worker's routes in one view.
 #[derive(Clone, Debug)]
 pub struct Routes {
-    grid: Grid,
     me: WorkerIndex,
-    row_receivers: Vec<WorkerIndex>,
-    row_senders: Vec<WorkerIndex>,
-    column: Vec<WorkerIndex>,
+    /// The number of each worker's crew.
+    crews: Vec<usize>,
+    /// By crew, which is also in ascending order.
+    hubs: Vec<WorkerIndex>,
+    grid: Grid,
+    /// By hop, and in ascending order.
+    receivers: [Vec<WorkerIndex>; 4],
+    senders: [Vec<WorkerIndex>; 4],
 }
 
+/// Filled row by row. The last row may be short, and then borrows the relays that it lacks from
+/// the row above.
 #[derive(Clone, Copy, Debug)]
 struct Grid {
-    workers: u16,
-    columns: u16,
+    places: usize,
+    columns: usize,
 }
 
 impl Grid {
-    /// The worker in the column of `to` that takes parcels from `from`.
-    fn relay(self, from: WorkerIndex, to: WorkerIndex) -> WorkerIndex {
+    /// The place in the column of `to` that takes parcels from `from`.
+    fn relay(self, from: usize, to: usize) -> usize {
         let relay = from - from % self.columns + to % self.columns;
-        if relay < self.workers { relay } else { relay - self.columns }
+        if relay < self.places { relay } else { relay - self.columns }
     }
 }
 
 impl Routes {
-    pub fn new(workers: u16, me: WorkerIndex) -> Self {
-        let columns = if workers <= MOST_IN_ONE_ROW { workers } else { (workers - 1).isqrt() + 1 };
-        let grid = Grid { workers, columns };
-        let others = |linked: &dyn Fn(WorkerIndex) -> bool| {
-            (0..workers).filter(|&other| other != me && linked(other)).collect()
-        };
-        Self {
-            grid,
-            me,
-            row_receivers: others(&|other| grid.relay(me, other) == other),
-            row_senders: others(&|other| grid.relay(other, me) == me),
-            column: others(&|other| other % columns == me % columns),
+    pub fn of(view: &View, me: WorkerIndex) -> Self {
+        Self::new(&Vec::from_iter(view.members.iter().map(|member| member.host())), me)
+    }
+
+    /// `machines` has each worker's. Those that share one must be next to each other to gain by it.
+    pub(crate) fn new(machines: &[impl PartialEq], me: WorkerIndex) -> Self {
+        Self::variant(machines, me, 1)
+    }
+
+    pub(crate) fn variant(machines: &[impl PartialEq], me: WorkerIndex, variant: u64) -> Self {
+        let has_network = machines.iter().any(|machine| *machine != machines[0]);
+        let largest = if has_network && variant > 0 { LARGEST_CREW } else { 1 };
+        let (mut crews, mut hubs) = (Vec::new(), Vec::new());
+        for crew in machines.chunk_by(PartialEq::eq).flat_map(|all| all.chunks(largest)) {
+            hubs.push(crews.len() as WorkerIndex);
+            crews.extend(crew.iter().map(|_| hubs.len() - 1));
         }
+        let places = hubs.len();
+        let row = if places < crews.len() { MOST_CREWS_IN_ONE_ROW } else { MOST_IN_ONE_ROW };
+        let row = if variant == 2 { 0 } else { row };
+        let columns = if places <= row { places } else { (places - 1).isqrt() + 1 };
+        let grid = Grid { places, columns };
+
+        let here = crews[usize::from(me)];
+        let (receivers, senders) = if hubs[here] == me {
+            let others = |linked: &dyn Fn(usize) -> bool| {
+                let places = (0..places).filter(|&other| other != here && linked(other));
+                Vec::from_iter(places.map(|other| hubs[other]))
+            };
+            let crew =
+                Vec::from_iter((0..).zip(&crews).filter_map(|(worker, crew)| {
+                    (*crew == here && worker != me).then_some(worker)
+                }));
+            let row_out = others(&|other| grid.relay(here, other) == other);
+            let row_in = others(&|other| grid.relay(other, here) == here);
+            let column = others(&|other| other % columns == here % columns);
+            ([vec![], row_out, column.clone(), crew.clone()], [crew, row_in, column, vec![]])
+        } else {
+            let hub = || vec![hubs[here]];
+            ([hub(), vec![], vec![], vec![]], [vec![], vec![], vec![], hub()])
+        };
+        Self { me, crews, hubs, grid, receivers, senders }
     }
 
     /// All that this worker sends to or hears from, in order. The relation is symmetric.
     pub fn neighbours(&self) -> Vec<WorkerIndex> {
-        let mut all = [&self.row_receivers[..], &self.row_senders, &self.column].concat();
+        let mut all = [self.receivers.concat(), self.senders.concat()].concat();
         all.sort_unstable();
         all.dedup();
         all
@@ -61,29 +104,26 @@ impl Routes {
     }
 
     pub(super) fn workers(&self) -> u16 {
-        self.grid.workers
+        self.crews.len() as u16
     }
 
-    /// In ascending order.
     pub(super) fn receivers(&self, hop: Hop) -> &[WorkerIndex] {
-        match hop {
-            Hop::Row => &self.row_receivers,
-            Hop::Column => &self.column,
-        }
+        &self.receivers[hop as usize]
     }
 
     pub(super) fn senders(&self, hop: Hop) -> &[WorkerIndex] {
-        match hop {
-            Hop::Row => &self.row_senders,
-            Hop::Column => &self.column,
-        }
+        &self.senders[hop as usize]
     }
 
     /// Where a parcel for `to` that is here must be after `hop`.
     pub(super) fn next(&self, hop: Hop, to: WorkerIndex) -> WorkerIndex {
+        let [here, there] = [self.me, to].map(|worker| self.crews[usize::from(worker)]);
         match hop {
-            Hop::Row => self.grid.relay(self.me, to),
-            Hop::Column => to,
+            _ if to == self.me => to,
+            Hop::Gather => self.hubs[here],
+            Hop::Row => self.hubs[self.grid.relay(here, there)],
+            Hop::Column => self.hubs[there],
+            Hop::Scatter => to,
         }
     }
 }

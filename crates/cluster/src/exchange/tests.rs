@@ -20,6 +20,12 @@ fn parcel(step: u32, from: WorkerIndex, to: WorkerIndex) -> Bytes {
     if empty { Bytes::new() } else { format!("{step}:{from}>{to}").into() }
 }
 
+/// Each worker's machine, where a machine has up to `most` of them.
+fn machines(workers: u16, most: usize, random: &mut StdRng) -> Vec<usize> {
+    let crew = |machine| vec![machine; random.random_range(1..=most)];
+    (0..).flat_map(crew).take(workers.into()).collect()
+}
+
 struct Peer {
     exchange: Exchange<Roll>,
     mailbox: Mailbox<Roll>,
@@ -38,6 +44,9 @@ impl Peer {
     }
 
     fn run(&mut self, wire: &mut Vec<Frame<Roll>>) {
+        if self.step == 0 && self.mailbox.has_begun(1, 1) {
+            self.begin_next(wire);
+        }
         loop {
             self.exchange.relay(&mut self.mailbox, |frame| wire.push(frame));
             let Some(mut got) = self.exchange.deliver(&mut self.mailbox) else { return };
@@ -53,22 +62,26 @@ impl Peer {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
-    /// Frames arrive in any order, some twice, and some are lost with their link, which comes back
-    /// only when nothing else is moving.
+    /// One worker begins, and the others when they hear of it. Frames arrive in any order, some
+    /// twice, and some are lost with their link, which comes back only when nothing else is moving.
     #[test]
-    fn every_parcel_and_fact_arrives_exactly_once(workers in 1..110_u16, seed: u64) {
+    fn every_parcel_and_fact_arrives_exactly_once(
+        workers in 1..110_u16,
+        most in proptest::sample::select(&[1, 3, 8, 40]),
+        seed: u64,
+    ) {
         let mut random = StdRng::seed_from_u64(seed);
+        let machines = machines(workers, most, &mut random);
         let mut peers = Vec::from_iter((0..workers).map(|me| Peer {
-            exchange: Exchange::new(Routes::new(workers, me)),
+            exchange: Exchange::new(Routes::new(&machines, me)),
             mailbox: Mailbox::default(),
             step: 0,
         }));
         let (mut wire, mut broken) = (Vec::new(), Vec::new());
-        for peer in &mut peers {
-            peer.mailbox.enter(1);
-            peer.begin_next(&mut wire);
-            peer.run(&mut wire);
-        }
+        peers.iter_mut().for_each(|peer| peer.mailbox.enter(1));
+        let first = &mut peers[random.random_range(..usize::from(workers))];
+        first.begin_next(&mut wire);
+        first.run(&mut wire);
         loop {
             while !wire.is_empty() {
                 let frame = wire.swap_remove(random.random_range(..wire.len()));
@@ -92,12 +105,20 @@ proptest! {
     }
 
     #[test]
-    fn frames_grow_with_the_square_root_and_links_are_mutual(workers in 25..1100_u16, me: u16) {
-        let routes = Routes::new(workers, me % workers);
-        let frames = routes.receivers(Hop::Row).len() + routes.receivers(Hop::Column).len();
-        prop_assert!(frames <= 2 * usize::from(workers.isqrt()));
+    fn frames_grow_with_the_square_root_and_links_are_mutual(
+        workers in 25..1100_u16,
+        most in proptest::sample::select(&[1, 3, 8, 40, 1100]),
+        me: u16,
+        seed: u64,
+    ) {
+        let machines = machines(workers, most, &mut StdRng::seed_from_u64(seed));
+        let routes = Routes::new(&machines, me % workers);
+        let hops = std::iter::successors(Some(Hop::Gather), |hop| hop.next());
+        let frames: usize = hops.map(|hop| routes.receivers(hop).len()).sum();
+        let square_root = 2 * usize::from(workers.isqrt());
+        prop_assert!(frames <= if most == 1 { square_root } else { square_root.max(31) + 15 });
         for other in routes.neighbours() {
-            prop_assert!(Routes::new(workers, other).neighbours().contains(&routes.me()));
+            prop_assert!(Routes::new(&machines, other).neighbours().contains(&routes.me()));
         }
     }
 
@@ -123,25 +144,40 @@ fn frames_wait_for_their_view_unless_a_newer_one_is_seen() {
     assert_eq!([2, 4].map(|view| mailbox.has_begun(view, 7)), [false, true]);
 }
 
+/// The most frames that one worker sends in a step, and how many cross the network in all.
+fn frames_of_a_step(workers: u16, on_each_machine: u16) -> (usize, usize) {
+    let machines = Vec::from_iter((0..workers).map(|worker| worker / on_each_machine));
+    let start = |me| {
+        let (mut exchange, mut wire) = (Exchange::new(Routes::new(&machines, me)), Vec::new());
+        let parcels = vec![Bytes::from_static(b"parcel"); workers.into()];
+        let (step, mut mailbox) = (StepId { view: 0, epoch: 1, step: 2 }, Mailbox::default());
+        exchange.post(step, parcels, vec![me], |frame| wire.push(frame));
+        exchange.relay(&mut mailbox, |frame| wire.push(frame));
+        ((exchange, mailbox), wire)
+    };
+    let (mut peers, wires): (Vec<_>, Vec<_>) = (0..workers).map(start).unzip();
+    let (mut wire, mut sent, mut done) = (wires.concat(), vec![0; workers.into()], 0);
+    let mut crossings = 0;
+    while let Some(frame) = wire.pop() {
+        sent[usize::from(frame.from)] += 1;
+        crossings += usize::from(frame.from / on_each_machine != frame.to / on_each_machine);
+        let (exchange, mailbox) = &mut peers[usize::from(frame.to)];
+        mailbox.put(frame);
+        exchange.relay(mailbox, |frame| wire.push(frame));
+        done += u16::from(exchange.deliver(mailbox).is_some());
+    }
+    assert_eq!(done, workers);
+    (sent.into_iter().max().unwrap(), crossings)
+}
+
 #[test]
 fn a_step_of_a_thousand_workers_takes_62_frames_from_each() {
-    for (workers, most) in [(12, 11), (24, 23), (48, 12), (96, 18), (256, 30), (1000, 62)] {
-        let start = |me| {
-            let (mut exchange, mut wire) = (Exchange::new(Routes::new(workers, me)), Vec::new());
-            let parcels = vec![Bytes::from_static(b"parcel"); workers.into()];
-            let step = StepId { view: 1, epoch: 1, step: 1 };
-            exchange.post(step, parcels, vec![me], |frame| wire.push(frame));
-            ((exchange, Mailbox::default()), wire)
-        };
-        let (mut peers, wires): (Vec<_>, Vec<_>) = (0..workers).map(start).unzip();
-        let (mut wire, mut sent, mut done) = (wires.concat(), vec![0; workers.into()], 0);
-        while let Some(frame) = wire.pop() {
-            sent[usize::from(frame.from)] += 1;
-            let (exchange, mailbox) = &mut peers[usize::from(frame.to)];
-            mailbox.put(frame);
-            exchange.relay(mailbox, |frame| wire.push(frame));
-            done += u16::from(exchange.deliver(mailbox).is_some());
-        }
-        assert_eq!((done, sent.into_iter().max()), (workers, Some(most)));
-    }
+    let most = [12, 24, 48, 96, 256, 1000].map(|workers| frames_of_a_step(workers, 1).0);
+    assert_eq!(most, [11, 23, 12, 18, 30, 62]);
+}
+
+#[test]
+fn two_machines_exchange_one_frame_a_step_however_many_workers_they_have() {
+    assert_eq!(frames_of_a_step(96, 8), (11 + 7, 12 * 11));
+    assert_eq!(frames_of_a_step(96, 3), (31 + 2, 32 * 31));
 }

@@ -59,20 +59,16 @@ fn succeed(
     View { number: previous.map_or(0, |view| view.number) + 1, members, placement }
 }
 
-/// Keeps the old order, and puts each newcomer after the others on its host, so that a row of the
-/// exchange's grid tends to share a machine.
+/// Keeps the old order, and puts each newcomer after the others on its host, so that they
+/// can share a hub in the exchange.
 fn arrange(members: &mut [Member], before: &[Member]) {
     members.sort_by_cached_key(|member| {
         let place = before.iter().position(|old| old.name == member.name);
         // Shorter names first, so that worker-2 comes before worker-10.
         (place.unwrap_or(usize::MAX), member.name.len(), member.name.clone())
     });
-    let hosts: Vec<String> = members.iter().map(|member| host(member).to_owned()).collect();
-    members.sort_by_cached_key(|member| hosts.iter().position(|first| first == host(member)));
-}
-
-fn host(member: &Member) -> &str {
-    member.address.rsplit_once(':').map_or(&member.address, |(host, _)| host)
+    let hosts: Vec<String> = members.iter().map(|member| member.host().to_owned()).collect();
+    members.sort_by_cached_key(|member| hosts.iter().position(|first| first == member.host()));
 }
 
 /// Equal counts. The odd partitions stay with those who hold most.

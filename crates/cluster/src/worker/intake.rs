@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use epochwright_engine::{Batch, WorkerIndex};
 
+use super::stride::Stride;
 use super::{Context, Effect, Halt};
 use crate::View;
 
@@ -14,6 +15,7 @@ pub(super) type Input = Vec<(u16, Vec<Batch>)>;
 pub(super) struct Intake {
     shards: Vec<Shard>,
     workers: usize,
+    pub(super) stride: Stride,
 }
 
 struct Shard {
@@ -41,7 +43,7 @@ impl Intake {
                 shards.push(Shard { number: shard, first, batches, bytes: 0, paused: false });
             }
         }
-        Self { shards, workers: view.members.len() }
+        Self { shards, workers: view.members.len(), stride: Stride::default() }
     }
 
     pub(super) fn accept(
@@ -73,7 +75,8 @@ impl Intake {
 
     /// Takes a new epoch's share of each shard, and says where those that gave any now end.
     pub(super) fn take_share(&mut self, cx: &mut Context) -> (Input, Vec<(u16, u64)>) {
-        let share = cx.settings.epoch_bytes * self.workers / usize::from(cx.identity.shards);
+        let bytes = self.stride.stretch(cx.settings.epoch_bytes);
+        let share = bytes * self.workers / usize::from(cx.identity.shards);
         let ready = self.shards.iter_mut().filter(|shard| !shard.batches.is_empty());
         ready
             .map(|shard| {

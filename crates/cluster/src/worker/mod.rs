@@ -42,6 +42,7 @@ mod running;
 mod scribe;
 mod seat;
 mod settings;
+mod stride;
 
 use std::collections::VecDeque;
 use std::time::Duration;

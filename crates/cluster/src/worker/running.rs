@@ -2,7 +2,8 @@
 //!
 //! No worker leads. Whoever has a reason starts the next epoch, and the others join when they see
 //! its first frame. Reasons are input, carried transactions, old replies from the store, news
-//! about a checkpoint, and a hold that has not yet brought the view to rest.
+//! about a checkpoint, and a hold that has not yet brought the view to rest. While input streams
+//! in, everyone starts unasked, since the first frame would take up to two hops to tell them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub(super) struct Running {
     usual_wait: Duration,
     /// The transactions that the last epoch left to the next, in the whole cluster.
     carried: u64,
+    /// Several shards gave the last epoch input, so the next will probably have some too.
+    streaming: bool,
     /// Whether this worker, and whether any, said in the last epoch that it is full.
     said_full: bool,
     anyone_full: bool,
@@ -51,6 +54,7 @@ impl Running {
             last_start: cx.now.elapsed,
             usual_wait: Duration::ZERO,
             carried,
+            streaming: false,
             said_full: false,
             anyone_full: false,
             resting: false,
@@ -125,6 +129,7 @@ impl Running {
         let soonest = self.last_start + gap;
         let has_input = self.takes_input(cx) && !self.seat.intake.is_empty();
         if has_input
+            || self.streaming
             || cx.engine.has_recalled()
             || self.carried > 0
             || (self.said_full && !is_full(cx))
@@ -187,6 +192,7 @@ impl Running {
             cx.engine.checkpoint(epoch)
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
+        self.streaming = agenda.ends.len() > 1;
         self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, changes);
         self.unconfirmed.push_back((outcome, now));

@@ -38,7 +38,7 @@ impl Seat {
     /// Sits down after `epoch`, where the shards ended at `ends`.
     pub(super) fn take(cx: &mut Context, view: View, epoch: Epoch, ends: &[u64]) -> Self {
         let me = view.index_of(&cx.identity.member).expect("only a member is called");
-        let routes = Routes::new(view.placement.workers, me);
+        let routes = Routes::of(&view, me);
         let peer = |index| (index, view.members[usize::from(index)].clone());
         cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
         let intake = Intake::open(cx, &view, me, ends);
@@ -72,7 +72,7 @@ impl Seat {
         let send = |frame| cx.effects.push_back(Effect::Send(frame));
         self.exchange.relay(&mut cx.mailbox, send);
         if cx.effects.len() > queued {
-            // A whole column waits for these frames, so they leave before the engine runs.
+            // Other workers wait for these frames, so they leave before the engine runs.
             return Ok(Turn::Stepped);
         }
         let Some(inbox) = self.next_inbox(cx)? else { return Ok(Turn::Waiting) };
@@ -92,6 +92,7 @@ impl Seat {
             }
             Progress::Finished(report) => {
                 (self.epoch, self.step) = (self.epoch + 1, 0);
+                self.intake.stride.epoch_ends();
                 Turn::Finished(Box::new(report), std::mem::take(&mut self.agenda))
             }
         })
@@ -108,6 +109,7 @@ impl Seat {
             return Ok(self.held.take());
         }
         let Some(delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
+        self.intake.stride.step_ends(cx.now.elapsed);
         let StepFacts { engine: facts, agenda } = delivery.facts;
         if self.step == 1 {
             check_versions(cx, &agenda)?;
@@ -118,6 +120,7 @@ impl Seat {
 
     fn post(&mut self, cx: &mut Context, outbox: Outbox, agenda: Agenda) {
         self.step += 1;
+        self.intake.stride.step_begins(cx.now.elapsed);
         let step = StepId { view: self.view.number, epoch: self.epoch + 1, step: self.step };
         let facts = StepFacts { engine: outbox.facts, agenda };
         let send = |frame| cx.effects.push_back(Effect::Send(frame));

@@ -11,8 +11,9 @@ pub struct Settings {
     pub epoch_gap: Duration,
     /// An idle cluster runs an empty epoch this often. Its cut shows that the view is alive.
     pub idle_epoch_gap: Duration,
-    /// The input of one epoch for each worker. A larger epoch has more conflicts, and outgrows the
-    /// caches. The shards share it equally, and each may give at least one record.
+    /// The input of one epoch for each worker, where steps are quick. A larger epoch has more
+    /// conflicts, and outgrows the caches. The shards share it equally, and each may give at least
+    /// one record.
     pub epoch_bytes: usize,
     /// The input that a reader holds for one shard before it stops reading ahead.
     pub read_ahead_bytes: usize,

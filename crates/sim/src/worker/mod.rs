@@ -117,7 +117,7 @@ impl World {
         }
         self.trace(format_args!("Worker({index}): starts"));
         let incarnation = self.dice.borrow_mut().roll();
-        let address = format!("host-{}:{index}", index % 3);
+        let address = format!("host-{}:{index}", index % self.shape.hosts);
         let member = Member { name: index.to_string(), incarnation, address };
         let (inbox, events) = mpsc::unbounded();
         let process = Rc::new(Process {

@@ -1,0 +1,68 @@
+//! Whom each worker pings. Nobody's list grows faster than the square root of the view.
+
+use crate::{Member, Routes, View};
+
+/// A spare watches all of a view up to this size, and about this many of a larger one.
+const SAMPLE: usize = 24;
+/// A member also watches those that are one, two and three quarters of the view away.
+const QUARTERS: usize = 4;
+
+/// A member watches its neighbours in the exchange. Those may all be on its own machine, and die
+/// with it, so each also has witnesses far away in the view.
+pub(crate) fn to_watch<'a>(view: &'a View, me: &'a Member) -> Vec<&'a Member> {
+    let Some(index) = view.index_of(me) else { return sample(&view.members, me).collect() };
+    let (place, size) = (usize::from(index), view.members.len());
+    let neighbours = Routes::of(view, index).neighbours().into_iter().map(usize::from);
+    let distant = (1..QUARTERS).map(|quarter| (place + size * quarter / QUARTERS) % size);
+    let others = neighbours.chain(distant).filter(|other| *other != place);
+    others.map(|other| &view.members[other]).collect()
+}
+
+/// The members that a spare must reach before it is admitted. It also watches its predecessor,
+/// so that after a restart of everything each member has a witness to its death.
+pub(crate) fn sample<'a>(
+    members: &'a [Member],
+    spare: &'a Member,
+) -> impl Iterator<Item = &'a Member> {
+    let stride = members.len().div_ceil(SAMPLE).max(1) as u64;
+    (0..).zip(members).filter_map(move |(place, member)| {
+        let is_drawn = place % stride == spare.incarnation % stride;
+        (is_drawn || member.name == spare.name || member.address == spare.address).then_some(member)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::next_view;
+
+    fn worker(number: u64, on_each_machine: u64) -> Member {
+        let address = format!("machine-{}:{number}", number / on_each_machine);
+        Member { name: number.to_string(), incarnation: number, address }
+    }
+
+    #[test]
+    fn every_member_has_a_witness_on_another_machine() {
+        for (workers, on_each) in [(4, 2), (17, 16), (96, 8), (96, 48), (1000, 1), (1000, 10)] {
+            let view = next_view(None, (0..workers).map(|n| worker(n, on_each)).collect(), 1024);
+            let mut unwatched = Vec::from_iter(view.members.iter().map(|_| true));
+            for witness in &view.members {
+                let watched = to_watch(&view, witness);
+                assert!(watched.len() < 100);
+                for member in watched.iter().filter(|member| member.host() != witness.host()) {
+                    unwatched[member.incarnation as usize] = false;
+                }
+            }
+            assert!(!unwatched.contains(&true), "{workers} workers, {on_each} on each machine");
+        }
+    }
+
+    #[test]
+    fn a_spare_watches_a_sample_and_its_predecessor() {
+        let view = next_view(None, (0..1000).map(|n| worker(n, 1)).collect(), 1024);
+        let successor = Member { incarnation: 4242, ..worker(17, 1) };
+        let watched = to_watch(&view, &successor);
+        assert!((SAMPLE - 1..=SAMPLE + 1).contains(&watched.len()));
+        assert!(watched.contains(&&worker(17, 1)));
+    }
+}
