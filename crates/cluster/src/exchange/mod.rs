@@ -41,7 +41,6 @@ pub(crate) struct Delivery<F> {
 /// One worker's end of the exchange, in one view.
 pub(crate) struct Exchange<F> {
     routes: Routes,
-    pub(crate) variants: Vec<Routes>,
     waiting: Option<Waiting<F>>,
     /// Oldest first, from the last two steps.
     sent: Vec<Frame<F>>,
@@ -57,7 +56,7 @@ struct Waiting<F> {
 
 impl<F: Merge> Exchange<F> {
     pub(crate) fn new(routes: Routes) -> Self {
-        Self { routes, variants: Vec::new(), waiting: None, sent: Vec::new() }
+        Self { routes, waiting: None, sent: Vec::new() }
     }
 
     /// Begins a step, with one parcel for each worker.
@@ -70,9 +69,6 @@ impl<F: Merge> Exchange<F> {
     ) {
         assert!(self.waiting.is_none(), "a step began before the last one completed");
         assert_eq!(parcels.len(), usize::from(self.routes.workers()));
-        if step.step == 1 && !self.variants.is_empty() {
-            self.routes = self.variants[(step.epoch / 6 % 3) as usize].clone();
-        }
         let previous = self.sent.last().map(|frame| frame.step);
         self.sent.retain(|frame| Some(frame.step) == previous);
 

@@ -192,15 +192,7 @@ impl Running {
             cx.engine.checkpoint(epoch)
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
-        self.streaming = agenda.ends.len() > 1 && (epoch + 1) / 18 % 2 == 1;
-        if self.scribe.is_some() {
-            tracing::info!(
-                "EPOCH {epoch} {} {} {}",
-                now.as_micros(),
-                report.tally.steps,
-                report.tally.committed + report.tally.aborted
-            );
-        }
+        self.streaming = agenda.ends.len() > 1;
         self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, changes);
         self.unconfirmed.push_back((outcome, now));

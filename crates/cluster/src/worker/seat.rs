@@ -39,15 +39,10 @@ impl Seat {
     pub(super) fn take(cx: &mut Context, view: View, epoch: Epoch, ends: &[u64]) -> Self {
         let me = view.index_of(&cx.identity.member).expect("only a member is called");
         let routes = Routes::of(&view, me);
-        let hosts = Vec::from_iter(view.members.iter().map(Member::host));
-        let variants = Vec::from_iter((0..3).map(|variant| Routes::variant(&hosts, me, variant)));
-        let linked =
-            std::collections::BTreeSet::from_iter(variants.iter().flat_map(Routes::neighbours));
         let peer = |index| (index, view.members[usize::from(index)].clone());
-        cx.effects.push_back(Effect::Link(linked.into_iter().map(peer).collect()));
+        cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
         let intake = Intake::open(cx, &view, me, ends);
-        let mut exchange = Exchange::new(routes);
-        exchange.variants = variants;
+        let exchange = Exchange::new(routes);
         let (backfill, held, is_replay, agenda) = Default::default();
         Self { view, me, intake, backfill, exchange, held, is_replay, epoch, step: 0, agenda }
     }
