@@ -31,6 +31,7 @@ struct Instruments {
     serial: Counter,
     finished: By<Counter>,
     busy: Gauge<f64, AtomicU64>,
+    work: Gauge<f64, AtomicU64>,
     unsaved_bytes: Gauge,
     reply_bytes: Gauge,
     old_ids: Gauge,
@@ -72,6 +73,11 @@ impl Default for Metrics {
             serial: new(r, "serial", "Transactions that took the fallback"),
             finished: new(r, "finished", "Transactions, by the epochs that they took"),
             busy: new(r, "busy", "The share of the last second that the engine worked"),
+            work: new(
+                r,
+                "work",
+                "Its requests, runs and checks a second, as placement weighs them",
+            ),
             unsaved_bytes: new(r, "unsaved_bytes", "Memory held for rollback and checkpoints"),
             reply_bytes: new(r, "reply_bytes", "Memory held for recent replies"),
             old_ids: new(r, "old_ids", "Request IDs whose replies are only in the store"),
@@ -116,7 +122,10 @@ impl Metrics {
                     m.finished.get_or_create(&[("epochs", epochs)]).inc_by(count);
                 }
             }
-            Observation::Load(load) => _ = m.busy.set(load.busy.into()),
+            Observation::Load(load) => {
+                m.busy.set(load.busy.into());
+                m.work.set(load.work.iter().map(|(_, work)| f64::from(*work)).sum());
+            }
             Observation::Confirmed { waited } => m.confirm_seconds.observe(waited.as_secs_f64()),
             Observation::Checkpoint(epoch) => {
                 m.checkpoint_epoch.set(*epoch as i64);
