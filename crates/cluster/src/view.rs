@@ -18,7 +18,7 @@ pub struct Member {
 
 impl Member {
     /// Workers that give the same one are taken to share a machine.
-    pub(crate) fn host(&self) -> &str {
+    pub fn host(&self) -> &str {
         self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
     }
 }

@@ -4,18 +4,29 @@ use crate::{Member, Routes, View};
 
 /// A spare watches all of a view up to this size, and about this many of a larger one.
 const SAMPLE: usize = 24;
-/// A member also watches those that are one, two and three quarters of the view away.
-const QUARTERS: usize = 4;
+/// How many members on other machines watch each member, besides its neighbours.
+const WITNESSES: usize = 2;
 
 /// A member watches its neighbours in the exchange. Those may all be on its own machine, and die
-/// with it, so each also has witnesses far away in the view.
+/// with it, so each also has witnesses elsewhere.
 pub(crate) fn to_watch<'a>(view: &'a View, me: &'a Member) -> Vec<&'a Member> {
-    let Some(index) = view.index_of(me) else { return sample(&view.members, me).collect() };
-    let (place, size) = (usize::from(index), view.members.len());
+    let members = &view.members;
+    let Some(index) = view.index_of(me) else { return sample(members, me).collect() };
     let neighbours = Routes::of(view, index).neighbours().into_iter().map(usize::from);
-    let distant = (1..QUARTERS).map(|quarter| (place + size * quarter / QUARTERS) % size);
-    let others = neighbours.chain(distant).filter(|other| *other != place);
-    others.map(|other| &view.members[other]).collect()
+    let distant = (0..members.len()).filter(|&other| {
+        members[other].host() != me.host() && witnesses(members, other).any(|it| it == me)
+    });
+    neighbours.chain(distant).map(|other| &members[other]).collect()
+}
+
+/// They are evenly spaced around the view.
+fn witnesses(members: &[Member], place: usize) -> impl Iterator<Item = &Member> {
+    (1..=WITNESSES).filter_map(move |nth| {
+        let first = place + members.len() * nth / (WITNESSES + 1);
+        let mut onwards =
+            (first..first + members.len()).map(|other| &members[other % members.len()]);
+        onwards.find(|other| other.host() != members[place].host())
+    })
 }
 
 /// The members that a spare must reach before it is admitted. It also watches its predecessor,

@@ -13,6 +13,7 @@
 //! Left out: the processes around the state machines (sockets, threads, HTTP, the gateway's own
 //! bookkeeping), the insides of Kafka and S3, and damaged data.
 
+mod census;
 mod clients;
 mod coordinator;
 mod judge;
@@ -37,6 +38,7 @@ use epochwright_engine::Engine;
 use futures::executor::LocalPool;
 use parking_lot::Mutex;
 
+pub use crate::census::{Census, census};
 use crate::world::World;
 
 /// How often each notable thing happened, so that a run that tests nothing can be seen to.
@@ -53,9 +55,20 @@ pub struct Run {
 
 /// Runs one seed. `trace` prints what happens.
 pub fn run(seed: u64, trace: bool) -> Run {
+    simulate(seed, trace, |_| {}, scenario::play)
+}
+
+fn simulate<F: Future<Output = ()> + 'static>(
+    seed: u64,
+    trace: bool,
+    reshape: impl FnOnce(&mut World),
+    play: impl FnOnce(Rc<World>) -> F,
+) -> Run {
     let mut pool = LocalPool::new();
-    let world = Rc::new(World::new(seed, pool.spawner(), trace));
-    world.scheduler.spawn(scenario::play(Rc::clone(&world)));
+    let mut world = World::new(seed, pool.spawner(), trace);
+    reshape(&mut world);
+    let world = Rc::new(world);
+    world.scheduler.spawn(play(Rc::clone(&world)));
     let ended = catch_unwind(AssertUnwindSafe(|| {
         loop {
             pool.run_until_stalled();

@@ -1,5 +1,6 @@
-//! Runs a range of seeds, or traces one.
+//! Runs a range of seeds, traces one, or counts what a large cluster sends.
 
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -22,6 +23,13 @@ enum Command {
     },
     /// Run one seed, and print what happens
     Trace { seed: u64 },
+    /// Run one large cluster without faults, and count what its workers send
+    Census {
+        workers: usize,
+        /// How many workers share a host
+        #[arg(long, default_value = "1")]
+        each: NonZeroUsize,
+    },
 }
 
 fn main() -> ExitCode {
@@ -33,6 +41,11 @@ fn main() -> ExitCode {
         }
         Command::Trace { seed } => {
             Vec::from_iter(epochwright_sim::run(seed, true).failure.map(|failure| (seed, failure)))
+        }
+        Command::Census { workers, each } => {
+            let census = epochwright_sim::census(workers, workers.div_ceil(each.get()));
+            let failure = census.map(|census| println!("{census:.1?}")).err();
+            Vec::from_iter(failure.map(|failure| (0, failure)))
         }
     };
     failures.iter().for_each(|(seed, failure)| println!("seed {seed} failed: {failure}"));

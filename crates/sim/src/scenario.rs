@@ -17,7 +17,7 @@ const RESUMPTION: Duration = Duration::from_secs(30);
 /// After the last fault, for every worker to serve its probation and rejoin, and for the audit.
 const GRACE: Duration = Duration::from_secs(60);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Shape {
     pub(crate) workers: usize,
     /// How many host names the workers share, which decides their routes.
@@ -34,7 +34,7 @@ pub(crate) struct Shape {
     pub(crate) fault_gap_millis: usize,
     /// Multiplies the time that workers say they have worked, so that placement goes by load.
     pub(crate) exaggeration: u32,
-    clients: usize,
+    pub(crate) clients: usize,
     pub(crate) storm: Duration,
 }
 
@@ -112,6 +112,10 @@ pub(crate) async fn play(world: Rc<World>) {
     }
     settle(&world).await;
     audit(&world).await;
+    conclude(&world).await;
+}
+
+pub(crate) async fn conclude(world: &World) {
     // Replies may still be on their way out.
     world.linger(500..1000).await;
 
@@ -121,7 +125,7 @@ pub(crate) async fn play(world: Rc<World>) {
 }
 
 /// Waits until every worker is a member, and they have completed a checkpoint together.
-async fn settle(world: &World) {
+pub(crate) async fn settle(world: &World) {
     let is_settled = || {
         let log = world.log.borrow();
         log.control.checkpoint().is_some_and(|checkpoint| {
@@ -137,7 +141,7 @@ async fn settle(world: &World) {
 }
 
 /// Sends every ID again, and reads the whole state, often on workers that have only the store.
-async fn audit(world: &Rc<World>) {
+pub(crate) async fn audit(world: &Rc<World>) {
     world.trace(format_args!("audit"));
     world.inspect_checkpoint();
     if world.one_in(2) {

@@ -53,12 +53,8 @@ impl Routes {
 
     /// `machines` has each worker's. Those that share one must be next to each other to gain by it.
     pub(crate) fn new(machines: &[impl PartialEq], me: WorkerIndex) -> Self {
-        Self::variant(machines, me, 1)
-    }
-
-    pub(crate) fn variant(machines: &[impl PartialEq], me: WorkerIndex, variant: u64) -> Self {
         let has_network = machines.iter().any(|machine| *machine != machines[0]);
-        let largest = if has_network && variant > 0 { LARGEST_CREW } else { 1 };
+        let largest = if has_network { LARGEST_CREW } else { 1 };
         let (mut crews, mut hubs) = (Vec::new(), Vec::new());
         for crew in machines.chunk_by(PartialEq::eq).flat_map(|all| all.chunks(largest)) {
             hubs.push(crews.len() as WorkerIndex);
@@ -66,7 +62,6 @@ impl Routes {
         }
         let places = hubs.len();
         let row = if places < crews.len() { MOST_CREWS_IN_ONE_ROW } else { MOST_IN_ONE_ROW };
-        let row = if variant == 2 { 0 } else { row };
         let columns = if places <= row { places } else { (places - 1).isqrt() + 1 };
         let grid = Grid { places, columns };
 

@@ -116,7 +116,8 @@ proptest! {
         let hops = std::iter::successors(Some(Hop::Gather), |hop| hop.next());
         let frames: usize = hops.map(|hop| routes.receivers(hop).len()).sum();
         let square_root = 2 * usize::from(workers.isqrt());
-        prop_assert!(frames <= if most == 1 { square_root } else { square_root.max(31) + 15 });
+        let bound = if most == 1 { square_root } else { square_root.max(31) + 15 };
+        prop_assert!(frames <= bound);
         for other in routes.neighbours() {
             prop_assert!(Routes::new(&machines, other).neighbours().contains(&routes.me()));
         }

@@ -33,7 +33,7 @@ pub(super) struct Running {
     usual_wait: Duration,
     /// The transactions that the last epoch left to the next, in the whole cluster.
     carried: u64,
-    /// Several shards gave the last epoch input, so the next will probably have some too.
+    /// The last epoch was long and several shards gave it input, so more has probably come since.
     streaming: bool,
     /// Whether this worker, and whether any, said in the last epoch that it is full.
     said_full: bool,
@@ -192,7 +192,7 @@ impl Running {
             cx.engine.checkpoint(epoch)
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
-        self.streaming = agenda.ends.len() > 1;
+        self.streaming = agenda.ends.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, changes);
         self.unconfirmed.push_back((outcome, now));

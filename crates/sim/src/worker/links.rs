@@ -50,6 +50,8 @@ impl Links {
             host.world.count("broken links");
             return link.connect(host);
         };
+        let crosses = peer.member.host() != host.process.member.host();
+        host.process.traffic.borrow_mut().crossings += u32::from(crosses);
         let mut bytes = Vec::new();
         frame.encode(&mut bytes);
         let sender = Rc::clone(&host.process.scope);

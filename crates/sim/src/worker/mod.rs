@@ -25,6 +25,7 @@ use self::links::Links;
 pub(crate) use self::monitor::Vices;
 use self::monitor::{Conduct, Erratic};
 use self::snapshots::Errands;
+use crate::census::Traffic;
 use crate::log::{Stream, Trimmed};
 use crate::network::Node;
 use crate::scheduler::Scope;
@@ -48,6 +49,7 @@ pub(crate) struct Process {
     beat: Cell<u64>,
     /// What it is in the middle of, each named as a crash now would be counted.
     pub(crate) chores: RefCell<Vec<&'static str>>,
+    pub(crate) traffic: RefCell<Traffic>,
     conduct: Arc<Mutex<Conduct>>,
 }
 
@@ -133,6 +135,7 @@ impl World {
             beat: Cell::default(),
             conduct: Arc::default(),
             chores: RefCell::default(),
+            traffic: RefCell::default(),
         });
         self.workers.borrow_mut().insert(index, Rc::clone(&process));
         if let Some(accusation) = self.breadcrumbs.borrow_mut().remove(&index) {
@@ -265,6 +268,7 @@ impl Driver {
     fn carry_out(&mut self, effect: Effect) {
         let host = &self.host;
         let (world, node) = (&host.world, host.process.node);
+        host.process.traffic.borrow_mut().note(&effect);
         match effect {
             Effect::OpenControl => {
                 self.control_reader.renew();
@@ -288,6 +292,7 @@ impl Driver {
             Effect::Send(frame) => self.links.send(host, &frame),
             Effect::Reply(replies) => {
                 for (gateway, bytes) in replies {
+                    host.process.traffic.borrow_mut().reply_frames += 1;
                     world.reply(node, gateway, &bytes);
                 }
             }

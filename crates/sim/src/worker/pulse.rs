@@ -26,6 +26,8 @@ pub(super) fn hang_up(world: &World, process: &Process) {
 fn listen(world: &World, me: &Process) -> Heartbeat {
     let (now, mut liveness) = (world.scheduler.now(), me.liveness.borrow_mut());
     let peers = Vec::from_iter(liveness.watched().map(|peer| (peer.incarnation, machine_of(peer))));
+    let mut traffic = me.traffic.borrow_mut();
+    (traffic.beats, traffic.pings) = (traffic.beats + 1, traffic.pings + peers.len() as u32);
     for (incarnation, machine) in peers {
         let peer = Rc::clone(&world.workers.borrow()[&machine]);
         let Some(round_trip) = world.round_trip(me.node, peer.node) else { continue };
