@@ -13,6 +13,8 @@ pub enum Activity {
     #[default]
     Spare,
     Loading,
+    /// It has no room for the partitions that this view gives it. Evicting it would not help.
+    Cramped,
     Replaying,
     Running,
     /// It cannot go on in this view, for example because frames were lost, and needs a new one.

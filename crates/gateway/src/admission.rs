@@ -77,6 +77,8 @@ pub(crate) struct Admission {
     pub(crate) unread_bytes: Budget,
     bound: AtomicUsize,
     refused: AtomicBool,
+    /// A worker has lately said that it has no room for its partitions.
+    cramped: AtomicBool,
     last_reply: Mutex<Option<Instant>>,
 }
 
@@ -89,11 +91,15 @@ impl Admission {
             unread_bytes: Budget::default(),
             bound: AtomicUsize::new(limits::BACKLOG_CALLS),
             refused: AtomicBool::new(false),
+            cramped: AtomicBool::new(false),
             last_reply: Mutex::new(None),
         }
     }
 
     pub(crate) fn check(&self) -> Result<(), Refusal> {
+        if self.cramped.load(Relaxed) {
+            return Err(Refusal::SHORT_OF_MEMORY);
+        }
         if self.backlog_calls.used() < self.bound()
             && self.backlog_bytes.used() < limits::BACKLOG_BYTES
             && self.unread_bytes.used() < limits::UNREAD_BYTES
@@ -126,6 +132,7 @@ pub(crate) struct Governor {
     history: VecDeque<(Instant, usize)>,
     answered: usize,
     congested_until: Option<Instant>,
+    cramped_until: Option<Instant>,
 }
 
 impl Governor {
@@ -136,11 +143,16 @@ impl Governor {
         }
     }
 
+    pub(crate) fn worker_is_cramped(&mut self, now: Instant) {
+        self.cramped_until = Some(now + limits::CRAMPED);
+    }
+
     /// `waited` is the age of the oldest call that has not been executed.
     pub(crate) fn adjust(&mut self, waited: Duration, admission: &Admission, now: Instant) {
         self.history.push_back((now, std::mem::take(&mut self.answered)));
         while self.history.pop_front_if(|(at, _)| now - *at >= WINDOW).is_some() {}
 
+        admission.cramped.store(self.cramped_until.is_some_and(|until| now < until), Relaxed);
         let refused = admission.refused.swap(false, Relaxed);
         self.congested_until.take_if(|until| *until <= now);
         if waited > limits::CONGESTED_AGE || (refused && self.congested_until.is_some()) {

@@ -230,6 +230,9 @@ impl Ledger {
     }
 
     fn answer(&mut self, reply: &Reply<'_>, now: Instant) -> bool {
+        if *reply == Reply::CRAMPED {
+            self.governor.worker_is_cramped(now);
+        }
         let (number, index) = (reply.ticket / TICKETS_EACH, reply.ticket % TICKETS_EACH);
         let Some(pending) = self.pending.get_mut(&number) else { return false };
         if reply.answer == Answer::SendAgain {

@@ -87,7 +87,7 @@ impl Refusal {
         "unavailable",
         "this request has not finished yet; ask again",
     );
-    const SHORT_OF_MEMORY: Self = Self::fixed(
+    pub(crate) const SHORT_OF_MEMORY: Self = Self::fixed(
         StatusCode::SERVICE_UNAVAILABLE,
         "overloaded",
         "a worker is near its memory limit, so the cluster needs more workers or more memory; \

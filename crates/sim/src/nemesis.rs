@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use epochwright_cluster::worker::Pressure;
 use epochwright_cluster::{ControlRecord, Intent, next_view};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -125,9 +126,9 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         }
         (ClockJump, Some(worker)) => worker.clock.set(world.below(1 << 51) as u64),
         (ShortOfMemory, Some(worker)) => {
-            worker.set_short_of_memory(true);
+            worker.set_pressure(if world.one_in(2) { Pressure::Short } else { Pressure::Full });
             last(world).await;
-            worker.set_short_of_memory(false);
+            worker.set_pressure(Pressure::Low);
         }
         (Pause | Slowness | ShortOfMemory | ClockJump, None) => {}
         (CoordinatorCrash, _) => {

@@ -69,6 +69,7 @@ impl Shape {
                     reply_bytes: pick(dice, &[0, 0, 2000, usual.retention.reply_bytes]),
                     mistake_one_in: pick(dice, &[0, 4, 20]),
                 },
+                load_pause: millis(dice, &[20, 500]),
                 fill_bytes: pick(dice, &[1, usual.fill_bytes]),
                 fill_rate: pick(dice, &[200.0, 5000.0, usual.fill_rate]),
                 ..usual

@@ -13,6 +13,7 @@ use std::path::PathBuf;
 
 use clap::{Args, ValueEnum};
 use run::Run;
+use samples::{LIVE_BYTES, MEMORY_BYTES, OLD_IDS, REPLY_BYTES};
 
 use crate::cargo;
 
@@ -32,7 +33,7 @@ pub(crate) struct Large {
     /// Calls a second [default: 250000, and 175000 for `latency`]
     #[arg(long)]
     rate: Option<u64>,
-    /// The length of each load [default: 15 for `cost`, 60 for `latency`, 1200 for `whole-sale`]
+    /// The length of each load [default: 15 for `cost`, 60 for `latency` and `memory`, 1200 for `whole-sale`]
     #[arg(long)]
     seconds: Option<u64>,
     /// How many workers `failover` kills, or how many turns each contender has in the other parts
@@ -57,6 +58,8 @@ enum Part {
     Failover,
     /// `sale` without profiles: as usual, without compaction, and without checkpoints
     Latency,
+    /// A worker's resident memory against its live state, in a `sale` with and without profiles
+    Memory,
     /// Twenty minutes of `sale` in waves, with two kills, and charts. It needs about 40 GB of disk
     WholeSale,
 }
@@ -72,6 +75,7 @@ impl Large {
             Part::Cost => self.cost()?,
             Part::Failover => failover::measure(&self)?,
             Part::Latency => self.latency()?,
+            Part::Memory => self.memory()?,
             Part::WholeSale => whole_sale::measure(&self)?,
         };
         println!("\n{}", table.join("\n"));
@@ -111,8 +115,30 @@ impl Large {
                 each(samples::PROCESSOR_SECONDS) * 1e6,
                 each(samples::SNAPSHOT_BYTES),
                 each(samples::COMPACTED_BYTES),
-                done.samples.sum(samples::MEMORY_BYTES, done.span[1]) / 1e6,
+                done.samples.sum(MEMORY_BYTES, done.span[1]) / 1e6,
             ));
+        }
+        Ok(table)
+    }
+
+    fn memory(&self) -> anyhow::Result<Vec<String>> {
+        let mut table = heading(
+            "state | when | live, MB | recent replies, MB | old IDs, millions | resident, MB | \
+             beyond the replies and 1.5 times live, MB",
+        );
+        let profiles = self.wallets(PROFILE_BYTES);
+        for (name, fans) in [("9M fans", "--all-fans"), ("profiles", &profiles)] {
+            let bench = format!("sale {fans} {}", self.load(250_000, 60));
+            let done = Run::start(self, &bench, &[])?.finish(&format!("memory with {name}"))?;
+            for (when, time) in ["just written", "end of the load"].into_iter().zip(done.span) {
+                let mean = |gauge| done.samples.sum(gauge, time) / f64::from(self.workers) / 1e6;
+                let [live, replies, old_ids, resident] =
+                    [LIVE_BYTES, REPLY_BYTES, OLD_IDS, MEMORY_BYTES].map(mean);
+                let rest = resident - replies - 1.5 * live;
+                table.push(format!(
+                    "| {name} | {when} | {live:.0} | {replies:.0} | {old_ids:.1} | {resident:.0} | {rest:.0} |"
+                ));
+            }
         }
         Ok(table)
     }

@@ -12,6 +12,9 @@ pub(super) const SNAPSHOTS: &str = "snapshot_seconds_count";
 pub(super) const SNAPSHOT_BYTES: &str = "snapshot_bytes_total";
 pub(super) const COMPACTED_BYTES: &str = "compacted_bytes_total";
 pub(super) const MEMORY_BYTES: &str = "memory_bytes";
+pub(super) const LIVE_BYTES: &str = "live_bytes";
+pub(super) const REPLY_BYTES: &str = "reply_bytes";
+pub(super) const OLD_IDS: &str = "old_ids";
 pub(super) const STORE_BYTES: &str = "store_bytes";
 /// Not a metric, but the kernel's count for the worker's first process.
 pub(super) const PROCESSOR_SECONDS: &str = "processor_seconds";

@@ -85,6 +85,7 @@ pub enum Reason {
     Founding,
     Eviction(Vec<(String, Fault)>),
     Renewal,
+    Cramped,
     Resize,
     Imbalance(Imbalance),
 }
@@ -98,6 +99,7 @@ impl fmt::Display for Reason {
                 faults.iter().try_for_each(|(name, fault)| write!(f, " {name} ({fault:?})"))
             }
             Self::Renewal => f.write_str("a member is stranded"),
+            Self::Cramped => f.write_str("a member has no room for its partitions"),
             Self::Resize => f.write_str("workers are joining or leaving"),
             Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),
             Self::Imbalance(Imbalance::Counts) => f.write_str("equal counts would do again"),
@@ -271,6 +273,7 @@ impl Coordinator {
         self.eviction(&standing, faults)
             .or_else(|| self.eviction(&standing, self.unheard_in_a_stall(now, &standing)))
             .or_else(|| self.renewal(&standing))
+            .or_else(|| self.reinforcement(&standing, &ready))
             .or_else(|| self.resize(&standing, ready))
             .or_else(|| self.rebalance(&standing))
     }
@@ -339,6 +342,15 @@ impl Coordinator {
             reason: Reason::Renewal,
             delay: self.backed_off(RENEWAL_DELAY),
         })
+    }
+
+    /// Spares join at once, since a view that cannot start would never prepare a move.
+    fn reinforcement(&self, standing: &Standing<'_>, ready: &[&Member]) -> Option<Change> {
+        let is_new = |spare: &&Member| standing.members.iter().all(|m| m.name != spare.name);
+        let joining = ready.iter().copied().filter(is_new);
+        let members = Vec::from_iter(standing.members.iter().chain(joining).cloned());
+        (standing.any_is(Activity::Cramped) && members.len() > standing.members.len())
+            .then_some(Change { members, reason: Reason::Cramped, delay: RESIZE_DELAY })
     }
 
     fn resize(&self, standing: &Standing<'_>, mut ready: Vec<&Member>) -> Option<Change> {

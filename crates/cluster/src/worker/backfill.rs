@@ -1,7 +1,8 @@
 //! Brings in the large values that partitions were loaded without, while those partitions serve.
 //!
 //! There are two lanes, each with one request out at a time. The urgent one asks for what
-//! transactions have tried to read, and the steady one for all the rest, at a bounded rate.
+//! transactions have tried to read, and the steady one for all the rest, at a bounded rate and
+//! while there is room.
 //!
 //! Both read from the newest announced checkpoint. A value is wanted only while the present state,
 //! or one that a rollback can return to, has it, so that checkpoint has it too, wherever compaction
@@ -14,7 +15,7 @@ use std::time::Duration;
 
 use epochwright_engine::{Absent, Found, PartitionId};
 
-use super::{Context, Effect, Observation, Wake};
+use super::{Context, Effect, Observation, Pressure, Wake};
 use crate::{Checkpoint, ViewNumber};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +68,7 @@ impl Backfill {
             let wanted = batch(queued.filter(|(_, absent)| absent.is_wanted()), limit);
             self.ask(cx, view, Lane::Urgent, wanted);
         }
-        if self.is_complete || self.busy[Lane::Steady as usize] {
+        if self.is_complete || self.busy[Lane::Steady as usize] || cx.pressure > Pressure::Low {
             return None;
         }
         if now < self.next_steady {

@@ -24,7 +24,7 @@ impl Departure {
     /// When to stop.
     pub(super) fn due(&mut self, now: Duration, activity: Activity) -> Duration {
         match activity {
-            Activity::Spare | Activity::Stranded => return now,
+            Activity::Spare | Activity::Cramped | Activity::Stranded => return now,
             Activity::Loading | Activity::Replaying => self.recovered = now,
             Activity::Running => {}
         }

@@ -116,9 +116,10 @@ pub enum Observation {
         waited: Duration,
     },
     Checkpoint(Epoch),
-    /// The memory that recent replies take, and how many older ones are only in the store.
-    Replies {
-        bytes: usize,
+    /// What its partitions hold, as of each checkpoint.
+    Holding {
+        live_bytes: usize,
+        reply_bytes: usize,
         old_ids: usize,
     },
     Load(Load),

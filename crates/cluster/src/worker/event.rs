@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, Recall};
 
-use super::{Lane, PeerFrame};
+use super::{Lane, PeerFrame, Pressure};
 use crate::{Member, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -92,10 +92,8 @@ pub enum Event {
         view: ViewNumber,
         answers: Vec<Recall>,
     },
-    /// The process has come near its memory limit, or is clear of it again. It answers no effect.
-    Memory {
-        short: bool,
-    },
+    /// It has changed. This answers no effect.
+    Memory(Pressure),
     /// The same as `LoadFailed`, for opening, searching or compacting this view's snapshots.
     SnapshotsDamaged {
         view: ViewNumber,

@@ -29,6 +29,11 @@ impl Holdings {
         self.lacking.len()
     }
 
+    /// Whether partitions are lacking, and none is on its way.
+    pub(super) fn has_given_up(&self) -> bool {
+        !self.lacking.is_empty() && self.loading.is_empty()
+    }
+
     /// How many partitions have ever been installed or vetted.
     pub(super) fn loaded(&self) -> u64 {
         self.loaded
@@ -52,16 +57,21 @@ impl Holdings {
         for partition in cx.engine.partitions() {
             self.lacking.remove(&partition.id());
         }
-        let Some(checkpoint) = cx.history.checkpoint() else {
+        if cx.history.checkpoint().is_none() {
             for id in std::mem::take(&mut self.lacking) {
                 cx.engine.install(Partition::empty(id));
             }
             return;
-        };
+        }
         self.loading.extend(preloads.claim(&self.lacking));
+        self.ask_for_lacking(cx);
+    }
+
+    pub(super) fn ask_for_lacking(&mut self, cx: &mut Context) {
         let partitions = Vec::from_iter(self.lacking.difference(&self.loading).copied());
         if !partitions.is_empty() {
             self.loading.extend(&partitions);
+            let checkpoint = cx.history.checkpoint().expect("nothing is lacking without one");
             let (checkpoint, whole) = (checkpoint.clone(), cx.inherits());
             cx.effects.push_back(Effect::Load { checkpoint, partitions, whole });
         }
@@ -99,9 +109,12 @@ impl Holdings {
         self.base = Some(checkpoint);
         self.cancel_loads(cx);
         cx.effects.push_back(Effect::Observe(Observation::Checkpoint(checkpoint)));
-        let bytes = cx.engine.partitions().map(Partition::reply_bytes).sum();
-        let old_ids = cx.engine.partitions().map(Partition::old_ids).sum();
-        cx.effects.push_back(Effect::Observe(Observation::Replies { bytes, old_ids }));
+        let total = |each: fn(&Partition) -> usize| cx.engine.partitions().map(each).sum();
+        cx.effects.push_back(Effect::Observe(Observation::Holding {
+            live_bytes: total(Partition::live_bytes),
+            reply_bytes: total(Partition::reply_bytes),
+            old_ids: total(Partition::old_ids),
+        }));
     }
 
     pub(super) fn clear(&mut self, cx: &mut Context) {
@@ -112,10 +125,11 @@ impl Holdings {
         discard(cx, all);
     }
 
-    fn cancel_loads(&mut self, cx: &mut Context) {
-        if !std::mem::take(&mut self.loading).is_empty() {
-            cx.effects.push_back(Effect::CancelLoads);
-        }
+    /// Returns whether there were any.
+    pub(super) fn cancel_loads(&mut self, cx: &mut Context) -> bool {
+        let any = !std::mem::take(&mut self.loading).is_empty();
+        cx.effects.extend(any.then_some(Effect::CancelLoads));
+        any
     }
 }
 

@@ -38,6 +38,7 @@ mod meter;
 mod preload;
 mod prospect;
 mod recovery;
+mod room;
 mod running;
 mod scribe;
 mod seat;
@@ -55,6 +56,7 @@ pub use confirm::{Replies, Snapshot};
 pub use effect::{Effect, Horizon, Observation, RecoveryTimes};
 pub use event::{Event, Now};
 pub use halt::Halt;
+pub use room::Pressure;
 pub use settings::Settings;
 
 use crate::exchange::Mailbox;
@@ -66,6 +68,7 @@ use meter::Meter;
 use preload::Preloads;
 use prospect::Prospect;
 use recovery::{Loading, Replaying};
+use room::Room;
 use running::Running;
 use seat::Seat;
 
@@ -86,6 +89,7 @@ pub struct Worker {
     context: Context,
     holdings: Holdings,
     preloads: Preloads,
+    room: Room,
     departure: Option<Departure>,
     phase: Phase,
     /// The newest view that this worker has taken part in.
@@ -108,6 +112,7 @@ struct Context {
     /// When the last [`Hold`] that binds this version lapses.
     held_until: Duration,
     meter: Meter,
+    pressure: Pressure,
     mailbox: Mailbox<StepFacts>,
     effects: VecDeque<Effect>,
 }
@@ -156,6 +161,7 @@ impl Worker {
             prospect: None,
             held_until: Duration::ZERO,
             meter: Meter::default(),
+            pressure: Pressure::Low,
             mailbox: Mailbox::default(),
             effects: VecDeque::from([Effect::OpenControl]),
         };
@@ -164,6 +170,7 @@ impl Worker {
             context,
             holdings: Holdings::default(),
             preloads: Preloads::default(),
+            room: Room::default(),
             departure: None,
             phase,
             entered: 0,
@@ -186,14 +193,16 @@ impl Worker {
     pub fn advance(&mut self, now: Now) -> Result<Option<Duration>, Halt> {
         self.context.now = now;
         self.context.prospect.take_if(|prospect| prospect.is_forgotten(now.elapsed));
+        let Self { context, phase, holdings, preloads, room, .. } = self;
+        let retry = room.advance(context, phase, holdings, preloads);
         // A view that has called gets its chance to claim the preload, before that is given up.
-        if !matches!(self.phase, Phase::Called) {
+        if !matches!(self.phase, Phase::Called) && self.room.allows_preloads() {
             self.preloads.advance(&mut self.context, &mut self.holdings);
         }
         let phase = std::mem::replace(&mut self.phase, Phase::Spare);
         let (phase, wake) = self.proceed(phase).unwrap_or_else(|halt| (Phase::Halted(halt), None));
         self.phase = phase;
-        let wake = [wake, self.backfill()].into_iter().flatten().min();
+        let wake = [wake, retry, self.backfill()].into_iter().flatten().min();
         if let Phase::Halted(halt) = &self.phase {
             self.context.effects.clear();
             return Err(halt.clone());
@@ -214,6 +223,7 @@ impl Worker {
     pub fn condition(&self) -> Condition {
         let activity = match self.phase {
             Phase::CatchingUp { .. } | Phase::Spare => Activity::Spare,
+            Phase::Loading(_) if self.holdings.has_given_up() => Activity::Cramped,
             Phase::Called | Phase::Loading(_) => Activity::Loading,
             Phase::Replaying(_) => Activity::Replaying,
             Phase::Running(_) => Activity::Running,
@@ -329,7 +339,10 @@ impl Worker {
             (Event::Recalled { view, answers }, Some(seat)) if seat.is_in(view) => {
                 cx.engine.recalled(answers);
             }
-            (Event::Memory { short }, _) => cx.engine.set_short_of_memory(short),
+            (Event::Memory(pressure), _) => {
+                cx.pressure = pressure;
+                cx.engine.set_short_of_memory(pressure >= Pressure::Short);
+            }
             (Event::AppendFailed { view, attempt }, Some(seat)) if seat.is_in(view) => {
                 if let Phase::Running(running) = &mut self.phase {
                     running.append_failed(cx, attempt);

@@ -41,6 +41,8 @@ pub struct Settings {
     pub fill_bytes: usize,
     /// The same in a second, apart from those that transactions are waiting for.
     pub fill_rate: f64,
+    /// The wait before loading again what did not fit in memory.
+    pub load_pause: Duration,
     /// The wait before trying the log or the store again.
     pub retry_pause: Duration,
     /// The operator's consent that replays up to this epoch may differ from the first run.
@@ -66,6 +68,7 @@ impl Default for Settings {
             compaction_rate: f64::INFINITY,
             fill_bytes: 8 << 20,
             fill_rate: 64e6,
+            load_pause: Duration::from_secs(5),
             retry_pause: Duration::from_millis(50),
             accept_replay_through: None,
         }

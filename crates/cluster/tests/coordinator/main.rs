@@ -182,6 +182,16 @@ fn no_spare_joins_during_a_recovery_and_a_stuck_load_ends_it() {
 }
 
 #[test]
+fn a_cramped_worker_is_never_evicted_and_spares_join_it_at_once() {
+    let mut rig = Rig::running(3);
+    rig.workers[1].stuck = Some(Activity::Cramped);
+    rig.kill(2);
+    assert_eq!((rig.run(200), rig.run(120_000)), (1, 0));
+    rig.start(3);
+    assert_eq!((rig.run(1000), rig.members()), (1, vec![0, 1, 3]));
+}
+
+#[test]
 fn spares_that_start_together_join_together() {
     let mut rig = Rig::running(2);
     for worker in 2..6 {

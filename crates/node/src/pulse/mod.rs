@@ -104,6 +104,10 @@ impl Pulse {
         self.shared.liveness.lock().set_load(load);
     }
 
+    pub(crate) fn condition(&self) -> Condition {
+        *self.shared.condition.lock()
+    }
+
     pub(crate) fn report(&self, condition: Condition) {
         let before = std::mem::replace(&mut *self.shared.condition.lock(), condition);
         if (before.view, before.activity) != (condition.view, condition.activity) {

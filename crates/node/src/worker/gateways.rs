@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochwright_cluster::Greeting;
-use epochwright_engine::GatewayId;
+use epochwright_engine::{GatewayId, Reply};
 use epochwright_link::Link;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufWriter};
@@ -58,6 +58,13 @@ impl Gateways {
                 more.notify_one();
             }
         }
+    }
+
+    pub(super) fn broadcast(&self, reply: Reply<'_>) {
+        let mut frame = Vec::new();
+        reply.write(&mut frame);
+        let (frame, gateways) = (Bytes::from(frame), Vec::from_iter(self.0.lock().keys().copied()));
+        self.send(gateways.into_iter().map(|gateway| (gateway, frame.clone())));
     }
 
     /// Takes a gateway's connection, in place of any older one.

@@ -4,15 +4,26 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use epochwright_cluster::worker::Event;
+use epochwright_cluster::Activity;
+use epochwright_cluster::worker::{Event, Pressure};
+use epochwright_engine::Reply;
+use tokio::time::sleep;
 
+use super::gateways::Gateways;
 use super::inbox::Inbox;
 use super::metrics::Metrics;
+use crate::pulse::Pulse;
 
 const PERIOD: Duration = Duration::from_millis(50);
+/// A load can take gigabytes a second.
+const CLOSE_PERIOD: Duration = Duration::from_millis(10);
+const NOTICE_PERIOD: Duration = Duration::from_millis(200);
 /// The rest of the limit is for what is under way, and for checkpoints and compaction.
 const SHORT_PERCENT: u64 = 85;
 const RELIEVED_PERCENT: u64 = 80;
+const FULL_PERCENT: u64 = 92;
+/// A worker can need this much with hardly any state, so giving up a load would not help.
+const LEAST_FULL_BYTES: u64 = 256 << 20;
 
 #[derive(clap::Args)]
 pub(super) struct MemoryArgs {
@@ -39,27 +50,48 @@ impl MemoryArgs {
 
 pub(super) async fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
     limit.into_iter().for_each(crate::heap::respect);
-    let mut short = false;
+    let mut pressure = Pressure::Low;
     while let (Some(limit), Some(used)) = (limit, figure("/proc/self/status", "VmRSS:")) {
         metrics.memory(used, limit);
-        let percent = if short { RELIEVED_PERCENT } else { SHORT_PERCENT };
-        if short != (used > limit / 100 * percent) {
-            short = !short;
+        let before = pressure;
+        pressure = judge(used, limit, before);
+        if pressure != before {
             let (used_mib, limit_mib) = (used >> 20, limit >> 20);
-            if short {
+            if before == Pressure::Low {
                 tracing::warn!(
                     used_mib,
                     limit_mib,
                     "short of memory, so new calls are refused; add workers, or give them more"
                 );
-            } else {
+            } else if pressure == Pressure::Low {
                 tracing::info!(used_mib, limit_mib, "no longer short of memory");
             }
-            inbox.tell(Event::Memory { short }).await;
+            inbox.tell(Event::Memory(pressure)).await;
         }
-        tokio::time::sleep(PERIOD).await;
+        sleep(if used > limit / 2 { CLOSE_PERIOD } else { PERIOD }).await;
     }
     tracing::warn!("this system does not tell a process its memory, so no limit is kept");
+}
+
+fn judge(used: u64, limit: u64, before: Pressure) -> Pressure {
+    let short_percent = if before == Pressure::Low { SHORT_PERCENT } else { RELIEVED_PERCENT };
+    if used > (limit / 100 * FULL_PERCENT).max(LEAST_FULL_BYTES) {
+        Pressure::Full
+    } else if used > limit / 100 * short_percent {
+        Pressure::Short
+    } else {
+        Pressure::Low
+    }
+}
+
+/// No epoch runs while a worker is cramped, so the gateways can learn why only from that worker.
+pub(super) async fn tell_gateways(pulse: Pulse, gateways: Gateways) {
+    loop {
+        if pulse.condition().activity == Activity::Cramped {
+            gateways.broadcast(Reply::CRAMPED);
+        }
+        sleep(NOTICE_PERIOD).await;
+    }
 }
 
 /// In bytes, from a line such as `VmRSS: 1234 kB`.

@@ -33,6 +33,7 @@ struct Instruments {
     busy: Gauge<f64, AtomicU64>,
     work: Gauge<f64, AtomicU64>,
     unsaved_bytes: Gauge,
+    live_bytes: Gauge,
     reply_bytes: Gauge,
     old_ids: Gauge,
     memory_bytes: Gauge,
@@ -79,6 +80,7 @@ impl Default for Metrics {
                 "Its requests, runs and checks a second, as placement weighs them",
             ),
             unsaved_bytes: new(r, "unsaved_bytes", "Memory held for rollback and checkpoints"),
+            live_bytes: new(r, "live_bytes", "The keys and encoded fields of its entities"),
             reply_bytes: new(r, "reply_bytes", "Memory held for recent replies"),
             old_ids: new(r, "old_ids", "Request IDs whose replies are only in the store"),
             memory_bytes: new(r, "memory_bytes", "The process's resident memory"),
@@ -132,8 +134,9 @@ impl Metrics {
                 m.checkpoint_time
                     .set(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
             }
-            Observation::Replies { bytes, old_ids } => {
-                m.reply_bytes.set(*bytes as i64);
+            Observation::Holding { live_bytes, reply_bytes, old_ids } => {
+                m.live_bytes.set(*live_bytes as i64);
+                m.reply_bytes.set(*reply_bytes as i64);
                 m.old_ids.set(*old_ids as i64);
             }
             Observation::Recovered(times) => {

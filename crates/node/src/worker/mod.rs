@@ -156,6 +156,7 @@ async fn serve(
     settings.compaction_rate =
         args.compaction_rate.map_or(settings.compaction_rate, |mb| f64::from(mb) * 1e6);
     store_threads.spawn(memory::watch(args.memory.limit(), inbox.clone(), metrics.clone()));
+    tokio::spawn(memory::tell_gateways(pulse.clone(), gateways.clone()));
     let storage = Storage::new(store, inbox.on(store_threads), &settings, metrics.clone());
     pulse.watch_log(Arc::clone(&log));
     pulse.watch_store(storage.probe());

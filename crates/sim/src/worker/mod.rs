@@ -11,7 +11,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_cluster::worker::{Effect, Event, Halt, Identity, Now, Observation, Worker};
+use epochwright_cluster::worker::{
+    Effect, Event, Halt, Identity, Now, Observation, Pressure, Worker,
+};
 use epochwright_cluster::{
     Accusation, Condition, ControlRecord, Liveness, Member, Offence, ViewNumber,
 };
@@ -62,8 +64,8 @@ impl Process {
 }
 
 impl Process {
-    pub(crate) fn set_short_of_memory(&self, short: bool) {
-        self.inbox.unbounded_send(Event::Memory { short }).ok();
+    pub(crate) fn set_pressure(&self, pressure: Pressure) {
+        self.inbox.unbounded_send(Event::Memory(pressure)).ok();
     }
 }
 

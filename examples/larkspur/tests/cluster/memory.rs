@@ -47,3 +47,43 @@ fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store
     cluster.revive("worker-0").unwrap();
     assert_eq!(client.commit("new", "wallet/ada/get", "")["balance"], 2000);
 }
+
+#[test]
+#[ignore = "slow: writes 600 MB"]
+fn a_worker_with_no_room_for_its_partitions_stays_within_its_limit_and_the_gateway_says_why() {
+    const LIMIT_MIB: u64 = 400;
+    let (_dir, mut cluster) = start(&["--workers", "1", "--no-restart"]);
+    let client = Client::of(&cluster, 0);
+    // Large fields would not do, since a load leaves them for later.
+    let key = |n: u32| format!("{n:01000}");
+    let mut last = None;
+    for batch in 0..120 {
+        let line = |n| {
+            let (key, args) = (key(batch * 5000 + n), json!({"amount": 1}));
+            let id = format!("{batch}-{n}");
+            json!({"id": id, "entity": "wallet", "key": key, "function": "deposit", "args": args})
+        };
+        let replies = client.batch(&String::from_iter((0..5000).map(|n| format!("{}\n", line(n)))));
+        last = replies.iter().filter_map(|reply| reply["position"][0].as_u64()).max();
+    }
+    let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].as_u64();
+    eventually("a checkpoint", || (checkpoint() >= last).then_some(()));
+
+    cluster.kill("worker-0").unwrap();
+    let command = &cluster.manifest().process("worker-0").unwrap().command;
+    let cramped = ["--memory-limit".into(), LIMIT_MIB.to_string()];
+    let mut worker = Command::new(&command[0]).args(&command[1..]).args(cramped).spawn().unwrap();
+    let read = format!("wallet/{}/get", key(7));
+    let refusal = eventually("a refusal for want of memory", || {
+        client.call_once("new", &read, "").filter(|reply| reply.error() == (503, "overloaded"))
+    });
+    let status = std::fs::read_to_string(format!("/proc/{}/status", worker.id())).unwrap();
+    worker.kill().unwrap();
+    worker.wait().unwrap();
+    assert!(refusal.body["error"]["message"].as_str().unwrap().contains("memory limit"));
+    let peak = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
+    assert!(peak.parse::<u64>().unwrap() >> 10 < LIMIT_MIB, "it took {peak} kB");
+
+    cluster.revive("worker-0").unwrap();
+    assert_eq!(client.commit("new", &read, "")["balance"], 1);
+}
