@@ -57,8 +57,8 @@ fn a_worker_with_no_room_for_its_partitions_stays_within_its_limit_and_the_gatew
     // Large fields would not do, since a load leaves them for later.
     let key = |n: u32| format!("{n:01000}");
     let mut last = None;
-    for batch in 0..120 {
-        let line = |n| {
+    for batch in 0..120u32 {
+        let line = |n: u32| {
             let (key, args) = (key(batch * 5000 + n), json!({"amount": 1}));
             let id = format!("{batch}-{n}");
             json!({"id": id, "entity": "wallet", "key": key, "function": "deposit", "args": args})
