@@ -175,8 +175,8 @@ impl Policy {
             kind::FIELDS if self.survey_due(id, bytes) => {
                 return Some(Task { survey: true, ..all() });
             }
-            // A run this big already reads at the store's full speed.
-            kind::FIELDS => biggest_tier = self.settings.slice_bytes,
+            // A run this big already reads at nearly the store's full speed.
+            kind::FIELDS => biggest_tier = self.settings.merged_bytes() / 4,
             _ if exceeds(bytes, block_bytes(oldest), ROWS_GROWTH_PERCENT) => return Some(all()),
             _ => {}
         }
