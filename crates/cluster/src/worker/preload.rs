@@ -57,10 +57,14 @@ impl Preloads {
     }
 
     /// Offers the preload to a new view. Returns the partitions that will now be installed without
-    /// being asked for.
+    /// being asked for. One that is still far behind is slower than a load without large values.
     pub(super) fn claim(&mut self, lacking: &BTreeSet<PartitionId>) -> &[PartitionId] {
         match &mut self.current {
-            Some(it) if !it.is_claimed && it.ids.iter().all(|id| lacking.contains(id)) => {
+            Some(it)
+                if it.is_close
+                    && !it.is_claimed
+                    && it.ids.iter().all(|id| lacking.contains(id)) =>
+            {
                 it.is_claimed = true;
                 &it.ids
             }

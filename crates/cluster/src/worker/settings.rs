@@ -39,7 +39,8 @@ pub struct Settings {
     pub compaction_rate: f64,
     /// How much of the large values that a load left out is asked for at a time.
     pub fill_bytes: usize,
-    /// The same in a second, apart from those that transactions are waiting for.
+    /// The same in a second, apart from those that transactions are waiting for. A preload begins
+    /// at this rate too.
     pub fill_rate: f64,
     /// The wait before loading again what did not fit in memory.
     pub load_pause: Duration,

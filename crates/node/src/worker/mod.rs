@@ -19,6 +19,7 @@ mod metrics;
 mod pace;
 mod peers;
 mod storage;
+mod trickle;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

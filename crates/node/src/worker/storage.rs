@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
 use super::pace::Pace;
+use super::trickle::Trickle;
 
 /// A load is made in parts, so that one that is long is seen to make progress, and an outage does
 /// not undo all of it.
@@ -34,6 +35,7 @@ pub(super) struct Storage {
     inbox: Inbox,
     patience: Patience,
     compaction_rate: f64,
+    fill_rate: f64,
     metrics: Metrics,
     /// This view's.
     saver: Option<(Task, mpsc::Sender<Snapshot>)>,
@@ -65,6 +67,7 @@ impl Storage {
             inbox,
             patience,
             compaction_rate: settings.compaction_rate,
+            fill_rate: settings.fill_rate,
             metrics,
             saver,
             recalls,
@@ -174,8 +177,11 @@ impl Storage {
 
     pub(super) fn preload(&mut self, ticket: u64, from: Checkpoint, ids: Vec<PartitionId>) {
         let (snapshots, patience) = (self.snapshots.clone(), self.patience);
+        let trickle = Arc::new(Trickle::new(Arc::clone(&self.store), self.fill_rate));
+        let slow = Snapshots::new(trickle, Arc::new(TokioSpawner), Default::default());
         self.prepare(ticket, async move {
-            patience.insist(|| async { snapshots.get().await?.load(&from, &ids).await }).await
+            patience.insist(|| snapshots.get()).await?;
+            patience.insist(|| slow.load(&from, &ids)).await
         });
     }
 

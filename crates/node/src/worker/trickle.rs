@@ -1,0 +1,78 @@
+//! A store that is read slowly, for a preload.
+//!
+//! Nobody waits for a preload, but at full speed it takes the disks, the network and the cores that
+//! calls need. The rate grows as it goes on, so that a state of any size is in before a coordinator
+//! loses patience.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use epochwright_snapshot::{Error, Listed, ObjectStore, Part};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// The first rate is added again in this time.
+const QUICKENING: Duration = Duration::from_secs(15);
+
+pub(super) struct Trickle {
+    store: Arc<dyn ObjectStore>,
+    first_rate: f64,
+    began: Instant,
+    next_turn: Mutex<Instant>,
+}
+
+impl Trickle {
+    pub(super) fn new(store: Arc<dyn ObjectStore>, first_rate: f64) -> Self {
+        let began = Instant::now();
+        Self { store, first_rate, began, next_turn: Mutex::new(began) }
+    }
+
+    fn take_turn(&self, bytes: u64) -> Instant {
+        let mut next_turn = self.next_turn.lock();
+        let turn = Instant::now().max(*next_turn);
+        let rate = self.first_rate * (1.0 + (turn - self.began).div_duration_f64(QUICKENING));
+        *next_turn = turn + Duration::from_secs_f64(bytes as f64 / rate);
+        turn
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Trickle {
+    async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+        let range = part.within(u64::MAX);
+        sleep_until(self.take_turn(range.end - range.start)).await;
+        self.store.get(name, part).await
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        self.store.put(name, bytes).await
+    }
+
+    async fn list(&self) -> Result<Vec<Listed>, Error> {
+        self.store.list().await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Error> {
+        self.store.delete(name).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwright_snapshot::MemoryStore;
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_take_turns_that_get_shorter() {
+        // Each read is a second's worth at the first rate.
+        for (reads, seconds) in [(4, 2), (500, 108)] {
+            let trickle = Trickle::new(Arc::new(MemoryStore::default()), 100.0);
+            join_all((0..reads).map(|_| trickle.get("a", Part::Range(0..100)))).await;
+            assert_eq!(trickle.began.elapsed().as_secs(), seconds);
+        }
+    }
+}
