@@ -33,7 +33,15 @@ impl Service {
     pub const fn probe_interval(self) -> Duration {
         match self {
             Self::Log => Duration::from_millis(250),
-            Self::Store => Duration::from_secs(1),
+            Self::Store => Duration::from_millis(500),
+        }
+    }
+
+    /// A later answer than this does not count.
+    pub const fn probe_patience(self) -> Duration {
+        match self {
+            Self::Log => Duration::from_secs(2),
+            Self::Store => Duration::from_secs(8),
         }
     }
 }

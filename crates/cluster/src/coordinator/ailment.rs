@@ -15,7 +15,8 @@ use crate::{Activity, Heartbeat, Member, ViewNumber};
 const LOG_GRACE: Duration = Duration::from_millis(1500);
 /// After an outage of the whole log their clients have backed off, and come back further apart.
 const STRAGGLER_GRACE: Duration = Duration::from_secs(5);
-const STORE_GRACE: Duration = Duration::from_secs(3);
+/// No checkpoint completes meanwhile, so all of this time will be replayed.
+const STORE_GRACE: Duration = Duration::from_millis(1500);
 /// An overloaded store answers some workers and not others, and every new view adds to its load.
 const SHARED_STORE_GRACE: Duration = Duration::from_secs(30);
 const SLOWNESS_GRACE: Duration = Duration::from_secs(3);

@@ -125,7 +125,7 @@ fn a_worker_that_only_the_coordinators_hear_is_the_one_to_go() {
 
 #[test]
 fn a_worker_without_the_log_or_the_store_goes_unless_all_are_without() {
-    for (service, within) in [(Log, 2500), (Store, 6500)] {
+    for (service, within) in [(Log, 2500), (Store, 3300)] {
         let mut rig = Rig::running(3);
         rig.separate(&[service], &[Worker(0), Worker(1), Worker(2)]);
         assert_eq!(rig.run(60_000), 0);

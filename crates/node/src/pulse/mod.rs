@@ -161,7 +161,7 @@ impl Pulse {
             loop {
                 let (shared, probe) = (Arc::clone(&shared), probe());
                 tokio::spawn(async move {
-                    if timeout(8 * service.probe_interval(), probe).await == Ok(true) {
+                    if timeout(service.probe_patience(), probe).await == Ok(true) {
                         shared.liveness.lock().service_answered(shared.started.elapsed(), service);
                     }
                 });

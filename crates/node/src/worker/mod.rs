@@ -160,7 +160,7 @@ async fn serve(
     tokio::spawn(memory::tell_gateways(pulse.clone(), gateways.clone()));
     let storage = Storage::new(store, inbox.on(store_threads), &settings, metrics.clone());
     pulse.watch_log(Arc::clone(&log));
-    pulse.watch_store(storage.probe());
+    pulse.watch_store(storage.probe(epochwright_snapshot::open(&args.store)?));
 
     let mut terminations = signal(SignalKind::terminate())?;
     inbox.detach(|inbox| async move {

@@ -79,9 +79,13 @@ impl Storage {
         }
     }
 
-    /// Asks whether the store answers at all.
-    pub(super) fn probe(&self) -> impl Fn() -> BoxFuture<'static, bool> + Send + use<> {
-        let (store, runtime) = (Arc::clone(&self.store), self.inbox.runtime().clone());
+    /// Asks whether the store answers at all. `store` is a client of its own, since reads that are
+    /// stuck on one replica can fill the queue of the other.
+    pub(super) fn probe(
+        &self,
+        store: Arc<dyn ObjectStore>,
+    ) -> impl Fn() -> BoxFuture<'static, bool> + Send + use<> {
+        let runtime = self.inbox.runtime().clone();
         move || {
             let store = Arc::clone(&store);
             let asking = runtime.spawn(async move {
