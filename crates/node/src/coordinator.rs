@@ -12,6 +12,7 @@ use epochwright_log::{Log, LogAddress, LogError, Stream};
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use tracing::{info, warn};
@@ -56,6 +57,8 @@ struct Shared {
     coordinator: Mutex<Coordinator>,
     started: Instant,
     links: Links,
+    /// Some worker says that a peer is dead.
+    death: Notify,
 }
 
 /// Returns only if the control log is damaged.
@@ -66,7 +69,8 @@ pub(crate) async fn serve(
     settings: Settings,
 ) -> anyhow::Result<()> {
     let coordinator = Mutex::new(Coordinator::new(settings));
-    let shared = Arc::new(Shared { coordinator, started: Instant::now(), links });
+    let shared =
+        Arc::new(Shared { coordinator, started: Instant::now(), links, death: Notify::new() });
     tokio::select! {
         result = follow(&shared, &*log, settings.partitions) => result,
         () = accept(&shared, listener) => Ok(()),
@@ -128,11 +132,15 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
     while let Ok(Some(Ok(frame))) = timeout(ABANDONED, frames.next()).await {
         let Ok(heartbeat) = Heartbeat::decode(&frame) else { break };
         last = Some((heartbeat.member.incarnation, heartbeat.beat));
+        let tells_of_death = heartbeat.peers.iter().any(|peer| peer.refused);
         let sprint = {
             let mut coordinator = shared.coordinator.lock();
             coordinator.heartbeat(shared.started.elapsed(), heartbeat);
             coordinator.wants_sprints()
         };
+        if tells_of_death {
+            shared.death.notify_one();
+        }
         if frames.send(Bytes::from(vec![u8::from(sprint)])).await.is_err() {
             break;
         }
@@ -144,7 +152,8 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
 
 async fn propose(shared: &Shared, log: &dyn Log) {
     loop {
-        sleep(Coordinator::POLL_INTERVAL).await;
+        let interval = shared.coordinator.lock().poll_interval();
+        timeout(interval, shared.death.notified()).await.ok();
         let proposal = shared.coordinator.lock().poll(shared.started.elapsed());
         if let Some(proposal) = proposal {
             info!("proposing {proposal}");

@@ -71,7 +71,8 @@ async fn follow((world, me): (Rc<World>, Rc<Process>)) {
 
 async fn propose((world, me): (Rc<World>, Rc<Process>)) {
     loop {
-        world.scheduler.sleep(Coordinator::POLL_INTERVAL).await;
+        let interval = me.coordinator.borrow().poll_interval();
+        world.scheduler.sleep(interval).await;
         let proposal = me.coordinator.borrow_mut().poll(world.scheduler.now());
         if let Some(proposal) = proposal {
             world.trace(format_args!("{:?}: proposes {proposal}", me.node));

@@ -42,6 +42,8 @@ use crate::{Activity, ControlLog, ControlRecord, Heartbeat, Member, View, next_v
 
 /// Lets failures with one cause arrive together.
 const EVICTION_DELAY: Duration = Duration::from_millis(30);
+/// The same where all are dead. Deaths are seen at once, and so arrive closer together.
+const BURIAL_DELAY: Duration = Duration::from_millis(8);
 /// Lets a coordinator that hears the larger side of a split act first.
 const MINORITY_DELAY: Duration = Duration::from_millis(600);
 /// A stranded worker has often just lost a peer, and the eviction will bring a new view anyway.
@@ -57,6 +59,7 @@ const FOUNDING_DELAY: Duration = Duration::from_secs(1);
 const FOUNDING_PATIENCE: Duration = Duration::from_secs(3);
 /// With no cut for this long, a member that only its peers can hear is presumed to be the cause.
 const STALL: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// For a proposal to appear in the log, before it is made again.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -153,9 +156,6 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// How often to [`poll`](Self::poll).
-    pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
-
     pub fn new(settings: Settings) -> Self {
         Self {
             settings,
@@ -252,6 +252,12 @@ impl Coordinator {
         Some(Proposal { record, reason: change.reason.clone() })
     }
 
+    /// How soon to [`poll`](Self::poll) again, unless there is word of a death first.
+    pub fn poll_interval(&self) -> Duration {
+        let delay = self.pending.as_ref().map(|(change, _)| change.delay);
+        delay.map_or(POLL_INTERVAL, |delay| delay.min(POLL_INTERVAL))
+    }
+
     fn is_caught_up(&self) -> bool {
         self.unread.as_ref().is_some_and(Range::is_empty)
     }
@@ -309,7 +315,11 @@ impl Coordinator {
         let mut members: Vec<Member> =
             standing.members.iter().filter(|member| !is_evicted(member)).cloned().collect();
         let alive = faults.iter().filter(|(_, fault)| *fault != Fault::Dead).count();
-        let delay = if alive > members.len() { MINORITY_DELAY } else { EVICTION_DELAY };
+        let delay = match alive {
+            0 => BURIAL_DELAY,
+            _ if alive > members.len() => MINORITY_DELAY,
+            _ => EVICTION_DELAY,
+        };
         // Other spares would make survivors give up partitions, and lengthen the recovery.
         let is_successor = |spare: &Member| {
             faults.iter().any(|(faulty, _)| faulty.name == spare.name)

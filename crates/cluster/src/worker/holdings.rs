@@ -39,12 +39,10 @@ impl Holdings {
         self.loaded
     }
 
-    /// Returns to the newest checkpoint, and asks for the seat's partitions that are not here.
+    /// Keeps what can return to the newest checkpoint, and asks for the rest of the seat's partitions.
     pub(super) fn take_seat(&mut self, cx: &mut Context, seat: &Seat, preloads: &mut Preloads) {
         let base = cx.history.base();
-        if self.is_at(base) {
-            cx.engine.roll_back(base);
-        } else {
+        if !self.is_at(base) {
             self.clear(cx);
             self.base = Some(base);
         }
@@ -75,6 +73,12 @@ impl Holdings {
             let (checkpoint, whole) = (checkpoint.clone(), cx.inherits());
             cx.effects.push_back(Effect::Load { checkpoint, partitions, whole });
         }
+    }
+
+    /// Follows `take_seat`, once its loads are under way.
+    pub(super) fn roll_back(&self, cx: &mut Context) {
+        let base = self.base.expect("a seat has been taken");
+        cx.engine.roll_back(base);
     }
 
     /// Keeps what the last view that was entered lacks. If another has come since, taking a seat in

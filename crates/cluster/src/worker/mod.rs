@@ -3,8 +3,8 @@
 //! A worker follows the control log, and each view there that includes it takes it through the same
 //! phases, whether the view comes of a start, a failure or a change of size:
 //!
-//! 1. *Called*: it drops unconfirmed work and rolls back, in memory, to the newest checkpoint.
-//! 2. *Loading*: it fetches the partitions that it lacks, as of that checkpoint. Their large
+//! 1. *Called*: it drops unconfirmed work, and asks for what it lacks of the newest checkpoint.
+//! 2. *Loading*: while that comes, it rolls the rest back in memory. The new partitions' large
 //!    values follow during the next two phases. If another version of the application stored
 //!    them, it fetches them whole, and makes sure that it can read every field.
 //! 3. *Replaying*: with its peers it runs every cut since then again, and checks each digest.

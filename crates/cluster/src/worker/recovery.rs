@@ -15,6 +15,7 @@ use super::{Context, Effect, Halt, Observation, Phase, RecoveryTimes, Wake};
 pub(super) struct Loading {
     pub(super) seat: Seat,
     began: Duration,
+    has_rolled_back: bool,
     /// Known only when time is next given.
     rolled_back: Option<Duration>,
     partitions: usize,
@@ -43,15 +44,20 @@ impl Loading {
         holdings.take_seat(cx, &seat, preloads);
         let from = cx.history.checkpoint().cloned();
         cx.effects.push_back(Effect::OpenSnapshots { view, me: seat.me, from });
-        Ok(Self { seat, began: cx.now.elapsed, rolled_back: None, partitions: holdings.lacking() })
+        let (began, partitions) = (cx.now.elapsed, holdings.lacking());
+        Ok(Self { seat, began, has_rolled_back: false, rolled_back: None, partitions })
     }
 
     pub(super) fn advance(
         mut self: Box<Self>,
-        cx: &Context,
+        cx: &mut Context,
         holdings: &mut Holdings,
     ) -> Result<(Phase, Wake), Halt> {
         let now = cx.now.elapsed;
+        if !std::mem::replace(&mut self.has_rolled_back, true) {
+            holdings.roll_back(cx);
+            return Ok((Phase::Loading(self), Some(now)));
+        }
         let rolled_back = *self.rolled_back.get_or_insert(now);
         if holdings.lacking() > 0 {
             return Ok((Phase::Loading(self), None));
