@@ -28,7 +28,7 @@ use crate::{View, ViewNumber};
 const TERM: Epoch = 4096;
 /// Each is about as long as the stop that it follows.
 const RESPITE: Duration = Duration::from_millis(250);
-const RESPITE_AFTER_HANGS: Duration = Duration::from_secs(2);
+const RESPITE_AFTER_HANG: Duration = Duration::from_secs(2);
 /// A respite ends early after this many, which do not count against the cases that wait for a trial.
 const RESPITE_EPOCHS: Epoch = 1024;
 /// This many cases make a storm. If they are in as many functions, every function is doubted.
@@ -68,7 +68,9 @@ pub struct Accusation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Docket {
     cases: BTreeMap<RequestHash, Case>,
+    /// Both are of the last accusation.
     alarm_until: Epoch,
+    was_hang: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +79,6 @@ struct Case {
     accuser: String,
     view: ViewNumber,
     function: Option<FunctionId>,
-    hung: bool,
     kills_on_trial: u8,
     is_proven: bool,
     expires: Epoch,
@@ -109,11 +110,12 @@ impl Docket {
             case.is_proven = *offence != Offence::Killed || case.kills_on_trial == KILLS_TO_CONVICT;
         }
         (case.accuser, case.view, case.expires) = (worker.clone(), *view, epoch + TERM);
-        (case.function, case.hung) = (*function, *offence == Offence::Hung);
+        case.function = *function;
         for waiting in self.cases.values_mut().filter(|case| !case.is_proven) {
             waiting.expires = (waiting.expires + RESPITE_EPOCHS).min(epoch + TERM);
         }
         self.alarm_until = if *on_trial { 0 } else { epoch + ALARM };
+        self.was_hang = *offence == Offence::Hung;
         true
     }
 
@@ -135,7 +137,7 @@ impl Docket {
         let all = self.cases.iter().map(|(id, case)| (*id, ruling(case), case.expires)).collect();
         let respite = match self.cases.len() {
             ..=1 => Duration::ZERO,
-            _ if self.cases.values().any(|case| case.hung) => RESPITE_AFTER_HANGS,
+            _ if self.was_hang => RESPITE_AFTER_HANG,
             _ => RESPITE,
         };
         let is_storm = self.cases.len() >= STORM && epoch < self.alarm_until;
