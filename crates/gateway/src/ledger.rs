@@ -44,7 +44,8 @@ struct Pending {
     stage: Stage,
     unanswered: usize,
     arrived: Instant,
-    /// When it passed the turnstiles.
+    /// When it passed the turnstiles, or was last known to have been executed. Calls that are sent
+    /// again after that were waiting for the store or for a link, which is no sign of overload.
     entered: Instant,
     /// When it was last put in a record.
     sent: Instant,
@@ -237,6 +238,7 @@ impl Ledger {
         let Some(pending) = self.pending.get_mut(&number) else { return false };
         if reply.answer == Answer::SendAgain {
             self.metrics.resent("id_checked", 1);
+            pending.entered = now;
             self.queue.push(number, pending);
             return false;
         }
@@ -301,6 +303,9 @@ impl Ledger {
     fn sweep(&mut self, now: Instant) -> Duration {
         let mut longest_wait = Duration::ZERO;
         self.pending.retain(|number, pending| {
+            if matches!(pending.stage, Stage::Executed(_)) {
+                pending.entered = now;
+            }
             let doubt = match pending.stage {
                 Stage::Held if now - pending.arrived < limits::WAITING_IN_LINE => return true,
                 Stage::Held => {

@@ -290,6 +290,23 @@ fn only_unanswered_calls_are_sent_again_and_sooner_after_a_break() {
 }
 
 #[test]
+fn a_call_that_waits_for_the_store_gets_no_other_refused() {
+    let (start, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let (mut ledger, mut ends) = (ledger(start), [0; SHARDS as usize]);
+    submit(&mut ledger, 1, &client, start);
+    for now in (0..400).map(|sweeps| start + limits::SWEEP * sweeps) {
+        if let Some((shard, _)) = ledger.next_record(now) {
+            ledger.appended(shard, Some(ends[usize::from(shard)]), now);
+            ends[usize::from(shard)] += 1;
+        }
+        ledger.advance(Some(&cut(ends)), now);
+    }
+    assert!(ends.iter().sum::<u64>() > 2, "it is sent again and again");
+    let now = start + limits::SWEEP * 400;
+    assert!((0..5).all(|_| submit(&mut ledger, 1000, &client, now)));
+}
+
+#[test]
 fn a_call_whose_id_was_checked_is_sent_again_at_once() {
     let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
     let mut ledger = ledger(now);
