@@ -12,12 +12,13 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::engine::Context;
-use crate::post::{Post, append, messages};
+use crate::post::{Post, sorted};
 use crate::recall::Recalls;
+use crate::request::{CheckedCall, split};
 use crate::state::{State, Work};
 use crate::transaction::{Handle, Identity, Order, PackedTransaction, Route};
 use crate::waiter::{Answers, Fingerprint, MOST_WAITERS, Waiter};
-use crate::{Answer, Batch, Call, Epoch, GatewayId, Request, RequestHash};
+use crate::{Answer, Batch, Epoch, GatewayId, Request, RequestHash};
 
 /// A request's place in its epoch's input: its number within its shard, then the shard.
 type Slot = u32;
@@ -26,8 +27,8 @@ type Slot = u32;
 struct Arrival<'a> {
     slot: Slot,
     gateway: [u8; 8],
-    #[serde(borrow)]
-    request: Request<'a>,
+    #[serde(with = "serde_bytes")]
+    request: &'a [u8],
 }
 
 /// A call that has claimed its ID and has no final reply yet.
@@ -36,7 +37,7 @@ pub(crate) struct Admitted {
     first_epoch: Epoch,
     slot: Slot,
     id_length: u32,
-    /// The ID, and then the encoded [`Call`].
+    /// The ID, and then the encoded [`Call`](crate::Call).
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
     /// Not part of the state: a gateway that gets no answer asks again.
@@ -52,7 +53,7 @@ impl Admitted {
         &self.bytes[..self.id_length as usize]
     }
 
-    fn call(&self) -> Call<'_> {
+    fn call(&self) -> CheckedCall<'_> {
         postcard::from_bytes(&self.bytes[self.id().len()..]).expect("it was encoded on admission")
     }
 
@@ -80,12 +81,9 @@ pub(crate) fn distribute(shard: u16, batches: &[Batch], state: &State, post: &mu
     let mut slots = (Slot::from(shard)..=Slot::MAX).step_by(256);
     for batch in batches {
         let gateway = batch.gateway().0.to_le_bytes();
-        for request in batch.requests() {
+        for (Request { id, .. }, request) in batch.encoded() {
             let slot = slots.next().expect("at most 64 MiB of a shard in an epoch");
-            post.send(
-                state.owner(RequestHash::of(request.id).0),
-                &Arrival { slot, gateway, request },
-            );
+            post.send(state.owner(RequestHash::of(id).0), &Arrival { slot, gateway, request });
         }
     }
 }
@@ -115,9 +113,7 @@ impl Requests {
         mut door: Door,
         context: &mut Context,
     ) -> Self {
-        let mut arrivals: Vec<Arrival> = messages(parcels).map(|(_, arrival)| arrival).collect();
-        // Each parcel is mostly in order, which the stable sort makes use of.
-        arrivals.sort_by_key(|arrival| arrival.slot);
+        let arrivals = sorted(parcels, |arrival: &Arrival| arrival.slot);
         let mut requests = Self {
             epoch,
             admitted: Vec::with_capacity(arrivals.len()),
@@ -130,7 +126,7 @@ impl Requests {
             requests.push(xxh3_64(carried.id()), carried);
         }
         // In a loop of its own, so that the cache misses overlap.
-        let hashes = Vec::from_iter(arrivals.iter().map(|a| RequestHash::of(a.request.id).0));
+        let hashes = Vec::from_iter(arrivals.iter().map(|a| xxh3_64(split(a.request).1)));
         context.state.warm_ids(hashes.iter().copied());
         for (arrival, hash) in arrivals.iter().zip(hashes) {
             requests.take(arrival, hash, &mut door, context);
@@ -140,14 +136,9 @@ impl Requests {
 
     fn take(&mut self, arrival: &Arrival, hash: u64, door: &mut Door, context: &mut Context) {
         let Context { state, directions, tally, .. } = context;
-        let Request { ticket, id, call } = arrival.request;
-        let (id, slot, partition) = (id.as_bytes(), arrival.slot, state.partition(hash));
-        let mut bytes = Vec::with_capacity(id.len() + call.map_or(0, |call| call.size()));
-        bytes.extend_from_slice(id);
-        let fingerprint = call.map(|call| {
-            append(&mut bytes, &call);
-            xxh3_64(&bytes[id.len()..]).to_le_bytes()
-        });
+        let (ticket, id, call) = split(arrival.request);
+        let (slot, partition) = (arrival.slot, state.partition(hash));
+        let fingerprint = call.map(|call| xxh3_64(call).to_le_bytes());
         let gateway = GatewayId(u64::from_le_bytes(arrival.gateway));
         let waiter = Waiter { gateway, ticket, fingerprint };
 
@@ -175,7 +166,7 @@ impl Requests {
         } else {
             door.recalls.end_clearance(id);
             let (first_epoch, id_length, route) = (self.epoch, id.len() as u32, Route::Ordinary);
-            let waiters = [waiter].into();
+            let (bytes, waiters) = ([id, call.unwrap_or_default()].concat(), [waiter].into());
             return self
                 .push(hash, Admitted { first_epoch, slot, id_length, bytes, waiters, route });
         }
@@ -197,7 +188,7 @@ impl Requests {
                 request: RequestHash(*hash),
                 home: Handle { worker: state.me, index },
             };
-            let Call { entity, key, function, arguments } = admitted.call();
+            let CheckedCall { entity, key, function, arguments } = admitted.call();
             let function = runner.catalog.find(entity, function);
             let (route, rank) = match directions.direct(&identity, function, admitted.route) {
                 Ok(direction) => direction,

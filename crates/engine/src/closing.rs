@@ -13,7 +13,7 @@ use crate::commit::{self, Forecast};
 use crate::engine::Context;
 use crate::key::EntityKey;
 use crate::plan::Exception;
-use crate::post::{Post, append, messages};
+use crate::post::{Post, append, likely_messages, messages};
 use crate::row::Row;
 use crate::run::Outcome;
 use crate::transaction::{AFTER_ALL, Identity, Order, Route};
@@ -23,11 +23,22 @@ const SET_ASIDE: &str =
     "this call hung or killed a worker, and did so again when run alone on another";
 
 /// What became of a transaction in this epoch.
-pub(crate) enum Ending {
-    Finished { rank: i64, outcome: Outcome },
+pub(crate) enum Ending<O = Outcome> {
+    Finished { rank: i64, outcome: O },
     Carried(Route),
     Shed,
     SetAside,
+}
+
+impl Ending {
+    fn as_ref(&self) -> Ending<&Outcome> {
+        match *self {
+            Self::Finished { rank, ref outcome } => Ending::Finished { rank, outcome },
+            Self::Carried(route) => Ending::Carried(route),
+            Self::Shed => Ending::Shed,
+            Self::SetAside => Ending::SetAside,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,7 +59,7 @@ pub(crate) fn close<'a>(
 ) {
     let Context { state, post, endings, tally, .. } = context;
     for (identity, ending) in endings.iter() {
-        match answer(epoch, identity, ending) {
+        match answer(epoch, identity, &ending.as_ref()) {
             Ok(answer) => {
                 let committed = matches!(answer, Answer::Committed { .. });
                 *if committed { &mut tally.committed } else { &mut tally.aborted } += 1;
@@ -62,7 +73,7 @@ pub(crate) fn close<'a>(
     let digest =
         entities.map(|(key, old, new)| state.write(key, old, new)).fold(0, u64::wrapping_add);
     if heard.offers < state.placement.workers {
-        announce(epoch, digest, endings.iter(), post);
+        announce(epoch, digest, borrowed(endings), post);
     }
 }
 
@@ -70,12 +81,12 @@ pub(crate) fn close<'a>(
 fn announce<'a>(
     epoch: Epoch,
     mut digest: u64,
-    endings: impl IntoIterator<Item = &'a (Identity, Ending)>,
+    endings: impl Iterator<Item = (&'a Identity, Ending<&'a Outcome>)>,
     post: &mut Post,
 ) {
     let mut encoded = Vec::new();
     for (identity, ending) in endings {
-        let fate = match answer(epoch, identity, ending) {
+        let fate = match answer(epoch, identity, &ending) {
             Ok(answer) => {
                 post.facts.most_epochs = post.facts.most_epochs.max(identity.age() + 1);
                 encoded.clear();
@@ -89,7 +100,7 @@ fn announce<'a>(
             }
         };
         post.send(identity.home.worker, &Message::Fate(identity.home.index, fate));
-        if let Some(exception) = exception(ending) {
+        if let Some(exception) = exception(&ending) {
             post.send(0, &Message::Exception(exception, identity.order));
         }
     }
@@ -104,7 +115,9 @@ pub(crate) fn report_dropped(dropped: &[Order], post: &mut Post) {
 /// Announces the outcome that repair has reached, inside a step of repair.
 pub(crate) fn offer(epoch: Epoch, forecast: Forecast, dropped: &[Order], context: &mut Context) {
     let mut closing = Post::new(context.state.placement.workers);
-    let endings = context.endings.iter().chain(&forecast.endings);
+    let finished = (forecast.outcomes.into_iter())
+        .map(|(identity, outcome)| (identity, Ending::Finished { rank: identity.order, outcome }));
+    let endings = borrowed(context.endings).chain(finished);
     announce(epoch, forecast.digest, endings, &mut closing);
     report_dropped(dropped, &mut closing);
     let Outbox { parcels, facts } = closing.finish();
@@ -116,7 +129,7 @@ pub(crate) fn offer(epoch: Epoch, forecast: Forecast, dropped: &[Order], context
 
 /// The fates of this worker's admitted calls, by their index, and the plan as far as it knows it.
 pub(crate) fn receive(parcels: &[Bytes]) -> (Vec<(u32, Fate<'_>)>, Plan) {
-    let (mut fates, mut exceptions) = (Vec::new(), Vec::new());
+    let (mut fates, mut exceptions) = (Vec::with_capacity(likely_messages(parcels)), Vec::new());
     for (_, message) in messages(parcels) {
         match message {
             Message::Fate(index, fate) => fates.push((index, fate)),
@@ -126,11 +139,15 @@ pub(crate) fn receive(parcels: &[Bytes]) -> (Vec<(u32, Fate<'_>)>, Plan) {
     (fates, Plan::encode(exceptions))
 }
 
+fn borrowed(endings: &[(Identity, Ending)]) -> impl Iterator<Item = (&Identity, Ending<&Outcome>)> {
+    endings.iter().map(|(identity, ending)| (identity, ending.as_ref()))
+}
+
 /// The final answer, or the fate of a transaction that has none.
 fn answer<'a>(
     epoch: Epoch,
     identity: &Identity,
-    ending: &'a Ending,
+    ending: &Ending<&'a Outcome>,
 ) -> Result<Answer<'a>, Fate<'a>> {
     let at = |rank| Position { epoch, rank };
     match ending {
@@ -150,7 +167,7 @@ fn answer<'a>(
     }
 }
 
-fn exception(ending: &Ending) -> Option<Exception> {
+fn exception(ending: &Ending<&Outcome>) -> Option<Exception> {
     match ending {
         Ending::Finished { rank, .. } => (*rank >= AFTER_ALL).then_some(Exception::Serial(*rank)),
         Ending::Carried(_) => Some(Exception::Carried),

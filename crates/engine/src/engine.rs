@@ -8,7 +8,7 @@ use crate::commit::{self, Commit, Experience};
 use crate::plan::Directions;
 use crate::post::Post;
 use crate::recall::Recalls;
-use crate::run::{Rations, Runner};
+use crate::run::Runner;
 use crate::state::State;
 use crate::transaction::Identity;
 use crate::{
@@ -139,7 +139,7 @@ impl Engine {
         for (shard, batches) in &opening.shards {
             admission::distribute(*shard, batches, &self.state, &mut post);
         }
-        self.runner.rations = Rations::default();
+        self.runner.begin_epoch();
         self.experience.contest.abandon();
         let running = RunningEpoch {
             epoch: opening.epoch,

@@ -7,11 +7,13 @@ use xxhash_rust::xxh3::xxh3_64;
 /// An entity type's name, hashed. It is stored, so that types can be added and reordered.
 pub(crate) type TypeTag = [u8; 4];
 
+const INLINE_BYTES: usize = 48;
+
 /// An entity's type and key, with their hash.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct EntityKey {
     hash: u64,
-    bytes: SmallVec<[u8; 48]>,
+    bytes: SmallVec<[u8; INLINE_BYTES]>,
 }
 
 impl Clone for EntityKey {
@@ -22,14 +24,25 @@ impl Clone for EntityKey {
 }
 
 impl EntityKey {
-    pub(crate) fn new(tag: TypeTag, key: &str) -> Self {
-        let mut bytes = SmallVec::from_slice(&tag);
-        bytes.extend_from_slice(key.as_bytes());
+    pub(crate) fn new(tag: TypeTag, key: impl AsRef<[u8]>) -> Self {
+        let (key, mut inline) = (key.as_ref(), [0; INLINE_BYTES]);
+        let length = tag.len() + key.len();
+        let bytes = if length <= INLINE_BYTES {
+            inline[..tag.len()].copy_from_slice(&tag);
+            inline[tag.len()..length].copy_from_slice(key);
+            SmallVec::from_buf_and_len(inline, length)
+        } else {
+            [&tag, key].concat().into()
+        };
         Self { hash: Self::hash_of(&bytes), bytes }
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
-        Self { hash: Self::hash_of(bytes), bytes: SmallVec::from_slice(bytes) }
+        Self::from_parts(Self::hash_of(bytes), bytes)
+    }
+
+    pub(crate) fn from_parts(hash: u64, bytes: &[u8]) -> Self {
+        Self { hash, bytes: SmallVec::from_slice(bytes) }
     }
 
     pub(crate) fn hash_of(bytes: &[u8]) -> u64 {
@@ -75,15 +88,27 @@ impl<V> KeyMap<V> {
         Self { entries: Vec::with_capacity(capacity), index: HashTable::with_capacity(capacity) }
     }
 
+    pub(crate) fn reserve(&mut self, more: usize) {
+        let Self { entries, index } = self;
+        entries.reserve(more);
+        index.reserve(more, |&at| entries[at as usize].0.hash);
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
 
     pub(crate) fn find(&self, key: &EntityKey) -> Option<usize> {
+        self.find_parts(key.hash, &key.bytes)
+    }
+
+    /// Saves making a key out of a message, where it is known already.
+    pub(crate) fn find_parts(&self, hash: u64, bytes: &[u8]) -> Option<usize> {
+        let is_it = |(key, _): &(EntityKey, V)| key.hash == hash && key.bytes() == bytes;
         if self.entries.len() <= SCANNED {
-            return self.entries.iter().position(|(known, _)| known == key);
+            return self.entries.iter().position(is_it);
         }
-        self.index.find(key.hash, |&at| self.entries[at as usize].0 == *key).map(|&at| at as usize)
+        self.index.find(hash, |&at| is_it(&self.entries[at as usize])).map(|&at| at as usize)
     }
 
     pub(crate) fn get(&self, key: &EntityKey) -> Option<&V> {
@@ -112,6 +137,11 @@ impl<V> KeyMap<V> {
             Some(at) => self[at] = value,
             None => drop(self.push(key.clone(), value)),
         }
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.entries.clear();
+        self.index = HashTable::new();
     }
 
     pub(crate) fn key(&self, at: usize) -> &EntityKey {

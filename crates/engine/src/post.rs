@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::transaction::Order;
 use crate::{Facts, Outbox, WorkerIndex};
 
+const USUAL_PARCEL_BYTES: usize = 2 << 10;
+
 /// An outbox that is being filled. What a parcel holds depends on the phase, which all workers share.
 pub(crate) struct Post {
     parcels: Vec<Vec<u8>>,
@@ -18,7 +20,11 @@ impl Post {
     }
 
     pub(crate) fn send(&mut self, to: WorkerIndex, message: &impl Serialize) {
-        append(&mut self.parcels[usize::from(to)], message);
+        let parcel = &mut self.parcels[usize::from(to)];
+        if parcel.is_empty() {
+            parcel.reserve(USUAL_PARCEL_BYTES);
+        }
+        append(parcel, message);
     }
 
     /// Tells every worker that this transaction's outcome is still open after this step.
@@ -38,8 +44,54 @@ pub(crate) fn messages<'a, M: Deserialize<'a>>(
     (0..).zip(parcels).flat_map(|(from, parcel)| read_all(parcel).map(move |item| (from, item)))
 }
 
-pub(crate) fn append(buffer: &mut impl std::io::Write, item: &impl Serialize) {
-    postcard::to_io(item, buffer).expect("memory takes any write");
+/// Every message of a step, in order of `key`.
+pub(crate) fn sorted<'a, M: Deserialize<'a>, K: Ord>(
+    parcels: &'a [Bytes],
+    key: impl FnMut(&M) -> K,
+) -> Vec<M> {
+    let mut all = Vec::with_capacity(likely_messages(parcels));
+    parcels.iter().for_each(|parcel| all.extend(read_all::<M>(parcel)));
+    all.sort_by_cached_key(key);
+    all
+}
+
+/// A guess at how much room to reserve.
+pub(crate) fn likely_messages(parcels: &[Bytes]) -> usize {
+    parcels.iter().map(|parcel| parcel.len().min(1 << 20) / 48).sum()
+}
+
+#[inline]
+pub(crate) fn append(buffer: &mut Vec<u8>, item: &impl Serialize) {
+    postcard::serialize_with_flavor(item, Appending(buffer)).expect("memory takes any write");
+}
+
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most writes are short numbers, for which a call to copy memory costs more than the copying.
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [] => {}
+            [a] => self.0.push(a),
+            [a, b] => self.0.extend([a, b]),
+            [a, b, c] => self.0.extend([a, b, c]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Reads what an engine wrote with [`append`].

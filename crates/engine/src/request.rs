@@ -24,11 +24,13 @@ pub struct Call<'a> {
     pub arguments: &'a [u8],
 }
 
-impl Call<'_> {
-    /// Enough room to encode it.
-    pub(crate) fn size(&self) -> usize {
-        self.entity.len() + self.key.len() + self.function.len() + self.arguments.len() + 8
-    }
+/// A [`Call`] whose text is known to be UTF-8, and is not checked again.
+#[derive(Deserialize)]
+pub(crate) struct CheckedCall<'a> {
+    pub(crate) entity: &'a [u8],
+    pub(crate) key: &'a [u8],
+    pub(crate) function: &'a [u8],
+    pub(crate) arguments: &'a [u8],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +41,12 @@ pub struct Request<'a> {
     /// `None` asks what became of `id`, and runs nothing.
     #[serde(borrow)]
     pub call: Option<Call<'a>>,
+}
+
+/// The parts of an encoded [`Request`] that [`Batch::encoded`] gave. Its call stays encoded.
+pub(crate) fn split(request: &[u8]) -> (u64, &[u8], Option<&[u8]>) {
+    let ((ticket, id, is_call), call) = postcard::take_from_bytes(request).expect("a request");
+    (ticket, id, bool::then_some(is_call, call))
 }
 
 /// Builds one record of the input log.
@@ -100,11 +108,15 @@ impl Batch {
     }
 
     pub fn requests(&self) -> impl Iterator<Item = Request<'_>> {
+        self.encoded().map(|(request, _)| request)
+    }
+
+    /// Each request with its bytes, which are quicker to pass on than to make again.
+    pub(crate) fn encoded(&self) -> impl Iterator<Item = (Request<'_>, &[u8])> {
         let mut rest = &self.0[HEADER_BYTES..];
         std::iter::from_fn(move || {
             let (request, tail) = postcard::take_from_bytes(rest).ok()?;
-            rest = tail;
-            Some(request)
+            Some((request, rest.split_off(..rest.len() - tail.len())?))
         })
     }
 }

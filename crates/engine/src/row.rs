@@ -69,17 +69,18 @@ impl Row {
         if place.len() == HEADER_BYTES + value.len() {
             return self.small[place.start + HEADER_BYTES..place.end].copy_from_slice(value);
         }
-        let rest = SmallVec::<[u8; 80]>::from_slice(&self.small[place.end..]);
-        self.small.truncate(place.start);
-        if value.len() <= SMALL_BYTES {
-            self.small.extend_from_slice(&field.0.to_le_bytes());
-            self.small.push(value.len() as u8);
-            self.small.extend_from_slice(value);
-            self.set_large(field, None);
-        } else {
-            self.set_large(field, Some(Large::Here(value.into())));
+        if !place.is_empty() {
+            self.small.drain(place.clone());
         }
-        self.small.extend_from_slice(&rest);
+        if value.len() > SMALL_BYTES {
+            return self.set_large(field, Some(Large::Here(value.into())));
+        }
+        let [a, b, c, d] = field.0.to_le_bytes();
+        self.small.insert_from_slice(place.start, &[a, b, c, d, value.len() as u8]);
+        self.small.insert_from_slice(place.start + HEADER_BYTES, value);
+        if self.large.is_some() {
+            self.set_large(field, None);
+        }
     }
 
     /// Adds, replaces or removes a large field.

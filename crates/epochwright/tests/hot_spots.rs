@@ -252,17 +252,17 @@ fn a_truly_serial_chain_finishes_in_its_first_epoch() {
 #[test]
 fn chains_that_keep_coming_are_gathered_at_once_until_they_stop() {
     let mut cluster = Cluster::new();
-    let mut epoch = |function, field| {
-        for n in 0..200 {
+    let mut epoch = |calls, function, field| {
+        for n in 0..calls {
             cluster.send(n % 7, function, &format!(r#"{{"{field}":"{}"}}"#, 7 + n % 5));
         }
         let steps = cluster.epoch();
         assert_eq!(cluster.carried, 0);
         steps
     };
-    let tangled = Vec::from_iter((0..50).map(|_| epoch("entangle", "other")));
+    let tangled = Vec::from_iter((0..50).map(|_| epoch(200, "entangle", "other")));
     assert!(tangled[0] > 12 && tangled[5..] == [6; 45], "{tangled:?}");
-    let loose = Vec::from_iter((0..4_000).map(|_| epoch("pay", "to")));
+    let loose = Vec::from_iter((0..4_000).map(|_| epoch(7, "pay", "to")));
     assert_eq!(loose[3_990..], [4; 10]);
     cluster.finish();
 }

@@ -6,9 +6,9 @@ use super::{Copies, Message, wire};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::row::Row;
-use crate::run::{Manner, Refusal, Run, Trace};
+use crate::run::{Footprint, Manner, Outcome, Print, Refusal, Run, Touch};
 use crate::state::{State, Work};
-use crate::transaction::{Handle, Identity, Transaction};
+use crate::transaction::{Handle, Identity, Order, Transaction};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Status {
@@ -23,8 +23,10 @@ pub(super) enum Status {
 pub(super) struct Attempt {
     pub(super) transaction: Transaction,
     pub(super) status: Status,
-    /// The latest. While it is `Running`, the owners have a visit for each of these traces.
-    pub(super) run: Run,
+    /// Of its latest run. While it is `Running`, the owners have a visit for each of these traces.
+    pub(super) footprint: Footprint,
+    /// `None` until a run has had all that it needs.
+    pub(super) outcome: Option<Outcome>,
     pub(super) corrections: KeyMap<Correction>,
     pub(super) queued: bool,
 }
@@ -36,6 +38,11 @@ pub(super) struct Correction {
 }
 
 impl Attempt {
+    pub(super) fn finished(&self) -> Option<(&Identity, &Outcome)> {
+        let outcome = self.outcome.as_ref().filter(|_| self.status == Status::Running)?;
+        Some((&self.transaction.identity, outcome))
+    }
+
     /// Runs it on the best guesses that this worker has, unless it comes to an entity that has had
     /// its ration. Nobody learns of the run until it is adopted.
     pub(super) fn rerun(
@@ -50,12 +57,14 @@ impl Attempt {
         tally.runs += 1;
         let mut refused = None;
         let run = runner.run(&self.transaction, Manner::Optimistic, false, |key, rations| {
-            let is_newcomer = || self.run.touches.get(key).is_none_or(|touch| touch.copy.is_none());
+            let is_newcomer =
+                || !self.footprint.prints().any(|old| old.held && old.key == key.bytes());
             if stage != Stage::Replaying && rations.is_exhausted(key) && is_newcomer() {
                 refused = refused.or_else(|| rations.refuse(key));
                 None
             } else if state.owns(key) {
-                Some(timelines.read(key, self.transaction.identity.order, state).clone())
+                let timeline = timelines.open(key.hash(), key.bytes(), state);
+                Some(timelines.read(timeline, self.transaction.identity.order).clone())
             } else {
                 copies.read(key, self.corrections.get(key).map(|correction| &correction.row))
             }
@@ -64,9 +73,11 @@ impl Attempt {
     }
 
     pub(super) fn needs_another_round(&self, run: &Run, state: &State) -> bool {
-        let mut touches = run.touches.iter();
+        let (old, mut touches) = (self.footprint.by_key(), run.touches.iter());
         run.outcome.is_none()
-            || touches.any(|(key, touch)| self.must_visit(run, key, &touch.trace, state))
+            || touches.any(|(key, touch)| {
+                !state.owns(key) && self.must_visit(run, key, &touch.trace, &old)
+            })
     }
 
     /// Makes `run` the latest, and tells the owners where it differs from the one before.
@@ -81,43 +92,56 @@ impl Attempt {
         let Identity { order, request, .. } = self.transaction.identity;
         let attempt = Handle { worker: state.me, index };
         let visitor = Visitor { order, request, attempt, aborted: run.aborted() };
-        for (key, touch) in run.touches.iter() {
-            if let Some(copy) = touch.copy.as_ref().filter(|_| state.owns(key)) {
-                let (trace, after) = (Trace::from_slice(&touch.trace), copy.row.clone());
-                timelines.put(key, visitor, trace, Some(after), state);
-            } else if self.must_visit(&run, key, &touch.trace, state) {
-                let visit = PackedVisit { visitor, trace: &touch.trace };
-                post.send(state.owner(key.hash()), &Message::Visit(wire(key), visit));
+        let old = self.footprint.by_key();
+        for (key, Touch { copy, trace, .. }) in run.touches.iter() {
+            let owner = state.owner(key.hash());
+            if owner == state.me {
+                let timeline = timelines.open(key.hash(), key.bytes(), state);
+                timelines.put(timeline, visitor, trace, copy.as_ref().map(|copy| &copy.row));
+            } else if self.must_visit(&run, key, trace, &old) {
+                post.send(owner, &Message::Visit(wire(key), PackedVisit { visitor, trace }));
                 post.unsettled(order);
             }
         }
+        retract(order, &old, &run, timelines, context);
         self.corrections.values_mut().for_each(|correction| correction.unanswered = false);
-        self.retract(&run, timelines, context);
-        self.run = run;
+        (self.footprint, self.outcome) = context.runner.retire(run);
     }
 
-    /// Takes back the visits that the latest run made and `new` does not.
-    pub(super) fn retract(&self, new: &Run, timelines: &mut Timelines, context: &mut Context) {
+    /// Takes back all the visits of its latest run.
+    pub(super) fn retract(&self, timelines: &mut Timelines, context: &mut Context) {
         let order = self.transaction.identity.order;
-        let Context { state, post, .. } = context;
-        for (key, touch) in self.run.touches.iter() {
-            let again = new.touches.get(key);
-            if state.owns(key) {
-                if again.is_none() {
-                    timelines.retract(key, order, state);
-                }
-            } else if !touch.trace.is_empty() && again.is_none_or(|touch| touch.trace.is_empty()) {
-                post.send(state.owner(key.hash()), &Message::Retract(wire(key), order));
-                post.unsettled(order);
-            }
-        }
+        retract(order, &self.footprint.by_key(), &Run::default(), timelines, context);
     }
 
-    /// Whether the entity's owner is another worker, and lacks this visit of `run`.
-    fn must_visit(&self, run: &Run, key: &EntityKey, trace: &Trace, state: &State) -> bool {
-        let same_as_before = self.run.aborted() == run.aborted()
-            && self.run.touches.get(key).is_some_and(|old| old.trace == *trace)
+    /// Whether the entity's owner, which is another worker, lacks this visit of `run`.
+    fn must_visit(&self, run: &Run, key: &EntityKey, trace: &[u8], old: &KeyMap<Print>) -> bool {
+        let same_as_before = matches!(self.outcome, Some(Err(_))) == run.aborted()
+            && old.get(key).is_some_and(|old| old.trace == trace)
             && self.corrections.get(key).is_none_or(|correction| !correction.unanswered);
-        !state.owns(key) && !trace.is_empty() && !same_as_before
+        !trace.is_empty() && !same_as_before
+    }
+}
+
+/// Takes back the visits that the `old` run made and `new` does not.
+fn retract(
+    order: Order,
+    old: &KeyMap<Print>,
+    new: &Run,
+    timelines: &mut Timelines,
+    context: &mut Context,
+) {
+    let Context { state, post, .. } = context;
+    for (key, old) in old.iter() {
+        let again = new.touches.get(key);
+        if state.owns(key) {
+            if again.is_none() {
+                let timeline = timelines.open(key.hash(), key.bytes(), state);
+                timelines.retract(timeline, order);
+            }
+        } else if !old.trace.is_empty() && again.is_none_or(|touch| touch.trace.is_empty()) {
+            post.send(state.owner(key.hash()), &Message::Retract(wire(key), order));
+            post.unsettled(order);
+        }
     }
 }

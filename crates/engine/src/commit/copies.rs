@@ -9,6 +9,8 @@ use crate::run::{Need, Run};
 #[derive(Default)]
 struct Copy {
     row: Row,
+    /// As the serial phase has left it, if that has changed it.
+    written: Option<Row>,
     asked: Option<Need>,
     received: Option<Need>,
 }
@@ -17,17 +19,30 @@ struct Copy {
 pub(super) struct Copies(KeyMap<Copy>);
 
 impl Copies {
-    /// The entity as `newer` has it, if that is known, and otherwise as its owner sent it.
+    /// The entity as `newer` has it, if that is known, and otherwise as it was last written or sent.
     pub(super) fn read(&self, key: &EntityKey, newer: Option<&Row>) -> Option<Row> {
-        let copy = self.original(key);
+        let copy = self.0.get(key).filter(|copy| copy.received.is_some());
+        let (newer, copy) =
+            (newer.or(copy.and_then(|copy| copy.written.as_ref())), copy.map(|copy| &copy.row));
         match (newer, copy) {
             (Some(newer), Some(copy)) => Some(newer.clone().filled_from(copy)),
             _ => newer.or(copy).cloned(),
         }
     }
 
-    pub(super) fn original(&self, key: &EntityKey) -> Option<&Row> {
-        self.0.get(key).filter(|copy| copy.received.is_some()).map(|copy| &copy.row)
+    pub(super) fn write(&mut self, key: &EntityKey, row: &Row) {
+        let at = self.0.find(key).expect("it was read before it was written");
+        self.0[at].written = Some(row.clone());
+    }
+
+    /// Sends those that were written back to their owners.
+    pub(super) fn give_back(&self, context: &mut Context) {
+        for (key, Copy { row, written, .. }) in self.0.iter() {
+            if let Some(written) = written {
+                let message = Message::Return(wire(key), written.pack(row));
+                context.post.send(context.state.owner(key.hash()), &message);
+            }
+        }
     }
 
     pub(super) fn has(&self, key: &EntityKey, need: Need) -> bool {

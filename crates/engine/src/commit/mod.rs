@@ -37,8 +37,6 @@ mod repair;
 mod serial;
 mod timelines;
 
-use std::collections::BTreeMap;
-
 use agenda::Agenda;
 pub(crate) use approach::Approach;
 use approach::Contest;
@@ -54,9 +52,9 @@ use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::post::{Post, messages};
 use crate::row::{PackedRow, Row};
-use crate::run::{Need, Refusal, Run};
+use crate::run::{Footprint, Need, Outcome, Refusal};
 use crate::transaction::{Identity, Order, PackedTransaction, Route, Transaction};
-use crate::{Epoch, Facts, RequestHash, WorkerIndex};
+use crate::{Epoch, Facts, WorkerIndex};
 
 /// A round is two steps: visits out, corrections back.
 const REPAIR_STEPS: u32 = 12;
@@ -129,8 +127,8 @@ pub(crate) fn offered(parcels: &[Bytes]) -> Vec<Bytes> {
 }
 
 /// One worker's part of the outcome, should repair end now.
-pub(crate) struct Forecast {
-    pub(crate) endings: Vec<(Identity, Ending)>,
+pub(crate) struct Forecast<'a> {
+    pub(crate) outcomes: Vec<(&'a Identity, &'a Outcome)>,
     /// Of its entities.
     pub(crate) digest: u64,
 }
@@ -168,7 +166,7 @@ struct Settled {
 #[derive(Default)]
 pub(crate) struct Experience {
     /// What each transaction that was carried over had touched, so that one round can fetch it all.
-    footprints: BTreeMap<RequestHash, Vec<(EntityKey, Need)>>,
+    footprints: Vec<Footprint>,
     /// The first round made corrections.
     corrected: bool,
     pub(crate) contest: Contest,
@@ -190,7 +188,7 @@ impl Phase {
     fn serial(
         timelines: &Timelines,
         end: Order,
-        withdrawn: Vec<(Transaction, Run)>,
+        withdrawn: Vec<(Transaction, Footprint)>,
         context: &mut Context,
     ) -> Self {
         let mut entities = KeyMap::with_capacity(2 * timelines.len());
@@ -263,7 +261,7 @@ impl Commit {
     }
 
     /// `said` is this worker's part of the step. There is no forecast if that keeps repair going.
-    pub(crate) fn forecast(&mut self, said: &Facts) -> Option<Forecast> {
+    pub(crate) fn forecast(&mut self, said: &Facts) -> Option<Forecast<'_>> {
         let Phase::Repair { repair, .. } = &self.phase else { return None };
         if said.unsettled.is_some() || said.serial {
             return None;

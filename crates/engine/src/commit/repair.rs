@@ -12,8 +12,8 @@ use super::{Agenda, Copies, Forecast, Message, copies, wire};
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
-use crate::post::messages;
-use crate::run::{Run, Trace, Verdict};
+use crate::post::{likely_messages, messages, sorted};
+use crate::run::{Footprint, Verdict};
 use crate::state::State;
 use crate::state::Work;
 use crate::transaction::{Handle, Order, PackedTransaction, Route, Transaction};
@@ -50,9 +50,7 @@ pub(super) struct Repair {
 
 impl Repair {
     pub(super) fn new(parcels: &[Bytes], state: &State) -> Self {
-        let mut arrivals: Vec<PackedTransaction> =
-            messages(parcels).map(|(_, packed)| packed).collect();
-        arrivals.sort_by_key(|packed| packed.identity.order);
+        let arrivals = sorted(parcels, |packed: &PackedTransaction| packed.identity.order);
         state.warm(&Vec::from_iter(arrivals.iter().map(|packed| EntityKey::hash_of(packed.root))));
         let mut repair = Self {
             attempts: Vec::with_capacity(arrivals.len()),
@@ -64,7 +62,8 @@ impl Repair {
             repair.attempts.push(Attempt {
                 transaction: packed.unpack(),
                 status: if runs { Status::Running } else { Status::Withdrawn },
-                run: Run::default(),
+                footprint: Footprint::default(),
+                outcome: None,
                 corrections: KeyMap::default(),
                 queued: false,
             });
@@ -81,14 +80,15 @@ impl Repair {
         self.timelines.postpone_crowds(stage == Stage::Postponing);
         self.receive(parcels, context);
         for index in std::mem::take(&mut self.waiting) {
-            let mut needs = self.attempts[index as usize].run.needs();
-            if stage == Stage::Draining || needs.all(|(key, need)| self.copies.has(key, need)) {
+            let mut needs = self.attempts[index as usize].footprint.needs();
+            if stage == Stage::Draining || needs.all(|(key, need)| self.copies.has(&key, need)) {
                 drop(needs);
                 self.enqueue(index);
             } else {
                 self.waiting.push(index);
             }
         }
+        context.runner.start_clock();
         loop {
             let next = self.agenda.first();
             let order = next.map_or(Order::MAX, |index| self.order(index));
@@ -106,7 +106,7 @@ impl Repair {
         self.waiting.dedup();
         self.waiting.retain(|&index| {
             let attempt = &self.attempts[index as usize];
-            attempt.status == Status::Running && attempt.run.outcome.is_none()
+            attempt.status == Status::Running && attempt.outcome.is_none()
         });
         let first_waiting = self.waiting.first().map(|&index| self.order(index));
         first_waiting
@@ -123,37 +123,32 @@ impl Repair {
     }
 
     /// What [`settle`](Self::settle) would give with nothing unsettled, if all would finish.
-    pub(super) fn forecast(&self) -> Option<Forecast> {
-        let ending = |Attempt { transaction, status, run, .. }: &Attempt| {
-            let outcome = run.outcome.clone().filter(|_| *status == Status::Running)?;
-            let identity = transaction.identity;
-            Some((identity, Ending::Finished { rank: identity.order, outcome }))
-        };
-        let endings = self.attempts.iter().map(ending).collect::<Option<_>>()?;
-        let changed = self.timelines.rows(Order::MAX).filter(|(_, old, new)| new.differs_from(old));
-        let shares = changed.map(|(key, old, new)| new.digest(old, key.hash()));
-        Some(Forecast { endings, digest: shares.fold(0, u64::wrapping_add) })
+    pub(super) fn forecast(&self) -> Option<Forecast<'_>> {
+        let outcomes = self.attempts.iter().map(Attempt::finished).collect::<Option<_>>()?;
+        let shares =
+            self.timelines.rows(Order::MAX).map(|(key, old, new)| new.digest(old, key.hash()));
+        Some(Forecast { outcomes, digest: shares.fold(0, u64::wrapping_add) })
     }
 
     /// Ends repair. Returns this worker's timelines, and its transactions that have not settled,
-    /// each with its last run.
+    /// each with the footprint of its last run.
     pub(super) fn settle(
         self,
         unsettled: Option<Order>,
         context: &mut Context,
-    ) -> (Timelines, Vec<(Transaction, Run)>) {
+    ) -> (Timelines, Vec<(Transaction, Footprint)>) {
         let (end, mut withdrawn) = (unsettled.unwrap_or(Order::MAX), Vec::new());
         context.endings.reserve(self.attempts.len());
         let mut has_rescued = false;
-        for Attempt { transaction, status, run, .. } in self.attempts {
+        for Attempt { transaction, status, footprint, outcome, .. } in self.attempts {
             let identity = transaction.identity;
             let ending = match status {
                 Status::Running if identity.order < end => {
-                    let outcome = run.outcome.expect("a settled transaction has run to its end");
+                    let outcome = outcome.expect("a settled transaction has run to its end");
                     Ending::Finished { rank: identity.order, outcome }
                 }
                 Status::Running | Status::Withdrawn => {
-                    withdrawn.push((transaction, run));
+                    withdrawn.push((transaction, footprint));
                     continue;
                 }
                 Status::Refused(refusal) => super::turn_away(&identity, refusal, &mut has_rescued),
@@ -166,11 +161,15 @@ impl Repair {
     }
 
     fn receive(&mut self, parcels: &[Bytes], context: &mut Context) {
-        let mut visits = Vec::new();
+        let mut visits = Vec::with_capacity(likely_messages(parcels));
         for (from, message) in messages(parcels) {
             match message {
-                Message::Visit(key, visit) => visits.push((visit.visitor.order, key, Some(visit))),
-                Message::Retract(key, order) => visits.push((order, key, None)),
+                Message::Visit(key, visit) => {
+                    visits.push((visit.visitor.order, EntityKey::hash_of(key), key, Some(visit)))
+                }
+                Message::Retract(key, order) => {
+                    visits.push((order, EntityKey::hash_of(key), key, None))
+                }
                 Message::Correction(key, index, row) => {
                     let correction = Correction { row: row.unpack(), unanswered: true };
                     self.attempts[index as usize]
@@ -183,8 +182,10 @@ impl Repair {
                 }
                 Message::Fetch(key, need) => {
                     let key = EntityKey::from_bytes(key);
-                    let base = self.timelines.base(&key, context.state);
-                    context.post.send(from, &copies::copy(&key, need, base));
+                    let timeline = self.timelines.open(key.hash(), key.bytes(), context.state);
+                    context
+                        .post
+                        .send(from, &copies::copy(&key, need, self.timelines.base(timeline)));
                 }
                 Message::Copy(key, need, row) => self.copies.receive(key, need, &row),
                 Message::Offer(_) => {}
@@ -193,23 +194,21 @@ impl Repair {
                 }
             }
         }
-        let hashes = visits.iter().map(|(_, key, _)| EntityKey::hash_of(key));
-        context.state.warm(&Vec::from_iter(hashes));
-        // The sort is stable, because a transaction may have run twice in one step.
-        visits.sort_by_key(|(order, ..)| *order);
-        for (order, key, visit) in visits {
-            let key = EntityKey::from_bytes(key);
+        let mut hashes = Vec::from_iter(visits.iter().map(|(_, hash, ..)| *hash));
+        hashes.dedup();
+        context.state.warm(&hashes);
+        self.timelines.reserve(hashes.len(), visits.len());
+        // A transaction may have run twice in one step, so ties stay as they were sent.
+        let mut sorted = Vec::from_iter((0..).zip(&visits).map(|(at, (order, ..))| (*order, at)));
+        sorted.sort_unstable();
+        for (order, at) in sorted {
+            let (_, hash, key, visit) = &visits[at];
+            let timeline = self.timelines.open(*hash, key, context.state);
             match visit {
                 Some(PackedVisit { visitor, trace }) => {
-                    self.timelines.put(
-                        &key,
-                        visitor,
-                        Trace::from_slice(trace),
-                        None,
-                        context.state,
-                    );
+                    self.timelines.put(timeline, *visitor, trace, None)
                 }
-                None => self.timelines.retract(&key, order, context.state),
+                None => self.timelines.retract(timeline, order),
             }
         }
     }
@@ -233,12 +232,13 @@ impl Repair {
 
         context.tally.checks += 1;
         context.state.charge(key.hash(), Work::Check);
-        let (verdict, after) = context.runner.check(key, request, &visit.trace, before);
+        let mut after = before.clone();
+        let verdict = context.runner.check(key, request, &visit.trace, &mut after);
         if verdict != Verdict::Same {
             if is_local {
                 return self.enqueue(index);
             }
-            let row = before.pack(self.timelines.base_of(id));
+            let row = before.pack(self.timelines.base(visit.timeline));
             context.post.send(worker, &Message::Correction(wire(key), index, row));
             context.post.facts.corrected = true;
             context.post.unsettled(order);
@@ -265,7 +265,7 @@ impl Repair {
         };
         if stage == Stage::Draining && attempt.needs_another_round(&run, context.state) {
             self.withdraw(index, Status::Withdrawn, context);
-            self.attempts[index as usize].run = run;
+            self.attempts[index as usize].footprint = context.runner.retire(run).0;
             return;
         }
         for (key, need) in run.needs() {
@@ -282,7 +282,7 @@ impl Repair {
         if attempt.status == Status::Running {
             attempt.status = status;
             self.any_withdrawn |= status == Status::Withdrawn;
-            attempt.retract(&Run::default(), &mut self.timelines, context);
+            attempt.retract(&mut self.timelines, context);
         }
     }
 

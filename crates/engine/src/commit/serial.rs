@@ -15,7 +15,7 @@ use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::post::messages;
 use crate::row::Row;
-use crate::run::{Manner, Need, Rations, Run};
+use crate::run::{Footprint, Manner, Need, Rations, Run};
 use crate::state::State;
 use crate::transaction::{AFTER_ALL, Route, Transaction};
 
@@ -34,8 +34,8 @@ const RUNS_BEFORE_GUESSING: u32 = 1;
 struct Queued {
     transaction: Transaction,
     runs: u32,
-    /// The last of them.
-    run: Run,
+    /// Of the last of them.
+    footprint: Footprint,
     /// It is waiting for an earlier transaction, and maybe for nothing else.
     blocked: bool,
 }
@@ -47,8 +47,6 @@ pub(super) struct Serial {
     // The rest is used on the serial worker alone.
     queue: Vec<Queued>,
     copies: Copies,
-    /// Other workers' entities, as the finished transactions leave them.
-    written: KeyMap<Row>,
     finished: i64,
     began: Duration,
     has_rescued: bool,
@@ -56,7 +54,7 @@ pub(super) struct Serial {
 
 impl Serial {
     /// Sends the withdrawn transactions to the serial worker, and has their entities follow.
-    pub(super) fn start(withdrawn: Vec<(Transaction, Run)>, context: &mut Context) -> Self {
+    pub(super) fn start(withdrawn: Vec<(Transaction, Footprint)>, context: &mut Context) -> Self {
         let Context { state, post, directions, experience, .. } = context;
         let mut fetch = |key: &EntityKey, need| {
             let owner = state.owner(key.hash());
@@ -64,12 +62,14 @@ impl Serial {
                 post.send(owner, &Message::Fetch(wire(key), need));
             }
         };
-        for (key, need) in std::mem::take(&mut experience.footprints).into_values().flatten() {
-            fetch(&key, need);
+        for footprint in std::mem::take(&mut experience.footprints) {
+            footprint.uses().for_each(|(key, need)| fetch(&key, need));
         }
-        for (transaction, run) in &withdrawn {
-            fetch(&transaction.root, Need::Row);
-            run.footprint().for_each(|(key, need)| fetch(key, need));
+        for (transaction, footprint) in &withdrawn {
+            if footprint.is_empty() {
+                fetch(&transaction.root, Need::Row);
+            }
+            footprint.uses().for_each(|(key, need)| fetch(&key, need));
         }
         for (transaction, _) in &withdrawn {
             post.send(directions.serial_worker, &Message::Withdrawn(transaction.pack()));
@@ -77,8 +77,8 @@ impl Serial {
         post.unsettled(AFTER_ALL);
         // Or the runs that were withdrawn could use up what these need, and nobody would finish.
         context.runner.rations = Rations::default();
-        let (lent, queue, copies, written, began) = Default::default();
-        Self { steps: 0, lent, queue, copies, written, finished: 0, began, has_rescued: false }
+        let (lent, queue, copies, began) = Default::default();
+        Self { steps: 0, lent, queue, copies, finished: 0, began, has_rescued: false }
     }
 
     pub(super) fn step(
@@ -94,7 +94,7 @@ impl Serial {
                     self.queue.push(Queued {
                         transaction,
                         runs: 0,
-                        run: Run::default(),
+                        footprint: Footprint::default(),
                         blocked: false,
                     });
                 }
@@ -120,7 +120,7 @@ impl Serial {
         }
         // Owners answer in the odd steps.
         if self.steps == 1 {
-            self.queue.sort_unstable_by_key(|q| (q.transaction.rank, q.transaction.identity.order));
+            self.queue.sort_by_cached_key(|q| (q.transaction.rank, q.transaction.identity.order));
         } else if self.steps.is_multiple_of(2) {
             let is_last = self.is_last_round(context);
             self.round(is_last, entities, context);
@@ -145,6 +145,7 @@ impl Serial {
     fn round(&mut self, is_last: bool, entities: &mut KeyMap<Settled>, context: &mut Context) {
         let is_replay = context.directions.is_replay();
         let mut scratch = KeyMap::<Row>::default();
+        context.runner.start_clock();
         for mut queued in std::mem::take(&mut self.queue) {
             let Queued { transaction, runs, .. } = &queued;
             let mut blocked = is_replay && !self.queue.is_empty();
@@ -172,7 +173,7 @@ impl Serial {
                 if state.owns(key) {
                     Some(guess.unwrap_or_else(|| owned(key, entities, state)).clone())
                 } else {
-                    self.copies.read(key, guess.or(self.written.get(key)))
+                    self.copies.read(key, guess)
                 }
             });
 
@@ -195,7 +196,7 @@ impl Serial {
                 run.needs().for_each(|(key, need)| self.copies.fetch(key, need, context));
                 run.writes().for_each(|(key, row)| scratch.set(key, row.clone()));
             }
-            (queued.runs, queued.run) = (queued.runs + 1, run);
+            (queued.runs, queued.footprint) = (queued.runs + 1, context.runner.retire(run).0);
             queued.blocked = if is_last { queued.blocked } else { blocked };
             self.queue.push(queued);
         }
@@ -212,11 +213,11 @@ impl Serial {
             if context.state.owns(key) {
                 *owned(key, entities, context.state) = row.clone();
             } else {
-                self.written.set(key, row.clone());
+                self.copies.write(key, row);
             }
         }
         let rank = transaction.rank.unwrap_or(AFTER_ALL + self.finished);
-        let outcome = run.outcome.expect("it ran to its end");
+        let outcome = context.runner.discard(run).expect("it ran to its end");
         context.endings.push((transaction.identity, Ending::Finished { rank, outcome }));
         context.tally.serial += 1;
         self.finished += 1;
@@ -224,18 +225,15 @@ impl Serial {
 
     /// Sends the entities back, and carries over what has not finished.
     fn finish(&mut self, context: &mut Context) {
-        for (key, row) in self.written.iter() {
-            let original = self.copies.original(key).expect("it was read before it was written");
-            let message = Message::Return(wire(key), row.pack(original));
-            context.post.send(context.state.owner(key.hash()), &message);
-        }
-        for (place, Queued { transaction, run, blocked, .. }) in self.queue.drain(..).enumerate() {
+        self.copies.give_back(context);
+        for (place, Queued { transaction, footprint, blocked, .. }) in
+            self.queue.drain(..).enumerate()
+        {
             let identity = transaction.identity;
             if place >= MOST_CARRIED || blocked && identity.age() >= MOST_EPOCHS_WAITING {
                 context.endings.push((identity, Ending::Shed));
             } else {
-                let footprint = run.footprint().map(|(key, need)| (key.clone(), need));
-                context.experience.footprints.insert(identity.request, footprint.collect());
+                context.experience.footprints.push(footprint);
                 context.endings.push((identity, Ending::Carried(Route::Serial)));
             }
         }

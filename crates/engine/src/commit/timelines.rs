@@ -18,6 +18,15 @@ use crate::{RequestHash, Sample};
 
 pub(super) type VisitId = u32;
 
+#[derive(Clone, Copy)]
+pub(super) struct TimelineId(u32);
+
+impl TimelineId {
+    fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
 /// So many visits make an entity crowded, unless it is the root of a transaction.
 const CROWD: u32 = 64;
 
@@ -47,7 +56,7 @@ pub(super) struct Visit {
     /// The row that it leaves: a guess, while the transaction is unsettled.
     after: Row,
     stale: bool,
-    timeline: u32,
+    pub(super) timeline: TimelineId,
     previous: Option<VisitId>,
     next: Option<VisitId>,
 }
@@ -72,7 +81,6 @@ pub(super) struct Timelines {
 
 /// Where a transaction stands in one timeline.
 struct Place {
-    timeline: usize,
     previous: Option<VisitId>,
     /// The first visit that is not before it, which may be its own.
     next: Option<VisitId>,
@@ -84,42 +92,54 @@ impl Timelines {
         Self { timelines, visits: Vec::with_capacity(visits), ..Self::default() }
     }
 
-    pub(super) fn base(&mut self, key: &EntityKey, state: &State) -> &Row {
-        let timeline = self.open(key, state);
-        &self.timelines[timeline].base
+    pub(super) fn reserve(&mut self, timelines: usize, visits: usize) {
+        self.timelines.reserve(timelines);
+        self.visits.reserve(visits);
+    }
+
+    /// Finds or starts the timeline of the entity with this key.
+    pub(super) fn open(&mut self, hash: u64, key: &[u8], state: &State) -> TimelineId {
+        let at = self.timelines.find_parts(hash, key).unwrap_or_else(|| {
+            let key = EntityKey::from_parts(hash, key);
+            let base = state.read(&key);
+            self.timelines.push(key, Timeline { base, cursor: None, visits: 0, is_root: false })
+        });
+        TimelineId(at as u32)
+    }
+
+    /// The entity as the epoch found it.
+    pub(super) fn base(&self, timeline: TimelineId) -> &Row {
+        &self.timelines[timeline.index()].base
     }
 
     /// The row that a transaction finds.
-    pub(super) fn read(&mut self, key: &EntityKey, order: Order, state: &State) -> &Row {
-        let place = self.seek(key, order, state);
-        self.left_by(place.previous, place.timeline)
+    pub(super) fn read(&mut self, timeline: TimelineId, order: Order) -> &Row {
+        let previous = self.seek(timeline, order).previous;
+        self.left_by(previous, timeline)
     }
 
     /// Adds or replaces a visit. `after` is the row that it leaves, if it has just been run here.
     pub(super) fn put(
         &mut self,
-        key: &EntityKey,
+        timeline: TimelineId,
         visitor: Visitor,
-        trace: Trace,
-        after: Option<Row>,
-        state: &State,
+        trace: &[u8],
+        after: Option<&Row>,
     ) {
-        let place = self.seek(key, visitor.order, state);
-        let id = match self.own_visit(&place, visitor.order) {
-            Some(id) => id,
-            None => self.link(&place, visitor),
+        let place = self.seek(timeline, visitor.order);
+        self.timelines[timeline.index()].is_root |= trace.is_empty();
+        let (trace, was_run) = (Trace::from_slice(trace), after.is_some());
+        let after = after.filter(|_| !visitor.aborted);
+        let Some(id) = self.own_visit(&place, visitor.order) else {
+            return self.insert(timeline, &place, visitor, trace, after, was_run);
         };
-        self.timelines[place.timeline].is_root |= trace.is_empty();
         let visit = &mut self.visits[id as usize];
         (visit.visitor, visit.trace) = (visitor, trace);
-        match after {
-            Some(after) => self.leave(id, (!visitor.aborted).then_some(after)),
-            None => self.mark(Some(id)),
-        }
+        if was_run { self.leave(id, after.cloned()) } else { self.mark(Some(id)) }
     }
 
-    pub(super) fn retract(&mut self, key: &EntityKey, order: Order, state: &State) {
-        let place = self.seek(key, order, state);
+    pub(super) fn retract(&mut self, timeline: TimelineId, order: Order) {
+        let place = self.seek(timeline, order);
         if let Some(id) = self.own_visit(&place, order) {
             self.remove(id);
         }
@@ -129,7 +149,7 @@ impl Timelines {
         self.leave(id, None);
         let Visit { previous, next, timeline, .. } = self.visits[id as usize];
         self.join(previous, next);
-        self.timelines[timeline as usize].cursor = previous.or(next);
+        self.timelines[timeline.index()].cursor = previous.or(next);
     }
 
     /// Records the row that a visit leaves, or `None` for the row that it finds.
@@ -137,11 +157,9 @@ impl Timelines {
         let after = after.unwrap_or_else(|| self.visit(id).2.clone());
         let visit = &mut self.visits[id as usize];
         (visit.stale, visit.new) = (false, false);
-        if visit.after != after {
-            visit.after = after;
-            let next = visit.next;
-            self.mark(next);
-        }
+        let disturbed = visit.next.filter(|_| visit.after != after);
+        visit.after = after;
+        self.mark(disturbed);
     }
 
     /// Takes the first stale visit off the agenda, if it comes before `order`.
@@ -150,7 +168,7 @@ impl Timelines {
             let (place, id) = self.agenda.first().filter(|(first, _)| *first < order)?;
             self.agenda.pop();
             let visit = &self.visits[id as usize];
-            let Timeline { visits, is_root, .. } = self.timelines[visit.timeline as usize];
+            let Timeline { visits, is_root, .. } = self.timelines[visit.timeline.index()];
             match &mut self.postponed {
                 _ if !visit.stale => {}
                 Some(postponed) if visits >= CROWD && !is_root => postponed.push((place, id)),
@@ -175,17 +193,13 @@ impl Timelines {
     /// A visit, with its entity and the row that it finds.
     pub(super) fn visit(&self, id: VisitId) -> (&Visit, &EntityKey, &Row) {
         let visit = &self.visits[id as usize];
-        let timeline = visit.timeline as usize;
-        (visit, self.timelines.key(timeline), self.left_by(visit.previous, timeline))
-    }
-
-    pub(super) fn base_of(&self, id: VisitId) -> &Row {
-        &self.timelines[self.visits[id as usize].timeline as usize].base
+        let key = self.timelines.key(visit.timeline.index());
+        (visit, key, self.left_by(visit.previous, visit.timeline))
     }
 
     pub(super) fn sample(&self, seed: u64) -> Vec<Sample> {
         let visits = self.visits.iter().skip((seed % u64::from(Sample::ONE_IN)) as usize);
-        let key = |visit: &Visit| self.timelines.key(visit.timeline as usize).clone();
+        let key = |visit: &Visit| self.timelines.key(visit.timeline.index()).clone();
         visits.step_by(Sample::ONE_IN as usize).map(key).map(Sample).collect()
     }
 
@@ -204,49 +218,40 @@ impl Timelines {
         self.timelines.len()
     }
 
-    fn open(&mut self, key: &EntityKey, state: &State) -> usize {
-        self.timelines.find_or_push(key, || Timeline {
-            base: state.read(key),
-            cursor: None,
-            visits: 0,
-            is_root: false,
-        })
-    }
-
-    fn seek(&mut self, key: &EntityKey, order: Order, state: &State) -> Place {
-        let timeline = self.open(key, state);
-        let cursor = &mut self.timelines[timeline].cursor;
+    fn seek(&mut self, timeline: TimelineId, order: Order) -> Place {
+        let cursor = &mut self.timelines[timeline.index()].cursor;
         let (previous, next) = walk(&self.visits, *cursor, order);
         *cursor = previous.or(next);
-        Place { timeline, previous, next }
+        Place { previous, next }
     }
 
     fn own_visit(&self, place: &Place, order: Order) -> Option<VisitId> {
         place.next.filter(|&id| self.visits[id as usize].visitor.order == order)
     }
 
-    fn left_by(&self, visit: Option<VisitId>, timeline: usize) -> &Row {
-        visit.map_or(&self.timelines[timeline].base, |id| &self.visits[id as usize].after)
+    fn left_by(&self, visit: Option<VisitId>, timeline: TimelineId) -> &Row {
+        visit.map_or(self.base(timeline), |id| &self.visits[id as usize].after)
     }
 
-    /// Inserts a visit that changes nothing yet.
-    fn link(&mut self, place: &Place, visitor: Visitor) -> VisitId {
-        let id = self.visits.len() as VisitId;
-        self.visits.push(Visit {
-            visitor,
-            trace: Trace::new(),
-            new: true,
-            after: self.left_by(place.previous, place.timeline).clone(),
-            stale: false,
-            timeline: place.timeline as u32,
-            previous: None,
-            next: None,
-        });
-        self.join(place.previous, Some(id));
-        self.join(Some(id), place.next);
-        self.timelines[place.timeline].cursor = Some(id);
-        self.timelines[place.timeline].visits += 1;
-        id
+    fn insert(
+        &mut self,
+        timeline: TimelineId,
+        &Place { previous, next }: &Place,
+        visitor: Visitor,
+        trace: Trace,
+        after: Option<&Row>,
+        was_run: bool,
+    ) {
+        let (id, before) = (self.visits.len() as VisitId, self.left_by(previous, timeline));
+        let disturbed = next.filter(|_| after.is_some_and(|after| after != before));
+        let after = after.unwrap_or(before).clone();
+        let (new, stale) = (!was_run, false);
+        self.visits.push(Visit { visitor, trace, new, after, stale, timeline, previous, next });
+        self.join(previous, Some(id));
+        self.join(Some(id), next);
+        self.timelines[timeline.index()].cursor = Some(id);
+        self.timelines[timeline.index()].visits += 1;
+        self.mark(if was_run { disturbed } else { Some(id) });
     }
 
     fn join(&mut self, previous: Option<VisitId>, next: Option<VisitId>) {

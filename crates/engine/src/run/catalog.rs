@@ -22,7 +22,7 @@ impl Catalog {
         let mut by_name = HashTable::with_capacity(functions.len());
         let hash = |id: &FunctionId| {
             let Function { entity, name, .. } = &functions[usize::from(id.0)];
-            name_hash(entity, name)
+            name_hash(entity.as_bytes(), name.as_bytes())
         };
         for (id, function) in (0..).map(FunctionId).zip(functions) {
             let other = types.insert(Self::tag(&function.entity), &function.entity);
@@ -38,9 +38,11 @@ impl Catalog {
     }
 
     /// A function that clients may call. The gateway that let the call in may be of another version.
-    pub(crate) fn find(&self, entity: &str, name: &str) -> FunctionId {
+    pub(crate) fn find(&self, entity: &[u8], name: &[u8]) -> FunctionId {
         let named = |id: &FunctionId| {
-            self.get(*id).is_some_and(|f| f.entity == entity && f.name == name && !f.internal)
+            self.get(*id).is_some_and(|f| {
+                f.entity.as_bytes() == entity && f.name.as_bytes() == name && !f.internal
+            })
         };
         self.by_name.find(name_hash(entity, name), named).copied().unwrap_or(Self::MISSING)
     }
@@ -53,13 +55,13 @@ impl Catalog {
         FieldId::named(entity).0.to_le_bytes()
     }
 
-    /// The entity that `function` runs on when called with `key`.
-    pub(crate) fn entity(&self, function: FunctionId, key: &str) -> EntityKey {
+    /// The entity that `function` runs on when called with `key`, which is UTF-8.
+    pub(crate) fn entity(&self, function: FunctionId, key: &[u8]) -> EntityKey {
         let tag = self.functions.get(usize::from(function.0)).map(|(_, tag)| *tag);
         EntityKey::new(tag.unwrap_or_default(), key)
     }
 }
 
-fn name_hash(entity: &str, name: &str) -> u64 {
-    xxh3_64_with_seed(name.as_bytes(), xxh3_64(entity.as_bytes()))
+fn name_hash(entity: &[u8], name: &[u8]) -> u64 {
+    xxh3_64_with_seed(name, xxh3_64(entity))
 }

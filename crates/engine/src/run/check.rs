@@ -1,12 +1,12 @@
 //! Running one entity's part of a transaction again, with its calls answered from the trace.
 
 use super::Runner;
-use super::decoded::Decoded;
+use super::decoded::{Decoded, DecodedFields};
 use super::entity::WorkingCopy;
 use super::trace::Event;
 use crate::key::EntityKey;
 use crate::row::{Row, Value};
-use crate::{Application, FieldId, Invocation, Json, RequestHash, Scope, Stop, Stored};
+use crate::{Application, FieldId, Invocation, Json, RequestHash, Scope, Stamp, Stop, Stored};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -17,25 +17,25 @@ pub(crate) enum Verdict {
     Aborted,
 }
 
-/// Returns the verdict, and the row as it was when that became clear.
 pub(super) fn check(
     runner: &mut Runner,
     key: &EntityKey,
     request: RequestHash,
     trace: &[u8],
-    row: Row,
-) -> (Verdict, Row) {
-    let application = runner.application.clone();
-    let copy = WorkingCopy::of(row);
-    let mut check =
-        Check { application: &*application, runner, key, request, trace, copy, verdict: None };
+    row: &mut Row,
+) -> Verdict {
+    let Runner { application, decoded, stamp, .. } = runner;
+    let (application, stamp, copy) = (&**application, *stamp, WorkingCopy::of(std::mem::take(row)));
+    let mut check = Check { application, decoded, stamp, key, request, trace, copy, verdict: None };
     check.until_answer();
-    (check.verdict.expect("no call is waiting at the end of a trace"), check.copy.row)
+    *row = check.copy.row;
+    check.verdict.expect("no call is waiting at the end of a trace")
 }
 
 struct Check<'a> {
     application: &'a dyn Application,
-    runner: &'a mut Runner,
+    decoded: &'a mut DecodedFields,
+    stamp: Stamp,
     key: &'a EntityKey,
     request: RequestHash,
     /// What is left of it.
@@ -95,11 +95,11 @@ impl Scope for Check<'_> {
         if matches!(self.copy.row.get(field), Value::Elsewhere) && self.next().is_some() {
             self.verdict = Some(Verdict::Different);
         }
-        self.copy.read(field, &mut self.runner.decoded)
+        self.copy.read(field, self.decoded)
     }
 
     fn remember(&mut self, field: FieldId, decoded: Decoded) {
-        self.copy.remember(field, decoded, &mut self.runner.decoded);
+        self.copy.remember(field, decoded, self.decoded);
     }
 
     fn write(&mut self, field: FieldId, value: &[u8]) {
@@ -120,10 +120,10 @@ impl Scope for Check<'_> {
     }
 
     fn now(&self) -> u64 {
-        self.runner.stamp.time
+        self.stamp.time
     }
 
     fn random(&mut self) -> u64 {
-        super::random(self.runner.stamp, self.request, self.key.hash(), self.copy.draw())
+        super::random(self.stamp, self.request, self.key.hash(), self.copy.draw())
     }
 }

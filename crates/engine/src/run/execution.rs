@@ -1,12 +1,12 @@
 //! One run of a whole transaction.
 
-use std::time::Duration;
-
 use super::decoded::Decoded;
 use super::entity::WorkingCopy;
-use super::trace::{Event, Trace};
+use super::footprint::{Footprint, Print};
+use super::trace::Event;
 use super::{Outcome, Rations, Runner, limits, too_large};
 use crate::key::{EntityKey, KeyMap};
+use crate::post::append;
 use crate::row::Row;
 use crate::transaction::Transaction;
 use crate::{Application, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop, Stored};
@@ -49,7 +49,7 @@ pub(crate) struct Touch {
     need: Option<Need>,
     read_large: bool,
     /// Kept by an optimistic run, except for its root, which is cheaper to check by running again.
-    pub(crate) trace: Trace,
+    pub(crate) trace: Vec<u8>,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -69,13 +69,6 @@ impl Run {
         self.touches.iter().filter_map(|(key, touch)| Some((key, touch.need?)))
     }
 
-    /// What another run will probably need.
-    pub(crate) fn footprint(&self) -> impl Iterator<Item = (&EntityKey, Need)> {
-        self.touches
-            .iter()
-            .map(|(key, touch)| (key, if touch.read_large { Need::LargeFields } else { Need::Row }))
-    }
-
     /// The rows that it changed, as far as it got. None if it aborted.
     pub(crate) fn writes(&self) -> impl Iterator<Item = (&EntityKey, &Row)> {
         let copies =
@@ -86,21 +79,54 @@ impl Run {
     }
 }
 
+/// The memory of runs that are over, which is still in the processor's cache for the next.
+#[derive(Default)]
+pub(super) struct Spare {
+    touches: KeyMap<Touch>,
+    traces: Vec<Vec<u8>>,
+    prints: Vec<u8>,
+}
+
+impl Spare {
+    pub(super) fn take_back(&mut self, Run { outcome, mut touches }: Run) -> Option<Outcome> {
+        for touch in touches.values_mut() {
+            touch.trace.clear();
+            self.traces.push(std::mem::take(&mut touch.trace));
+        }
+        touches.clear();
+        self.touches = touches;
+        outcome
+    }
+
+    pub(super) fn footprint(&mut self, run: &Run) -> Footprint {
+        self.prints.clear();
+        for (key, Touch { copy, need, read_large, trace }) in run.touches.iter() {
+            let (key, held) = (key.bytes(), copy.is_some());
+            append(
+                &mut self.prints,
+                &Print { key, held, need: *need, read_large: *read_large, trace },
+            );
+        }
+        Footprint(self.prints[..].into())
+    }
+}
+
 pub(super) fn run(
     runner: &mut Runner,
     transaction: &Transaction,
+    invocation: Invocation,
     manner: Manner,
     source: &mut Source,
 ) -> Run {
     let application = runner.application.clone();
+    let touches = std::mem::take(&mut runner.spare.touches);
     let mut execution = Execution {
         application: &*application,
-        since: runner.monitor.elapsed(),
         runner,
         source,
         manner,
         request: transaction.identity.request,
-        touches: KeyMap::default(),
+        touches,
         current: 0,
         depth: 0,
         calls: 0,
@@ -108,7 +134,7 @@ pub(super) fn run(
         last_results: Vec::new(),
         stop: None,
     };
-    let returned = execution.enter(&transaction.root, transaction.invocation());
+    let returned = execution.enter(&transaction.root, invocation);
     let outcome = match execution.stop.map_or(returned, Err) {
         Ok(result) => Some(Ok(result)),
         Err(Stop::Abort(abort)) => Some(Err(abort)),
@@ -124,9 +150,8 @@ struct Execution<'a, 'b> {
     manner: Manner,
     request: RequestHash,
     touches: KeyMap<Touch>,
-    /// The entity whose function is running, and since when.
+    /// The entity whose function is running.
     current: usize,
-    since: Duration,
     depth: u32,
     calls: u32,
     guesses: u32,
@@ -150,7 +175,12 @@ impl Execution<'_, '_> {
             (None, Some(Stop::Pending)) => {}
             (None, None) => return self.exit(Err(super::stray_pending())),
         }
-        returned.map_err(|stop| self.stop.get_or_insert(stop).clone())
+        returned
+    }
+
+    /// Keeps a stop that is about to be given to a function, which might swallow it.
+    fn keep(&mut self, stop: Stop) -> Stop {
+        self.stop.get_or_insert(stop).clone()
     }
 
     fn check(&self, invocation: &Invocation) -> Result<(), Stop> {
@@ -173,7 +203,7 @@ impl Execution<'_, '_> {
             copy: (self.source)(key, &mut self.runner.rations).map(WorkingCopy::of),
             need: None,
             read_large: false,
-            trace: Trace::new(),
+            trace: self.runner.spare.traces.pop().unwrap_or_default(),
         });
         let Invocation { function, arguments, result_used, .. } = invocation;
         let entry = Event::Enter { function, arguments, result_used };
@@ -181,7 +211,7 @@ impl Execution<'_, '_> {
             return self.go_without(callee, invocation, &entry);
         }
         self.record(callee, &entry);
-        let caller = self.switch_to(callee);
+        let caller = if self.depth == 0 { callee } else { self.switch_to(callee) };
         self.depth += 1;
         let returned = super::invoke(self.application, invocation, self);
         let returned = self.exit(returned);
@@ -218,8 +248,7 @@ impl Execution<'_, '_> {
 
     /// Charges the time so far to the running entity, and returns that entity.
     fn switch_to(&mut self, entity: usize) -> usize {
-        let since = std::mem::replace(&mut self.since, self.runner.monitor.elapsed());
-        self.runner.rations.charge(self.touches.key(self.current), self.since - since);
+        self.runner.end_turn(self.touches.key(self.current));
         std::mem::replace(&mut self.current, entity)
     }
 
@@ -247,7 +276,7 @@ impl Scope for Execution<'_, '_> {
 
     fn write(&mut self, field: FieldId, value: &[u8]) {
         if let Err(stop) = self.copy().write(field, value) {
-            self.exit(Err(stop)).ok();
+            self.exit(Err(stop)).map_err(|stop| self.keep(stop)).ok();
         }
     }
 
@@ -257,9 +286,9 @@ impl Scope for Execution<'_, '_> {
             Some(stop) => return Err(stop.clone()),
             None => self.record(self.current, &Event::Call(invocation)),
         }
-        self.check(&invocation).map_err(|stop| self.stop.get_or_insert(stop).clone())?;
-        let key = self.runner.catalog.entity(invocation.function, invocation.key);
-        let result = self.enter(&key, invocation)?;
+        self.check(&invocation).map_err(|stop| self.keep(stop))?;
+        let key = self.runner.catalog.entity(invocation.function, invocation.key.as_bytes());
+        let result = self.enter(&key, invocation).map_err(|stop| self.keep(stop))?;
         self.record(self.current, &Event::Answer(&result));
         Ok(result)
     }

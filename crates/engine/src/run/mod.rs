@@ -10,16 +10,20 @@ mod check;
 mod decoded;
 mod entity;
 mod execution;
+mod footprint;
 mod rations;
 mod trace;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) use catalog::Catalog;
 pub(crate) use check::Verdict;
 use decoded::DecodedFields;
-pub(crate) use execution::{Manner, Need, Run};
+use execution::Spare;
+pub(crate) use execution::{Manner, Need, Run, Touch};
+pub(crate) use footprint::{Footprint, Print};
 pub(crate) use rations::{Rations, Refusal};
 pub(crate) use trace::Trace;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -62,13 +66,41 @@ pub(crate) struct Runner {
     pub(crate) stamp: Stamp,
     /// Counts runs and checks, to choose those that are made twice.
     turns: u64,
+    /// When the running function's turn began. Turns follow each other, to halve the clock's reads.
+    since: Duration,
+    spare: Spare,
 }
 
 impl Runner {
     pub(crate) fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
         let catalog = Catalog::new(application.functions());
-        let (decoded, rations, stamp) = Default::default();
-        Self { application, catalog, monitor, decoded, rations, stamp, turns: 0 }
+        let (decoded, rations, stamp, since, spare) = Default::default();
+        Self { application, catalog, monitor, decoded, rations, stamp, turns: 0, since, spare }
+    }
+
+    pub(crate) fn begin_epoch(&mut self) {
+        (self.rations, self.spare) = Default::default();
+    }
+
+    /// Must come before a series of runs and checks, or the first is charged for the time since
+    /// the last.
+    pub(crate) fn start_clock(&mut self) {
+        self.since = self.monitor.elapsed();
+    }
+
+    fn end_turn(&mut self, key: &EntityKey) {
+        let since = std::mem::replace(&mut self.since, self.monitor.elapsed());
+        self.rations.charge(key, self.since - since);
+    }
+
+    /// Keeps a run's memory for the next.
+    pub(crate) fn discard(&mut self, run: Run) -> Option<Outcome> {
+        self.spare.take_back(run)
+    }
+
+    /// The same, for a transaction that may run again.
+    pub(crate) fn retire(&mut self, run: Run) -> (Footprint, Option<Outcome>) {
+        (self.spare.footprint(&run), self.discard(run))
     }
 
     /// Runs a whole transaction. `source` is also lent the rations, to consult.
@@ -80,46 +112,51 @@ impl Runner {
         mut source: impl FnMut(&EntityKey, &mut Rations) -> Option<Row>,
     ) -> Run {
         let (request, suspect) = (transaction.identity.request, transaction.suspect);
-        let function = Some(transaction.invocation().function);
-        let running = Running { request, function, suspect, on_trial };
+        let invocation = transaction.invocation();
+        let running = Running { request, function: Some(invocation.function), suspect, on_trial };
         // A second run must find exactly what the first one found. A suspect's would be timed too.
         let mut found = (!suspect && self.repeats()).then(KeyMap::default);
         self.monitor.enter(running);
-        let run = execution::run(self, transaction, manner, &mut |key, rations| {
+        let run = execution::run(self, transaction, invocation, manner, &mut |key, rations| {
             let row = source(key, rations);
             found.iter_mut().for_each(|found| found.set(key, row.clone()));
             row
         });
         if let Some(found) = found
             && run
-                != execution::run(self, transaction, manner, &mut |key, _| found.get(key)?.clone())
+                != execution::run(self, transaction, invocation, manner, &mut |key, _| {
+                    found.get(key)?.clone()
+                })
         {
-            self.diverged(transaction.invocation().function);
+            self.diverged(invocation.function);
         }
         self.monitor.leave();
         run
     }
 
-    /// Asks whether an entity, starting from `row`, would say what `trace` says.
+    /// Asks whether an entity would say what `trace` says. Leaves `row` as it was when that became
+    /// clear.
     pub(crate) fn check(
         &mut self,
         key: &EntityKey,
         request: RequestHash,
         trace: &[u8],
-        row: &Row,
-    ) -> (Verdict, Row) {
+        row: &mut Row,
+    ) -> Verdict {
         self.monitor.enter(Running { request, function: None, suspect: false, on_trial: false });
-        let start = self.monitor.elapsed();
-        let checked = check::check(self, key, request, trace, row.clone());
-        self.rations.charge(key, self.monitor.elapsed() - start);
-        if self.repeats()
-            && checked != check::check(self, key, request, trace, row.clone())
-            && let Ok(trace::Event::Enter { function, .. }) = postcard::from_bytes(trace)
-        {
-            self.diverged(function);
+        let second = self.repeats().then(|| row.clone());
+        let verdict = check::check(self, key, request, trace, row);
+        self.end_turn(key);
+        if let Some(mut second) = second {
+            if (check::check(self, key, request, trace, &mut second) != verdict || second != *row)
+                && let Ok(trace::Event::Enter { function, .. }) = postcard::from_bytes(trace)
+            {
+                self.diverged(function);
+            }
+            self.start_clock();
         }
         self.monitor.leave();
-        checked
+        verdict
     }
 
     fn repeats(&mut self) -> bool {
@@ -146,7 +183,11 @@ pub(crate) fn invoke(
         Ok(Ok(result)) if result.len() > limits::VALUE_BYTES => {
             Err(too_large("result", result.len()))
         }
-        Ok(Err(Stop::Abort(abort))) => Err(Stop::abort(clip(&abort.code), clip(&abort.message))),
+        Ok(Err(Stop::Abort(mut abort))) => {
+            abort.code.truncate(clip(&abort.code).len());
+            abort.message.truncate(clip(&abort.message).len());
+            Err(Stop::Abort(abort))
+        }
         Ok(returned) => returned,
         Err(panic) => Err(match panic.downcast::<Stop>() {
             Ok(stop) => *stop,

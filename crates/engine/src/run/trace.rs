@@ -40,7 +40,7 @@ impl<'a> Event<'a> {
         }
     }
 
-    pub(super) fn record(&self, trace: &mut Trace) {
+    pub(super) fn record(&self, trace: &mut Vec<u8>) {
         append(trace, self);
     }
 }

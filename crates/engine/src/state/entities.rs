@@ -181,7 +181,7 @@ mod tests {
     fn it_holds_what_a_map_does_through_splits_removals_and_loads() {
         let (mut entities, mut model, dice) = (Entities::new(0), BTreeMap::new(), &mut Dice(1));
         for step in 1..=150_000 {
-            let key = EntityKey::new([1; 4], &dice.below(step / 4 + 1).to_string());
+            let key = EntityKey::new([1; 4], dice.below(step / 4 + 1).to_string());
             assert_eq!(entities.read(&key), model.remove(key.bytes()).unwrap_or_default());
             let mut row = Row::default();
             if dice.below(8) > 0 {
@@ -201,7 +201,7 @@ mod tests {
 
     #[test]
     fn keys_that_all_pick_one_shelf_overflow_it_without_harm() {
-        let keys = (0u32..).map(|n| EntityKey::new([1; 4], &n.to_string()));
+        let keys = (0u32..).map(|n| EntityKey::new([1; 4], n.to_string()));
         let (mut entities, mut model) = (Entities::new(0), BTreeMap::new());
         for key in keys.filter(|key| key.hash() % 64 == 0).take(20_000) {
             let row = Row::of_small(&[7; 240]);

@@ -42,7 +42,7 @@ impl Oracle {
             revision: 0,
             stop: None,
         };
-        let function = serial.oracle.catalog.find(call.entity, call.function);
+        let function = serial.oracle.catalog.find(call.entity.as_bytes(), call.function.as_bytes());
         let Call { key, arguments, .. } = call;
         let expected = serial.call(Invocation { function, key, arguments, result_used: true });
         let written = serial.written;
@@ -96,7 +96,7 @@ impl Scope for Serial<'_> {
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
         self.stop.clone().map_or(Ok(()), Err)?;
-        self.stack.push(self.oracle.catalog.entity(invocation.function, invocation.key));
+        self.stack.push(self.oracle.catalog.entity(invocation.function, invocation.key.as_bytes()));
         let returned = run::invoke(&*self.oracle.application, invocation, self);
         self.stack.pop();
         self.stop = self.stop.take().or(returned.clone().err());
