@@ -12,7 +12,7 @@ use crate::admission::Fate;
 use crate::commit::{self, Forecast};
 use crate::engine::Context;
 use crate::key::EntityKey;
-use crate::plan::Exception;
+use crate::plan::{Exception, Hints};
 use crate::post::{Post, append, likely_messages, messages};
 use crate::row::Row;
 use crate::run::Outcome;
@@ -47,6 +47,8 @@ enum Message<'a> {
     Fate(u32, #[serde(borrow)] Fate<'a>),
     /// To worker 0, which logs the plan.
     Exception(Exception, Order),
+    /// The same, from the serial worker.
+    Hints(Hints),
 }
 
 /// Makes the outcome take effect, and announces it unless every worker's offer has.
@@ -112,6 +114,12 @@ pub(crate) fn report_dropped(dropped: &[Order], post: &mut Post) {
     dropped.iter().for_each(|order| post.send(0, &Message::Exception(Exception::Dropped, *order)));
 }
 
+pub(crate) fn report_hints(hints: Hints, post: &mut Post) {
+    if !hints.is_empty() {
+        post.send(0, &Message::Hints(hints));
+    }
+}
+
 /// Announces the outcome that repair has reached, inside a step of repair.
 pub(crate) fn offer(epoch: Epoch, forecast: Forecast, dropped: &[Order], context: &mut Context) {
     let mut closing = Post::new(context.state.placement.workers);
@@ -130,13 +138,15 @@ pub(crate) fn offer(epoch: Epoch, forecast: Forecast, dropped: &[Order], context
 /// The fates of this worker's admitted calls, by their index, and the plan as far as it knows it.
 pub(crate) fn receive(parcels: &[Bytes]) -> (Vec<(u32, Fate<'_>)>, Plan) {
     let (mut fates, mut exceptions) = (Vec::with_capacity(likely_messages(parcels)), Vec::new());
+    let mut hints = Hints::default();
     for (_, message) in messages(parcels) {
         match message {
             Message::Fate(index, fate) => fates.push((index, fate)),
             Message::Exception(exception, order) => exceptions.push((exception, order)),
+            Message::Hints(given) => hints = given,
         }
     }
-    (fates, Plan::encode(exceptions))
+    (fates, Plan::encode(exceptions, &hints))
 }
 
 fn borrowed(endings: &[(Identity, Ending)]) -> impl Iterator<Item = (&Identity, Ending<&Outcome>)> {

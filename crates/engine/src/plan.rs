@@ -2,6 +2,9 @@
 //!
 //! An epoch's outcome is a serial run of its transactions in their [`Order`], with these exceptions.
 //! Making one may depend on clocks and on placement, so each is logged, and a replay is told them.
+//!
+//! A plan also has hints, which cannot change the outcome: the entities that long transactions took
+//! several epochs to find. A replay would have to find them again in one, a round for each.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +12,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::closing::Ending;
+use crate::key::EntityKey;
 use crate::post::{append, read_all};
+use crate::run::{Footprint, Need};
 use crate::transaction::{AFTER_ALL, Identity, Order, Route};
 use crate::{Caution, FunctionId, Opening, RequestHash, Ruling, WorkerIndex};
 
@@ -30,9 +35,37 @@ pub(crate) enum Exception {
     Dropped,
 }
 
+/// The kind of entry after which the rest of a plan is its hints.
+const HINTS: i64 = 7;
+
+/// Entities that the serial phase will need.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Hints(#[serde(with = "serde_bytes")] Vec<u8>);
+
+impl Hints {
+    /// A cut is one record of the log, and every reply of its epoch waits for it.
+    const MOST_BYTES: usize = 1 << 20;
+
+    pub(crate) fn add(&mut self, footprint: &Footprint) {
+        for (key, need) in footprint.uses() {
+            if self.0.len() < Self::MOST_BYTES {
+                append(&mut self.0, &(serde_bytes::Bytes::new(key.bytes()), need));
+            }
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn uses(&self) -> impl Iterator<Item = (EntityKey, Need)> {
+        read_all(&self.0).map(|(key, need)| (EntityKey::from_bytes(key), need))
+    }
+}
+
 impl Plan {
     /// Each entry is a kind in the three lowest bits, and above them the distance from the entry before.
-    pub(crate) fn encode(mut exceptions: Vec<(Exception, Order)>) -> Self {
+    pub(crate) fn encode(mut exceptions: Vec<(Exception, Order)>, hints: &Hints) -> Self {
         exceptions.sort_unstable();
         let (mut bytes, mut previous) = (Vec::new(), 0);
         for (index, (exception, order)) in (0..).zip(exceptions) {
@@ -49,23 +82,29 @@ impl Plan {
             append(&mut bytes, &((order - previous) << 3 | kind));
             previous = order;
         }
+        if !hints.is_empty() {
+            append(&mut bytes, &(HINTS, hints));
+        }
         Self(bytes.into())
     }
 
-    fn decode(&self) -> BTreeMap<Order, Exception> {
-        let mut order = 0;
-        let entries = (AFTER_ALL..).zip(read_all::<i64>(&self.0)).map(|(rank, entry)| {
+    fn decode(&self) -> (BTreeMap<Order, Exception>, Hints) {
+        let (mut rest, mut order, mut exceptions) = (&self.0[..], 0, Vec::new());
+        while let Ok((entry, tail)) = postcard::take_from_bytes::<i64>(rest) {
+            rest = tail;
             order += entry >> 3;
-            let kinds = [
-                Exception::Serial(rank),
-                Exception::Carried,
-                Exception::Shed,
-                Exception::SetAside,
-                Exception::Dropped,
-            ];
-            (order, kinds[(entry & 7) as usize])
-        });
-        entries.collect()
+            let exception = match entry & 7 {
+                0 => Exception::Serial(AFTER_ALL + exceptions.len() as i64),
+                1 => Exception::Carried,
+                2 => Exception::Shed,
+                3 => Exception::SetAside,
+                4 => Exception::Dropped,
+                HINTS => break,
+                kind => panic!("a plan has an entry of the unknown kind {kind}"),
+            };
+            exceptions.push((order, exception));
+        }
+        (exceptions.into_iter().collect(), read_all(rest).next().unwrap_or_default())
     }
 }
 
@@ -75,6 +114,8 @@ pub(crate) struct Directions {
     replay: Option<BTreeMap<Order, Exception>>,
     rulings: BTreeMap<RequestHash, Ruling>,
     caution: Caution,
+    /// Empty but in a replay.
+    pub(crate) hints: Hints,
     /// The worker that runs the serial phase.
     pub(crate) serial_worker: WorkerIndex,
 }
@@ -87,9 +128,11 @@ impl Directions {
         });
         // Trials on different workers take turns.
         let turn = opening.epoch as usize % trials.clone().count().max(1);
+        let (replay, hints) = opening.replay.as_ref().map(Plan::decode).unzip();
         Self {
             serial_worker: trials.clone().nth(turn).unwrap_or(WorkerIndex::MAX).min(workers - 1),
-            replay: opening.replay.as_ref().map(Plan::decode),
+            replay,
+            hints: hints.unwrap_or_default(),
             rulings: opening.rulings.into_iter().collect(),
             caution: opening.caution,
         }

@@ -131,6 +131,8 @@ pub struct Tally {
     pub checks: u64,
     /// Transactions that finished in the serial phase.
     pub serial: u64,
+    /// The epoch skipped repair.
+    pub gathered: bool,
     /// How many transactions took 1, 2, ... epochs. The last entry also counts all longer ones.
     pub epochs_to_finish: [u64; 8],
     pub samples: Vec<Sample>,

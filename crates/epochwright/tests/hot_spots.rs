@@ -189,7 +189,8 @@ impl Cluster {
     }
 
     /// Runs until nothing is carried, and checks that three workers replay it all alike.
-    fn finish(&mut self) {
+    /// Returns the steps of the replay's longest epoch.
+    fn finish(&mut self) -> u32 {
         self.epoch();
         while self.carried > 0 {
             self.epoch();
@@ -197,10 +198,14 @@ impl Cluster {
         assert_eq!(self.replies.len() as u64, self.tickets);
         let mut others =
             Lockstep::new(&self.application, &Placement::even(64, 3), || Box::new(Watch));
-        for (input, digest) in &self.log {
-            assert_eq!(others.run(input)[0].digest, *digest);
-        }
+        let steps = self.log.iter().map(|(input, digest)| {
+            let report = &others.run(input)[0];
+            assert_eq!(report.digest, *digest);
+            report.tally.steps
+        });
+        let most_steps = steps.max().unwrap();
         assert_eq!(others.fingerprint(), self.engines.fingerprint());
+        most_steps
     }
 
     fn committed(&self, ticket: u64, result: impl ToString, epoch: u64) {
@@ -323,7 +328,7 @@ fn a_long_transaction_finishes_and_holds_nobody_up() {
     }
     assert_eq!(cluster.replies[&long].0, Ok("600".into()));
     assert!((5..30).contains(&cluster.engines.epoch));
-    cluster.finish();
+    assert!(cluster.finish() <= 8, "the replay had to find the entities again");
 }
 
 #[test]

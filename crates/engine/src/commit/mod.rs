@@ -47,7 +47,7 @@ use serde::{Deserialize, Serialize};
 use serial::Serial;
 use timelines::Timelines;
 
-use crate::closing::{Ending, close};
+use crate::closing::{Ending, close, report_hints};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::post::{Post, messages};
@@ -217,6 +217,7 @@ impl Commit {
             Approach::Gather => {
                 repair.step(&[], Stage::Draining, context);
                 let (timelines, withdrawn) = repair.settle(None, context);
+                context.tally.gathered = true;
                 Phase::serial(&timelines, Order::MAX, withdrawn, context)
             }
         };
@@ -254,6 +255,7 @@ impl Commit {
                 if facts.unsettled.is_none() {
                     let rows = entities.iter().map(|(key, Settled { base, row })| (key, base, row));
                     close(self.epoch, rows, facts, context);
+                    report_hints(std::mem::take(&mut serial.hints), context.post);
                 }
                 facts.unsettled.is_none()
             }

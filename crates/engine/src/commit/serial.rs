@@ -13,6 +13,7 @@ use super::{Copies, MOST_EPOCHS_WAITING, Message, Settled, copies, wire};
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
+use crate::plan::Hints;
 use crate::post::messages;
 use crate::row::Row;
 use crate::run::{Footprint, Manner, Need, Rations, Run};
@@ -50,6 +51,7 @@ pub(super) struct Serial {
     finished: i64,
     began: Duration,
     has_rescued: bool,
+    pub(super) hints: Hints,
 }
 
 impl Serial {
@@ -65,6 +67,9 @@ impl Serial {
         for footprint in std::mem::take(&mut experience.footprints) {
             footprint.uses().for_each(|(key, need)| fetch(&key, need));
         }
+        if state.me == directions.serial_worker {
+            directions.hints.uses().for_each(|(key, need)| fetch(&key, need));
+        }
         for (transaction, footprint) in &withdrawn {
             if footprint.is_empty() {
                 fetch(&transaction.root, Need::Row);
@@ -77,8 +82,8 @@ impl Serial {
         post.unsettled(AFTER_ALL);
         // Or the runs that were withdrawn could use up what these need, and nobody would finish.
         context.runner.rations = Rations::default();
-        let (lent, queue, copies, began) = Default::default();
-        Self { steps: 0, lent, queue, copies, finished: 0, began, has_rescued: false }
+        let (lent, queue, copies, began, hints) = Default::default();
+        Self { steps: 0, lent, queue, copies, finished: 0, began, has_rescued: false, hints }
     }
 
     pub(super) fn step(
@@ -217,7 +222,14 @@ impl Serial {
             }
         }
         let rank = transaction.rank.unwrap_or(AFTER_ALL + self.finished);
-        let outcome = context.runner.discard(run).expect("it ran to its end");
+        let outcome = if transaction.identity.age() > 0 && !context.directions.is_replay() {
+            let (footprint, outcome) = context.runner.retire(run);
+            self.hints.add(&footprint);
+            outcome
+        } else {
+            context.runner.discard(run)
+        };
+        let outcome = outcome.expect("it ran to its end");
         context.endings.push((transaction.identity, Ending::Finished { rank, outcome }));
         context.tally.serial += 1;
         self.finished += 1;

@@ -333,6 +333,9 @@ impl Driver {
                     world.count("recoveries with a replay");
                 }
             }
+            Effect::Observe(Observation::Epoch { tally, .. }) if tally.gathered => {
+                world.count("gathered epochs, on each worker");
+            }
             Effect::Observe(_) => {}
         }
     }
