@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 const TURN_BYTES: f64 = 100e6;
 /// All turns begin within this time, since what is not yet stored may have to be replayed.
 const TURNS: Duration = Duration::from_millis(250);
+/// A late checkpoint's turns take one part in this many, so each one after it is that much smaller.
+const LATE_TURNS_PART: u32 = 3;
 
 /// A compaction may read this many times as fast as checkpoints are written. One that falls behind
 /// merges more runs at once, and so needs less.
@@ -50,6 +52,15 @@ impl Pace {
         }
     }
 
+    /// After a stall of the store, the next checkpoint holds all that ran meanwhile. Its turns then
+    /// include the encoding, and are spread over a part of the time that it covers.
+    pub(super) fn before_encoding(&self, bytes: usize) -> Duration {
+        let covered = self.recent.lock().0.elapsed();
+        let turns = (covered / LATE_TURNS_PART).saturating_sub(TURNS);
+        let turn = Duration::from_secs_f64(bytes as f64 / TURN_BYTES);
+        turn.min(turns / u32::from(self.workers)) * u32::from(self.me)
+    }
+
     /// How long a checkpoint of this size waits for this worker's turn.
     pub(super) fn before_checkpoint(&self, bytes: usize) -> Duration {
         let (last, rate) = &mut *self.recent.lock();
@@ -76,5 +87,24 @@ impl Pace {
         let rate = (written * COMPACTION_FACTOR).max(least) / *self.slowdown.lock();
         let rate = rate.min(self.most_compaction_bytes);
         Duration::from_secs_f64(bytes as f64 / rate * rand::random_range(0.0..2.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn last_turn(covered: Duration, bytes: usize) -> Duration {
+        let pace = Pace::new(7, 8, f64::INFINITY);
+        pace.recent.lock().0 -= covered;
+        pace.before_encoding(bytes)
+    }
+
+    #[test]
+    fn only_a_late_and_large_checkpoint_is_spread_out() {
+        let (usual, stall) = (Duration::from_millis(500), Duration::from_secs(6));
+        assert_eq!(last_turn(usual, 3 << 20), Duration::ZERO);
+        assert!(last_turn(stall, 1 << 10) < Duration::from_millis(1));
+        assert!((4 * TURNS..stall).contains(&last_turn(stall, 36 << 20)));
     }
 }

@@ -303,7 +303,10 @@ impl Saver {
                 snapshot = queued.recv() => {
                     let Some(snapshot) = snapshot else { return Ok(()) };
                     let (epoch, began) = (snapshot.epoch(), Instant::now());
-                    let staged = writer.stage(epoch, snapshot.into_changes()).await;
+                    let changes = snapshot.into_changes();
+                    let bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
+                    sleep(self.pace.before_encoding(bytes)).await;
+                    let staged = writer.stage(epoch, changes).await;
                     sleep(self.pace.before_checkpoint(staged.bytes())).await;
                     let sent = Instant::now();
                     self.patience.insist(|| staged.store()).await?;
