@@ -31,7 +31,7 @@ const RESPITE: Duration = Duration::from_millis(250);
 const RESPITE_AFTER_HANG: Duration = Duration::from_secs(2);
 /// A respite ends early after this many, which do not count against the cases that wait for a trial.
 const RESPITE_EPOCHS: Epoch = 1024;
-/// This many cases make a storm. If they are in as many functions, every function is doubted.
+/// This many incidents make a storm. If they are in as many functions, every function is doubted.
 const STORM: usize = 3;
 /// A storm lasts until a trial, or until this many epochs have brought no accusation.
 const ALARM: Epoch = 512;
@@ -79,6 +79,7 @@ struct Case {
     accuser: String,
     view: ViewNumber,
     function: Option<FunctionId>,
+    was_killed: bool,
     kills_on_trial: u8,
     is_proven: bool,
     expires: Epoch,
@@ -110,7 +111,7 @@ impl Docket {
             case.is_proven = *offence != Offence::Killed || case.kills_on_trial == KILLS_TO_CONVICT;
         }
         (case.accuser, case.view, case.expires) = (worker.clone(), *view, epoch + TERM);
-        case.function = *function;
+        (case.function, case.was_killed) = (*function, *offence == Offence::Killed);
         for waiting in self.cases.values_mut().filter(|case| !case.is_proven) {
             waiting.expires = (waiting.expires + RESPITE_EPOCHS).min(epoch + TERM);
         }
@@ -140,9 +141,15 @@ impl Docket {
             _ if self.was_hang => RESPITE_AFTER_HANG,
             _ => RESPITE,
         };
-        let is_storm = self.cases.len() >= STORM && epoch < self.alarm_until;
+        let is_storm = self.incidents() >= STORM && epoch < self.alarm_until;
         let doubted = if is_storm { self.accused_functions() } else { Vec::new() };
         Rulings { view: view.number, epoch, all, respite, doubted }
+    }
+
+    /// Workers that were killed in one view were probably killed together, and by none of their calls.
+    fn incidents(&self) -> usize {
+        let incident = |(id, case): (_, &Case)| (case.view, (!case.was_killed).then_some(id));
+        BTreeSet::from_iter(self.cases.iter().map(incident)).len()
     }
 
     fn accused_functions(&self) -> Vec<Option<FunctionId>> {

@@ -1,11 +1,13 @@
 //! How the control log turns accusations into rulings.
 
+use std::time::Duration;
+
 use epochwright_cluster::Offence::{Crashed, Hung, Killed};
 use epochwright_cluster::{
     Accusation, Checkpoint, ControlLog, ControlRecord, Cut, Member, Offence, next_view,
 };
 use epochwright_engine::Ruling::{SetAside, Trial};
-use epochwright_engine::{Epoch, RequestHash, Ruling};
+use epochwright_engine::{Caution, Epoch, FunctionId, RequestHash, Ruling};
 
 const CALL: RequestHash = RequestHash(7);
 
@@ -46,6 +48,19 @@ impl Readers {
         let accusation =
             Accusation { request: CALL, function: None, offence, on_trial, worker, view };
         self.append(&ControlRecord::Accusation(accusation));
+    }
+
+    /// Accuses a call of each function, starts a view, and returns how that begins.
+    fn storm(&mut self, functions: &[u16], offence: Offence) -> Caution {
+        for function in functions {
+            let (request, function) = (RequestHash(self.offset), Some(FunctionId(*function)));
+            let (worker, view) = ("a".into(), self.whole.view_number());
+            let accusation =
+                Accusation { request, function, offence, on_trial: false, worker, view };
+            self.append(&ControlRecord::Accusation(accusation));
+        }
+        self.view(&["a"]);
+        self.whole.rulings().caution(1, Duration::ZERO)
     }
 
     fn announcement(&self, epoch: Epoch) -> ControlRecord {
@@ -130,4 +145,29 @@ fn all_readers_lose_an_accusation_that_overtakes_an_announcement() {
     log.accuse("a", Hung, false);
     log.trim_at(&announcement);
     assert_eq!(log.view(&["a"]), None);
+}
+
+#[test]
+fn a_storm_doubts_the_accused_functions_until_the_respite_is_over() {
+    let mut log = Readers::default();
+    log.view(&["a"]);
+    assert_eq!(log.storm(&[4], Hung), Caution::default());
+    let second = log.storm(&[4], Hung);
+    assert!(second.adjourns && second.doubted.is_empty());
+    let third = log.storm(&[4], Hung);
+    assert_eq!(third.doubted, [Some(FunctionId(4))]);
+
+    let later = |epoch, seconds| log.whole.rulings().caution(epoch, Duration::from_secs(seconds));
+    assert!(later(1, 1).odds < third.odds);
+    assert_eq!([later(1, 2), later(2000, 0)], [Caution::default(), Caution::default()]);
+    assert_eq!(log.storm(&[5, 6], Hung).doubted, [None]);
+}
+
+#[test]
+fn workers_that_are_killed_together_make_no_storm() {
+    let mut log = Readers::default();
+    log.view(&["a"]);
+    assert_eq!(log.storm(&[4; 8], Killed).doubted, []);
+    assert_eq!(log.storm(&[4], Killed).doubted, []);
+    assert_ne!(log.storm(&[4], Killed).doubted, []);
 }
