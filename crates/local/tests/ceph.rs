@@ -1,8 +1,6 @@
 //! The test store keeps every object while its nodes fail.
 
 use std::fs;
-use std::path::Path;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -65,13 +63,6 @@ impl Client {
     }
 }
 
-fn copy_folder(from: &Path, to: &Path) -> anyhow::Result<()> {
-    ensure!(
-        Command::new("cp").args(["-a", "--sparse=always"]).args([from, to]).status()?.success()
-    );
-    Ok(())
-}
-
 #[test]
 #[ignore = "slow: runs Ceph"]
 fn objects_outlive_every_disk_that_they_were_written_to() -> anyhow::Result<()> {
@@ -98,33 +89,66 @@ fn a_frozen_replica_or_an_old_copy_of_one_loses_nothing() -> anyhow::Result<()> 
     let mut client = Client::new(&store)?;
     client.write_and_check("at first")?;
 
-    let (disk, copies) = (store.data_dir("osd-0")?.to_owned(), tempfile::tempdir()?);
-    let copy = copies.path().join("osd-0");
-    let restore = |store: &mut TestStore| {
-        store.kill("osd-0")?;
-        fs::remove_dir_all(&disk)?;
-        copy_folder(&copy, &disk)?;
-        store.revive()
-    };
     store.freeze("osd-0")?;
     client.write_and_check("with a frozen replica")?;
-    copy_folder(&disk, &copy)?;
-    store.thaw("osd-0")?;
+    store.back_up("osd-0")?;
     store.await_caught_up()?;
     client.write_and_check("after the thaw")?;
 
-    restore(&mut store)?;
+    store.restore("osd-0")?;
+    store.revive()?;
     client.write_and_check("with a copy taken since the replica last started")?;
     store.await_caught_up()?;
 
-    // Only osd-0 and osd-2 get these objects. Then osd-2 goes, and osd-0 forgets them.
+    forget_while_the_witness_is_away(&mut store, &mut client)?;
+    client.write_and_check("with an older copy, after the one good replica was away")
+}
+
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn a_copy_taken_since_the_last_start_is_not_believed() -> anyhow::Result<()> {
+    let mut store = TestStore::start()?;
+    let mut client = Client::new(&store)?;
+    client.write_and_check("at first")?;
+    store.back_up("osd-0")?;
+    forget_while_the_witness_is_away(&mut store, &mut client)?;
+    client.write_and_check("after the one good replica was away")?;
+    store.await_caught_up()
+}
+
+/// Only osd-0 and osd-2 get some objects. Then osd-2 goes, and osd-0 returns from its backup.
+fn forget_while_the_witness_is_away(
+    store: &mut TestStore,
+    client: &mut Client,
+) -> anyhow::Result<()> {
     store.kill("osd-1")?;
     client.write_and_check("with a dead replica")?;
     store.freeze("osd-2")?;
-    restore(&mut store)?;
-    store.await_answering(2)?;
+    store.restore("osd-0")?;
+    store.revive()?;
+    store.await_answering(1)?;
     // Time for the two that lack the objects to agree that there are none, if they were going to.
-    std::thread::sleep(Duration::from_secs(10));
-    store.thaw("osd-2")?;
-    client.write_and_check("with an older copy, after the one good replica was away")
+    std::thread::sleep(Duration::from_secs(15));
+    store.thaw("osd-2")
+}
+
+/// No disk can prove anything, and the old one has more than the one that is merely behind.
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn a_store_is_moved_with_one_disk_old_and_one_behind() -> anyhow::Result<()> {
+    let mut store = TestStore::start()?;
+    let mut client = Client::new(&store)?;
+    ["osd-1", "mon-1"].into_iter().try_for_each(|node| store.kill(node))?;
+    client.write_and_check("with a dead replica")?;
+    ["osd-0", "mon-0"].into_iter().try_for_each(|node| store.back_up(node))?;
+    client.write_and_check("after the backup")?;
+    ["osd-0", "mon-0", "osd-2", "mon-2"].into_iter().try_for_each(|node| store.kill(node))?;
+    ["osd-1", "mon-1", "osd-2", "mon-2"].into_iter().try_for_each(|node| store.back_up(node))?;
+    for index in 0..3 {
+        store.restore(&format!("osd-{index}"))?;
+        store.restore(&format!("mon-{index}"))?;
+    }
+    store.revive()?;
+    store.await_caught_up()?;
+    client.write_and_check("after the move")
 }

@@ -1,16 +1,18 @@
 //! A three-replica store on its own, for tests.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::process::Child;
-use std::sync::mpsc;
+use std::process::{Child, Command};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
+use super::toolbox::output;
 use super::{CephNode, DEFAULT_GIB, REPLICAS, Site, Toolbox, osd};
 use crate::ports::{Lease, Ports};
 use crate::readiness::{Check, wait_until};
@@ -34,7 +36,13 @@ pub struct TestStore {
 struct Node {
     name: String,
     spec: CephNode,
-    daemon: Option<Child>,
+    state: Arc<Mutex<State>>,
+}
+
+enum State {
+    Dead,
+    Preparing,
+    Running(Child),
 }
 
 impl TestStore {
@@ -55,7 +63,11 @@ impl TestStore {
                 let (monitors, tools) = (monitors.clone(), tools.clone());
                 let (dir, insecure) = (dir.path().join(&name), Default::default());
                 let site = Site { dir, listen, monitors, tools, insecure };
-                nodes.push(Node { name, spec: spec(site), daemon: None });
+                nodes.push(Node {
+                    name,
+                    spec: spec(site),
+                    state: Arc::new(Mutex::new(State::Dead)),
+                });
             };
             add("mon", monitors[index], &CephNode::Mon);
             add("osd", osds[index], &|site| CephNode::Osd {
@@ -101,21 +113,45 @@ impl TestStore {
         self.signal(name, Signal::SIGCONT)
     }
 
-    /// Starts every node that is dead. They take a moment more to be of use.
+    /// Starts every node that is dead. Returns at once, because they may have to wait for others.
     pub fn revive(&mut self) -> anyhow::Result<()> {
-        // Nodes wait for each other as they prepare, so each needs a thread.
-        let (done, prepared) = mpsc::sync_channel(self.nodes.len());
-        let dead = self.nodes.iter().enumerate().filter(|(_, node)| node.daemon.is_none());
-        let threads = dead.map(|(index, node)| {
-            let (spec, done) = (node.spec.clone(), done.clone());
-            std::thread::spawn(move || done.send((index, spec.prepare())).is_ok())
-        });
-        for _ in threads.collect::<Vec<_>>() {
-            let (index, command) = prepared.recv_timeout(PATIENCE).with_context(|| self.logs())?;
-            let log = self.log_file(&self.nodes[index]);
-            let log = File::options().create(true).append(true).open(log)?;
-            self.nodes[index].daemon = Some(command?.stdout(log.try_clone()?).stderr(log).spawn()?);
+        for node in self.nodes.iter().filter(|node| matches!(*node.state(), State::Dead)) {
+            let mut log = File::options().create(true).append(true).open(self.log_file(node))?;
+            let (spec, state) = (node.spec.clone(), node.state.clone());
+            *node.state() = State::Preparing;
+            std::thread::spawn(move || {
+                let daemon = spec.prepare();
+                let mut state = state.lock().unwrap_or_else(PoisonError::into_inner);
+                if matches!(*state, State::Preparing) {
+                    let spawn = |mut daemon: Command| {
+                        Ok(daemon.stdout(log.try_clone()?).stderr(log.try_clone()?).spawn()?)
+                    };
+                    match daemon.and_then(spawn) {
+                        Ok(daemon) => *state = State::Running(daemon),
+                        Err(error) => _ = writeln!(log, "{error:#}"),
+                    }
+                }
+            });
         }
+        Ok(())
+    }
+
+    /// Copies a node's folder while the node stands still, as a snapshot of its disk would.
+    pub fn back_up(&mut self, name: &str) -> anyhow::Result<()> {
+        let is_running = self.freeze(name).is_ok();
+        let dir = self.data_dir(name)?;
+        let mut copy = Command::new("cp");
+        output(copy.args(["-a", "--sparse=always"]).arg(dir).arg(dir.with_extension("old")))?;
+        if is_running { self.thaw(name) } else { Ok(()) }
+    }
+
+    /// Kills a node, and puts a copy of its backup in place of its folder.
+    pub fn restore(&mut self, name: &str) -> anyhow::Result<()> {
+        self.kill(name)?;
+        let dir = self.data_dir(name)?;
+        fs::remove_dir_all(dir)?;
+        let mut copy = Command::new("cp");
+        output(copy.args(["-a", "--sparse=always"]).arg(dir.with_extension("old")).arg(dir))?;
         Ok(())
     }
 
@@ -139,8 +175,10 @@ impl TestStore {
     }
 
     fn signal(&mut self, name: &str, signal: Signal) -> anyhow::Result<()> {
-        let daemon = self.node(name)?.daemon.as_ref();
-        census::signal(daemon.with_context(|| format!("{name} is not running"))?.id(), signal);
+        let State::Running(daemon) = &*self.node(name)?.state() else {
+            bail!("{name} is not running");
+        };
+        census::signal(daemon.id(), signal);
         Ok(())
     }
 
@@ -154,8 +192,12 @@ impl TestStore {
 }
 
 impl Node {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn kill(&mut self) -> std::io::Result<()> {
-        if let Some(mut daemon) = self.daemon.take() {
+        if let State::Running(mut daemon) = std::mem::replace(&mut *self.state(), State::Dead) {
             daemon.kill()?;
             daemon.wait()?;
         }
@@ -188,5 +230,26 @@ mod tests {
             serde_json::from_str::<serde_json::Value>(&counts).unwrap()["num_up_osds"] == 2
         };
         assert!(wait_until(Duration::from_secs(30), is_marked_down));
+    }
+
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn an_old_monitor_makes_no_majority_with_one_that_is_behind() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        store.kill("mon-1")?;
+        store.back_up("mon-0")?;
+        store.toolbox.remember("agreed", &"first")?;
+        store.freeze("mon-2")?;
+        store.restore("mon-0")?;
+        store.revive()?;
+        // This waits for a majority, and for long enough to get one if there is going to be one.
+        if let Ok(values) = store.toolbox.try_ask(&["config-key", "dump", "agreed"]) {
+            ensure!(values.contains("first"), "the monitors forgot a value");
+        }
+        store.thaw("mon-2")?;
+        ensure!(store.toolbox.recall("agreed")? == Some("first".to_owned()));
+        let all_vote = || store.toolbox.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
+        ensure!(wait_until(PATIENCE, all_vote), "the old monitor did not return");
+        Ok(())
     }
 }

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use epochwright_log::connect;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use rdkafka::admin::{AdminOptions, NewTopic, TopicReplication};
+use rdkafka::ClientConfig;
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use tokio::time::sleep;
 
 use crate::conformance;
@@ -136,4 +137,60 @@ async fn the_leader_returns_with_an_old_disk_alone_and_after_all_nodes_crash() {
     }
     cluster.await_health().await;
     traffic.check(&cluster.address("test")).await;
+}
+
+/// Leaves a cluster in which one node is frozen and far behind, the other two are dead, and one of
+/// those has a disk from before their last appends. Returns the old, the stale and the good node.
+async fn leave_one_good_disk(cluster: &KafkaCluster, traffic: &mut Traffic) -> [usize; 3] {
+    let old = cluster.await_health().await;
+    let (stale, good) = ((old + 1) % 3, (old + 2) % 3);
+    cluster.signal(stale, SIGSTOP);
+    sleep(Duration::from_millis(100)).await;
+    traffic.await_progress().await;
+    cluster.back_up(old);
+    let late = NewTopic::new("late", 1, TopicReplication::Variable(&[&[0, 1, 2]]));
+    let mut admin = ClientConfig::new();
+    let admin: AdminClient<_> =
+        admin.set("bootstrap.servers", cluster.broker(good)).create().unwrap();
+    admin.create_topics([&late], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+    traffic.await_progress().await;
+    cluster.kill(&[old, good]);
+    cluster.restore(old);
+    [old, stale, good]
+}
+
+async fn check_that_nothing_was_forgotten(cluster: &KafkaCluster, traffic: Traffic) {
+    cluster.await_health().await;
+    let metadata = cluster.admin().inner().fetch_metadata(None, Duration::from_secs(30)).unwrap();
+    let is_there = metadata.topics().iter().any(|topic| topic.name() == "late");
+    assert!(is_there, "the controllers forgot a topic");
+    traffic.check(&cluster.address("test")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn an_old_disk_makes_no_majority_with_a_node_that_is_behind() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let [old, stale, good] = leave_one_good_disk(&cluster, &mut traffic).await;
+    cluster.signal(stale, SIGCONT);
+    cluster.launch(old);
+    // Time for the two to elect a controller and to lead, if they were going to.
+    sleep(Duration::from_secs(12)).await;
+    cluster.launch(good);
+    check_that_nothing_was_forgotten(&cluster, traffic).await;
+}
+
+/// No disk can prove anything, and the old one has more than the one that is merely behind.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_cluster_is_moved_with_one_disk_old_and_one_behind() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let [_, stale, good] = leave_one_good_disk(&cluster, &mut traffic).await;
+    cluster.kill(&[stale]);
+    for node in [stale, good] {
+        cluster.back_up(node);
+        cluster.restore(node);
+    }
+    ALL.into_iter().for_each(|node| cluster.launch(node));
+    check_that_nothing_was_forgotten(&cluster, traffic).await;
 }

@@ -78,6 +78,10 @@ impl KafkaCluster {
         ClientConfig::new().set("bootstrap.servers", self.brokers.join(",")).create().unwrap()
     }
 
+    pub(crate) fn broker(&self, node: usize) -> &str {
+        &self.brokers[node]
+    }
+
     pub(crate) fn folder(&self, node: usize) -> PathBuf {
         self.dir.path().join(format!("kafka-{node}"))
     }
