@@ -17,6 +17,7 @@
 mod census;
 pub mod ceph;
 mod cluster;
+mod disk;
 mod folder;
 mod interrupt;
 pub mod kafka;

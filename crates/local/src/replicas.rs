@@ -23,7 +23,7 @@ pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
 }
 
 /// A broker that has lost its majority goes on listing its dead peers as in sync.
-fn kafka_caught_up(peers: &str) -> bool {
+pub(crate) fn kafka_caught_up(peers: &str) -> bool {
     peers.split(',').all(|peer| peer.parse().is_ok_and(|peer| all_vote(&peer)))
         && Check::kafka_in_sync(peers).holds()
 }

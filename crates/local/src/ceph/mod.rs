@@ -6,13 +6,15 @@
 //!
 //! Invariants:
 //! - A write is acknowledged only once at least two OSDs have synced it.
-//! - An OSD whose folder is empty, or older than its last start, returns under a new identity.
-//!   Under its old one, Ceph would take its word that writes it once confirmed never happened.
+//! - A monitor or an OSD whose disk may be out of date starts only as `disk` allows.
+//! - An emptied OSD returns under a new identity. Under its old one, Ceph would take its word that
+//!   writes it once confirmed never happened.
 //!
 //! Left out: authentication between the daemons, secret keys, and Ceph's manager. This is a store
 //! for tests and benchmarks on a network that you trust.
 
 mod gateway;
+mod health;
 mod install;
 mod monitor;
 mod osd;
@@ -28,11 +30,13 @@ use anyhow::Context;
 use epochwright_link::Insecure;
 
 pub(crate) use gateway::store_address;
+pub(crate) use health::all_caught_up;
 pub use install::install;
-pub(crate) use osd::{PORTS as OSD_PORTS, all_caught_up};
+pub(crate) use osd::PORTS as OSD_PORTS;
 pub use test_store::TestStore;
 pub(crate) use toolbox::Toolbox;
 
+use crate::disk::Home;
 use crate::tools::Tools;
 
 const REPLICAS: usize = 3;
@@ -98,10 +102,11 @@ impl CephNode {
     fn prepare(&self) -> anyhow::Result<Command> {
         let site = self.site();
         site.insecure.permit(&site.listen.to_string(), "use an S3 service that has secret keys")?;
+        let home = Home::inspect(&std::path::absolute(&site.dir)?)?;
         let toolbox = Toolbox::open(&site.tools.dir, &site.dir, &site.monitors)?;
         match self {
-            Self::Mon(_) => monitor::prepare(&toolbox, site),
-            Self::Osd { name, gib, .. } => osd::prepare(&toolbox, site.listen, name, *gib),
+            Self::Mon(_) => monitor::prepare(&toolbox, home, site),
+            Self::Osd { name, gib, .. } => osd::prepare(&toolbox, home, site.listen, name, *gib),
             Self::Gateway { first, .. } => gateway::prepare(&toolbox, site.listen, *first),
         }
     }

@@ -1,17 +1,21 @@
 //! Preparing a monitor.
 //!
-//! A first start and a start on an emptied disk are the same here. A new monitor probes its peers,
-//! and copies their store before it calls an election if they have one.
+//! A monitor votes with whatever its disk holds, and an empty one copies the first peer that it
+//! finds, however far behind. So both wait as [`crate::disk`] says. At the first start, that lets
+//! two of the three empty monitors found the store, and the third join it.
 
 use std::fs;
+use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
 use super::Site;
 use super::toolbox::{Toolbox, output};
+use crate::disk::{Grounds, Home, RollCall};
 
-pub(super) fn prepare(toolbox: &Toolbox, site: &Site) -> anyhow::Result<Command> {
+pub(super) fn prepare(toolbox: &Toolbox, home: Home, site: &Site) -> anyhow::Result<Command> {
     let rank = site.monitors.iter().position(|&monitor| monitor == site.listen);
     let rank = rank.context("a monitor's --listen must be one of --monitors")?;
     let monitor = |data| {
@@ -19,6 +23,25 @@ pub(super) fn prepare(toolbox: &Toolbox, site: &Site) -> anyhow::Result<Command>
         command.args(["--id", &name(rank), "--mon-data"]).arg(data);
         command
     };
+
+    RollCall::hold(&site.monitors, rank, home.disk, |roll_call| {
+        home.admit(|| {
+            let waiting = roll_call.listen();
+            for (other, address) in site.monitors.iter().enumerate() {
+                let runs = || TcpStream::connect_timeout(address, Duration::from_secs(1)).is_ok();
+                let is_there = other == rank || waiting.contains_key(&other) || runs();
+                ensure!(is_there, "start the monitor at {address}");
+            }
+            if waiting.values().any(|other| *other < home.disk) {
+                return Ok(Grounds::NotTheLeast);
+            }
+            ensure!(waiting.is_empty(), "another monitor goes first");
+            // Without this monitor a write needs both others, and follows all that came before.
+            let key = format!("returned/{}", name(rank));
+            toolbox.try_ask(&["config-key", "set", &key, &home.disk.name.to_string()])?;
+            Ok(Grounds::OthersHoldEverything)
+        })
+    })?;
 
     let (data, draft) = (toolbox.dir.join("data"), toolbox.dir.join("draft"));
     if !data.exists() {
@@ -36,6 +59,7 @@ pub(super) fn prepare(toolbox: &Toolbox, site: &Site) -> anyhow::Result<Command>
         output(monitor(&draft).args(["--mkfs", "--monmap"]).arg(&map))?;
         fs::rename(&draft, &data)?;
     }
+    home.seal()?;
     let mut daemon = monitor(&data);
     daemon.arg("--foreground");
     Ok(daemon)

@@ -13,7 +13,7 @@ use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
 use super::toolbox::output;
-use super::{CephNode, DEFAULT_GIB, REPLICAS, Site, Toolbox, osd};
+use super::{CephNode, DEFAULT_GIB, REPLICAS, Site, Toolbox, health, osd};
 use crate::ports::{Lease, Ports};
 use crate::readiness::{Check, wait_until};
 use crate::tools::{self, Tools};
@@ -157,14 +157,14 @@ impl TestStore {
 
     /// Waits until each of the three replicas has every object.
     pub fn await_caught_up(&self) -> anyhow::Result<()> {
-        let caught_up = wait_until(PATIENCE, || osd::all_caught_up(&self.toolbox));
+        let caught_up = wait_until(PATIENCE, || health::all_caught_up(&self.toolbox));
         ensure!(caught_up, "the replicas did not catch up\n{}", self.logs());
         Ok(())
     }
 
     /// Waits until so many replicas answer, whether or not they have any object.
     pub fn await_answering(&self, replicas: usize) -> anyhow::Result<()> {
-        let answering = wait_until(PATIENCE, || osd::answering(&self.toolbox) >= replicas);
+        let answering = wait_until(PATIENCE, || health::answering(&self.toolbox) >= replicas);
         ensure!(answering, "fewer than {replicas} replicas answer\n{}", self.logs());
         Ok(())
     }

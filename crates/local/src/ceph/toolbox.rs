@@ -26,14 +26,30 @@ pub(crate) struct Toolbox {
 }
 
 #[derive(Deserialize)]
-struct OsdMap {
+pub(super) struct OsdMap {
     osds: Vec<Osd>,
+    pools: Vec<Pool>,
+}
+
+#[derive(Deserialize)]
+struct Pool {
+    pg_num: usize,
 }
 
 #[derive(Deserialize)]
 struct Osd {
     osd: u32,
     up: u8,
+}
+
+impl OsdMap {
+    pub(super) fn up(&self) -> Vec<u32> {
+        self.osds.iter().filter(|osd| osd.up == 1).map(|osd| osd.osd).collect()
+    }
+
+    pub(super) fn placement_groups(&self) -> usize {
+        self.pools.iter().map(|pool| pool.pg_num).sum()
+    }
 }
 
 impl Toolbox {
@@ -98,9 +114,16 @@ impl Toolbox {
     /// Reads a value of ours from the monitors' replicated map.
     pub(super) fn recall<T: DeserializeOwned>(&self, key: &str) -> anyhow::Result<Option<T>> {
         // Unlike `get`, `dump` does not report a missing key as a failure.
-        let found = self.ask(&["config-key", "dump", key]);
+        Ok(self.recall_all(key)?.remove(key))
+    }
+
+    pub(super) fn recall_all<T: DeserializeOwned>(
+        &self,
+        prefix: &str,
+    ) -> anyhow::Result<HashMap<String, T>> {
+        let found = self.ask(&["config-key", "dump", prefix]);
         let found: HashMap<String, String> = serde_json::from_str(&found)?;
-        Ok(found.get(key).map(|value| serde_json::from_str(value)).transpose()?)
+        found.into_iter().map(|(key, value)| Ok((key, serde_json::from_str(&value)?))).collect()
     }
 
     pub(super) fn remember(&self, key: &str, value: &impl Serialize) -> anyhow::Result<()> {
@@ -110,12 +133,11 @@ impl Toolbox {
 
     /// The ids of the OSDs, if all the replicas are up.
     pub(crate) fn all_replicas(&self) -> Option<Vec<u32>> {
-        self.replicas_up().filter(|up| up.len() >= REPLICAS)
+        Some(self.osd_map()?.up()).filter(|up| up.len() >= REPLICAS)
     }
 
-    pub(super) fn replicas_up(&self) -> Option<Vec<u32>> {
-        let map: OsdMap = serde_json::from_str(&self.try_ask(&["osd", "dump"]).ok()?).ok()?;
-        Some(map.osds.iter().filter(|osd| osd.up == 1).map(|osd| osd.osd).collect())
+    pub(super) fn osd_map(&self) -> Option<OsdMap> {
+        serde_json::from_str(&self.try_ask(&["osd", "dump"]).ok()?).ok()
     }
 
     fn with_libraries(&self, program: &Path) -> Command {

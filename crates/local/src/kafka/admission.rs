@@ -1,32 +1,29 @@
-//! When a node may start.
+//! When a node whose disk proves nothing may start: [`crate::disk`]'s rule, in Kafka's terms.
 //!
-//! Once all in-sync replicas have crashed, Kafka hands a partition to its last known leader
-//! without a look at its disk, and the others cut their logs to match. A node cannot tell from its
-//! own disk that it is old, so the nodes compare, and the one with the least starts last. The other
-//! two hold every acknowledged record between them, and it first sees to it that they lead.
+//! The controllers compare their logs when they vote. Partitions are not so careful: once all
+//! in-sync replicas have crashed, Kafka hands one to its last known leader without a look at its
+//! disk, and the others cut their logs to match. So before a broker starts, it has each leaderless
+//! partition given to a longer replica.
 //!
 //! - All are empty: they found a cluster.
-//! - A waiting peer has no more than this node: this node is not last, and starts.
-//! - Both peers serve: it starts once they lead every partition, or it has the longest log.
-//! - One peer serves and the other is silent: a used disk starts, or there would be no majority.
-//!   Kafka prefers the peer, which did not crash with it.
-//! - Anything else, silence included, proves nothing, and the node waits.
-//!
-//! Left out: an old disk that still has more than a second node, which had long been down, while
-//! the third crashes too. Kafka may then lose records. An empty disk is always last.
+//! - Both peers wait, with lesser disks: this one has forgotten nothing that was confirmed.
+//! - One does: the third needs this node's vote before it can be given anything. So the controller
+//!   runs alone until the third leads every partition of which it has more.
+//! - Neither does: the node starts once both peers vote, and are in sync for every partition.
 
-use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tracing::{info, warn};
+use tracing::info;
 
 use super::KafkaArgs;
-use super::broker::Broker;
+use super::broker::{Broker, Partition};
+use super::lone_controller::LoneController;
 use super::replicas::Replicas;
-use super::roll_call::{Disk, RollCall};
+use crate::disk::{Disk, Grounds, Home, RollCall, Trust};
 
+/// How an empty node is formatted.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Admission {
     /// With every node's directory ID.
@@ -36,82 +33,83 @@ pub(super) enum Admission {
 
 pub(super) fn wait(
     args: &KafkaArgs,
-    disk: &Disk,
+    home: &Home,
     replicas: &Replicas,
     roll_call: &mut RollCall,
-) -> Admission {
-    let mut reported = Instant::now();
-    loop {
-        let reason = match decide(args, disk, replicas, roll_call.listen()) {
-            Ok(admission) => return admission,
-            Err(reason) => reason,
-        };
-        if reported.elapsed() > Duration::from_secs(10) {
-            warn!("this node's disk may be out of date, so it waits: {reason:#}");
-            reported = Instant::now();
-        }
-    }
-}
-
-/// An error is the reason to wait.
-fn decide(
-    args: &KafkaArgs,
-    disk: &Disk,
-    replicas: &Replicas,
-    mut waiting: BTreeMap<usize, Disk>,
+    mut controller: LoneController,
 ) -> anyhow::Result<Admission> {
-    let is_used = matches!(disk, Disk::Used { .. });
-    if is_used && waiting.values().any(|other| other <= disk) {
-        return Ok(Admission::Join);
-    }
-    if !waiting.is_empty() {
-        waiting.insert(args.node_id, disk.clone());
-        let directories: Vec<_> = (waiting.into_values())
-            .filter_map(|disk| match disk {
-                Disk::Empty { directory_id } => Some(directory_id),
-                Disk::Used { .. } => None,
-            })
-            .collect();
-        ensure!(directories.len() == args.peers.len(), "start both of the other nodes");
-        return Ok(Admission::Found(directories));
-    }
-    let serving: Vec<_> =
-        args.others().filter_map(|(node_id, peer)| Broker::reach(node_id, peer).ok()).collect();
-    match &serving[..] {
-        [first, second] => hand_over(args.node_id, replicas, [first, second])?,
-        [only] if is_used => {
-            // Two nodes that restart together begin to serve a moment apart, and both have crashed.
-            let at_stake = only.partitions.iter().any(|partition| partition.leader.is_none());
-            let mut third = args.others().filter(|(node_id, _)| *node_id != only.node_id);
-            ensure!(
-                !at_stake || third.all(|(_, peer)| !peer.is_listening()),
-                "a node is still starting"
-            );
+    let (me, disk, mut admission) = (args.node_id, home.disk, Admission::Join);
+    home.admit(|| {
+        let mut waiting = roll_call.listen();
+        let lesser = |node: &usize| waiting.get(node).is_some_and(|other| *other < disk);
+        let greater: Vec<_> = args.others().filter(|node| !lesser(node)).collect();
+        let reach = |node: usize| {
+            ensure!(!waiting.contains_key(&node), "start all three nodes");
+            Broker::reach(node, &args.peers[node])
+                .with_context(|| format!("node {node} does not serve; start all three nodes"))
+        };
+        match greater[..] {
+            _ if disk.trust == Trust::Empty && !waiting.is_empty() => {
+                waiting.insert(me, disk);
+                admission = found(&waiting).context("start all three nodes")?;
+            }
+            [first, second] => {
+                controller.stop();
+                leave_all_to([reach(first)?, reach(second)?], me)?;
+                return Ok(Grounds::OthersHoldEverything);
+            }
+            [third] => {
+                controller.keep_running()?;
+                give_way_to(&reach(third)?, me, replicas)?;
+            }
+            _ => {}
         }
-        _ => anyhow::bail!("start both of the other nodes"),
-    }
-    Ok(Admission::Join)
+        Ok(Grounds::NotTheLeast)
+    })?;
+    Ok(admission)
 }
 
-/// Succeeds once this node can be given no partition of which a peer has more.
-fn hand_over(me: usize, replicas: &Replicas, [first, second]: [&Broker; 2]) -> anyhow::Result<()> {
-    let survivors = [first.node_id, second.node_id].into();
-    ensure!(
-        first.alive == survivors && second.alive == survivors,
-        "the other nodes have yet to take over"
-    );
-    let mut elected = false;
-    for partition in first.partitions.iter().filter(|partition| partition.leader.is_none()) {
-        let mut ends = [(first.log_end(partition)?, first), (second.log_end(partition)?, second)];
+fn found(disks: &BTreeMap<usize, Disk>) -> Option<Admission> {
+    // 128 bits in base64, of which the last digit holds only two. A new disk never inherits a vote.
+    let directory_id = |disk: &Disk| format!("{:021x}A", disk.name >> 44 | 1 << 83);
+    let all_empty = disks.len() == 3 && disks.values().all(|disk| disk.trust == Trust::Empty);
+    all_empty.then(|| Admission::Found(disks.values().map(directory_id).collect()))
+}
+
+/// Succeeds once both peers hold every record, the controllers' included.
+fn leave_all_to([first, second]: [Broker; 2], me: usize) -> anyhow::Result<()> {
+    let peers = BTreeSet::from([first.node_id, second.node_id]);
+    ensure!(first.alive == peers && second.alive == peers, "the others have yet to take over");
+    for partition in first.leaderless() {
+        let mut ends = [(first.log_end(partition)?, &first), (second.log_end(partition)?, &second)];
         ends.sort_by_key(|(end, _)| *end);
-        let [(_, shorter), (end, longer)] = ends;
-        let (topic, index) = (partition.topic.as_str(), partition.index);
-        if Some(end) >= replicas.end(topic, index) {
-            info!(topic, index, leader = longer.node_id, "electing the longest replica");
-            first.elect(partition, [longer.node_id, shorter.node_id, me])?;
+        let [(_, shorter), (_, longer)] = ends;
+        elect(longer, partition, [shorter.node_id, me])?;
+    }
+    let is_whole = |partition: &Partition| partition.in_sync == peers;
+    ensure!(first.partitions.iter().all(is_whole), "another node is catching up");
+    ensure!(first.voters()?.is_superset(&peers), "another node has yet to get its vote");
+    Ok(())
+}
+
+/// Succeeds once this node can be given no partition of which `peer` has more.
+fn give_way_to(peer: &Broker, me: usize, replicas: &Replicas) -> anyhow::Result<()> {
+    let pair = BTreeSet::from([peer.node_id, me]);
+    ensure!(peer.voters()?.is_superset(&pair), "the controllers are catching up");
+    ensure!(peer.alive == [peer.node_id].into(), "node {} has yet to take over", peer.node_id);
+    let (held_back, mut elected) = (3 - me - peer.node_id, false);
+    for partition in peer.leaderless() {
+        if Some(peer.log_end(partition)?) >= replicas.end(&partition.topic, partition.index) {
+            elect(peer, partition, [me, held_back])?;
             elected = true;
         }
     }
-    ensure!(!elected, "a partition has no leader");
+    ensure!(!elected, "a partition is being handed over");
     Ok(())
+}
+
+fn elect(leader: &Broker, partition: &Partition, [next, last]: [usize; 2]) -> anyhow::Result<()> {
+    let (topic, index) = (partition.topic.as_str(), partition.index);
+    info!(topic, index, leader = leader.node_id, "electing the longer replica");
+    leader.elect(partition, [leader.node_id, next, last])
 }

@@ -35,7 +35,8 @@ const UNCLEAN_ELECTION: i8 = 1;
 pub(super) struct Partition {
     pub(super) topic: TopicName,
     pub(super) index: i32,
-    pub(super) leader: Option<usize>,
+    leader: Option<usize>,
+    pub(super) in_sync: BTreeSet<usize>,
 }
 
 /// A broker that has registered with the controllers: until then it answers nothing.
@@ -59,10 +60,15 @@ impl Broker {
                 topic: name.clone(),
                 index: partition.partition_index,
                 leader: partition.leader_id.0.try_into().ok(),
+                in_sync: partition.isr_nodes.iter().map(|node| node.0 as usize).collect(),
             }));
         }
         let alive = metadata.brokers.iter().map(|broker| broker.node_id.0 as usize).collect();
         Ok(Broker { node_id, alive, partitions, socket })
+    }
+
+    pub(super) fn leaderless(&self) -> impl Iterator<Item = &Partition> {
+        self.partitions.iter().filter(|partition| partition.leader.is_none())
     }
 
     /// Where this broker's own replica of `partition` ends.
@@ -82,8 +88,8 @@ impl Broker {
         Ok(LogEnd { leader_epoch: end.leader_epoch, offset: end.offset })
     }
 
-    /// How many of the controllers that have a vote are up to date.
-    pub(super) fn voters(&self) -> anyhow::Result<usize> {
+    /// The controllers that have a vote and are up to date.
+    pub(super) fn voters(&self) -> anyhow::Result<BTreeSet<usize>> {
         let topic = TopicData::default()
             .with_topic_name(TopicName("__cluster_metadata".into()))
             .with_partitions(vec![PartitionData::default()]);
@@ -93,7 +99,8 @@ impl Broker {
             topics.iter().flat_map(|topic| &topic.partitions).next().context("no answer")?;
         succeeded(quorum.error_code)?;
         let voters = quorum.current_voters.iter();
-        Ok(voters.filter(|voter| voter.log_end_offset >= quorum.high_watermark).count())
+        let current = voters.filter(|voter| voter.log_end_offset >= quorum.high_watermark.max(0));
+        Ok(current.map(|voter| voter.replica_id.0 as usize).collect())
     }
 
     /// Gives `partition`, if it has no leader, to the first of `ranking` that is alive.

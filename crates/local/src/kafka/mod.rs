@@ -1,12 +1,13 @@
 //! One node of a three-node Kafka cluster: broker and controller in one JVM.
 //!
-//! The launcher installs Kafka, waits until its peers show that the node can safely start
-//! (`admission`), formats its folder if that is empty, and becomes the JVM.
+//! The launcher installs Kafka, waits for its peers if its disk may be out of date (`admission`),
+//! formats its folder if that is empty, and becomes the JVM.
 //!
 //! Invariants:
 //! - An empty node founds a cluster only together with both others. Otherwise it is formatted as a
 //!   stranger, and Kafka makes it a voter, in place of its old self, once it has caught up.
-//! - A node with an empty or old disk is not there when Kafka looks for a leader of last resort.
+//! - A node that may have forgotten a record makes no majority with one that lacks it, and is not
+//!   there when Kafka looks for a leader of last resort.
 //!
 //! Left out: changing the nodes' number or addresses. TLS and authentication on the listeners that
 //! the launcher and the nodes themselves use.
@@ -14,9 +15,9 @@
 mod admission;
 mod broker;
 mod install;
+mod lone_controller;
 mod peer;
 mod replicas;
-mod roll_call;
 
 use std::convert::Infallible;
 use std::fs::{self, File};
@@ -28,13 +29,14 @@ use anyhow::{Context, bail, ensure};
 use epochwright_link::Insecure;
 use tracing::info;
 
+use crate::disk::{Home, RollCall, Trust};
 use crate::folder::{read_json, write_json};
 use crate::tools::Tools;
 use admission::Admission;
 pub use install::{Installation, install};
+use lone_controller::LoneController;
 pub use peer::Peer;
 use replicas::Replicas;
-use roll_call::{Disk, RollCall};
 
 /// Sixteen bytes in base64. It is fixed because a node that lost its disk must still know it.
 const CLUSTER_ID: &str = "epochwright-kafka-logA";
@@ -92,31 +94,37 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Command> {
         bail!("Kafka's controllers cannot move: {} needs them at {peers}", dir.display());
     }
 
-    let (data, draft) = (dir.join("data"), dir.join("draft"));
-    let is_used = data.try_exists()?;
-    if !is_used && let Some(founder @ Admission::Found(_)) = read_json(&draft.join(ADMISSION))? {
+    let (mut home, draft) = (Home::inspect(&dir)?, dir.join("draft"));
+    let (logging, properties) = (dir.join("log4j2.properties"), args.write_properties(&dir)?);
+    fs::write(&logging, include_str!("log4j2.properties"))?;
+    let node = || {
+        let mut java = kafka.java();
+        java.args(JVM_OPTIONS).arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
+        java.arg("kafka.Kafka").arg(&properties);
+        java
+    };
+
+    if home.disk.trust == Trust::Empty
+        && let Some(founder @ Admission::Found(_)) = read_json(&draft.join(ADMISSION))?
+    {
         // The peers count on this founder, so it carries on where it was interrupted.
         format(args, &kafka, &dir, founder)?;
-    } else {
-        let replicas = Replicas::read(&data)?;
-        let disk =
-            if is_used { Disk::Used { progress: replicas.progress() } } else { Disk::empty() };
+    } else if home.disk.trust != Trust::Intact {
+        let replicas = Replicas::read(&home.data())?;
+        // Unlike the times of files, those of records survive any way of copying.
+        home.disk.last_written = replicas.last_written();
         // Announcements go on during the format, for a founder that has yet to hear this one.
-        RollCall::hold(args, &disk, |roll_call| {
-            let admission = admission::wait(args, &disk, &replicas, roll_call);
-            if is_used { Ok(()) } else { format(args, &kafka, &dir, admission) }
+        RollCall::hold(&args.peers, args.node_id, home.disk, |roll_call| {
+            let controller = LoneController::new(node(), args.me(), &dir);
+            let admission = admission::wait(args, &home, &replicas, roll_call, controller)?;
+            if home.data().exists() { Ok(()) } else { format(args, &kafka, &dir, admission) }
         })?;
     }
     if draft.try_exists()? {
         fs::remove_dir_all(draft)?;
     }
-
-    let logging = dir.join("log4j2.properties");
-    fs::write(&logging, include_str!("log4j2.properties"))?;
-    let mut java = kafka.java();
-    java.args(JVM_OPTIONS).arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
-    java.arg("kafka.Kafka").arg(args.write_properties(&dir)?);
-    Ok(java)
+    home.seal()?;
+    Ok(node())
 }
 
 /// Creates `dir/data`, whole or not at all.
@@ -169,7 +177,7 @@ fn sync_tree(path: &Path) -> std::io::Result<()> {
 pub fn all_vote(peer: &Peer) -> bool {
     broker::Broker::reach(0, peer)
         .and_then(|broker| broker.voters())
-        .is_ok_and(|voters| voters == 3)
+        .is_ok_and(|voters| voters.len() == 3)
 }
 
 impl KafkaArgs {
@@ -177,8 +185,8 @@ impl KafkaArgs {
         &self.peers[self.node_id]
     }
 
-    fn others(&self) -> impl Iterator<Item = (usize, &Peer)> {
-        self.peers.iter().enumerate().filter(|(id, _)| *id != self.node_id)
+    fn others(&self) -> impl Iterator<Item = usize> {
+        (0..self.peers.len()).filter(|&node| node != self.node_id)
     }
 
     fn controllers(&self) -> String {

@@ -2,9 +2,8 @@
 
 use std::fmt;
 use std::io;
-use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
@@ -22,12 +21,6 @@ impl Peer {
 
     pub(super) fn resolve(&self) -> io::Result<SocketAddr> {
         self.to_string().to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound.into())
-    }
-
-    /// Whether the node's process exists, be it starting, serving or frozen.
-    pub(super) fn is_listening(&self) -> bool {
-        let connect = |address| TcpStream::connect_timeout(&address, Duration::from_secs(1));
-        self.controller().resolve().and_then(connect).is_ok()
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use bytes::Buf;
 
@@ -16,7 +17,13 @@ pub(super) struct LogEnd {
 }
 
 /// The end of each replica that holds a record, by its folder's name: `TOPIC-PARTITION`.
-pub(super) struct Replicas(BTreeMap<String, LogEnd>);
+pub(super) struct Replicas(BTreeMap<String, Tail>);
+
+struct Tail {
+    end: LogEnd,
+    /// Of the last record, since 1970.
+    milliseconds: u64,
+}
 
 impl Replicas {
     pub(super) fn read(data: &Path) -> io::Result<Replicas> {
@@ -34,16 +41,17 @@ impl Replicas {
     }
 
     pub(super) fn end(&self, topic: &str, partition: i32) -> Option<LogEnd> {
-        self.0.get(&format!("{topic}-{partition}")).copied()
+        self.0.get(&format!("{topic}-{partition}")).map(|tail| tail.end)
     }
 
-    /// How many records the node has ever stored.
-    pub(super) fn progress(&self) -> i64 {
-        self.0.values().map(|end| end.offset).sum()
+    /// The time on the newest record. The controllers write two a second, even when idle.
+    pub(super) fn last_written(&self) -> SystemTime {
+        let newest = self.0.values().map(|tail| tail.milliseconds).max();
+        SystemTime::UNIX_EPOCH + Duration::from_millis(newest.unwrap_or(0))
     }
 }
 
-fn replica_end(folder: &Path) -> io::Result<Option<LogEnd>> {
+fn replica_end(folder: &Path) -> io::Result<Option<Tail>> {
     let mut segments = Vec::new();
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
@@ -58,34 +66,38 @@ fn replica_end(folder: &Path) -> io::Result<Option<LogEnd>> {
         }
     }
     // Everything was trimmed, but the empty segment's name still tells how much there was.
-    Ok(segments.last().map(|&(offset, _)| LogEnd { leader_epoch: -1, offset }))
+    let end = segments.last().map(|&(offset, _)| LogEnd { leader_epoch: -1, offset });
+    Ok(end.map(|end| Tail { end, milliseconds: 0 }))
 }
 
 /// Walks the headers of a segment's record batches, up to a torn one.
-fn segment_end(path: &Path, base: i64) -> io::Result<Option<LogEnd>> {
-    /// Offset, length, leader epoch, magic, checksum, attributes, last offset delta.
-    const HEADER: usize = 8 + 4 + 4 + 1 + 4 + 2 + 4;
+fn segment_end(path: &Path, base: i64) -> io::Result<Option<Tail>> {
+    /// Offset, length, leader epoch, magic, checksum, attributes, last offset delta, two times.
+    const HEADER: usize = 8 + 4 + 4 + 1 + 4 + 2 + 4 + 8 + 8;
     /// The part of a batch that its length does not count.
     const PREFIX: i64 = 8 + 4;
 
     let mut left = fs::metadata(path)?.len() as i64;
     let mut file = BufReader::new(File::open(path)?);
-    let mut end: Option<LogEnd> = None;
+    let mut tail: Option<Tail> = None;
     while left >= HEADER as i64 {
         let mut header = [0; HEADER];
         file.read_exact(&mut header)?;
         let mut header = &header[..];
         let (first, size) = (header.get_i64(), PREFIX + i64::from(header.get_i32()));
-        if first < end.map_or(base, |end| end.offset) || !(HEADER as i64..=left).contains(&size) {
+        let expected = tail.as_ref().map_or(base, |tail| tail.end.offset);
+        if first < expected || !(HEADER as i64..=left).contains(&size) {
             break;
         }
         let leader_epoch = header.get_i32();
         header.advance(1 + 4 + 2);
-        end = Some(LogEnd { leader_epoch, offset: first + i64::from(header.get_i32()) + 1 });
+        let end = LogEnd { leader_epoch, offset: first + i64::from(header.get_i32()) + 1 };
+        header.advance(8);
+        tail = Some(Tail { end, milliseconds: header.get_i64().try_into().unwrap_or(0) });
         file.seek_relative(size - HEADER as i64)?;
         left -= size;
     }
-    Ok(end)
+    Ok(tail)
 }
 
 #[cfg(test)]
@@ -101,6 +113,8 @@ mod tests {
         batch.put_i32(leader_epoch);
         batch.put_slice(&[2, 0, 0, 0, 0, 0, 0]);
         batch.put_i32(records - 1);
+        batch.put_i64(0);
+        batch.put_i64(first * 1000);
         batch.resize(100, 0xff);
         batch
     }
@@ -116,7 +130,7 @@ mod tests {
             fs::write(folder.join("00000000000000000047.log"), []).unwrap();
             let replicas = Replicas::read(data.path()).unwrap();
             assert_eq!(replicas.end("input", 3), Some(LogEnd { leader_epoch: 4, offset: 47 }));
-            assert_eq!(replicas.progress(), 47);
+            assert_eq!(replicas.last_written(), SystemTime::UNIX_EPOCH + Duration::from_secs(42));
         }
     }
 }

@@ -9,6 +9,7 @@ use super::{Planner, Storage};
 use crate::folder::QuorumPorts;
 use crate::manifest::Role;
 use crate::readiness::Check;
+use crate::replicas::kafka_caught_up;
 use crate::{ceph, kafka};
 
 /// One for clients, and the next for the controller.
@@ -61,7 +62,8 @@ impl Planner<'_> {
             let words = ["kafka", "--node-id", &id, "--peers", &peers, "--tools", tools];
             self.add(&format!("log-{index}"), Role::Log, &words, Some("--dir"));
         }
-        self.checks.push(Check::kafka_in_sync(&peers));
+        let nodes = peers.clone();
+        self.checks.push(Check::new("all three log replicas", move || kafka_caught_up(&nodes)));
         format!("kafka://{peers}")
     }
 
