@@ -82,6 +82,7 @@ pub(crate) const CATALOGUE: &[Fault] = &[
     fault("freeze-log", Resumes(5), 10, |c| c.one(Log, Freeze)),
     fault("wipe-log", Resumes(5), 10, |c| c.one(Log, Kill(Empty))),
     fault("old-disk-log", Resumes(5), 10, |c| c.one(Log, Kill(Old))),
+    fault("old-disk-log-no-witness", PromisesOnly, 15, |c| forget_unwitnessed(c.all(Log))),
     fault("cut-log", Resumes(5), 10, |c| c.isolate(Log, Both)),
     fault("no-log-majority", PromisesOnly, 10, |c| vec![harm(Kill(Own), c.some(Log, 2))]),
 
@@ -89,9 +90,11 @@ pub(crate) const CATALOGUE: &[Fault] = &[
     fault("freeze-store", Unnoticed, 10, |c| c.one(Store, Freeze)),
     fault("wipe-store", Unnoticed, 10, |c| c.one(Store, Kill(Empty))),
     fault("old-disk-store", Unnoticed, 10, |c| c.one(Store, Kill(Old))),
+    fault("old-disk-store-no-witness", PromisesOnly, 15, |c| forget_unwitnessed(c.all(Store))),
     fault("cut-store", Unnoticed, 10, |c| c.isolate(Store, Both)),
     fault("kill-store-support", Unnoticed, 10, |c| c.one(Support, Kill(Own))),
     fault("freeze-store-support", Unnoticed, 10, |c| c.one(Support, Freeze)),
+    fault("old-disk-store-support", Unnoticed, 10, |c| c.one(Support, Kill(Old))),
     fault("store-down", Unnoticed, 20, |c| c.every(Store, Kill(Own))),
 
     fault("freeze-everything", PromisesOnly, 10, |c| vec![harm(Freeze, c.everyone())]),
@@ -172,6 +175,18 @@ impl Cast<'_> {
     }
 }
 
+/// One replica misses some writes. Then it is back, the second returns with an old disk, and the
+/// third, which alone has those writes now, is frozen.
+fn forget_unwitnessed(replicas: Vec<String>) -> Vec<Harm> {
+    let (behind, moment) = (Duration::from_secs(8), Duration::from_millis(200));
+    let replica = |index| replicas.iter().skip(index).take(1).cloned().collect();
+    vec![
+        Harm { lasts: Some(behind + moment), ..harm(Freeze, replica(1)) },
+        Harm { after: behind, lasts: Some(moment), ..harm(Kill(Old), replica(0)) },
+        Harm { after: behind, ..harm(Freeze, replica(2)) },
+    ]
+}
+
 fn harm(action: Action, nodes: Vec<String>) -> Harm {
-    Harm { action, nodes, after: Duration::ZERO }
+    Harm { action, nodes, after: Duration::ZERO, lasts: None }
 }

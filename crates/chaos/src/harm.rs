@@ -12,6 +12,8 @@ pub(crate) struct Harm {
     pub nodes: Vec<String>,
     /// From the start of the round.
     pub after: Duration,
+    /// If it is healed before the rest of the round is.
+    pub lasts: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -51,10 +51,13 @@ impl Round {
         let damage = Damage::of(&harms, testbed.manifest());
         let (is_survivable, stops_the_log) = (damage.is_survivable(), damage.stops_the_log());
         let (status_before, start) = (testbed.observer.status(), Instant::now());
+        let mut steps: Vec<_> = harms.iter().map(|harm| (harm.after, false, harm)).collect();
+        steps.extend(harms.iter().filter_map(|harm| Some((harm.after + harm.lasts?, true, harm))));
+        steps.sort_by_key(|&(at, heals, _)| (at, heals));
         let mut moments = Vec::new();
-        for harm in &harms {
-            testbed.sleep(harm.after.saturating_sub(start.elapsed()))?;
-            moments.push(testbed.inflict(harm)?);
+        for (at, heals, harm) in steps {
+            testbed.sleep(at.saturating_sub(start.elapsed()))?;
+            if heals { testbed.heal(harm)? } else { moments.push(testbed.inflict(harm)?) }
         }
         let now = Moment { before: SystemTime::now(), after: SystemTime::now() };
         let [first_harm, last_harm] = [moments.first(), moments.last()].map(|m| *m.unwrap_or(&now));
@@ -64,7 +67,7 @@ impl Round {
             await_commits(testbed, load, PROMISED.saturating_sub(hold))?;
         }
         let (status_during, before) = (testbed.observer.status(), SystemTime::now());
-        harms.iter().try_for_each(|harm| testbed.heal(harm))?;
+        harms.iter().filter(|harm| harm.lasts.is_none()).try_for_each(|harm| testbed.heal(harm))?;
         let healing = Moment { before, after: SystemTime::now() };
         testbed.say(format_args!("healed, in view {}", status_during.view));
         await_commits(testbed, load, PROMISED)?;

@@ -63,7 +63,8 @@ pub(crate) fn run(
     let harms = harms.filter(|harms| Damage::of(harms, testbed.manifest()).is_fair());
     let harms =
         harms.with_context(|| format!("{} needs --replicated or more nodes", fault.name))?;
-    let load = Load::start(testbed, traffic, CALM + hold + PROMISED + CALM, TIMELINE)?;
+    let last_harm = harms.iter().map(|harm| harm.after).max().unwrap_or_default();
+    let load = Load::start(testbed, traffic, CALM + last_harm + hold + PROMISED + CALM, TIMELINE)?;
     testbed.sleep(CALM)?;
     let mut round = Round::play(testbed, &load, harms, hold)?;
     round.await_workers(testbed)?;

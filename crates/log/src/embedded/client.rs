@@ -9,6 +9,7 @@ use bytes::Bytes;
 use epochwright_link::Links;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use futures::{FutureExt, TryFutureExt};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::appender::Appender;
 use super::folder::Identity;
 use super::frame;
+use super::rollback::Seen;
 use super::wire::{self, Action, HEARTBEAT, RECONNECT_PAUSE, Remote, Request};
 use crate::address::Setback;
 use crate::feed::Feed;
@@ -29,7 +31,7 @@ struct Client {
 }
 
 pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>, Setback> {
-    let server = Remote { links: links.clone(), address: address.into() };
+    let server = Remote { links: links.clone(), address: address.into(), seen: Seen::default() };
     let identity: Identity =
         ask(&server, &Request::Identify).await.map_err(|e| Setback::NotYet(e.to_string()))?;
     let runtime = Handle::current();
@@ -53,7 +55,9 @@ impl Log for Client {
         stream: Stream,
         record: Bytes,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
-        self.appenders[&stream].append(record)
+        let seen = self.server.seen.clone();
+        let appended = self.appenders[&stream].append(record);
+        appended.inspect_ok(move |&offset| seen.record(stream, offset)).boxed()
     }
 
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
@@ -94,7 +98,11 @@ async fn follow(server: &Remote, identity: Identity, feed: &mut Feed) -> Result<
     while !feed.is_abandoned() {
         let answer = timeout(3 * HEARTBEAT, incoming.answer::<Bytes>()).await;
         let mut frames = answer.map_err(LogError::unavailable)??;
-        feed.deliver(std::iter::from_fn(|| frame::decode(&mut frames)).collect()).await?;
+        let records: Vec<_> = std::iter::from_fn(|| frame::decode(&mut frames)).collect();
+        if let Some(last) = records.last() {
+            server.seen.record(feed.stream(), last.offset);
+        }
+        feed.deliver(records).await?;
         if !frames.is_empty() {
             let (stream, offset) = (feed.stream(), feed.next());
             return Err(LogError::Corrupt(format!(

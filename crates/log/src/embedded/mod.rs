@@ -9,7 +9,8 @@
 //! - At a restart, a bad record beyond the confirmed end is a torn write, and is cut off. A bad or
 //!   missing record before it is damage, and the server refuses to start.
 //! - A write that fails, as on a full disk, is undone and reported as `Unavailable`.
-//! - A client never follows a log that was emptied and begun again at the same address.
+//! - A client never follows a log that was emptied and begun again at the same address, nor one that
+//!   has lost records that the client saw.
 //!
 //! Left out: surviving the loss of the disk, which is what Kafka is for, and authentication.
 
@@ -17,6 +18,7 @@ mod appender;
 mod client;
 mod folder;
 mod frame;
+mod rollback;
 mod segment;
 mod server;
 mod stream_files;

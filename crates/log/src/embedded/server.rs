@@ -15,6 +15,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use super::folder::{Folder, Identity};
+use super::rollback::{Alarm, Ends};
 use super::wire::{self, Action, HEARTBEAT, Incoming, Outgoing, RECONNECT_PAUSE, Request};
 use super::writer::Writer;
 use crate::{DEFAULT_SHARDS, LogAddress, LogError, Offset, PATIENCE, Stream};
@@ -59,6 +60,7 @@ pub struct Server {
 struct Streams {
     identity: Identity,
     writers: BTreeMap<Stream, Writer>,
+    alarm: Alarm,
 }
 
 impl Server {
@@ -101,7 +103,8 @@ fn explain(error: io::Error, context: String) -> io::Error {
 impl Streams {
     fn open(dir: &Path, shards: u16) -> io::Result<(Streams, Vec<thread::JoinHandle<()>>)> {
         let folder = Arc::new(Folder::open(dir, shards)?);
-        let mut streams = Streams { identity: folder.identity, writers: BTreeMap::new() };
+        let alarm = Alarm::open(dir)?;
+        let mut streams = Streams { identity: folder.identity, writers: BTreeMap::new(), alarm };
         let mut threads = Vec::new();
         let recovered: Vec<_> = Stream::all(folder.identity.shards)
             .map(|stream| Ok((stream, folder.recover(stream)?)))
@@ -114,10 +117,19 @@ impl Streams {
         Ok((streams, threads))
     }
 
-    fn writer(&self, expected: Identity, stream: Stream) -> Result<&Writer, LogError> {
+    fn writer(&self, expected: Identity, seen: &Ends, stream: Stream) -> Result<&Writer, LogError> {
         if expected != self.identity {
             let message = "it was replaced by another at the same address; restore its folder";
             return Err(LogError::Corrupt(message.into()));
+        }
+        for (&stream, writer) in &self.writers {
+            let end = writer.confirmed.borrow().bounds().end;
+            if let Some(&seen) = seen.get(&stream).filter(|&&seen| seen > end) {
+                self.alarm.raise(stream, seen);
+            }
+        }
+        if self.alarm.raised.is_cancelled() {
+            return Err(self.alarm.error());
         }
         self.writers.get(&stream).ok_or_else(|| LogError::Corrupt(format!("it has no {stream}")))
     }
@@ -143,14 +155,25 @@ async fn accept(listener: TcpListener, links: Links, streams: Arc<Streams>) {
 async fn converse(socket: TcpStream, links: Links, streams: Arc<Streams>) -> Result<(), LogError> {
     let link = links.accept(socket).await.map_err(LogError::unavailable)?;
     let (mut incoming, mut outgoing) = wire::split(link);
-    let request = timeout(PATIENCE, incoming.receive()).await.map_err(LogError::unavailable)??;
+    let (request, seen) =
+        timeout(PATIENCE, incoming.receive()).await.map_err(LogError::unavailable)??;
     let Request::Use(identity, stream, action) = request else {
         return outgoing.answer(Ok(streams.identity)).await;
     };
-    let writer = match streams.writer(identity, stream) {
+    let writer = match streams.writer(identity, &seen, stream) {
         Ok(writer) => writer,
         Err(error) => return outgoing.answer::<()>(Err(error)).await,
     };
+    let served = streams.alarm.raised.run_until_cancelled(act(action, writer, incoming, outgoing));
+    served.await.unwrap_or(Ok(()))
+}
+
+async fn act(
+    action: Action,
+    writer: &Writer,
+    incoming: Incoming,
+    mut outgoing: Outgoing,
+) -> Result<(), LogError> {
     match action {
         Action::Append => take_appends(writer, incoming, outgoing).await,
         Action::Read { from } => {

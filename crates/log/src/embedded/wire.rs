@@ -14,6 +14,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use super::folder::Identity;
+use super::rollback::Seen;
 use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
 
 /// A reader with nothing to read gets an empty batch this often, to tell silence from a cut.
@@ -59,11 +60,12 @@ pub(super) fn split(link: Link) -> (Incoming, Outgoing) {
 pub(super) struct Remote {
     pub(super) links: Links,
     pub(super) address: Arc<str>,
+    pub(super) seen: Seen,
 }
 
-/// Opens a connection with `request`.
+/// Opens a connection with `request`, and with how far this client has seen the streams.
 pub(super) async fn dial(
-    Remote { links, address: server }: &Remote,
+    Remote { links, address: server, seen }: &Remote,
     request: &Request,
 ) -> Result<(Incoming, Outgoing), LogError> {
     let link = tokio::time::timeout(HEARTBEAT, links.dial(server))
@@ -71,7 +73,7 @@ pub(super) async fn dial(
         .map_err(|_| LogError::unavailable(format!("{server} does not answer")))?
         .map_err(|error| LogError::unavailable(format!("{server}: {error}")))?;
     let (incoming, mut outgoing) = split(link);
-    outgoing.send(request).await?;
+    outgoing.send(&(request, seen.ends())).await?;
     Ok((incoming, outgoing))
 }
 

@@ -132,3 +132,23 @@ async fn a_client_does_not_follow_a_log_that_began_again() {
     assert!(log.append(Stream::Control, numbered(0)).await.is_err());
     assert!(matches!(log.read(Stream::Control, 0).next().await, Some(Err(LogError::Corrupt(_)))));
 }
+
+#[tokio::test]
+async fn a_log_that_was_rolled_back_serves_nobody_once_a_client_has_seen_more() {
+    let (dir, listen) = (log_with([numbered(0)]).await, free_address());
+    let old = fs::read(&segments(&dir)[0]).unwrap();
+    let server = Server::start(&listen, dir.path(), 1).await.unwrap();
+    let witness = connect(&server.address()).await.unwrap();
+    assert_eq!(witness.append(Stream::Control, numbered(1)).await, Ok(1));
+    server.stop().await;
+
+    fs::write(&segments(&dir)[0], old).unwrap();
+    let server = Server::start(&listen, dir.path(), 1).await.unwrap();
+    let newcomer = connect(&server.address()).await.unwrap();
+    assert!(matches!(witness.bounds(Stream::Shard(0)).await, Err(LogError::Corrupt(_))));
+    assert!(newcomer.append(Stream::Control, numbered(2)).await.is_err());
+    server.stop().await;
+
+    let _server = Server::start(&listen, dir.path(), 1).await.unwrap();
+    assert!(matches!(newcomer.bounds(Stream::Control).await, Err(LogError::Corrupt(_))));
+}
