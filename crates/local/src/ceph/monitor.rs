@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 
 use super::Site;
 use super::toolbox::{Toolbox, output};
-use crate::disk::{Grounds, Home, RollCall};
+use crate::disk::{Disk, Grounds, Home, RollCall};
 
 pub(super) fn prepare(toolbox: &Toolbox, home: Home, site: &Site) -> anyhow::Result<Command> {
     let rank = site.monitors.iter().position(|&monitor| monitor == site.listen);
@@ -25,22 +25,7 @@ pub(super) fn prepare(toolbox: &Toolbox, home: Home, site: &Site) -> anyhow::Res
     };
 
     RollCall::hold(&site.monitors, rank, home.disk, |roll_call| {
-        home.admit(|| {
-            let waiting = roll_call.listen();
-            for (other, address) in site.monitors.iter().enumerate() {
-                let runs = || TcpStream::connect_timeout(address, Duration::from_secs(1)).is_ok();
-                let is_there = other == rank || waiting.contains_key(&other) || runs();
-                ensure!(is_there, "start the monitor at {address}");
-            }
-            if waiting.values().any(|other| *other < home.disk) {
-                return Ok(Grounds::NotTheLeast);
-            }
-            ensure!(waiting.is_empty(), "another monitor goes first");
-            // Without this monitor a write needs both others, and follows all that came before.
-            let key = format!("returned/{}", name(rank));
-            toolbox.try_ask(&["config-key", "set", &key, &home.disk.name.to_string()])?;
-            Ok(Grounds::OthersHoldEverything)
-        })
+        home.admit(|| decide(toolbox, site, rank, home.disk, roll_call), fs::remove_dir_all)
     })?;
 
     let (data, draft) = (toolbox.dir.join("data"), toolbox.dir.join("draft"));
@@ -63,6 +48,30 @@ pub(super) fn prepare(toolbox: &Toolbox, home: Home, site: &Site) -> anyhow::Res
     let mut daemon = monitor(&data);
     daemon.arg("--foreground");
     Ok(daemon)
+}
+
+/// An error is the reason to wait.
+fn decide(
+    toolbox: &Toolbox,
+    site: &Site,
+    rank: usize,
+    disk: Disk,
+    roll_call: &mut RollCall,
+) -> anyhow::Result<Grounds> {
+    let waiting = roll_call.listen();
+    for (other, address) in site.monitors.iter().enumerate() {
+        let runs = || TcpStream::connect_timeout(address, Duration::from_secs(1)).is_ok();
+        let is_there = other == rank || waiting.contains_key(&other) || runs();
+        ensure!(is_there, "start the monitor at {address}");
+    }
+    if waiting.values().any(|other| *other < disk) {
+        return Ok(Grounds::NotTheLeast);
+    }
+    ensure!(waiting.is_empty(), "another monitor goes first");
+    // Without this monitor a write needs both others, and follows all that came before.
+    let key = format!("returned/{}", name(rank));
+    toolbox.try_ask(&["config-key", "set", &key, &disk.name.to_string()])?;
+    Ok(Grounds::OthersHoldEverything)
 }
 
 fn name(rank: usize) -> String {

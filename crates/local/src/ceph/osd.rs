@@ -55,7 +55,7 @@ pub(super) fn prepare(
         if home.disk.trust != Trust::Intact {
             toolbox.remember(&key, &Replica { id, waiting: Some(home.disk) })?;
             toolbox.ask(&["osd", "down", &id.to_string()]);
-            home.admit(|| decide(toolbox, home.disk))?;
+            home.admit(|| decide(toolbox, home.disk), fs::remove_dir_all)?;
         }
     }
     let id = match known {

@@ -90,11 +90,12 @@ impl Home {
 
     /// Waits until `decide` finds grounds to start; its errors are the reasons to wait.
     ///
-    /// A copy that nobody needs is then deleted. It may have been taken from a running replica,
-    /// or laid over newer files, and be no state that the daemon could have left.
+    /// A copy that nobody needs is then given to `discard`. It may have been taken from a running
+    /// replica, or laid over newer files, and be no state that the daemon could have left.
     pub(crate) fn admit(
         &self,
         mut decide: impl FnMut() -> anyhow::Result<Grounds>,
+        discard: impl FnOnce(PathBuf) -> io::Result<()>,
     ) -> anyhow::Result<()> {
         let doubt = match self.disk.trust {
             Trust::Intact => return Ok(()),
@@ -117,9 +118,10 @@ impl Home {
             }
         };
         info!(?grounds, "{dir} {doubt}, but may start");
-        let is_spare = self.disk.trust == Trust::Copied && grounds == Grounds::OthersHoldEverything;
-        if (is_spare || self.disk.trust == Trust::Empty) && self.data().try_exists()? {
-            fs::remove_dir_all(self.data())?;
+        match (self.disk.trust, grounds) {
+            (Trust::Copied, Grounds::OthersHoldEverything) => discard(self.data())?,
+            (Trust::Empty, _) if self.data().try_exists()? => fs::remove_dir_all(self.data())?,
+            _ => {}
         }
         Ok(())
     }

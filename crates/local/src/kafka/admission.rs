@@ -12,6 +12,8 @@
 //! - Neither does: the node starts once both peers vote, and are in sync for every partition.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -20,8 +22,10 @@ use tracing::info;
 use super::KafkaArgs;
 use super::broker::{Broker, Partition};
 use super::lone_controller::LoneController;
-use super::replicas::Replicas;
+use super::replicas::{Replicas, segments};
 use crate::disk::{Disk, Grounds, Home, RollCall, Trust};
+
+const CONTROLLERS_LOG: &str = "__cluster_metadata-0";
 
 /// How an empty node is formatted.
 #[derive(Serialize, Deserialize)]
@@ -39,7 +43,7 @@ pub(super) fn wait(
     mut controller: LoneController,
 ) -> anyhow::Result<Admission> {
     let (me, disk, mut admission) = (args.node_id, home.disk, Admission::Join);
-    home.admit(|| {
+    let decide = || {
         let mut waiting = roll_call.listen();
         let lesser = |node: &usize| waiting.get(node).is_some_and(|other| *other < disk);
         let greater: Vec<_> = args.others().filter(|node| !lesser(node)).collect();
@@ -65,8 +69,26 @@ pub(super) fn wait(
             _ => {}
         }
         Ok(Grounds::NotTheLeast)
-    })?;
+    };
+    home.admit(decide, discard)?;
     Ok(admission)
+}
+
+/// Keeps the node's vote if it can, since a cluster can spare no other node until a new one has its
+/// own. A log of one segment can only have been torn, which Kafka repairs; more may have a gap.
+fn discard(data: PathBuf) -> io::Result<()> {
+    let (identity, controllers_log) = (data.join("meta.properties"), data.join(CONTROLLERS_LOG));
+    if !identity.exists() || !segments(&controllers_log).is_ok_and(|found| found.len() == 1) {
+        return fs::remove_dir_all(data);
+    }
+    for entry in fs::read_dir(data)? {
+        match entry?.path() {
+            kept if kept == identity || kept == controllers_log => {}
+            folder if folder.is_dir() => fs::remove_dir_all(folder)?,
+            file => fs::remove_file(file)?,
+        }
+    }
+    Ok(())
 }
 
 fn found(disks: &BTreeMap<usize, Disk>) -> Option<Admission> {

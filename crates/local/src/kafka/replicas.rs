@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use bytes::Buf;
@@ -51,7 +51,8 @@ impl Replicas {
     }
 }
 
-fn replica_end(folder: &Path) -> io::Result<Option<Tail>> {
+/// Each with its first offset, in order.
+pub(super) fn segments(folder: &Path) -> io::Result<Vec<(i64, PathBuf)>> {
     let mut segments = Vec::new();
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
@@ -60,6 +61,11 @@ fn replica_end(folder: &Path) -> io::Result<Option<Tail>> {
         segments.extend(base.map(|base: i64| (base, path)));
     }
     segments.sort();
+    Ok(segments)
+}
+
+fn replica_end(folder: &Path) -> io::Result<Option<Tail>> {
+    let segments = segments(folder)?;
     for (base, path) in segments.iter().rev() {
         if let Some(end) = segment_end(path, *base)? {
             return Ok(Some(end));
