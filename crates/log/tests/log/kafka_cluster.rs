@@ -1,11 +1,13 @@
 //! Three real Kafka nodes, started by the launcher that users run, and the harm a test can do them.
 
 use std::fs::{self, File};
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, ensure};
 use epochwright_local::kafka::{self, KafkaArgs};
 use epochwright_local::tools::{self, Tools};
 use epochwright_log::{LogAddress, connect};
@@ -149,20 +151,29 @@ impl KafkaCluster {
     pub(crate) async fn await_health(&self) -> usize {
         let (admin, start) = (self.admin(), Instant::now());
         loop {
-            assert!(start.elapsed() < PATIENCE, "a replica did not catch up");
             tokio::time::sleep(Duration::from_millis(100)).await;
-            let fetch = || admin.inner().fetch_metadata(None, Duration::from_secs(1));
-            let Ok(metadata) = tokio::task::block_in_place(fetch) else { continue };
-            let mut partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
-            let control = metadata.topics().iter().find(|topic| topic.name().ends_with("control"));
-            if let Some(control) = control
-                && partitions.all(|partition| partition.isr().len() == 3)
-                && ALL.iter().all(|&node| std::net::TcpStream::connect(&self.brokers[node]).is_ok())
-                && kafka::all_vote(&self.brokers[0].parse().unwrap())
-            {
-                return control.partitions()[0].leader() as usize;
+            match tokio::task::block_in_place(|| self.leader_if_healthy(&admin)) {
+                Ok(leader) => return leader,
+                Err(why) => {
+                    assert!(start.elapsed() < PATIENCE, "a replica did not catch up: {why}")
+                }
             }
         }
+    }
+
+    fn leader_if_healthy(
+        &self,
+        admin: &AdminClient<DefaultClientContext>,
+    ) -> anyhow::Result<usize> {
+        let metadata = admin.inner().fetch_metadata(None, Duration::from_secs(1))?;
+        let mut partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
+        let control = metadata.topics().iter().find(|topic| topic.name().ends_with("control"));
+        let control = control.context("there is no control topic")?;
+        let teller = metadata.orig_broker_id();
+        ensure!(partitions.all(|it| it.isr().len() == 3), "not in sync, says node {teller}");
+        self.brokers.iter().try_for_each(|broker| TcpStream::connect(broker).map(drop))?;
+        ensure!(kafka::all_vote(&self.brokers[0].parse()?), "not all vote");
+        Ok(control.partitions()[0].leader() as usize)
     }
 }
 
