@@ -37,24 +37,17 @@ committed.
 ## A Ceph replica that comes back with the wrong disk
 
 An OSD recreated empty under its old id loses data, so ours returns under a new one. An old copy of
-the disk is the same trap in disguise, and the folder alone cannot show it. So each start is counted
-both on the disk and by the monitors, and a disk that is behind is treated as empty.
+the disk is the same trap in disguise, and has [its own entry](lost-disks.md).
 
 The test for it kills replica 1, writes, freezes replica 2, and brings replicas 0 and 1 back, 0 from
-an old copy. With the count ignored, the first object of those writes came back **404**: the two
-had agreed that it never existed. With the count, the store blocks until replica 2 thaws, and has
-every object.
-
-What remains: a copy taken since the replica's last start has the right count. Ceph repairs it from
-a replica that saw the later writes, and that is tested; if the only such replica is away at that
-moment, those writes can be lost. Comparing the data file's inode would catch most such copies, but
-would take a cluster whose whole folder was moved to another disk for three lost replicas.
+an old copy. Left to Ceph, the first object of those writes came back **404**: the two had agreed that
+it never existed. Now the store blocks until replica 2 thaws, and has every object.
 
 Wiping each OSD and its monitor in turn, waiting for it to catch up in between, lost none of 192
 objects. A batch of 24 small writes takes about 0.15 s; it took 3.0 to 3.3 s after an OSD and a
 monitor were killed together, 0.3 to 1.3 s after an OSD alone, and 3.8 to 4.6 s after a freeze.
 
-**A wrong guess.** That test first hung with the thawed OSD thirteen maps behind. We decided that an
+**A wrong guess.** The test with the old copy first hung with the thawed OSD thirteen maps behind. We decided that an
 OSD whose peers were all replaced never learns that it was declared dead, and made it send beacons
 more often. It hung again. The OSD had never been thawed: the harness was waiting for the gateways to
 answer, on a store that was rightly blocked. The empty stretch in the OSD's log had said so.
