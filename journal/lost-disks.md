@@ -80,6 +80,14 @@ that a crash could leave, such as a log with a gap. So a copy that nobody needs 
 Kafka's keeps its controller's log, because a new disk has no vote for a while. A disk that was only
 rebooted is kept whole.
 
+## The readers' own check
+
+A reader stopped its node as soon as Kafka's log was shorter than what it had read. The first run of
+`old-disk-log-no-witness` killed every worker and coordinator that way, though nothing was lost: the
+replica that was behind had been the leader, and woke with nobody to depose it. Such a log stands still.
+So a reader now waits, and stops only if the short log keeps growing, or if the last record that it read
+is a different one when the log is long enough again.
+
 ## The embedded log
 
 It has no peer to ask, and from an old copy it went on silently, putting new records at offsets that

@@ -17,6 +17,7 @@ pub(crate) struct Feed {
     stream: Stream,
     from: Offset,
     next: Offset,
+    last: Option<Record>,
     reader: mpsc::Sender<Vec<Result<Record, LogError>>>,
 }
 
@@ -27,7 +28,10 @@ impl Feed {
     ) -> (Feed, BoxStream<'static, Result<Record, LogError>>) {
         let (reader, mut batches) = mpsc::channel(BATCHES_AHEAD);
         let records = stream::poll_fn(move |context| batches.poll_recv(context));
-        (Feed { stream, from, next: from, reader }, records.flat_map(stream::iter).boxed())
+        (
+            Feed { stream, from, next: from, last: None, reader },
+            records.flat_map(stream::iter).boxed(),
+        )
     }
 
     pub(crate) fn stream(&self) -> Stream {
@@ -42,6 +46,15 @@ impl Feed {
     /// Whether the reader was given a record at or after `offset`.
     pub(crate) fn has_passed(&self, offset: Offset) -> bool {
         self.next > self.from.max(offset)
+    }
+
+    /// Checks a record that is fetched again, if it is the last one that the reader was given.
+    pub(crate) fn recognise(&self, offset: Offset, bytes: &[u8]) -> Result<(), LogError> {
+        if self.last.as_ref().is_some_and(|last| last.offset == offset && last.bytes != bytes) {
+            let stream = self.stream;
+            return Err(LogError::Corrupt(format!("record {offset} of {stream} was replaced")));
+        }
+        Ok(())
     }
 
     pub(crate) fn is_abandoned(&self) -> bool {
@@ -60,6 +73,7 @@ impl Feed {
         }
         if !records.is_empty() {
             self.next += records.len() as u64;
+            self.last = records.last().cloned();
             let _ = self.reader.send(records.into_iter().map(Ok).collect()).await;
         }
         Ok(())

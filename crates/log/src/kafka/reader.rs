@@ -1,6 +1,7 @@
 //! Follows one partition with a consumer and a thread of its own, so that opening, dropping or
 //! neglecting one reader never blocks the caller or another reader.
 
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::Duration;
 
@@ -20,6 +21,9 @@ use crate::{LogError, Offset, Record, Stream};
 const IDLE_WAIT: Duration = Duration::from_millis(500);
 
 const MAX_BATCH_RECORDS: usize = 1024;
+
+/// With room for more replicas than three, and for one that was about to confirm a record.
+const MAX_DEPOSED_LEADERS: usize = 8;
 
 pub(super) fn start(
     place: Place,
@@ -50,7 +54,7 @@ fn follow(place: &Place, feed: &mut Feed) -> Result<(), LogError> {
     settings::hurry(consumer.client(), &place.topic);
     assign(&consumer, place, feed.next())?;
     while !feed.is_abandoned() {
-        let (records, error) = gather(&consumer, feed.next());
+        let (records, error) = gather(&consumer, feed)?;
         block_on(feed.deliver(records))?;
         match error {
             Some(KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset)) => {
@@ -71,45 +75,59 @@ fn follow(place: &Place, feed: &mut Feed) -> Result<(), LogError> {
     Ok(())
 }
 
-/// Waits for one record from `wanted` on, and takes those that came with it.
+/// Waits for the next record, and takes those that came with it.
 fn gather(
     consumer: &BaseConsumer<Diagnostics>,
-    wanted: Offset,
-) -> (Vec<Record>, Option<KafkaError>) {
+    feed: &Feed,
+) -> Result<(Vec<Record>, Option<KafkaError>), LogError> {
     let (mut records, mut size) = (Vec::new(), 0);
     while size < BATCH_BYTES && records.len() < MAX_BATCH_RECORDS {
         match consumer.poll(if records.is_empty() { IDLE_WAIT } else { Duration::ZERO }) {
-            Some(Ok(message)) if (message.offset() as Offset) < wanted => break,
+            Some(Ok(message)) if (message.offset() as Offset) < feed.next() => {
+                feed.recognise(message.offset() as Offset, message.payload().unwrap_or_default())?;
+                break;
+            }
             Some(Ok(message)) => {
                 let bytes = Bytes::copy_from_slice(message.payload().unwrap_or_default());
                 size += bytes.len();
                 records.push(Record { offset: message.offset() as Offset, bytes });
             }
-            Some(Err(error)) => return (records, Some(error)),
+            Some(Err(error)) => return Ok((records, Some(error))),
             None => break,
         }
     }
-    (records, None)
+    Ok((records, None))
 }
 
 /// Kafka says only that the offset is out of range. Either it was trimmed, or it is yet to come:
 /// then the consumer waits at the end, and `gather` skips what precedes it.
+///
+/// Or the log is shorter than what was read. A deposed leader that hears from nobody says so too,
+/// but its log stands still. So it is a loss if the short log grows, or if the last record that was
+/// read has changed once the log is long enough.
 fn reposition(
     consumer: &BaseConsumer<Diagnostics>,
     place: &Place,
     feed: &Feed,
 ) -> Result<(), LogError> {
-    let wanted = feed.next();
+    let (wanted, mut short_ends) = (feed.next(), BTreeSet::new());
     while !feed.is_abandoned() {
         match consumer.fetch_watermarks(&place.topic, place.partition, REQUEST_TIMEOUT) {
             Ok((first, _)) if wanted < first as Offset => {
                 return Err(LogError::Trimmed { wanted, first: first as Offset });
             }
             Ok((_, end)) if feed.has_passed(end as Offset) => {
-                return Err(LogError::Corrupt(format!(
-                    "Kafka lost records: {} ends at {end}, but was read up to {wanted}",
-                    feed.stream()
-                )));
+                let news = format!("{} ends at {end}, but was read up to {wanted}", feed.stream());
+                if short_ends.insert(end) {
+                    tracing::warn!("{news}; waiting for a broker that has the rest");
+                }
+                if short_ends.len() > MAX_DEPOSED_LEADERS {
+                    return Err(LogError::Corrupt(format!("Kafka lost records: {news}")));
+                }
+                thread::sleep(RETRY_PAUSE);
+            }
+            Ok((first, _)) if feed.has_passed(first as Offset) => {
+                return assign(consumer, place, wanted - 1);
             }
             Ok((_, end)) => return assign(consumer, place, wanted.min(end as Offset)),
             Err(_) => thread::sleep(RETRY_PAUSE),

@@ -194,3 +194,20 @@ async fn a_cluster_is_moved_with_one_disk_old_and_one_behind() {
     ALL.into_iter().for_each(|node| cluster.launch(node));
     check_that_nothing_was_forgotten(&cluster, traffic).await;
 }
+
+/// With nobody to tell it otherwise, it takes itself for the leader, of a log that is too short.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_deposed_leader_that_wakes_alone_is_not_taken_for_a_loss() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let deposed = cluster.await_health().await;
+    let others = [(deposed + 1) % 3, (deposed + 2) % 3];
+    cluster.signal(deposed, SIGSTOP);
+    sleep(Duration::from_millis(100)).await;
+    traffic.await_progress().await;
+    others.into_iter().for_each(|node| cluster.signal(node, SIGSTOP));
+    cluster.signal(deposed, SIGCONT);
+    sleep(Duration::from_secs(8)).await;
+    others.into_iter().for_each(|node| cluster.signal(node, SIGCONT));
+    traffic.check(&cluster.address("test")).await;
+}
