@@ -20,6 +20,10 @@ use crate::workload::{Calls, Script};
 /// Enough to keep a fast cluster busy, and not so much that a slow one times out. A large
 /// cluster has long epochs and needs more, so each of the `--threads` asked for gets this many.
 const OPEN_CHORES: usize = 32_000;
+/// But a cluster that is meant to take the load can take this long a stretch of it at once.
+const OPEN_CHORES_FOR: Micros = 400_000;
+/// A higher rate is likely to be a deliberate overload.
+const FASTEST_SET_UP: u64 = 400_000;
 /// Beyond this, new calls wait. Their clocks run all the same.
 const OPEN_LOAD: usize = 4_000_000;
 /// For the lanes' threads to start before the first call is due.
@@ -35,6 +39,7 @@ pub(crate) struct Conductor<'a, 'w> {
     recorder: Recorder,
     part: Part,
     lanes: usize,
+    open_chores: usize,
     next_id: u64,
     meetings: i64,
 }
@@ -55,11 +60,14 @@ impl<'a, 'w> Conductor<'a, 'w> {
     ) -> Self {
         let (options, part) = (&sender.options, sender.options.part);
         let lane_rate = if options.transport == Transport::Batch { 200_000 } else { 15_000 };
-        let wanted = (schedule.peak_rate() / part.count as u64).div_ceil(lane_rate) as usize;
+        let rate = schedule.peak_rate() / part.count as u64;
+        let wanted = rate.div_ceil(lane_rate) as usize;
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let lanes = options.threads.unwrap_or(wanted.clamp(1, cores));
         let next_id = schedule.calls() + part.index as u64;
-        Self { sender, watcher, recorder, part, lanes, next_id, meetings: 0 }
+        let open_chores = (OPEN_CHORES * options.threads.unwrap_or(1))
+            .max((rate.min(FASTEST_SET_UP) * OPEN_CHORES_FOR / 1_000_000) as usize);
+        Self { sender, watcher, recorder, part, lanes, open_chores, next_id, meetings: 0 }
     }
 
     pub(crate) fn set_up(&mut self, calls: impl Calls) -> anyhow::Result<()> {
@@ -178,9 +186,8 @@ impl<'a, 'w> Conductor<'a, 'w> {
                 alone: false,
             })
         };
-        let open = OPEN_CHORES * self.sender.options.threads.unwrap_or(1);
         let [max_open, max_in_flight] =
-            [open, self.sender.connections].map(|all| all.div_ceil(lanes.max(1)));
+            [self.open_chores, self.sender.connections].map(|all| all.div_ceil(lanes.max(1)));
         let pace = Pace {
             transport: Transport::Batch,
             max_open,
