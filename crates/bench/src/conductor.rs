@@ -59,7 +59,7 @@ impl<'a, 'w> Conductor<'a, 'w> {
         schedule: &Schedule,
     ) -> Self {
         let (options, part) = (&sender.options, sender.options.part);
-        let lane_rate = if options.transport == Transport::Batch { 200_000 } else { 15_000 };
+        let lane_rate = if options.transport == Transport::Batch { 200_000 } else { 10_000 };
         let rate = schedule.peak_rate() / part.count as u64;
         let wanted = rate.div_ceil(lane_rate) as usize;
         let cores = thread::available_parallelism().map_or(1, usize::from);
