@@ -32,7 +32,7 @@ impl Dispatcher {
         let Self { mut ledger, log, mut submissions, mut links, control, metrics } = self;
         let mut appends = FuturesUnordered::new();
         let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
-        let mut arrivals = Vec::new();
+        let (mut arrivals, mut events) = (Vec::new(), Vec::new());
         let mut failing = vec![false; log.shards().into()];
         loop {
             let now = Instant::now();
@@ -59,20 +59,26 @@ impl Dispatcher {
                     ledger.appended(shard, outcome.ok(), Instant::now());
                 }
                 () = &mut timer => ledger.advance(control.borrow().last_cut(), Instant::now()),
+                // Replies go before new calls, and those that have come leave in one write.
+                1.. = links.recv_many(&mut events, limits::QUEUED_FRAMES) => {
+                    let now = Instant::now();
+                    if events.iter().any(|event| matches!(event, LinkEvent::Changed)) {
+                        ledger.links_changed(now);
+                    }
+                    ledger.replied(events.iter().flat_map(replies), now);
+                    events.clear();
+                }
                 1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {
                     let now = Instant::now();
                     arrivals.drain(..).for_each(|submission| ledger.submit(submission, now));
                 }
-                Some(event) = links.recv() => match event {
-                    LinkEvent::Changed => ledger.links_changed(Instant::now()),
-                    LinkEvent::Replies(frame) => ledger.replied(decode(&frame), Instant::now()),
-                },
             }
         }
     }
 }
 
-fn decode(frame: &[u8]) -> impl Iterator<Item = Reply<'_>> {
+fn replies(event: &LinkEvent) -> impl Iterator<Item = Reply<'_>> {
+    let frame: &[u8] = if let LinkEvent::Replies(frame) = event { frame } else { &[] };
     Reply::read_all(frame).filter_map(|reply| {
         reply.inspect_err(|error| tracing::error!(%error, "is a worker of another version?")).ok()
     })

@@ -89,9 +89,8 @@ pub(crate) struct Ledger {
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
     queue: Queue,
-    /// Submissions with reply lines that wait for the rest, and when those must leave.
-    lingering: Vec<u64>,
-    flush_at: Option<Instant>,
+    /// Submissions that have been given some of their reply lines since the last flush.
+    unflushed: Vec<u64>,
     sweep_at: Instant,
     /// Replies to anything sent before this may have been lost.
     last_break: Instant,
@@ -117,8 +116,7 @@ impl Ledger {
             pending: BTreeMap::new(),
             next_number: 0,
             queue: Queue::default(),
-            lingering: Vec::new(),
-            flush_at: None,
+            unflushed: Vec::new(),
             sweep_at: now,
             last_break: now,
         }
@@ -224,10 +222,16 @@ impl Ledger {
         self.last_break = now;
     }
 
-    /// Takes a worker's replies. Those to calls that were answered before are ignored.
+    /// Passes workers' replies on, each submission's together. Repeated ones are ignored.
     pub(crate) fn replied<'a>(&mut self, replies: impl Iterator<Item = Reply<'a>>, now: Instant) {
         let answered = replies.filter(|reply| self.answer(reply, now)).count();
         self.governor.answered(answered, &self.admission, now);
+        for number in self.unflushed.drain(..) {
+            if let Some(pending) = self.pending.get_mut(&number) {
+                pending.submission.client.flush();
+                pending.submission.backlog.set(pending.unanswered);
+            }
+        }
     }
 
     fn answer(&mut self, reply: &Reply<'_>, now: Instant) -> bool {
@@ -249,8 +253,7 @@ impl Ledger {
             if !client.has_lines() {
                 client.expect(pending.unanswered);
                 if pending.unanswered > 1 {
-                    self.lingering.push(number);
-                    self.flush_at.get_or_insert(now + limits::REPLY_LINGER);
+                    self.unflushed.push(number);
                 }
             }
             client.write(tag, &self.metrics, |out| match reply.answer {
@@ -273,19 +276,11 @@ impl Ledger {
     /// When [`advance`](Self::advance) or [`next_record`](Self::next_record) next has work.
     pub(crate) fn wake_at(&self, now: Instant) -> Instant {
         let append_at = self.shards.spaced_until(now).filter(|_| !self.queue.sizes.is_empty());
-        [append_at, self.flush_at].into_iter().flatten().fold(self.sweep_at, Instant::min)
+        append_at.into_iter().fold(self.sweep_at, Instant::min)
     }
 
     /// Does what is due, given the newest cut.
     pub(crate) fn advance(&mut self, cut: Option<&Cut>, now: Instant) {
-        if self.flush_at.take_if(|at| *at <= now).is_some() {
-            for number in self.lingering.drain(..) {
-                if let Some(pending) = self.pending.get_mut(&number) {
-                    pending.submission.client.flush();
-                    pending.submission.backlog.set(pending.unanswered);
-                }
-            }
-        }
         if self.sweep_at <= now {
             self.sweep_at = now + limits::SWEEP;
             if let Some(cut) = cut {

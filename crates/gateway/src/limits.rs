@@ -55,8 +55,6 @@ pub(crate) const RECORD_BYTES: usize = 64 * KIB;
 /// The bounds on the time between two appends, while one is in flight.
 pub(crate) const LEAST_SPACING: Duration = Duration::from_millis(2);
 pub(crate) const MOST_SPACING: Duration = Duration::from_millis(6);
-/// How long replies wait for the rest of their submission, to leave in one write.
-pub(crate) const REPLY_LINGER: Duration = Duration::from_millis(1);
 pub(crate) const CHUNK_BYTES: usize = 128 * KIB;
 
 // When to try again, and when to give up.
