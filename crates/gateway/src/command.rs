@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use crate::{Access, http, serve_on, threads};
 
 /// With more threads, each finds fewer calls when it wakes.
-const MOST_DEFAULT_THREADS: usize = 4;
+const MOST_DEFAULT_THREADS: usize = 6;
 /// Room for a crowd of clients that connect at once, as they do when another gateway dies.
 const WAITING_CONNECTIONS: u32 = 4096;
 
@@ -29,7 +29,7 @@ pub struct Args {
     /// The log: embedded://HOST:PORT or kafka://HOST:PORT,HOST:PORT
     #[arg(long)]
     log: LogAddress,
-    /// How many threads serve clients [default: one a core, up to 4]
+    /// How many threads serve clients [default: one a core, up to 6]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     #[command(flatten)]

@@ -1,8 +1,7 @@
 //! The threads that serve clients' connections.
 //!
-//! Each has an event loop of its own, and a connection stays where it began. A pool that shares its
-//! tasks spends more on waking its threads than on a single call, and puts the dispatcher in line
-//! behind thousands of connections.
+//! Each has an event loop of its own, and a connection stays where it began. So a reply is dealt
+//! out without waking another thread, and the dispatcher never stands in line behind connections.
 
 use std::io;
 use std::thread;

@@ -1,9 +1,9 @@
 //! Single calls, gathered by the thread that serves their connections.
 //!
-//! Waking another thread costs more than all the rest of a call. So the calls that one thread reads
-//! in one turn of its event loop go to the dispatcher as one submission, and their replies come back
-//! as one chunk, which is dealt out on that same thread. Nothing waits for company: a lone call is a
-//! submission of its own, and submissions grow as the thread gets busier.
+//! Waking another thread is costly. So the calls that one thread reads in one turn of its event loop
+//! go to the dispatcher as one submission, and their replies come back in chunks, which are dealt out
+//! on that same thread. Nothing waits for company: a lone call is a submission of its own, and
+//! submissions grow as the thread gets busier.
 
 use std::sync::Arc;
 
