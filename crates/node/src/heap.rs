@@ -4,13 +4,14 @@
 //! memory first. A worker's state grows all the time, and one worker's fault stops every worker. So:
 //!
 //! - A thread touches the memory that the allocator will hand out next, before it does.
-//! - Freed memory is kept while the process is busy, and given back once it has become quiet.
+//! - Freed memory is kept while the process is busy, and given back once it has become quiet, or
+//!   if a burst has left far more than the state explains.
 //!
 //! Both cost memory, so both stop well short of the process's limit.
 
 #![allow(unsafe_code, reason = "the allocator and the kernel have only C interfaces for this")]
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -22,13 +23,18 @@ const PAGE_BYTES: usize = 4 << 10;
 /// Nearly one of the chunks that mimalloc gives over to blocks of one size, so only a chunk that is
 /// wholly free has room for it.
 const PROBE_BYTES: usize = 31 << 20;
-/// The reserve is this share of the process, since tables grow by doubling.
+/// The reserve is this share of a small process, so that many can share a machine.
 const RESERVE_DIVISOR: usize = 4;
-const MOST_PROBES: usize = 8;
+const MOST_PROBES: usize = 2;
 const TICK: Duration = Duration::from_millis(100);
 
 /// A process is quiet if it has used less than a tenth of a core for this long.
 const QUIET: Duration = Duration::from_secs(5);
+
+/// More than a busy worker needs beside its state, for buffers, compaction and the reserve.
+const SLACK_BYTES: usize = 512 << 20;
+/// What is given back may have to be faulted in again, so a busy process does it seldom.
+const TRIM_GAP: Duration = Duration::from_secs(30);
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
@@ -36,6 +42,13 @@ const A_DAY_IN_MILLIS: std::ffi::c_long = 86_400_000;
 
 /// The most memory that the process may use.
 static LIMIT: AtomicU64 = AtomicU64::new(u64::MAX);
+
+/// The memory that a worker's state should take at most.
+static EXPECTED: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+pub(crate) fn expect(bytes: usize) {
+    EXPECTED.store(bytes, Relaxed);
+}
 
 pub(crate) fn respect(limit: u64) {
     LIMIT.store(limit, Relaxed);
@@ -46,7 +59,7 @@ pub(crate) fn tend() -> io::Result<()> {
     // SAFETY: It sets one integer, and no other thread has been started yet.
     unsafe { mi_option_set_default(PURGE_DELAY, A_DAY_IN_MILLIS) };
     let work = || {
-        let mut was_busy = false;
+        let (mut was_busy, mut may_trim_at) = (false, Instant::now());
         loop {
             let (began, used) = (Instant::now(), processor_time());
             while began.elapsed() < QUIET {
@@ -58,8 +71,12 @@ pub(crate) fn tend() -> io::Result<()> {
                 }
             }
             let is_busy = processor_time() - used > QUIET / 10;
+            let is_bloated = resident_bytes().saturating_sub(EXPECTED.load(Relaxed)) > SLACK_BYTES;
             if std::mem::replace(&mut was_busy, is_busy) && !is_busy {
                 give_back();
+            } else if is_bloated && may_trim_at <= Instant::now() {
+                give_back();
+                may_trim_at = Instant::now() + TRIM_GAP;
             }
         }
     };

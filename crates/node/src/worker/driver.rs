@@ -139,6 +139,9 @@ impl Driver {
                     "new view"
                 );
             }
+            Observation::Holding { live_bytes, reply_bytes, old_ids } => {
+                crate::heap::expect(live_bytes * 3 / 2 + reply_bytes + old_ids * 4);
+            }
             Observation::Load(load) => self.pulse.set_load(load.clone()),
             Observation::Recovered(times) => tracing::info!(
                 view = times.view,

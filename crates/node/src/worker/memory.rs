@@ -22,6 +22,8 @@ const NOTICE_PERIOD: Duration = Duration::from_millis(200);
 const SHORT_PERCENT: u64 = 85;
 const RELIEVED_PERCENT: u64 = 80;
 const FULL_PERCENT: u64 = 92;
+/// A load goes on for a moment after it is given up.
+const OVERSHOOT_BYTES: u64 = 64 << 20;
 /// A worker can need this much with hardly any state, so giving up a load would not help.
 const LEAST_FULL_BYTES: u64 = 256 << 20;
 
@@ -75,7 +77,8 @@ pub(super) async fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
 
 fn judge(used: u64, limit: u64, before: Pressure) -> Pressure {
     let short_percent = if before == Pressure::Low { SHORT_PERCENT } else { RELIEVED_PERCENT };
-    if used > (limit / 100 * FULL_PERCENT).max(LEAST_FULL_BYTES) {
+    let full = (limit / 100 * FULL_PERCENT).min(limit.saturating_sub(OVERSHOOT_BYTES));
+    if used > full.max(LEAST_FULL_BYTES) {
         Pressure::Full
     } else if used > limit / 100 * short_percent {
         Pressure::Short

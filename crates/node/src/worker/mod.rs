@@ -53,6 +53,8 @@ use crate::pulse::Pulse;
 const STORE_THREADS: usize = 2;
 /// For merging, and for a folder's files. Each costs megabytes of memory.
 const BLOCKING_STORE_THREADS: usize = 24;
+/// An idle thread keeps its allocator's pages from the others, until it ends.
+const IDLE_THREAD_LIFE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub(crate) struct WorkerArgs {
@@ -106,6 +108,7 @@ pub(crate) fn run(args: WorkerArgs, application: Arc<dyn Application>) -> anyhow
     let store = Builder::new_multi_thread()
         .worker_threads(STORE_THREADS)
         .max_blocking_threads(BLOCKING_STORE_THREADS)
+        .thread_keep_alive(IDLE_THREAD_LIFE)
         .thread_name("store")
         .enable_all()
         .build()?;
