@@ -58,12 +58,12 @@ impl Worker {
         let saved = self.saved.iter().map(Changes::bytes).sum::<usize>();
         let resident = resident_bytes() - self.resident_at_first - saved as f64;
         println!(
-            "{function:9} {:8.0} {:12.0} {:5.2} {:10.2} {:9.0?} {:8.0?} {:10.0?}",
+            "{function:9} {:8.0} {:12.0} {:5.2} {:10.2} {:9.1?} {:8.1?} {:10.1?}",
             live as f64 / MIB,
             resident / MIB,
             resident / live as f64,
             epochs.iter().sum::<Duration>().as_secs_f64() * 1e6 / count as f64,
-            epochs[epochs.len() * 999 / 1000],
+            epochs[epochs.len() * 99 / 100],
             epochs[epochs.len() - 1],
             checkpoints[checkpoints.len() - 1],
         );
@@ -124,7 +124,7 @@ fn main() {
     let mut worker =
         Worker { cluster, calls: 0, saved: Vec::new(), resident_at_first: resident_bytes() };
 
-    println!("after     live MiB resident MiB ratio  µs a call     p99.9  longest checkpoint");
+    println!("after     live MiB resident MiB ratio  µs a call       p99  longest checkpoint");
     worker
         .run(("wallet", "deposit"), fans, |n| (format!("fan-{n}"), r#"{"amount":1000000}"#.into()));
     worker.run(("seat", "list"), seats, |n| {
