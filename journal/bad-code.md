@@ -62,9 +62,40 @@ Twelve endless loops in one batch took 47 s on 4 workers, all in one epoch, so n
 in that time. Now a view with several trials first gives 16 epochs to other calls. The twelve then took
 50 s, and another client waited 21.8 s once, 4.4 s once and about 2.2 s eleven times.
 
-The long wait remains: an epoch cannot finish until each of its bad calls has been accused. A shorter
-limit for first accusations during such a storm would cut it, but then honest slow calls would restart
-workers and keep the storm going, so we left it.
+That left the long wait: an epoch cannot finish until each of its bad calls has been accused, so about
+15 of them broke the promise of 30 s.
+
+## Storms
+
+Code that cannot be interrupted costs its limit each time that it runs, so the only bound on a stop is
+not to run the next bad call yet. We do not know which it is, but we know its function.
+
+- *A shorter limit during a storm* only divides the wait, and honest slow calls would keep the storm going.
+- *Barring the function* for a while stops the sale, if three purchases of millions are bad.
+- *Trials side by side* divide it too, by the number of workers, and do nothing for first accusations.
+
+So from the third case on, a view starts with a respite in which calls of the accused functions draw
+lots. One in a million wins at first, and the share doubles twenty times. Losers are shed, which is
+`retry` and blames nobody. Other functions run at once. Within the function, as many good calls get
+through before the next bad one as there are good calls to each bad one, which is the best that can be
+done without telling them apart. A lot is fixed for the view, so sending a call more often gains nothing.
+Shedding is in the plan already, so each worker goes by its own clock and nothing is agreed.
+
+With 300 endless loops sent again and again to 3 workers, another client's slowest call took **3.6 s**,
+and it made 407 calls in 15.5 s. Without the lots it was still waiting after 120 s. The price is that 24
+aborts now take 12.2 s to be set aside, since half of the time goes to others. One run each, on a
+machine with a load near 70.
+
+The simulator found two mistakes in the first version, once it drew up to six bad calls:
+
+- The respite was in seconds and a case's life in epochs. With fast epochs, cases lapsed before their
+  trials, and two bad calls took turns for ever. A respite now also ends after 1,024 epochs, and those
+  are added to the life of waiting cases.
+- A lone worker that restarted waited 3 s each time for workers that had been scaled away, and a kill
+  got the long respite because some other call had once hung.
+
+Workers killed in one view count as one case here. Otherwise a power cut just after a recovery would
+leave a note on each worker, and the restart would refuse purchases.
 
 ## Replays that differ
 

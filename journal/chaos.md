@@ -95,14 +95,12 @@ The long run's next worst waits were 21, 16 and 13 s, each after a kill of every
 while two log replicas were still starting, and so was charged 9 s: the third, with no majority, still
 listed them as in sync. `chaos` now also waits until each of them listens.
 
-These cost time, and are not fixed:
+These cost time:
 
-- **A worker that no gateway reaches is never evicted.** Its peers, the log and the store all find it
-  well. For the 40 s of such a cut, the calls whose IDs it owns got only `retry`, and the rest
-  committed with gaps of up to 2.5 s. Evicting it is easy, but gateways dial only members, so as a
-  spare it could not show that it was better, and would come and go.
-- **A cut from the store is found slowly, and then costs the most.** No checkpoint completes in the
-  5.4 s that it takes, so all of that is replayed. At a higher rate this will miss its target first.
+- **A worker that no gateway reached was never evicted.** For the 40 s of such a cut, the calls whose IDs
+  it owned got only `retry`. Its replies now [take a detour](failure-detection.md#a-worker-that-gateways-cannot-reach).
+- **A cut from the store was found slowly, and then cost the most.** No checkpoint completed in the
+  5.4 s that it took, so all of that was replayed. It now takes about half as long.
 - **Taking a worker back paused everyone while it loaded**: 3.0 s, after a run that had stored 6
   million replies. Views that are prepared in advance have since been added.
 - **A frozen gateway shows in the p99 (7 s) though commits never pause.** Only the client's timeout
@@ -110,3 +108,40 @@ These cost time, and are not fixed:
 
 The measuring was wrong twice. The p99 "before" a fault included calls that were still in flight when
 it struck, and the gap "after healing" included the outage that the healing ended.
+
+## A frozen store replica
+
+One trial at 250,000 calls a second had a gap of 0.24 s and a p99 of 545 ms. We could not repeat it. Two
+more, on a shared machine, had gaps of 56 and 66 ms, and p99s of 142 and 108 ms against 138 and 111 before
+the fault. So the cause is not proven. What we looked at:
+
+- **The engine.** No turn of its thread took 12 ms of processor time during or after the stall, though
+  changes piled up for 4 s and were then released at once.
+- **Old IDs.** A few calls in a million wait for the store, which is too few for a p99. But the gateway
+  sent such a call again each second, counted its whole age as a wait in the log, and after 1.5 s took
+  the cluster for congested. Then it refused bursts of other calls. That is fixed.
+- **The next checkpoint** holds the whole stall: 25 MB a worker instead of 3, which all encoded at once,
+  for 110 ms. The mean wait at the gateway went from 35 ms to 87 for half a second. With turns spread
+  over a third of the stall it went from about 90 to 117, on a busier machine. That is one sample each.
+  We kept the turns, though a worker that dies just then has a second more to replay.
+- **Ceph's repair**, once the replica woke: the disk that Kafka shares took up to 730 MB a second.
+  Appends went from 17 ms to 51, and the mean wait to 200 ms. That was the largest effect, and we left
+  it: a slower repair is a longer time with two copies.
+
+## A Kafka node with a slow disk
+
+An append waits for every replica in the in-sync set, and a follower stays in it while it catches up
+once in `replica.lag.time.max.ms`. We made each fsync of one node take 45 ms, one at a time, for each node
+in turn, under 5,000 transfers a second. The machine had a load of over 100. These are p99s in seconds:
+
+| the setting | no slow node | each of the three slow |
+|---|--:|---|
+| 2,000 ms, as shipped | 0.3 | 41, 73, 3.6 |
+| 500 ms | 0.3 | 0.1, 49, 1.7 |
+| 250 ms | 0.7 | 0.4, 0.4, 1.8 |
+| 250 ms, again | 1.5 | 2.0, 0.5, 49 |
+
+A shorter time helps in most cases and bounds none. We take the collapses for the node that leads the
+control log, whose fsync no setting skips, but did not confirm it. And at 250 ms one run refused calls with
+no slow node. So the setting stays, and [the remedy](../docs/guarantees.md#commits-resume-within-30-seconds)
+is to stop the node.

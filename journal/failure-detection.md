@@ -63,6 +63,35 @@ cores, with twelve spinning processes beside it, made no new view in 45 s.
 
 Cuts, splits and added delay are tested in simulated time, in `crates/cluster/tests/coordinator`.
 
+## A worker that gateways cannot reach
+
+Its peers find it well, so it stayed, and the calls whose IDs it owned got only `retry`. Evicting it was
+not built. It makes gateways witnesses, so one badly connected gateway could empty the view; it costs a
+recovery; and a spare, which no gateway dials, could not show that it was better.
+
+Instead the gateway asks another member to dial that worker and pass its replies on. Members reach each
+other, or one of them goes, so this covers any cut short of a gateway that reaches nobody. It probes the
+direct way every 2 s. With a worker cut from both gateways for 12 s at 500 calls a second, no call was
+refused, no view changed, and the p99 over the cut was 979 ms: the 1.25 s of silence, once.
+
+## A worker that cannot reach the store
+
+Commits go on until it is evicted, but no checkpoint completes, so all of that time is then replayed.
+Detection took 5.4 s, with slack because probes queued behind reads that one frozen replica could hold.
+Probes now have their own client and go twice a second, and it took 2.9 s. That replay still took 4.7 s
+at 250,000 calls a second, on a machine so busy that the cluster was behind before the fault. Storing
+through a peer would avoid the replay, and was not built.
+
+## The first tenth of a second
+
+Of the 75 to 120 ms from a kill to the new view, about 50 were the coordinator's own: it looked every
+20 ms, and waited 30 for other failures with the same cause. It now looks when told of a death, and waits
+8 ms if all the accused are dead. Survivors also ask for their new partitions before they roll back,
+not after, which hides the 6 to 31 ms that a rollback took at peak.
+
+Three kills at 250,000 calls a second, on a shared machine, were then evicted in 36, 66 and 60 ms, and
+paused commits for 310, 578 and 689 ms. Loading took 79, 91 and 180 ms of that, and replay 201, 440 and 463.
+
 ## What it does not find
 
 - A path that passes pings and drops large frames. It looks the same as one long step.
