@@ -86,7 +86,8 @@ A reader stopped its node as soon as Kafka's log was shorter than what it had re
 `old-disk-log-no-witness` killed every worker and coordinator that way, though nothing was lost: the
 replica that was behind had been the leader, and woke with nobody to depose it. Such a log stands still.
 So a reader now waits, and stops only if the short log keeps growing, or if the last record that it read
-is a different one when the log is long enough again.
+is a different one when the log is long enough again. In two runs after that, nothing committed while
+the good replica was frozen, and commits resumed about 3 s after its thaw.
 
 ## The embedded log
 
@@ -114,3 +115,6 @@ are replaced by ones that have seen nothing.
 - The seal does not see a virtual machine restored with its memory, or a file system that rolls back
   while mounted. Real reboots and device snapshots were not tested.
 - This protects only nodes started by our launchers. A user's own Kafka and Ceph have the same weakness.
+- One failure is unexplained. At a load average over 160, `all_nodes_crash_and_the_leader_returns_empty`
+  ran out of patience, though Kafka's own records show the node in sync and voting for the last 35 s. It
+  passed nine more runs, and now says which of its questions failed.
