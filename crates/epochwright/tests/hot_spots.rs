@@ -1,4 +1,4 @@
-//! Hostile workloads on eight engines: how many steps and epochs they take, and who pays for them.
+//! Hostile workloads on many engines: how many steps and epochs they take, and who pays for them.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -12,6 +12,8 @@ use epochwright_engine::{
 };
 
 const EXCHANGE: Duration = Duration::from_micros(10);
+/// Slow enough for the serial phase to run out of time, but not to be rationed.
+const READ: Duration = Duration::from_micros(20);
 
 thread_local! {
     /// Time passes only between steps, and where a function says so.
@@ -75,6 +77,17 @@ impl Node {
         (0..count).map(|n| self.entity::<Node>(&n.to_string()).get()).sum()
     }
 
+    /// Moves a cursor to the next node that holds something.
+    pub fn advance(&mut self) -> Result<u64> {
+        loop {
+            self.value += 1;
+            CLOCK.set(CLOCK.get() + READ);
+            if self.entity::<Node>(&self.value.to_string()).get()? > 0 {
+                return Ok(self.value);
+            }
+        }
+    }
+
     /// Follows a linked list, whose next key cannot be guessed.
     pub fn chase(&self, hops: u64) -> Result<u64> {
         (0..hops).try_fold(0, |at: u64, _| self.entity::<Node>(&at.to_string()).get())
@@ -130,8 +143,13 @@ struct Cluster {
 
 impl Cluster {
     fn new() -> Self {
+        Self::of(8)
+    }
+
+    fn of(workers: u16) -> Self {
         let application: Arc<dyn Application> = Arc::new(epochwright::application!(Node));
-        let engines = Lockstep::new(&application, &Placement::even(64, 8), || Box::new(Watch));
+        let engines =
+            Lockstep::new(&application, &Placement::even(64, workers), || Box::new(Watch));
         let (writer, (rulings, replies, log, took)) =
             (BatchWriter::new(GatewayId(0)), Default::default());
         Self {
@@ -162,10 +180,11 @@ impl Cluster {
         let shards = vec![vec![Batch::verify(batch.into()).unwrap()]];
         let mut input = Input { shards, rulings: self.rulings.clone(), ..Input::default() };
         let (mut since, mut slowest) = (CLOCK.get(), Duration::ZERO);
+        let last = self.engines.engines.len() - 1;
         self.took = Duration::ZERO;
         let reports = self.engines.run_watched(&input, |worker| {
             slowest = slowest.max(CLOCK.get() - std::mem::replace(&mut since, CLOCK.get()));
-            if worker == 7 {
+            if worker == last {
                 self.took += std::mem::take(&mut slowest);
                 since += EXCHANGE;
                 CLOCK.set(since);
@@ -308,6 +327,27 @@ fn a_plain_loop_over_many_entities_finishes_in_its_first_epoch() {
     let total = cluster.send("report", "scan", r#"{"count":10000}"#);
     cluster.finish();
     cluster.committed(total, 3, 1);
+}
+
+#[test]
+fn a_long_gap_is_not_scanned_again_by_each_call_that_shares_its_cursor() {
+    // The first gap outlasts repair, and the second the serial phase too.
+    for (callers, gap) in [(200, 4_000), (20, 15_000)] {
+        let mut cluster = Cluster::of(64);
+        for node in gap..gap + callers {
+            cluster.send(node, "add", r#"{"amount":1}"#);
+        }
+        cluster.epoch();
+        let began = CLOCK.get();
+        let calls = Vec::from_iter((0..callers).map(|_| cluster.send("cursor", "advance", "{}")));
+        while calls.iter().any(|call| !cluster.replies.contains_key(call)) {
+            cluster.epoch();
+        }
+        let reads = (CLOCK.get() - began).as_micros() / READ.as_micros();
+        assert!(reads < 15 * gap, "{reads} reads for a gap of {gap}");
+        assert!(cluster.engines.epoch <= 4);
+        cluster.finish();
+    }
 }
 
 #[test]

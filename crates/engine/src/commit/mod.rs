@@ -60,6 +60,10 @@ use crate::{Epoch, Facts, WorkerIndex};
 const REPAIR_STEPS: u32 = 12;
 const DRAIN_STEPS: u32 = 6;
 
+/// When a long run is given up, each transaction behind it may make the same run, also in vain, as
+/// all do that scan from one cursor. After this many entities, the rest give up without running.
+const MOST_TOUCHES_IN_VAIN: usize = 2 << 10;
+
 /// The most transactions and entities that a worker goes through in an epoch to make offers. With
 /// more than this, a step costs less than an offer that is made in vain.
 const OFFER_BUDGET: usize = 6 << 10;

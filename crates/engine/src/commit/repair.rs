@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::attempt::{Attempt, Correction, Status};
 use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
-use super::{Agenda, Copies, Forecast, Message, copies, wire};
+use super::{Agenda, Copies, Forecast, MOST_TOUCHES_IN_VAIN, Message, copies, wire};
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
@@ -44,6 +44,8 @@ pub(super) struct Repair {
     /// The first that only the serial phase may run, in a replay, where the order cannot change.
     obstacle: Option<Order>,
     any_withdrawn: bool,
+    /// By the runs that ended in a withdrawal.
+    touches_in_vain: usize,
     timelines: Timelines,
     copies: Copies,
 }
@@ -258,12 +260,16 @@ impl Repair {
         if attempt.status != Status::Running {
             return;
         }
+        if self.touches_in_vain > MOST_TOUCHES_IN_VAIN && !attempt.footprint.is_empty() {
+            return self.withdraw(index, Status::Withdrawn, context);
+        }
         let run = match attempt.rerun(stage, &mut self.timelines, &self.copies, context) {
             Ok(run) if !self.copies.awaits_store(&run) => run,
             Ok(_) => return self.withdraw(index, Status::AwaitsStore, context),
             Err(refusal) => return self.withdraw(index, Status::Refused(refusal), context),
         };
         if stage == Stage::Draining && attempt.needs_another_round(&run, context.state) {
+            self.touches_in_vain += run.touches.len();
             self.withdraw(index, Status::Withdrawn, context);
             self.attempts[index as usize].footprint = context.runner.retire(run).0;
             return;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Copies, MOST_EPOCHS_WAITING, Message, Settled, copies, wire};
+use super::{Copies, MOST_EPOCHS_WAITING, MOST_TOUCHES_IN_VAIN, Message, Settled, copies, wire};
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
@@ -150,12 +150,15 @@ impl Serial {
     fn round(&mut self, is_last: bool, entities: &mut KeyMap<Settled>, context: &mut Context) {
         let is_replay = context.directions.is_replay();
         let mut scratch = KeyMap::<Row>::default();
+        let mut touches_in_vain = 0;
         context.runner.start_clock();
         for mut queued in std::mem::take(&mut self.queue) {
             let Queued { transaction, runs, .. } = &queued;
             let mut blocked = is_replay && !self.queue.is_empty();
             // Behind a long transaction, scouting again and again would find nothing new.
-            if blocked && (transaction.suspect || self.queue[0].runs > MOST_ROUNDS) {
+            if blocked && (transaction.suspect || self.queue[0].runs > MOST_ROUNDS)
+                || queued.blocked && touches_in_vain > MOST_TOUCHES_IN_VAIN
+            {
                 self.queue.push(queued);
                 continue;
             }
@@ -200,6 +203,8 @@ impl Serial {
             if !is_last {
                 run.needs().for_each(|(key, need)| self.copies.fetch(key, need, context));
                 run.writes().for_each(|(key, row)| scratch.set(key, row.clone()));
+            } else if queued.blocked {
+                touches_in_vain += run.touches.len();
             }
             (queued.runs, queued.footprint) = (queued.runs + 1, context.runner.retire(run).0);
             queued.blocked = if is_last { queued.blocked } else { blocked };
