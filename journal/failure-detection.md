@@ -91,6 +91,10 @@ not after, which hides the 6 to 31 ms that a rollback took at peak.
 
 Three kills at 250,000 calls a second, on a shared machine, were then evicted in 36, 66 and 60 ms, and
 paused commits for 310, 578 and 689 ms. Loading took 79, 91 and 180 ms of that, and replay 201, 440 and 463.
+Replay is as long as the checkpoint is old, since it keeps the engines busy; merging cuts would save only
+steps. With checkpoints every 200 ms instead of 500 it took 165, 298 and 245 ms, and the pauses were 257,
+662 and 495. But in the second of those the cluster was over a second behind before the kill, and refused a
+million calls. We could not tell the extra checkpoints from the machine's other load, and kept 500.
 
 ## What it does not find
 
