@@ -72,6 +72,13 @@ impl Entities {
         first
     }
 
+    /// Removes an entity if that leaves no gap, as it will not for the one that moved last.
+    pub(super) fn remove_if_last(&mut self, key: &EntityKey) {
+        if self.shelf(key.hash()).ends_with(key.hash(), key.bytes()) {
+            self.write(key, &Row::default(), 0);
+        }
+    }
+
     /// Adds an entity that is not here, as one of many. It only copies the bytes.
     pub(super) fn load(&mut self, key: &[u8], small: &[u8]) {
         match Record::new(key, small).filter(|_| self.shelved_bytes == 0 && !small.is_empty()) {
@@ -189,6 +196,9 @@ mod tests {
                 row.set(FieldId(0), &vec![step as u8; length]);
                 model.insert(key.bytes().to_vec(), row.clone());
             }
+            if step % 3 == 0 {
+                entities.remove_if_last(&key);
+            }
             entities.write(&key, &row, 0);
             if step % 50_000 == 0 {
                 assert_holds(&entities, &model);
@@ -197,6 +207,17 @@ mod tests {
             }
         }
         assert!(entities.shelves.len() > 8);
+    }
+
+    #[test]
+    fn removing_the_newest_first_leaves_no_gaps() {
+        let keys = Vec::from_iter((0..20_000).map(|n| EntityKey::new([1; 4], &n.to_string())));
+        let mut entities = Entities::new(0);
+        keys.iter().for_each(|key| _ = entities.write(key, &Row::of_small(&[7; 30]), 0));
+        keys[100..].iter().rev().for_each(|key| entities.remove_if_last(key));
+        let kept = keys[..100].iter().map(|key| (key.bytes().to_vec(), Row::of_small(&[7; 30])));
+        assert_holds(&entities, &kept.collect());
+        assert!(entities.shelves.iter().all(|shelf| shelf.records().dead_bytes() == 0));
     }
 
     #[test]

@@ -299,26 +299,37 @@ impl Partition {
 
     pub(crate) fn roll_back(&mut self, epoch: Epoch) {
         self.changes = Changes::default();
-        while let Some(undo) = self.undo.pop_back() {
-            self.undo_writes(&undo.rows, undo.large);
-            let hashes = self.replies.truncate(undo.replies);
-            ids::warm(hashes.iter().map(|hash| (&self.ids, shorten(*hash))));
-            hashes.into_iter().rev().for_each(|hash| self.ids.remove(shorten(hash)));
-            self.carried = undo.carried;
-            if undo.epoch <= epoch {
-                return self.begin_undo(undo.epoch);
-            }
-        }
-        panic!("partition {} was asked to roll back to epoch {epoch}, which was released", self.id);
+        let Some(first) = self.undo.iter().rposition(|undo| undo.epoch <= epoch) else {
+            panic!("partition {} cannot roll back to epoch {epoch}, which was released", self.id);
+        };
+        let mut undone = Vec::from(self.undo.split_off(first));
+        self.undo_writes(&undone);
+        let undo = undone.swap_remove(0);
+        let hashes = self.replies.truncate(undo.replies);
+        ids::warm(hashes.iter().map(|hash| (&self.ids, shorten(*hash))));
+        hashes.into_iter().rev().for_each(|hash| self.ids.remove(shorten(hash)));
+        self.carried = undo.carried;
+        self.begin_undo(undo.epoch);
     }
 
-    fn undo_writes(&mut self, rows: &[u8], mut large: Vec<Arc<LargeFields>>) {
-        let rows = Vec::from_iter(read_all::<(&[u8], &[u8], bool)>(rows));
-        for batch in rows.rchunks(UNDONE_AT_ONCE) {
-            entities::warm(batch.iter().map(|(key, ..)| (&self.entities, EntityKey::hash_of(key))));
-            for &(key, small, has_large) in batch.iter().rev() {
-                let row = Row { large: large.pop_if(|_| has_large), ..Row::of_small(small) };
-                self.entities.write(&EntityKey::from_bytes(key), &row, 0);
+    fn undo_writes(&mut self, undone: &[Undo]) {
+        let mut large = undone.iter().flat_map(|undo| &undo.large);
+        let entries = undone.iter().flat_map(|undo| read_all::<(&[u8], &[u8], bool)>(&undo.rows));
+        let rows = Vec::from_iter(entries.map(|(key, small, has_large)| {
+            (EntityKey::from_bytes(key), small, has_large.then(|| large.next()).flatten())
+        }));
+        // What the writes appended comes off first. Otherwise it would leave gaps to close.
+        for is_restoring in [false, true] {
+            for batch in rows.rchunks(UNDONE_AT_ONCE) {
+                entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())));
+                for (key, small, large) in batch.iter().rev() {
+                    if is_restoring {
+                        let row = Row { large: large.cloned(), ..Row::of_small(small) };
+                        self.entities.write(key, &row, 0);
+                    } else {
+                        self.entities.remove_if_last(key);
+                    }
+                }
             }
         }
     }

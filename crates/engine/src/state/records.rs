@@ -91,23 +91,38 @@ impl Records {
         &mut rest[header[1].into()..header[0].into()]
     }
 
+    pub(super) fn is_last(&self, place: Place) -> bool {
+        place + HEADER_BYTES + self.get(place).len() == self.end
+    }
+
+    /// Only the last record leaves no gap.
     pub(super) fn remove(&mut self, place: Place) {
         let length = self.get(place).len();
-        self.bytes_mut(place)[1] = 0;
         self.count -= 1;
         self.live_bytes -= length;
-        self.dead_bytes += length;
+        if !self.is_last(place) {
+            self.bytes_mut(place)[1] = 0;
+            self.dead_bytes += length;
+        } else if !place.is_multiple_of(CHUNK_BYTES) {
+            self.bytes_mut(place)[..HEADER_BYTES + length].fill(0);
+            self.end = place;
+        } else {
+            self.chunks.pop();
+            let last = self.chunks.last().and_then(|chunk| scan(chunk).last());
+            self.end = last
+                .map_or(0, |(at, record)| place - CHUNK_BYTES + at + HEADER_BYTES + record.len());
+        }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (Place, Record<'_>)> {
         let chunks = (0..).step_by(CHUNK_BYTES).zip(&self.chunks);
-        chunks.flat_map(|(start, chunk)| scan(chunk).map(move |(at, record)| (start + at, record)))
+        chunks.flat_map(|(start, chunk)| live(chunk).map(move |(at, record)| (start + at, record)))
     }
 
     /// Frees each chunk as soon as it has been read, so that moving records takes little more room.
     pub(super) fn drain(self, mut take: impl FnMut(Record)) {
         for chunk in self.chunks {
-            scan(&chunk).for_each(|(_, record)| take(record));
+            live(&chunk).for_each(|(_, record)| take(record));
         }
     }
 
@@ -118,10 +133,13 @@ impl Records {
 
 fn scan(chunk: &Chunk) -> impl Iterator<Item = (usize, Record<'_>)> {
     let mut next = 0;
-    let all = std::iter::from_fn(move || {
+    std::iter::from_fn(move || {
         let (at, record) = (next, Record::decode(&chunk[next..])?);
         next += HEADER_BYTES + record.len();
         Some((at, record))
-    });
-    all.filter(|(_, record)| !record.key.is_empty())
+    })
+}
+
+fn live(chunk: &Chunk) -> impl Iterator<Item = (usize, Record<'_>)> {
+    scan(chunk).filter(|(_, record)| !record.key.is_empty())
 }

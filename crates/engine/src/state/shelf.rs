@@ -121,6 +121,10 @@ impl Shelf {
         }
     }
 
+    pub(super) fn ends_with(&self, hash: u64, key: &[u8]) -> bool {
+        self.find(hash, key).is_ok_and(|(_, place)| self.records.is_last(place))
+    }
+
     fn find(&self, hash: u64, key: &[u8]) -> Result<(usize, Place), usize> {
         search(&self.slots, hash, |place| self.records.get(place).key == key)
     }
