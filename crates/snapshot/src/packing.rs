@@ -1,16 +1,30 @@
 //! Compresses the body of a block of entries, where that pays.
 //!
 //! ```text
-//! body = 0, entries | 1, length of the entries: u32, the entries in LZ4
+//! body = 0, entries | 1, the entries as one zstd frame
 //! ```
 //!
 //! Neighbouring rows and replies share most of their keys and field names. The checksum is of the
 //! body as stored, so nothing damaged is ever decompressed.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
+
+use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::get_frame_content_size;
 
 const PLAIN: u8 = 0;
-const LZ4: u8 = 1;
+const ZSTD: u8 = 1;
+const LEVEL: i32 = 1;
+
+/// A bigger body is left plain, so that a reader need not believe any length that it is told.
+const MOST_PACKED_BYTES: usize = 4 << 20;
+
+thread_local! {
+    // Making one costs more than a small block does.
+    static PACKER: RefCell<Compressor<'static>> = Compressor::new(LEVEL).expect("a valid level").into();
+    static UNPACKER: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// Begins a body, which is valid as it stands once the entries follow.
 pub(crate) fn begin(bytes: &mut Vec<u8>) {
@@ -20,10 +34,14 @@ pub(crate) fn begin(bytes: &mut Vec<u8>) {
 /// Compresses the body that runs from `start` to the end, if that saves an eighth.
 pub(crate) fn compress(bytes: &mut Vec<u8>, start: usize) {
     let entries = &bytes[start + 1..];
-    let compressed = lz4_flex::block::compress_prepend_size(entries);
+    if entries.len() > MOST_PACKED_BYTES {
+        return;
+    }
+    let compressed = PACKER.with_borrow_mut(|packer| packer.compress(entries));
+    let compressed = compressed.expect("any bytes can be compressed");
     if compressed.len() <= entries.len() - entries.len() / 8 {
         bytes.truncate(start);
-        bytes.push(LZ4);
+        bytes.push(ZSTD);
         bytes.extend(compressed);
     }
 }
@@ -31,11 +49,16 @@ pub(crate) fn compress(bytes: &mut Vec<u8>, start: usize) {
 pub(crate) fn unpack(body: &[u8]) -> Result<Cow<'_, [u8]>, &'static str> {
     match body {
         [PLAIN, entries @ ..] => Ok(entries.into()),
-        [LZ4, compressed @ ..] => lz4_flex::block::decompress_size_prepended(compressed)
-            .map(Cow::Owned)
-            .map_err(|_| "a block cannot be decompressed"),
+        [ZSTD, frame @ ..] => {
+            decompress(frame).map(Cow::Owned).ok_or("a block cannot be decompressed")
+        }
         _ => Err("a block is packed in an unknown way"),
     }
+}
+
+fn decompress(frame: &[u8]) -> Option<Vec<u8>> {
+    let length = get_frame_content_size(frame).ok()??.min(MOST_PACKED_BYTES as u64);
+    UNPACKER.with_borrow_mut(|unpacker| unpacker.decompress(frame, length as usize)).ok()
 }
 
 #[cfg(test)]
@@ -44,7 +67,7 @@ mod tests {
 
     #[test]
     fn only_what_shrinks_is_compressed_and_both_kinds_come_back() {
-        for (entries, form) in [(b"seat".repeat(100), LZ4), (Vec::from_iter(0..=255), PLAIN)] {
+        for (entries, form) in [(b"seat".repeat(100), ZSTD), (Vec::from_iter(0..=255), PLAIN)] {
             let mut bytes = b"before".to_vec();
             begin(&mut bytes);
             bytes.extend(&entries);
