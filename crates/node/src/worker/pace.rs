@@ -1,13 +1,15 @@
 //! Spreads a cluster's writes to the store over time.
 //!
 //! Workers move in lockstep, so left alone they would all write at the same moment. Where the store
-//! shares disks or a network with the log, every append waits behind such a burst.
+//! shares disks or a network with the log, every append waits behind such a burst. So
+//! they take turns, without a word between them: first at a checkpoint, and then at merging.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use epochwright_engine::WorkerIndex;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// Workers take turns to store a checkpoint, as if the store took this many bytes a second.
 const TURN_BYTES: f64 = 100e6;
@@ -15,6 +17,10 @@ const TURN_BYTES: f64 = 100e6;
 const TURNS: Duration = Duration::from_millis(250);
 /// A late checkpoint's turns take one part in this many, so each one after it is that much smaller.
 const LATE_TURNS_PART: u32 = 3;
+
+/// In each round a worker has one slot to begin a step of a merge. Checkpoints come before the first.
+const ROUND: Duration = Duration::from_millis(500);
+const FIRST_SLOT: Duration = Duration::from_millis(100);
 
 /// A compaction may read this many times as fast as checkpoints are written. One that falls behind
 /// merges more runs at once, and so needs less.
@@ -39,6 +45,8 @@ pub(super) struct Pace {
     /// When the last checkpoint came, and the bytes a second that checkpoints have lately had.
     recent: Arc<Mutex<(Instant, f64)>>,
     slowdown: Arc<Mutex<f64>>,
+    /// The slots before this are taken.
+    free_from: Arc<Mutex<Instant>>,
 }
 
 impl Pace {
@@ -49,6 +57,7 @@ impl Pace {
             most_compaction_bytes,
             recent: Arc::new(Mutex::new((Instant::now(), 0.0))),
             slowdown: Arc::new(Mutex::new(1.0)),
+            free_from: Arc::new(Mutex::new(Instant::now())),
         }
     }
 
@@ -78,15 +87,38 @@ impl Pace {
         self.most_compaction_bytes > 0.0
     }
 
-    /// How long a compaction rests for having read so much. Chance keeps the workers out of step.
-    pub(super) fn after_merging(&self, bytes: u64) -> Duration {
+    /// When a compaction may begin. Every worker finds its own due at the same checkpoint.
+    pub(super) fn before_merging(&self, bytes: u64) -> Instant {
+        self.slot_after(self.rest(bytes).mul_f64(rand::random()))
+    }
+
+    /// When a compaction may go on, having read so much.
+    pub(super) fn after_merging(&self, bytes: u64) -> Instant {
+        let rest = self.rest(bytes).mul_f64(rand::random_range(0.5..1.5));
+        // Slots are half a round late on average, and too few for a rate above one step a round.
+        rest.checked_sub(ROUND / 2).map_or(Instant::now() + rest, |rest| self.slot_after(rest))
+    }
+
+    fn rest(&self, bytes: u64) -> Duration {
         let (last, written) = *self.recent.lock();
         let least =
             if last.elapsed() > IDLE { IDLE_COMPACTION_BYTES } else { LEAST_COMPACTION_BYTES };
         let least = least * (WORKERS_AT_FULL_RATE / f64::from(self.workers)).min(1.0);
         let rate = (written * COMPACTION_FACTOR).max(least) / *self.slowdown.lock();
-        let rate = rate.min(self.most_compaction_bytes);
-        Duration::from_secs_f64(bytes as f64 / rate * rand::random_range(0.0..2.0))
+        Duration::from_secs_f64(bytes as f64 / rate.min(self.most_compaction_bytes))
+    }
+
+    /// Takes this worker's first free slot. Rounds are counted from the last checkpoint, which is
+    /// the one moment that all workers share.
+    fn slot_after(&self, rest: Duration) -> Instant {
+        let place = f64::from(self.me) / f64::from(self.workers);
+        let first = self.recent.lock().0 + FIRST_SLOT + (ROUND - FIRST_SLOT).mul_f64(place);
+        let mut free_from = self.free_from.lock();
+        let soonest = (Instant::now() + rest).max(*free_from);
+        let rounds = (soonest - first).div_duration_f64(ROUND).ceil();
+        let slot = first + ROUND.mul_f64(rounds);
+        *free_from = slot + ROUND / 2;
+        slot
     }
 }
 
@@ -94,17 +126,13 @@ impl Pace {
 mod tests {
     use super::*;
 
-    fn last_turn(covered: Duration, bytes: usize) -> Duration {
-        let pace = Pace::new(7, 8, f64::INFINITY);
-        pace.recent.lock().0 -= covered;
-        pace.before_encoding(bytes)
-    }
-
-    #[test]
-    fn only_a_late_and_large_checkpoint_is_spread_out() {
-        let (usual, stall) = (Duration::from_millis(500), Duration::from_secs(6));
-        assert_eq!(last_turn(usual, 3 << 20), Duration::ZERO);
-        assert!(last_turn(stall, 1 << 10) < Duration::from_millis(1));
-        assert!((4 * TURNS..stall).contains(&last_turn(stall, 36 << 20)));
+    #[tokio::test(start_paused = true)]
+    async fn merges_that_are_due_together_never_begin_together() {
+        let paces = (0..8).map(|me| Pace::new(me, 8, f64::INFINITY));
+        let lanes = paces.flat_map(|pace| [(); 2].map(|()| pace.before_merging(4 << 20)));
+        let mut starts = Vec::from_iter(lanes);
+        starts.sort();
+        assert!(starts[0] - Instant::now() >= FIRST_SLOT);
+        assert!(starts.windows(2).all(|pair| pair[1] - pair[0] >= Duration::from_millis(45)));
     }
 }

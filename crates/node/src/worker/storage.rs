@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{OnceCell, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
@@ -332,14 +332,13 @@ async fn compact(
     patience: Patience,
     metrics: Metrics,
 ) -> Result<(), Error> {
-    // Every worker finds its compactions due at the same checkpoint.
-    sleep(pace.after_merging(job.step_bytes())).await;
+    sleep_until(pace.before_merging(job.step_bytes())).await;
     loop {
         match job.step().await {
             Ok(None) => return Ok(()),
             Ok(Some(bytes)) => {
                 metrics.compacted(bytes);
-                sleep(pace.after_merging(bytes)).await;
+                sleep_until(pace.after_merging(bytes)).await;
             }
             Err(error) if error.is_transient() => sleep(patience.0).await,
             Err(damage) => return Err(damage),
