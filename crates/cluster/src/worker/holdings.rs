@@ -61,7 +61,10 @@ impl Holdings {
             }
             return;
         }
-        self.loading.extend(preloads.claim(&self.lacking));
+        // Vetting needs the large values, which a preload leaves out.
+        if !cx.inherits() {
+            self.loading.extend(preloads.claim(&self.lacking));
+        }
         self.ask_for_lacking(cx);
     }
 

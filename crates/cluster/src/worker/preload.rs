@@ -1,8 +1,8 @@
 //! Partitions that this worker is about to gain, kept close behind their present owners.
 //!
-//! They are loaded from one checkpoint, and then given the changes of every later one, in order.
-//! They stay outside the engine until a view claims them. Nothing here is needed: after any trouble
-//! they are thrown away, and loaded again.
+//! They are loaded from one checkpoint, without their large values, and then given the changes of
+//! every later one, in order. They stay outside the engine until a view claims them. Nothing here is
+//! needed: after any trouble they are thrown away, and loaded again.
 
 use std::collections::BTreeSet;
 
@@ -57,7 +57,7 @@ impl Preloads {
     }
 
     /// Offers the preload to a new view. Returns the partitions that will now be installed without
-    /// being asked for. One that is still far behind is slower than a load without large values.
+    /// being asked for. One that is still far behind is slower than a new load, which is not paced.
     pub(super) fn claim(&mut self, lacking: &BTreeSet<PartitionId>) -> &[PartitionId] {
         match &mut self.current {
             Some(it)

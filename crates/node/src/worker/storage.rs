@@ -185,7 +185,7 @@ impl Storage {
         let slow = Snapshots::new(trickle, Arc::new(TokioSpawner), Default::default());
         self.prepare(ticket, async move {
             patience.insist(|| snapshots.get()).await?;
-            patience.insist(|| slow.load(&from, &ids)).await
+            patience.insist(|| slow.load_lean(&from, &ids)).await
         });
     }
 

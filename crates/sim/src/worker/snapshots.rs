@@ -82,7 +82,7 @@ impl Errands {
             if host.world.one_in(3) {
                 host.world.linger(0..1500).await;
             }
-            let loaded = persist(&host, async || snapshots.load(&from, &ids).await).await;
+            let loaded = persist(&host, async || snapshots.load_lean(&from, &ids).await).await;
             preloaded(&host, ticket, loaded);
         });
     }
