@@ -29,7 +29,8 @@ about a quarter of the profile and the total is within budget, so it stayed. Onl
 of arguments is ours, because no library keeps numbers exact and reorders members without a tree.
 
 More threads made it slower here: 2, 4 and 16 gave 1.65M, 1.44M and 1.04M batched calls a second, at
-0.88, 1.00 and 1.30 µs a call. The default is 4, to leave room for single calls and for TLS.
+0.88, 1.00 and 1.30 µs a call. The default is 6, to leave room for
+[single calls](single-calls.md) and for TLS.
 
 ## When a record leaves
 
@@ -94,5 +95,6 @@ watched, because replay sends its replies again.
 ## A batch is read whole
 
 Submitting lines as they arrive would save memory, but a batch that turns out to have 10,001 lines
-must have had no effect. Replies are streamed, and wait up to 1 ms for the rest of their submission so
-that eight workers' frames do not become eight writes.
+must have had no effect. Replies are streamed. At first they waited up to 1 ms for the rest of their
+submission, so that eight workers' frames would not become eight writes, but that
+[saved too little](single-calls.md#batches).

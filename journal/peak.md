@@ -88,7 +88,8 @@ not run that without the window. It costs a hash for each call, and may be what 
 The first second over HTTP/1.1 had a p99 of 360 ms, with the generator 244 ms late. Our reading: the
 table of files doubles as connections open, and the kernel pauses for each doubling. Sized at the
 start, it was 162 ms and 20 ms. Over HTTP/2, more threads in the generator and six in the gateway took
-uniform transfers from 177 to 82 ms. `all-buy` in single calls still misses.
+uniform transfers from 177 to 82 ms. `all-buy` in single calls still missed, for
+[other reasons](single-calls.md).
 
 ## Next
 
