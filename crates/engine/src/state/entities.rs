@@ -211,7 +211,7 @@ mod tests {
 
     #[test]
     fn removing_the_newest_first_leaves_no_gaps() {
-        let keys = Vec::from_iter((0..20_000).map(|n| EntityKey::new([1; 4], &n.to_string())));
+        let keys = Vec::from_iter((0..20_000).map(|n| EntityKey::new([1; 4], n.to_string())));
         let mut entities = Entities::new(0);
         keys.iter().for_each(|key| _ = entities.write(key, &Row::of_small(&[7; 30]), 0));
         keys[100..].iter().rev().for_each(|key| entities.remove_if_last(key));

@@ -4,17 +4,21 @@
 //! million pages, however many partitions share them. So a new ID is mistaken for one of `n` others
 //! with a chance of `n` in 2^44: six in a million after a hundred million calls.
 //!
-//! A page is sorted but for its last block. An ID goes there, into memory that the search for it
-//! has just read, and the block is merged with the rest once it is full.
+//! A new ID goes into its page's *head*, which the search for it has just read. The rest of the page
+//! is sorted, and lies end to end with its neighbours in a *volume*. When a head is full, all the
+//! heads of that volume are merged into it.
 
 use std::hint::black_box;
+use std::ops::{Index, Range};
 
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::remainders::{Remainder, Remainders, sort, value};
 
 const CLUSTER_PAGES: usize = 1 << 20;
 /// An [`IdHash`] has 16 bits to pick a page with.
 const MOST_PAGES: usize = 1 << 16;
-const BLOCK: usize = 10;
+const VOLUME_PAGES: usize = 32;
 
 /// The low 40 bits of an ID's hash, low byte first. Higher bits pick its partition.
 pub type IdHash = [u8; 5];
@@ -29,25 +33,45 @@ pub(super) fn shorten(hash: u64) -> IdHash {
     [a, b, c, d, e]
 }
 
-type Remainder = [u8; 3];
 /// No ID has this remainder, and it sorts last.
 const VACANT: Remainder = [u8::MAX; 3];
 
-fn value(&[a, b, c]: &Remainder) -> u32 {
-    u32::from_le_bytes([a, b, c, 0])
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+struct Head {
+    /// Where the page is in its volume.
+    start: u32,
+    end: u32,
+    newest: [Remainder; 8],
+}
+
+impl Head {
+    fn new(sorted: Range<usize>) -> Self {
+        Self { start: sorted.start as u32, end: sorted.end as u32, newest: [VACANT; 8] }
+    }
+
+    fn sorted(&self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+
+    /// Returns false if it has no `old`.
+    fn replace(&mut self, old: Remainder, new: Remainder) -> bool {
+        self.newest.iter_mut().find(|held| **held == old).map(|held| *held = new).is_some()
+    }
 }
 
 /// IDs with one hash are kept once each, so that taking one back leaves the others.
 pub(super) struct Ids {
     /// None until there is an ID, and then a power of two.
-    pages: Box<[Page]>,
+    heads: Box<[Head]>,
+    volumes: Box<[Remainders]>,
     planned_pages: usize,
     count: usize,
 }
 
 impl Default for Ids {
     fn default() -> Self {
-        Self { pages: Box::default(), planned_pages: MOST_PAGES, count: 0 }
+        Self { heads: [].into(), volumes: [].into(), planned_pages: MOST_PAGES, count: 0 }
     }
 }
 
@@ -59,18 +83,28 @@ impl Ids {
 
     pub(super) fn extend(&mut self, lists: &[&[IdHash]]) {
         let hashes = || lists.iter().copied().flatten().copied();
-        if !self.pages.is_empty() || hashes().next().is_none() {
+        if !self.heads.is_empty() || hashes().next().is_none() {
             return hashes().for_each(|hash| self.insert(hash));
         }
-        let split = |hash| split(hash, self.planned_pages);
-        let mut sizes = vec![0; self.planned_pages];
-        hashes().for_each(|hash| sizes[split(hash).0] += 1);
-        self.count = sizes.iter().sum();
-        let room = |size: usize| Vec::with_capacity(size.next_multiple_of(BLOCK));
-        let mut pages = Vec::from_iter(sizes.into_iter().map(room));
-        hashes().map(split).for_each(|(page, remainder)| pages[page].push(remainder));
-        let scratch = &mut Default::default();
-        self.pages = pages.into_iter().map(|page| Page::new(page, scratch)).collect();
+        self.open();
+        let mut ends = vec![0; self.heads.len()];
+        hashes().for_each(|hash| ends[self.split(hash).0] += 1);
+        for end in &mut ends {
+            (*end, self.count) = (self.count, self.count + *end);
+        }
+        let mut all = vec![[0; 3]; self.count];
+        hashes().map(|hash| self.split(hash)).for_each(|(page, remainder)| {
+            all[ends[page]] = remainder;
+            ends[page] += 1;
+        });
+        let mut start = 0;
+        for (page, end) in ends.into_iter().enumerate() {
+            let volume = &mut self.volumes[page / VOLUME_PAGES];
+            self.heads[page] = Head::new(volume.len()..volume.len() + end - start);
+            sort(&mut all[start..end]);
+            volume.extend(&all[start..end]);
+            start = end;
+        }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -78,145 +112,109 @@ impl Ids {
     }
 
     pub(super) fn may_contain(&self, hash: IdHash) -> bool {
-        self.page(hash).is_some_and(|(page, remainder)| page.find(remainder).is_some())
+        self.page(hash).is_some_and(|(head, volume, wanted)| {
+            head.newest.contains(&wanted) || find(volume, head.sorted(), wanted).is_some()
+        })
+    }
+
+    /// Reads the memory that an insertion would wait for.
+    pub(super) fn touch_head(&self, hash: IdHash) -> bool {
+        self.page(hash).is_some_and(|(head, ..)| head.end > 0)
     }
 
     pub(super) fn insert(&mut self, hash: IdHash) {
-        if self.pages.is_empty() {
-            self.pages = vec![Page::default(); self.planned_pages].into();
+        if self.heads.is_empty() {
+            self.open();
         }
-        let (page, remainder) = split(hash, self.pages.len());
-        self.pages[page].insert(remainder);
+        let (page, remainder) = self.split(hash);
+        while !self.heads[page].replace(VACANT, remainder) {
+            self.merge(page / VOLUME_PAGES);
+        }
         self.count += 1;
     }
 
     pub(super) fn remove(&mut self, hash: IdHash) {
-        let (page, remainder) = split(hash, self.pages.len());
-        self.pages[page].remove(remainder);
+        let (page, remainder) = self.split(hash);
+        let (head, volume) = (&mut self.heads[page], &mut self.volumes[page / VOLUME_PAGES]);
+        if !head.replace(remainder, VACANT) {
+            let found = find(volume, head.sorted(), remainder).expect("it was inserted");
+            head.end -= 1;
+            (found..head.sorted().end).for_each(|at| volume[at] = volume[at + 1]);
+        }
         self.count -= 1;
     }
 
-    fn page(&self, hash: IdHash) -> Option<(&Page, Remainder)> {
-        let (page, remainder) = split(hash, self.pages.len().max(1));
-        Some((self.pages.get(page)?, remainder))
+    fn open(&mut self) {
+        let volumes = self.planned_pages.div_ceil(VOLUME_PAGES);
+        self.heads = vec![Head::new(0..0); self.planned_pages].into();
+        self.volumes = (0..volumes).map(|_| Remainders::default()).collect();
+    }
+
+    fn merge(&mut self, number: usize) {
+        let volume = &mut self.volumes[number];
+        let old = volume.take();
+        for head in self.heads[number * VOLUME_PAGES..].iter_mut().take(VOLUME_PAGES) {
+            let (start, mut copied) = (volume.len(), head.sorted().start);
+            sort(&mut head.newest);
+            for remainder in head.newest.into_iter().take_while(|held| *held != VACANT) {
+                let at = place(&old, head.sorted(), remainder);
+                volume.extend(&old[copied..at]);
+                volume.extend(&[remainder]);
+                copied = at;
+            }
+            volume.extend(&old[copied..head.sorted().end]);
+            *head = Head::new(start..volume.len());
+        }
+    }
+
+    fn page(&self, hash: IdHash) -> Option<(&Head, &Remainders, Remainder)> {
+        let (page, remainder) = self.split(hash);
+        Some((self.heads.get(page)?, &self.volumes[page / VOLUME_PAGES], remainder))
+    }
+
+    fn split(&self, [a, b, c, d, e]: IdHash) -> (usize, Remainder) {
+        let remainder = if [a, b, c] == VACANT { [0; 3] } else { [a, b, c] };
+        (usize::from(u16::from_le_bytes([d, e])) & self.heads.len().saturating_sub(1), remainder)
     }
 }
 
-/// Pulls into the processor's cache what searches for these IDs will read: first where each page is,
-/// and then the page.
+/// Pulls into the processor's cache what searches for these IDs will read: first the heads, and
+/// then both sides of the likely place in each page.
 pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Ids, IdHash)>) {
-    let mut pages = Vec::with_capacity(wanted.size_hint().0);
-    pages.extend(wanted.filter_map(|(ids, hash)| ids.page(hash)));
-    black_box(pages.iter().fold(0, |any, (page, _)| any ^ page.0.len()));
-    black_box(pages.iter().fold(0, |any, (page, remainder)| any ^ page.touch(remainder)));
+    const REACH: usize = 10;
+    let pages = Vec::from_iter(wanted.filter_map(|(ids, hash)| ids.page(hash)));
+    black_box(pages.iter().fold(0, |any, (head, ..)| any ^ head.end));
+    let mut likely = Vec::with_capacity(pages.len());
+    for (head, volume, wanted) in pages.into_iter().filter(|(head, ..)| head.start < head.end) {
+        let (at, last) = (guess(head.sorted(), wanted), head.sorted().end - 1);
+        likely.push([&volume[at.saturating_sub(REACH)], &volume[last.min(at + REACH)]]);
+    }
+    black_box(likely.iter().fold(0, |any, [before, after]| any ^ before[0] ^ after[0]));
 }
 
-fn split([a, b, c, d, e]: IdHash, pages: usize) -> (usize, Remainder) {
-    let remainder = if [a, b, c] == VACANT { [0; 3] } else { [a, b, c] };
-    (usize::from(u16::from_le_bytes([d, e])) & (pages - 1), remainder)
+fn find(volume: &Remainders, page: Range<usize>, wanted: Remainder) -> Option<usize> {
+    Some(place(volume, page.clone(), wanted)).filter(|at| *at < page.end && volume[*at] == wanted)
 }
 
-/// Whole blocks.
-#[derive(Clone, Default)]
-struct Page(Box<[Remainder]>);
-
-impl Page {
-    /// Sorts by counting, a byte at a time, and leaves the lowest byte to the rare ties.
-    fn new(mut page: Vec<Remainder>, scratch: &mut Vec<Remainder>) -> Self {
-        if page.len() > 3 * BLOCK {
-            for byte in [1, 2] {
-                let mut starts = [0; 257];
-                page.iter().for_each(|remainder| starts[usize::from(remainder[byte]) + 1] += 1);
-                (1..starts.len()).for_each(|digit| starts[digit] += starts[digit - 1]);
-                scratch.clone_from(&page);
-                for remainder in scratch.iter() {
-                    let start: &mut u32 = &mut starts[usize::from(remainder[byte])];
-                    page[*start as usize] = *remainder;
-                    *start += 1;
-                }
-            }
-        }
-        for mut at in 1..page.len() {
-            while at > 0 && value(&page[at - 1]) > value(&page[at]) {
-                page.swap(at - 1, at);
-                at -= 1;
-            }
-        }
-        page.resize(page.len().next_multiple_of(BLOCK), VACANT);
-        Self(page.into())
-    }
-
-    fn touch(&self, wanted: &Remainder) -> u8 {
-        let Some((sorted, last)) = self.0.split_last_chunk::<BLOCK>() else { return 0 };
-        let guess = guess(sorted.len(), wanted);
-        let near = self.0[guess.saturating_sub(BLOCK)][0] ^ self.0[guess + BLOCK - 1][0];
-        near ^ last[0][0] ^ last[BLOCK - 1][2]
-    }
-
-    fn find(&self, wanted: Remainder) -> Option<usize> {
-        let (sorted, last) = self.0.split_last_chunk::<BLOCK>()?;
-        let at = place(sorted, &wanted);
-        if sorted.get(at) == Some(&wanted) {
-            return Some(at);
-        }
-        last.iter().position(|held| *held == wanted).map(|at| sorted.len() + at)
-    }
-
-    fn insert(&mut self, remainder: Remainder) {
-        let last = self.0.last_chunk_mut::<BLOCK>();
-        if let Some(vacant) = last.and_then(|last| last.iter_mut().find(|held| **held == VACANT)) {
-            return *vacant = remainder;
-        }
-        self.merge();
-        let mut block = [VACANT; BLOCK];
-        block[0] = remainder;
-        // No room is kept to spare: the allocator's own rounding lets most pages grow in place.
-        let mut grown = std::mem::take(&mut self.0).into_vec();
-        grown.reserve_exact(BLOCK);
-        grown.extend(block);
-        self.0 = grown.into();
-    }
-
-    fn remove(&mut self, remainder: Remainder) {
-        let (at, sorted) = (self.find(remainder).expect("it was inserted"), self.0.len() - BLOCK);
-        self.0[at] = VACANT;
-        if at < sorted {
-            self.0[at..sorted].rotate_left(1);
-        }
-    }
-
-    /// Sorts the whole page.
-    fn merge(&mut self) {
-        let Some(mut last) = self.0.last_chunk::<BLOCK>().copied() else { return };
-        last.sort_unstable_by_key(value);
-        let (mut end, sorted) = (self.0.len() - BLOCK, self.0.len() - BLOCK);
-        for (before, remainder) in last.into_iter().enumerate().rev() {
-            let at = place_from(&self.0[..end], &remainder, guess(sorted, &remainder).min(end));
-            self.0.copy_within(at..end, at + before + 1);
-            (self.0[at + before], end) = (remainder, at);
-        }
-    }
-}
-
-/// Hashes are spread evenly, so a guess by proportion is seldom a cache line away.
-fn guess(length: usize, wanted: &Remainder) -> usize {
-    ((u64::from(value(wanted)) * length as u64) >> 24) as usize
-}
-
-/// The first place whose remainder is not below `wanted`.
-fn place(sorted: &[Remainder], wanted: &Remainder) -> usize {
-    place_from(sorted, wanted, guess(sorted.len(), wanted))
-}
-
-fn place_from(sorted: &[Remainder], wanted: &Remainder, mut at: usize) -> usize {
-    let wanted = value(wanted);
-    while at > 0 && value(&sorted[at - 1]) >= wanted {
+/// The first place in a sorted page whose remainder is not below `wanted`.
+fn place(
+    volume: &impl Index<usize, Output = Remainder>,
+    page: Range<usize>,
+    wanted: Remainder,
+) -> usize {
+    let (mut at, wanted) = (guess(page.clone(), wanted), value(&wanted));
+    while at > page.start && value(&volume[at - 1]) >= wanted {
         at -= 1;
     }
-    while at < sorted.len() && value(&sorted[at]) < wanted {
+    while at < page.end && value(&volume[at]) < wanted {
         at += 1;
     }
     at
+}
+
+/// Hashes are spread evenly, so a guess by proportion is seldom a cache line away.
+fn guess(page: Range<usize>, wanted: Remainder) -> usize {
+    page.start + ((u64::from(value(&wanted)) * page.len() as u64) >> 24) as usize
 }
 
 #[cfg(test)]

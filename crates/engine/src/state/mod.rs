@@ -12,6 +12,7 @@ mod ids;
 mod loose;
 mod partition;
 mod records;
+mod remainders;
 mod replies;
 mod shelf;
 mod table;
@@ -93,14 +94,16 @@ impl State {
     }
 
     /// The same for what says whether these request IDs are new.
-    pub(crate) fn warm_ids(&self, hashes: impl Iterator<Item = u64> + Clone) {
+    pub(crate) fn warm_ids(&self, hashes: impl Iterator<Item = u64>) {
         ids::warm(hashes.map(|hash| (&self.partition(hash).ids, ids::shorten(hash))));
     }
 
     /// The same for all that recording their replies writes to.
-    pub(crate) fn warm_replies(&self, hashes: impl Iterator<Item = u64> + Clone) {
-        self.warm_ids(hashes.clone());
-        black_box(hashes.fold(false, |any, hash| any ^ self.partition(hash).replies.touch(hash)));
+    pub(crate) fn warm_replies(&self, hashes: impl Iterator<Item = u64>) {
+        black_box(hashes.fold(false, |any, hash| {
+            let Partition { ids, replies, .. } = self.partition(hash);
+            any ^ ids.touch_head(ids::shorten(hash)) ^ replies.touch(hash)
+        }));
     }
 
     /// Writes an entity if it has changed, and returns its share of the epoch's digest.
