@@ -83,7 +83,7 @@ runs a call, and the critical path in µs a call, from single runs on a busy mac
 
 At 12,000 the serial phase alone draws level, in a third of the steps. Switching to it when repair runs
 long would probably help here, but `best-available` also runs long and is five times slower that way, so
-the switch would have to compare measured times. It is not built.
+the switch would have to compare measured times. That came later: see [gathering](gathering.md).
 
 ## Bounds
 
@@ -103,8 +103,8 @@ of an entity, and it gets at least three rounds of those in each epoch. So, coun
 ## Wrong guesses
 
 - We expected skewed transfers with tight funds to need the serial phase every epoch, and planned a
-  mode that would skip repair for them. They settle in 9 steps, so it was never built. That
+  mode that would skip repair for them. They settle in 9 steps, so we dropped it. That
   holds only for epochs of this size: with 20,000 calls in an epoch they took 21 steps and 7 runs a call,
-  so a backlog must be worked off in small epochs.
+  and in the end we needed that mode after all.
 - We expected to need Aria's trick of placing aborted transactions first. With bots on one seat the
   seat's owner runs them all in one pass anyway.

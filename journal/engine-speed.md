@@ -32,8 +32,47 @@ badly overloaded, as the second column shows; [peak.md](peak.md) has end-to-end 
 | before | 7.2, 7.2 | 1.80, 1.85 |
 | after | 8.1, 5.3, 5.8 | 1.73, 1.13, 1.22 |
 
+## A second pass
+
+We expected the 4 KB of bookkeeping for each purchase to be the cost, and planned arenas. But counting
+instructions under callgrind, which a busy machine cannot disturb, gave 37,000 for a call of `sale`. The
+engine was doing too much, in many small places:
+
+- A run's working copies stayed allocated until the epoch ended. Now their memory goes to the next run,
+  and a transaction keeps only a packed footprint.
+- A request was decoded three times, with its text checked each time, and encoded twice. Now it is
+  checked once and passed on as bytes.
+- An abort was copied three times, messages were written through `io::Write`, and every check read the
+  clock twice.
+
+Commit 039e4be, 12 workers, 2,000 calls an epoch. Times are µs a call, from three rounds of old and new
+side by side on a machine with a load average over 50; `relay` and `sale` each lost in some round.
+
+| | instructions a call | CPU before | after | critical path before | after |
+|---|---|---|---|---|---|
+| `sale` | 37,400 to 31,400 | 6.4, 7.8, 6.5 | 7.8, 5.7, 5.7 | 1.07, 1.37, 1.03 | 1.19, 0.95, 0.92 |
+| `all-buy` | 47,500 to 41,000 | 8.9, 8.3, 8.6 | 7.3, 6.6, 7.0 | 1.59, 1.49, 1.51 | 1.27, 1.16, 1.24 |
+| `floor` | 65,600 to 58,700 | 14.2, 11.0, 9.6 | 12.4, 8.5, 8.7 | 7.8, 5.9, 5.1 | 6.8, 4.6, 4.6 |
+| `best-available` | 107,100 to 96,100 | 19.4, 20.7, 22.5 | 17.0, 18.0, 16.9 | 3.6, 3.9, 4.2 | 3.0, 3.4, 3.1 |
+| uniform `transfer` | 26,100 to 21,600 | 8.1, 3.8, 5.6 | 5.4, 3.5, 3.8 | 1.76, 0.40, 0.98 | 1.02, 0.40, 0.51 |
+| `relay` | 43,600 to 37,500 | 7.5, 7.7, 7.1 | 9.4, 8.7, 6.4 | 1.29, 1.30, 1.19 | 1.58, 1.47, 1.06 |
+
+What we tried or weighed, and left:
+
+- **Fat LTO with one codegen unit** saves another 5% of the instructions, and 3% and 9% of the time in
+  two pairs of runs. It makes every release build wait for one thread, so we left it off.
+- **Arenas for visits** would save about 80 of a visit's 216 bytes, by arithmetic. Not built.
+- **Decoding the promoter once** for all its credits. A type that does not survive encoding exactly would
+  then behave differently by placement, and outcomes must not. Not built.
+- **A step less for `sale`**, by having a broke fan's wallet tell every owner at once. Whoever was next
+  for that seat must still send new visits, so would wait a whole epoch, and those calls are the tail.
+
 ## What is left
 
-An epoch still writes about 4 KB of bookkeeping for each purchase, mostly inline copies of keys and rows.
-An arena with small handles might save a third. The promoter's own chain cannot be spread, since the
-runtime cannot know that opaque code commutes.
+The promoter's owner spends about 0.47 µs on each credit, down from 0.56, and about two fifths of that is the
+function with its JSON and fields. That chain cannot be spread, since the runtime cannot know that opaque
+code commutes. All of `sale`'s critical path is now under 2 ms of an epoch, and in a real cluster 41% of
+an engine thread's samples were in the kernel, so steps matter more than this does.
+
+Writing the entities comes before the cut and the replies, though neither needs it. Doing it while the
+next exchange is in flight might save half a millisecond an epoch.

@@ -32,5 +32,5 @@ on all three sizes.
 ## What it costs
 
 A replay cannot give up on anything. A long transaction that the first run spread over many epochs
-must be rediscovered, round by round, in the one epoch where it finished, because its footprint was only
-in memory. A recovery that has to replay a chain of thousands of dependent reads takes that much longer.
+would have to be rediscovered, round by round, in the one epoch where it finished. So the plan also
+[names its entities](long-transactions.md).
