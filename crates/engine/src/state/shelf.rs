@@ -37,38 +37,9 @@ impl Slot {
     }
 }
 
-const CHUNK_SLOTS: usize = 512;
-
-/// In chunks of one size, as records are, and for the same reason.
-struct Slots(Box<[Box<[Slot; CHUNK_SLOTS]>]>);
-
-impl Slots {
-    fn at_least(count: usize) -> Self {
-        Self(vec![Box::new([Slot::EMPTY; CHUNK_SLOTS]); count.div_ceil(CHUNK_SLOTS)].into())
-    }
-
-    fn len(&self) -> usize {
-        self.0.len() * CHUNK_SLOTS
-    }
-}
-
-impl std::ops::Index<usize> for Slots {
-    type Output = Slot;
-
-    fn index(&self, at: usize) -> &Slot {
-        &self.0[at / CHUNK_SLOTS][at % CHUNK_SLOTS]
-    }
-}
-
-impl std::ops::IndexMut<usize> for Slots {
-    fn index_mut(&mut self, at: usize) -> &mut Slot {
-        &mut self.0[at / CHUNK_SLOTS][at % CHUNK_SLOTS]
-    }
-}
-
 pub(super) struct Shelf {
     /// Probed linearly, and at most four fifths taken.
-    slots: Slots,
+    slots: Box<[Slot]>,
     taken: usize,
     records: Records,
 }
@@ -82,7 +53,7 @@ impl Default for Shelf {
 impl Shelf {
     /// The records' keys are all different.
     pub(super) fn new(records: Records) -> Self {
-        let mut slots = Slots::at_least(LEAST_SLOTS + records.count() * 5 / 3);
+        let mut slots: Box<_> = vec![Slot::EMPTY; LEAST_SLOTS + records.count() * 7 / 4].into();
         records.iter().for_each(|(place, record)| {
             let hash = EntityKey::hash_of(record.key);
             let at = search(&slots, hash, |_| false).expect_err("nothing matches");
@@ -173,7 +144,7 @@ impl Shelf {
 /// The slot and place of the first record that `is_it`, or else the empty slot where it would go.
 #[inline]
 fn search(
-    slots: &Slots,
+    slots: &[Slot],
     hash: u64,
     is_it: impl Fn(Place) -> bool,
 ) -> Result<(usize, Place), usize> {
@@ -188,6 +159,6 @@ fn search(
 }
 
 /// By bits above those that pick the shelf, and below those that pick the partition.
-fn home(slots: &Slots, hash: u64) -> usize {
+fn home(slots: &[Slot], hash: u64) -> usize {
     ((u64::from((hash >> 8) as u32) * slots.len() as u64) >> 32) as usize
 }
