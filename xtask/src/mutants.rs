@@ -104,6 +104,10 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/row.rs", "summary != old.large(field).map(Large::summary)", "true")],
     },
     Mutant {
+        bug: "a load that did not fit in memory is never tried again",
+        edits: &[("cluster/src/worker/room.rs", "holdings.ask_for_lacking(cx);", "")],
+    },
+    Mutant {
         bug: "a stale directory is never read again",
         edits: &[("snapshot/src/values.rs", "if !error.is_transient()", "if false")],
     },
