@@ -3,7 +3,7 @@
 100,000 unbatched calls a second had a p99 of 482 ms over HTTP/1.1, and 300 ms over HTTP/2. We blamed
 the gateway's 50 µs a call. That was the wrong guess.
 
-Every timing here is a run of 3 to 7 s on a 32-core virtual machine that also ran compilers, with a
+Unless it says otherwise, each timing is a run of 3 to 7 s on a 32-core virtual machine that also ran compilers, with a
 load average of 60 to 130. Versions took turns on one cluster. Latencies moved more between two runs
 of one version than between versions, so read them beside the log's append time.
 
@@ -24,6 +24,17 @@ of one version than between versions, so read them beside the log's append time.
 With the generator mended, even the old gateway had p99s of 69, 75 and 104 ms, at appends of 10, 11 and
 14 ms. The generator's own pool of connections, in place of hyper-util's, took its user time from 20 to
 16 µs a call in one pair of runs.
+
+With everything below in place, two checked runs of 60 s over HTTP/1.1, on 8 workers with Kafka and
+Ceph, and still beside compilers:
+
+| append | p50 | p99 | worst second's p99 | the gateways' cores |
+|--:|--:|--:|--:|--:|
+| 14.7 ms | 67 ms | **140 ms** | 232 ms | 4.5 |
+| 8.2 ms | 31 ms | 77 ms | 208 ms | 4.2 |
+
+The second was on a later commit. In runs of 5 s on one cluster, single calls had p99s of 54 and 84 ms
+(94 over HTTP/2), and the same rate in batches 71 and 91. So what is left of the tail is the cluster's.
 
 ## Where the CPU goes
 
@@ -66,8 +77,8 @@ more work. Time inside the gateway, for each submission, at 200,000 to 300,000 c
 | the same, lingering only until the timer's next tick | 0.9 ms | 5.3 ms |
 | **the same, with no lingering** | 0.2 ms | 2.7 ms |
 
-Lingering was meant to save writes. Without it a call costs about 0.3 µs more, so it went. The last two
-rows are one run each.
+Lingering was meant to save writes. Without it a call costs about 0.3 µs more at 200,000 a second,
+and perhaps 1.3 at 100,000, so it went. The last two rows are one run each.
 
 ## A busy entity was taken for a flooded one
 
@@ -86,4 +97,6 @@ time, for one entity on a cluster that can do 200,000 calls a second. Each is th
 
 The price is that an entity offered up to about four times what it can do may now delay others by
 100 ms. On the real cluster, `floor` at 200,000 a second still fell behind, with calls spending about
-110 ms inside the cluster, so there the engine was the limit.
+110 ms inside the cluster, so there the engine was probably the limit. Beside a floor offered 2,000,000
+a second, the p99 of unrelated transfers went from 80 to 95 ms, in one run of 8 s whose first figure
+includes Kafka's warming up.
