@@ -1,5 +1,7 @@
 # Remembering every request ID without keeping every reply
 
+The filter, the layout of entities and the limit on loads have [changed since](memory.md).
+
 ## The problem
 
 An ID must return its first reply for ever. We began by keeping every reply in memory, at about 140
