@@ -7,6 +7,7 @@
 //!
 //! The approach in use is challenged now and then, for a few epochs. The worse a challenger does,
 //! the longer it waits for its next turn, so that trials cost a small, fixed share of the time.
+//! It need not wait once epochs have become much longer, since the traffic may have changed.
 
 use std::time::Duration;
 
@@ -20,10 +21,12 @@ const HANDICAP: u32 = 4;
 /// early with so many that are no quicker than that.
 const WINDOW: usize = 5;
 const LOSSES_TO_DISMISS: usize = 2;
-/// The epochs that a challenger waits for having taken twice the usual time.
-const PENALTY_EPOCHS: f64 = 1024.0;
-const LEAST_WAIT_EPOCHS: u32 = 16;
-const MOST_WAIT_EPOCHS: u32 = 4096;
+/// A loser waits this many times as long as one of its epochs lost by.
+const PENALTY: u32 = 1024;
+const LEAST_WAIT: Duration = Duration::from_millis(100);
+const MOST_WAIT: Duration = Duration::from_secs(20);
+/// The wait ends when the holder takes this many times its least since the last trial.
+const SLOWDOWN: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Approach {
@@ -53,15 +56,15 @@ pub(crate) struct Contest {
     recent: [Score; WINDOW],
     /// The challenger's epochs, during a trial.
     trial: Vec<Score>,
-    /// The time with which it last lost. It need not wait once the holder takes longer.
-    lost_with: Duration,
-    wait_epochs: u32,
+    next_trial: Duration,
+    /// The least that was usual since the last trial.
+    least: Duration,
     running: Option<Running>,
 }
 
 impl Contest {
     pub(crate) fn choose(&mut self, now: Duration) -> Approach {
-        let is_due = self.wait_epochs == 0 || median(&self.recent) > self.lost_with;
+        let is_due = now >= self.next_trial || median(&self.recent) > self.least * SLOWDOWN;
         let is_tangled = self.recent.iter().filter(|score| score.tangled).count() > WINDOW / 2;
         let approach = match self.holder {
             Approach::Repair if is_due && is_tangled => Approach::Gather,
@@ -91,25 +94,26 @@ impl Contest {
         if approach == self.holder {
             self.recent.rotate_left(1);
             self.recent[WINDOW - 1] = score;
-            self.wait_epochs = self.wait_epochs.saturating_sub(1);
+            self.least = self.least.min(median(&self.recent));
             return;
         }
         self.trial.push(score);
         let usual = median(&self.recent);
         let losses = self.trial.iter().map(|score| score.time).filter(|time| *time >= usual);
-        if losses.clone().count() == LOSSES_TO_DISMISS {
-            self.end_trial(losses.min().unwrap_or(usual));
+        // Repair that is both slower and still tangled has not just been unlucky.
+        let is_clear = approach == Approach::Repair && score.tangled && score.time >= usual;
+        if is_clear || losses.clone().count() == LOSSES_TO_DISMISS {
+            self.end_trial(now, losses.min().unwrap_or(usual));
         } else if let Ok(trial) = self.trial[..].try_into() {
             (self.holder, self.recent) = (approach, trial);
-            self.end_trial(usual);
+            self.end_trial(now, usual);
         }
     }
 
-    fn end_trial(&mut self, lost_with: Duration) {
-        let excess = lost_with.div_duration_f64(median(&self.recent)) - 1.0;
-        self.wait_epochs =
-            ((excess * PENALTY_EPOCHS) as u32).clamp(LEAST_WAIT_EPOCHS, MOST_WAIT_EPOCHS);
-        self.lost_with = lost_with;
+    fn end_trial(&mut self, now: Duration, lost_with: Duration) {
+        self.least = median(&self.recent);
+        let wait = lost_with.saturating_sub(self.least).saturating_mul(PENALTY);
+        self.next_trial = now + wait.clamp(LEAST_WAIT, MOST_WAIT);
         self.trial.clear();
     }
 }
@@ -123,31 +127,48 @@ fn median(scores: &[Score; WINDOW]) -> Duration {
 mod tests {
     use super::*;
 
-    /// Runs epochs in which each approach takes so many milliseconds and steps, but for a stall in
-    /// every seventh. Counts those that gather.
-    fn run(contest: &mut Contest, epochs: usize, repair: (u64, u32), gather: (u64, u32)) -> usize {
-        let gathers = |epoch: &usize| {
-            let gathers = contest.choose(Duration::ZERO) == Approach::Gather;
-            let (millis, steps) = if gathers { gather } else { repair };
-            contest.score(Duration::from_millis(if epoch % 7 == 6 { 500 } else { millis }), steps);
-            gathers
-        };
-        (0..epochs).filter(gathers).count()
+    #[derive(Default)]
+    struct Traffic {
+        contest: Contest,
+        now: Duration,
+    }
+
+    impl Traffic {
+        /// Runs epochs in which each approach takes so many milliseconds and steps, but for a stall
+        /// in every 97th. Counts those that gather.
+        fn run(&mut self, epochs: usize, repair: (u64, u32), gather: (u64, u32)) -> usize {
+            let gathers = |epoch: &usize| {
+                let gathers = self.contest.choose(self.now) == Approach::Gather;
+                let (millis, steps) = if gathers { gather } else { repair };
+                self.now += Duration::from_millis(if epoch % 97 == 4 { 500 } else { millis });
+                self.contest.score(self.now, steps);
+                gathers
+            };
+            (0..epochs).filter(gathers).count()
+        }
     }
 
     #[test]
     fn the_quicker_approach_gets_nearly_every_epoch_and_a_change_is_noticed() {
-        let contest = &mut Contest::default();
-        assert_eq!(run(contest, 1000, (8, 6), (4, 6)), 0, "short repair is left alone");
-        assert!(run(contest, 1000, (20, 20), (10, 6)) > 990);
-        assert!(run(contest, 1000, (8, 6), (30, 6)) < 10, "gathering became slower");
-        assert!(run(contest, 10_000, (10, 12), (50, 6)) < 10);
-        assert!(run(contest, 1000, (60, 20), (50, 6)) > 970, "repair became slower");
-        assert!(run(contest, 1000, (5, 4), (50, 6)) < 220, "repair became quicker");
+        let traffic = &mut Traffic::default();
+        assert_eq!(traffic.run(1000, (8, 6), (4, 6)), 0, "short repair is left alone");
+        assert!(traffic.run(1000, (20, 20), (10, 6)) > 990);
+        assert!(traffic.run(1000, (8, 6), (40, 6)) < 10, "gathering became slower");
+        assert!(traffic.run(10_000, (10, 12), (50, 6)) < 20);
+        assert!(traffic.run(1000, (60, 20), (50, 6)) > 980, "repair became slower");
+        assert!(traffic.run(1000, (5, 4), (50, 6)) < 220, "repair became quicker");
+    }
+
+    #[test]
+    fn a_bad_loss_in_a_backlog_is_not_held_against_repair_once_the_traffic_has_changed() {
+        let traffic = &mut Traffic::default();
+        assert!(traffic.run(20, (400, 20), (60, 6)) > 10);
+        assert_eq!(traffic.run(20, (9, 10), (5, 6)), 20);
+        assert!(traffic.run(100, (6, 4), (120, 6)) < 5);
     }
 
     #[test]
     fn gathering_in_many_rounds_must_win_by_far() {
-        assert!(run(&mut Contest::default(), 10_000, (20, 20), (10, 12)) < 30);
+        assert!(Traffic::default().run(10_000, (20, 20), (10, 12)) < 30);
     }
 }
