@@ -11,7 +11,8 @@ between two workers, a coordinator that is cut off evicts everyone, and two coor
 different workers undo each other's views.
 
 So workers ping the peers that they exchange frames with, on a thread and connections of their own,
-and tell every coordinator what they hear. A coordinator evicts the ends of broken links.
+and tell every coordinator what they hear. A coordinator evicts the ends of broken links. A worker
+that talks only to its machine's hub would die unwitnessed, so two on other machines ping it too.
 
 - A kill is a heartbeat connection that closed, and a peer whose connection is refused.
 - Anything else is 900 ms of silence on a link. Silence is timed by a clock that stops while its
@@ -19,7 +20,8 @@ and tell every coordinator what they hear. A coordinator evicts the ends of brok
 - A change that drops most of the view waits 600 ms longer, so the larger side of a split wins.
 - A coordinator that hears no member founds a new view only after 3 s without a cut in the log, or
   when all the old addresses refuse. This is why an idle cluster still appends cuts.
-- An evicted worker returns once it reaches every member, the log and the store. If it is evicted
+- An evicted worker returns once it reaches the log, the store and the members: of more than 24,
+  a sample and those that it had lost, or its pings would grow with the cluster. If it is evicted
   again within 10 s, its next wait doubles, from 1 s up to 32 s.
 - Nobody is evicted while no worker reaches the store, since nobody could load the partitions.
 

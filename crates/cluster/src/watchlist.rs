@@ -44,8 +44,10 @@ pub(crate) fn sample<'a>(
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
-    use crate::next_view;
+    use crate::{Liveness, next_view};
 
     fn worker(number: u64, on_each_machine: u64) -> Member {
         let address = format!("machine-{}:{number}", number / on_each_machine);
@@ -75,5 +77,24 @@ mod tests {
         let watched = to_watch(&view, &successor);
         assert!((SAMPLE - 1..=SAMPLE + 1).contains(&watched.len()));
         assert!(watched.contains(&&worker(17, 1)));
+    }
+
+    #[test]
+    fn an_evicted_worker_goes_on_watching_the_member_that_it_lost() {
+        let before = next_view(None, (0..100).map(|n| worker(n, 1)).collect(), 1024);
+        let (me, lost) = (worker(99, 1), worker(98, 1));
+        let after = next_view(Some(&before), before.members[..99].to_vec(), 1024);
+        assert!(!to_watch(&after, &me).contains(&&lost));
+
+        let mut liveness = Liveness::new(me.clone());
+        liveness.set_view(Duration::ZERO, &before);
+        for now in (1..=10).map(|tick| Duration::from_millis(100) * tick) {
+            for peer in 0..lost.incarnation {
+                liveness.peer_answered(now, peer, Duration::ZERO);
+            }
+        }
+        liveness.set_view(Duration::from_secs(1), &after);
+        assert!(liveness.watched().any(|member| *member == lost));
+        assert_eq!(liveness.watched().count(), to_watch(&after, &me).len() + 1);
     }
 }
