@@ -47,7 +47,7 @@ seconds, while its idea of "quick" relaxed.
 
 Comparing two manifests does not say what changed, since compaction rewrites old data and drops
 deletions. But each checkpoint's own object holds exactly the changes since the last. A preload reads
-those, and clean-up waits meanwhile. Any error only starts the preload again.
+those, and the store's clean-up waits meanwhile. Any error only starts the preload again.
 
 ## An intent is advice
 

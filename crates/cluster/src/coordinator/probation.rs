@@ -4,8 +4,12 @@
 //! One that was evicted must do so without a break for a while, which doubles each time it is
 //! evicted soon after it returns. Evictions are read from the control log, so all coordinators count
 //! them alike.
+//!
+//! Each change in who may join restarts every preload. So one that has passed need no longer keep
+//! up, since its own preload may slow it, and one that drops out again waits ever longer too.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::failure::SUSPICION;
@@ -32,11 +36,16 @@ pub(super) struct Probation {
     admitted: BTreeMap<u64, Duration>,
     evictions: BTreeMap<u64, Eviction>,
     well_since: BTreeMap<u64, Duration>,
+    /// Those that may join.
+    passed: BTreeSet<u64>,
+    /// When a spare last dropped out of those, and how often it has in this view.
+    lapses: BTreeMap<u64, (Duration, u32)>,
 }
 
 impl Probation {
     /// A view that is not news was read while catching up, so its time is unknown.
     pub(super) fn view_changed(&mut self, now: Duration, view: &View, is_news: bool) {
+        (self.passed, self.lapses) = Default::default();
         let mut before = std::mem::take(&mut self.admitted);
         for Member { incarnation, .. } in &view.members {
             self.admitted.insert(*incarnation, before.remove(incarnation).unwrap_or(now));
@@ -61,24 +70,35 @@ impl Probation {
         standing: &Standing<'a>,
     ) -> Vec<&'a Member> {
         let before = std::mem::take(&mut self.well_since);
-        if standing.spares.is_empty() {
-            return Vec::new();
-        }
-        let pace = Pace::of(standing);
-        let is_well = |spare: &Heartbeat| reaches_all(spare, standing) && pace.keeps_up(spare);
+        let passed = std::mem::take(&mut self.passed);
+        let pace = LazyCell::new(|| Pace::of(standing));
         let mut ready = Vec::new();
-        for spare in standing.spares.iter().filter(|spare| is_well(spare)) {
+        for spare in &standing.spares {
             let incarnation = spare.member.incarnation;
+            let has_passed = passed.contains(&incarnation);
+            if !reaches_all(spare, standing) || !(has_passed || pace.keeps_up(spare)) {
+                continue;
+            }
             let since = before.get(&incarnation).copied().unwrap_or(now);
             self.well_since.insert(incarnation, since);
-            let term = self.evictions.get(&incarnation).map_or(Duration::ZERO, |eviction| {
-                FIRST_TERM * (1 << eviction.relapses.min(MOST_DOUBLINGS))
-            });
-            if now - since >= term {
+            if now - since >= self.term(incarnation) {
+                self.passed.insert(incarnation);
                 ready.push(&spare.member);
             }
         }
+        self.lapses.retain(|_, (at, _)| now - *at < FORGIVEN);
+        for &incarnation in passed.difference(&self.passed) {
+            let (at, lapses) = self.lapses.entry(incarnation).or_default();
+            (*at, *lapses) = (now, *lapses + 1);
+        }
         ready
+    }
+
+    fn term(&self, incarnation: u64) -> Duration {
+        let relapses = self.evictions.get(&incarnation).map(|eviction| eviction.relapses);
+        let lapses = self.lapses.get(&incarnation).map(|(_, lapses)| lapses - 1);
+        let doublings = relapses.max(lapses);
+        doublings.map_or(Duration::ZERO, |count| FIRST_TERM * (1 << count.min(MOST_DOUBLINGS)))
     }
 }
 

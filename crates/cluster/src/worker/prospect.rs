@@ -3,7 +3,7 @@
 //! It ends in the same recovery as any other change. What makes it short is that there is little to
 //! load and little to replay:
 //!
-//! 1. A coordinator logs an [`Intent`]. The old view runs on, and puts off cleaning up.
+//! 1. A coordinator logs an [`Intent`]. The old view runs on, and puts off cleaning the store.
 //! 2. Future owners `preload` their partitions, and follow each later checkpoint.
 //! 3. When all have said so, the coordinator marks the intent ready.
 //! 4. Worker 0 takes checkpoints in quick succession. Right behind the cut that announces a young

@@ -27,6 +27,9 @@ pub(super) struct Scribe {
     retry_at: Option<Duration>,
     /// What to retire next, and when. The delay spares readers that are a little behind.
     retiring: Option<(Horizon, Duration)>,
+    /// Preloads follow every checkpoint from the one that was newest when they began, so the store
+    /// is cleaned only up to this one, until then. They need nothing of the logs.
+    spared: Option<(Checkpoint, Duration)>,
 }
 
 impl Scribe {
@@ -43,6 +46,7 @@ impl Scribe {
             attempt: 0,
             retry_at: None,
             retiring: None,
+            spared: None,
         }
     }
 
@@ -116,11 +120,13 @@ impl Scribe {
     /// Needs no timer of its own, since even an idle cluster has epochs.
     fn retire(&mut self, cx: &mut Context) {
         let (now, newest) = (cx.now.elapsed, cx.history.base());
-        // Preloads follow every checkpoint, from the one that was newest when they began.
-        let reprieve = if cx.prospect.is_some() { Intent::PATIENCE } else { Duration::ZERO };
-        let ripe =
-            |(old, at): &mut (Horizon, _)| *at + reprieve <= now && old.checkpoint.epoch < newest;
-        if let Some((horizon, _)) = self.retiring.take_if(ripe) {
+        let ripe = |(old, at): &mut (Horizon, _)| *at <= now && old.checkpoint.epoch < newest;
+        if let Some((mut horizon, _)) = self.retiring.take_if(ripe) {
+            self.spared.take_if(|(_, until)| cx.prospect.is_none() || *until <= now);
+            if cx.prospect.is_some() {
+                let first = (horizon.checkpoint, now + Intent::PATIENCE);
+                horizon.checkpoint = self.spared.get_or_insert(first).0.clone();
+            }
             cx.effects.push_back(Effect::Retire(horizon));
         }
         if self.retiring.is_none() {

@@ -202,6 +202,35 @@ fn spares_that_start_together_join_together() {
 }
 
 #[test]
+fn a_spare_may_be_slowed_by_its_own_preload() {
+    let mut rig = Rig::running(3);
+    rig.start(3);
+    rig.workers[3].preloads = false;
+    assert_eq!(rig.run(1000), 0);
+    rig.workers[3].delay = Duration::from_millis(50);
+    assert_eq!(rig.run(10_000), 0);
+    rig.workers[3].preloads = true;
+    assert_eq!((rig.run(200), rig.members().len()), (1, 4));
+}
+
+#[test]
+fn a_spare_that_comes_and_goes_soon_stops_changing_the_intent() {
+    let mut rig = Rig::running(3);
+    for spare in [3, 4] {
+        rig.start(spare);
+        rig.workers[spare].preloads = false;
+    }
+    let flap = |_| {
+        rig.separate(&[Worker(4)], &[Worker(0)]);
+        rig.run(5000);
+        rig.cuts.clear();
+        rig.run(3000);
+        rig.intent.as_ref().map(|intent| intent.view.members.len())
+    };
+    assert_eq!(Vec::from_iter((0..6).map(flap)), [5, 5, 5, 4, 4, 4].map(Some));
+}
+
+#[test]
 fn a_move_waits_for_its_preloads_and_takes_in_latecomers() {
     let mut rig = Rig::running(3);
     rig.start(3);

@@ -95,6 +95,7 @@ scenarios! {
     planned_move
     stalled_store
     trimming
+    trimming_during_a_move
     divergence
     versions
     upgrade
