@@ -45,8 +45,8 @@ mostly hyper's. The ledger and validation hardly show. CPU a call at the gateway
 | design | two gateways, 50,000 a second each | one gateway, 100,000 | one gateway, 170,000 |
 |---|--:|--:|--:|
 | a pool of 6 threads, a submission for each call | 34, 36, 37 µs | 29, 26 µs | 30, 25 µs |
-| **6 threads with a loop each, and desks** | 37, 39, 39 µs | 23, 27 µs | 20, 22 µs |
-| desks on a shared pool, the dispatcher apart | 36, 38, 34 µs | | |
+| **6 threads with a loop and a collector each** | 37, 39, 39 µs | 23, 27 µs | 20, 22 µs |
+| collectors on a shared pool, the dispatcher apart | 36, 38, 34 µs | | |
 
 The first column is on Kafka, and the others on the embedded log, which needs far fewer connections.
 We expected a thread with its own loop, and one submission for each turn of it, to halve the cost. At

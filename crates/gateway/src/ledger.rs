@@ -6,7 +6,7 @@
 //!    └──────────┴───────────┴──────────┘           failed or stalled; passed over; replies overdue
 //! ```
 //!
-//! Calls to a crowded entity are first `Held` at its turnstile, as a submission of their own.
+//! Calls to a crowded entity are first `InLine` at its turnstile, as a submission of their own.
 //!
 //! At the deadline the client is told `retry`. A submission that is then waiting in the log stays
 //! here until it is executed, because it is still work that newer calls must wait behind.
@@ -32,7 +32,7 @@ const TICKETS_EACH: u64 = limits::SUBMISSION_CALLS as u64;
 
 #[derive(Clone, Copy)]
 enum Stage {
-    Held,
+    InLine,
     Queued,
     Appending,
     Logged(Place),
@@ -130,22 +130,22 @@ impl Ledger {
             if self.turnstiles.wait(turnstile, self.next_number, crowd.calls.len(), now) {
                 // A line must not fill the backlog that everybody shares.
                 crowd.backlog.set(0);
-                self.hold(crowd, now);
+                self.add(crowd, now);
             } else {
                 crowd.refuse(&Refusal::OVERLOADED, &self.metrics);
             }
         }
         if submission.calls.len() > 0 {
-            let number = self.hold(submission, now);
+            let number = self.add(submission, now);
             self.release(number, now);
         }
     }
 
-    fn hold(&mut self, submission: Submission, now: Instant) -> u64 {
+    fn add(&mut self, submission: Submission, now: Instant) -> u64 {
         let pending = Pending {
             unanswered: submission.calls.len(),
             submission,
-            stage: Stage::Held,
+            stage: Stage::InLine,
             arrived: now,
             entered: now,
             sent: now,
@@ -156,7 +156,7 @@ impl Ledger {
         self.next_number - 1
     }
 
-    /// Lets a held submission go on, unless it has been given up.
+    /// Lets a submission through its turnstile, unless it has been given up.
     fn release(&mut self, number: u64, now: Instant) {
         let Some(pending) = self.pending.get_mut(&number) else { return };
         pending.submission.calls.turnstiles().for_each(|at| self.turnstiles.enter(at));
@@ -302,8 +302,8 @@ impl Ledger {
                 pending.entered = now;
             }
             let doubt = match pending.stage {
-                Stage::Held if now - pending.arrived < limits::WAITING_IN_LINE => return true,
-                Stage::Held => {
+                Stage::InLine if now - pending.arrived < limits::WAITING_IN_LINE => return true,
+                Stage::InLine => {
                     pending.submission.refuse(&Refusal::OVERLOADED, &self.metrics);
                     return false;
                 }

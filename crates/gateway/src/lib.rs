@@ -8,8 +8,8 @@
 //! ```
 //!
 //! A connection's task checks its calls and packs them into *submissions*: a batch into its own, and
-//! single calls into those of its thread's *desk*. One dispatcher, on a thread without clients, keeps
-//! the ledger of submissions: it gathers them into records, appends those, and turns the workers'
+//! single calls into those of its thread's *collector*. One dispatcher, on a thread without clients, keeps
+//! the ledger of submissions: it packs them into records, appends those, and turns the workers'
 //! replies into response text. Only submissions pass between threads, never calls.
 //!
 //! Invariants:
@@ -92,7 +92,7 @@ async fn serve_on(
 
     let mut tasks = JoinSet::new();
     let fronts = Vec::from_iter(threads.into_iter().map(|thread| {
-        let (desk, work) = http::Desk::open(admission.clone(), submit.clone());
+        let (collector, work) = http::Collector::open(admission.clone(), submit.clone());
         tasks.spawn_on(work, &thread);
         let front = http::Front {
             catalog: validate::Catalog::new(application.clone()),
@@ -102,7 +102,7 @@ async fn serve_on(
             metrics: metrics.clone(),
             control: control.clone(),
             console: console.clone(),
-            desk,
+            collector,
             submit: submit.clone(),
         };
         (thread, Arc::new(front))

@@ -47,7 +47,9 @@ pub(crate) async fn maintain(
         for member in members {
             let link = |member: &Member| {
                 let (workers, view, events) = (workers.clone(), view.clone(), events.clone());
-                tasks.spawn(Line { workers, gateway, member: member.clone(), view, events }.keep())
+                tasks.spawn(
+                    WorkerLink { workers, gateway, member: member.clone(), view, events }.keep(),
+                )
             };
             links.entry(member).or_insert_with_key(link);
         }
@@ -56,7 +58,7 @@ pub(crate) async fn maintain(
 }
 
 /// The way from this gateway to one worker.
-struct Line {
+struct WorkerLink {
     workers: Links,
     gateway: GatewayId,
     member: Member,
@@ -64,7 +66,7 @@ struct Line {
     events: mpsc::Sender<LinkEvent>,
 }
 
-impl Line {
+impl WorkerLink {
     async fn keep(self) {
         loop {
             let greeting = Greeting::Gateway(self.gateway);

@@ -14,7 +14,7 @@ use crate::turnstiles::Turnstile;
 /// Tells whose a reply is, where a submission has the calls of many clients.
 pub(crate) type Tag = u32;
 
-/// Calls from one batch or one desk, packed into two allocations.
+/// Calls from one batch or one collector, packed into two allocations.
 #[derive(Default)]
 pub(crate) struct Calls {
     /// Each call's ID, key and canonical arguments.
@@ -209,7 +209,7 @@ impl From<Chunk> for Bytes {
 /// Chunks are bounded by [`Admission::unread_bytes`], so that nobody ever waits for a slow client.
 pub(crate) type Chunks = mpsc::UnboundedReceiver<Chunk>;
 
-/// Gathers reply lines for one batch or one desk.
+/// Buffers reply lines for one batch or one collector.
 pub(crate) struct Client {
     sender: mpsc::UnboundedSender<Chunk>,
     text: Vec<u8>,

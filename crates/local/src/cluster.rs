@@ -12,7 +12,7 @@ use crate::manifest::{Manifest, Process};
 use crate::ports::Lease;
 use crate::program::Program;
 use crate::readiness::wait_until;
-use crate::{census, folder, replicas};
+use crate::{folder, processes, replicas};
 
 /// Enough for a first replicated start, which installs Kafka and Ceph, on a small machine.
 const START_PATIENCE: Duration = Duration::from_secs(600);
@@ -106,7 +106,7 @@ impl Cluster {
 
     /// The process that a node is now. It is an error if there is none.
     pub fn pid(&self, name: &str) -> anyhow::Result<u32> {
-        let pid = census::node_process(&self.node(name)?.log_file);
+        let pid = processes::node_process(&self.node(name)?.log_file);
         pid.with_context(|| format!("{name} is not running"))
     }
 
@@ -139,7 +139,7 @@ impl Cluster {
 
     /// Kills a node with SIGKILL, and waits until it is gone.
     pub fn kill(&self, name: &str) -> anyhow::Result<()> {
-        census::kill_all(&self.node(name)?.log_file)
+        processes::kill_all(&self.node(name)?.log_file)
     }
 
     pub fn freeze(&self, name: &str) -> anyhow::Result<()> {
@@ -179,7 +179,7 @@ impl Cluster {
     /// Kills `up` and every node at once, with SIGKILL.
     pub fn kill_everything(&mut self) -> anyhow::Result<()> {
         self.kill_supervisor()?;
-        census::kill_all(&folder::logs(&self.dir))?;
+        processes::kill_all(&folder::logs(&self.dir))?;
         for mut child in self.revived.drain(..) {
             child.wait()?;
         }
@@ -189,10 +189,10 @@ impl Cluster {
     /// Sends `up` SIGTERM, and checks that it stops every node and then itself.
     pub fn stop(&mut self) -> anyhow::Result<()> {
         let mut up = self.up.take().context("the cluster is not running")?;
-        census::signal(up.id(), Signal::SIGTERM);
+        processes::signal(up.id(), Signal::SIGTERM);
         let status = up.wait()?;
         ensure!(status.success(), "`up` failed; {}", folder::tail(&self.dir.join("up.log")));
-        let survivors = census::writers(&folder::logs(&self.dir));
+        let survivors = processes::writers(&folder::logs(&self.dir));
         ensure!(survivors.is_empty(), "`up` left processes {survivors:?} running");
         Ok(())
     }
@@ -202,7 +202,7 @@ impl Cluster {
     }
 
     fn signal(&self, name: &str, signal: Signal) -> anyhow::Result<()> {
-        census::signal(self.pid(name)?, signal);
+        processes::signal(self.pid(name)?, signal);
         Ok(())
     }
 }

@@ -14,7 +14,6 @@
 //! Left out: this is no part of the protocol. Workers are replaced and readmitted by the
 //! coordinators, which do not know that a supervisor exists.
 
-mod census;
 pub mod ceph;
 mod cluster;
 mod disk;
@@ -24,6 +23,7 @@ pub mod kafka;
 mod manifest;
 mod plan;
 mod ports;
+mod processes;
 mod program;
 mod readiness;
 pub mod relaunch;
@@ -37,9 +37,9 @@ pub mod tools;
 pub mod up;
 mod workforce;
 
-pub use census::redirect_output;
 pub use cluster::Cluster;
 pub use interrupt::Interrupt;
 pub use manifest::{Manifest, Process, Role};
 pub use ports::Lease;
+pub use processes::redirect_output;
 pub use program::Program;

@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use tracing::{info, warn};
 
 use crate::manifest::{Process, Role};
-use crate::{Program, census, folder};
+use crate::{Program, folder, processes};
 
 const FIRST_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_secs(3);
@@ -67,10 +67,10 @@ enum State {
 impl Supervisor {
     /// Takes charge of the nodes that write to the folder `logs`, and kills any left there.
     pub(crate) fn new(logs: PathBuf) -> anyhow::Result<Self> {
-        let leftovers = census::writers(&logs).len();
+        let leftovers = processes::writers(&logs).len();
         if leftovers > 0 {
             info!("stopping {leftovers} processes left by an earlier run");
-            census::kill_all(&logs)?;
+            processes::kill_all(&logs)?;
         }
         Ok(Self { logs, nodes: Vec::new() })
     }
@@ -183,7 +183,7 @@ impl Drop for Supervisor {
         for node in self.nodes.iter_mut().filter(|node| node.process.role == Role::Worker) {
             node.signal(Signal::SIGKILL);
         }
-        if let Err(error) = census::terminate(&self.logs, GRACE) {
+        if let Err(error) = processes::terminate(&self.logs, GRACE) {
             warn!("{error:#}");
             return;
         }
@@ -208,7 +208,7 @@ impl Node {
     fn is_running(&mut self) -> bool {
         match &mut self.state {
             State::Child { child, .. } => matches!(child.try_wait(), Ok(None)),
-            State::Adopted => census::writes_to(self.process.pid, &self.process.log_file),
+            State::Adopted => processes::writes_to(self.process.pid, &self.process.log_file),
             State::Dead { .. } => false,
         }
     }
@@ -216,14 +216,14 @@ impl Node {
     fn await_exit(&mut self) {
         if let State::Child { child, .. } = &mut self.state {
             let _ = child.wait();
-        } else if let Err(error) = census::kill_all(&self.process.log_file) {
+        } else if let Err(error) = processes::kill_all(&self.process.log_file) {
             warn!("{error:#}");
         }
     }
 
     fn signal(&mut self, signal: Signal) {
         if self.is_running() {
-            census::signal(self.process.pid, signal);
+            processes::signal(self.process.pid, signal);
         }
     }
 
@@ -261,13 +261,13 @@ impl Node {
                 }
             }
             State::Adopted => {
-                if !census::writes_to(self.process.pid, log_file) {
+                if !processes::writes_to(self.process.pid, log_file) {
                     warn!("{name} died; its log is {}", log_file.display());
                     self.bury(false);
                 }
             }
             State::Dead { until } if Instant::now() < *until => {}
-            State::Dead { until } => match census::node_process(log_file) {
+            State::Dead { until } => match processes::node_process(log_file) {
                 Some(pid) => {
                     info!("{name} is back, as process {pid}");
                     self.process.pid = pid;

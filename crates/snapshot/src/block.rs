@@ -16,12 +16,12 @@ const HEADER_BYTES: usize = 8;
 
 /// Writes and checks the blocks of one object.
 #[derive(Clone, Copy)]
-pub(crate) struct Seal {
+pub(crate) struct Framing {
     pub object: ObjectName,
     seed: u32,
 }
 
-impl Seal {
+impl Framing {
     pub(crate) fn new(object: ObjectName) -> Self {
         Self { object, seed: crc32fast::hash(object.to_string().as_bytes()) }
     }

@@ -14,7 +14,7 @@ use epochwright_engine::{PartitionId, WorkerIndex};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::block::Seal;
+use crate::block::Framing;
 use crate::fetch::PARALLEL_REQUESTS;
 use crate::name::{JobNumber, ObjectName};
 use crate::segment::Segment;
@@ -85,9 +85,9 @@ impl Manifest {
     /// Ends the object `name`, whose segments are in `bytes`.
     pub(crate) fn append_to(&self, name: ObjectName, bytes: &mut Vec<u8>) {
         let start = bytes.len();
-        Seal::begin(bytes);
+        Framing::begin(bytes);
         postcard::to_io(self, &mut *bytes).expect("a vector takes any write");
-        Seal::new(name).close(&mut bytes[start..], NO_OFFSET);
+        Framing::new(name).close(&mut bytes[start..], NO_OFFSET);
         bytes.extend(((bytes.len() - start) as u32).to_le_bytes());
         bytes.push(FORMAT);
         bytes.extend(MAGIC);
@@ -141,7 +141,7 @@ impl Snapshots {
         let start = tail.len().checked_sub(needed);
         let start = start.ok_or_else(|| Error::corrupt(name, "it is shorter than its manifest"))?;
 
-        let (body, _) = Seal::new(name).open(&tail[start..], NO_OFFSET)?;
+        let (body, _) = Framing::new(name).open(&tail[start..], NO_OFFSET)?;
         let manifest: Manifest =
             postcard::from_bytes(body).map_err(|error| Error::corrupt(name, error))?;
         if !manifest.partitions.keys().eq(&owned) {

@@ -15,7 +15,7 @@ use epochwright_engine::{IdHash, id_hash};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
-use crate::block::Seal;
+use crate::block::Framing;
 use crate::fetch::Extent;
 use crate::name::ObjectName;
 use crate::{Error, Settings, packing};
@@ -75,12 +75,12 @@ impl Segment {
 
     /// Decodes the bytes at [`hashes`](Self::hashes).
     pub(crate) fn decode_hashes<'a>(&self, bytes: &'a [u8]) -> Result<&'a [IdHash], Error> {
-        Ok(Seal::new(self.object).open(bytes, self.hashes().offset)?.0.as_chunks().0)
+        Ok(Framing::new(self.object).open(bytes, self.hashes().offset)?.0.as_chunks().0)
     }
 
     /// Decodes the bytes at [`index`](Self::index).
     pub(crate) fn decode_index<'a>(&self, bytes: &'a [u8]) -> Result<Vec<IndexedBlock<'a>>, Error> {
-        let (body, _) = Seal::new(self.object).open(bytes, self.index().offset)?;
+        let (body, _) = Framing::new(self.object).open(bytes, self.index().offset)?;
         let index: Vec<(&[u8], &[u8], u64)> =
             postcard::from_bytes(body).map_err(|error| Error::corrupt(self.object, error))?;
         let (mut end, mut previous, mut blocks) = (self.offset, &[][..], Vec::new());
@@ -111,7 +111,7 @@ pub(crate) struct IndexedBlock<'a> {
 
 /// Lays segments end to end, to make one object.
 pub(crate) struct SegmentWriter {
-    seal: Seal,
+    framing: Framing,
     block_bytes: u64,
     bytes: Vec<u8>,
     segment_start: usize,
@@ -127,7 +127,7 @@ pub(crate) struct SegmentWriter {
 impl SegmentWriter {
     pub(crate) fn new(object: ObjectName, settings: &Settings, entry_bytes: usize) -> Self {
         Self {
-            seal: Seal::new(object),
+            framing: Framing::new(object),
             block_bytes: settings.block_bytes,
             bytes: Vec::with_capacity(entry_bytes + entry_bytes / 8),
             segment_start: 0,
@@ -143,7 +143,7 @@ impl SegmentWriter {
     pub(crate) fn push(&mut self, (key, value): Entry) {
         assert!(*key > *self.last_key, "a segment's keys ascend, and none is empty");
         if self.bytes.len() == self.block_start {
-            Seal::begin(&mut self.bytes);
+            Framing::begin(&mut self.bytes);
             self.body_start = self.bytes.len();
             packing::begin(&mut self.bytes);
             key.clone_into(&mut self.first_key);
@@ -172,11 +172,11 @@ impl SegmentWriter {
         let block_bytes = (self.bytes.len() - self.segment_start) as u64;
         let mut hash_bytes = 0;
         if !self.hashes.is_empty() {
-            Seal::begin(&mut self.bytes);
+            Framing::begin(&mut self.bytes);
             self.bytes.extend(self.hashes.drain(..).flatten());
             hash_bytes = self.seal_block();
         }
-        Seal::begin(&mut self.bytes);
+        Framing::begin(&mut self.bytes);
         postcard::to_io(&self.index, &mut self.bytes).expect("a vector takes any write");
         let index_bytes = self.seal_block();
 
@@ -185,7 +185,7 @@ impl SegmentWriter {
         self.index.clear();
         self.last_key.clear();
         Some(Segment {
-            object: self.seal.object,
+            object: self.framing.object,
             offset,
             block_bytes,
             hash_bytes,
@@ -210,7 +210,7 @@ impl SegmentWriter {
 
     fn seal_block(&mut self) -> u64 {
         let start = std::mem::replace(&mut self.block_start, self.bytes.len());
-        self.seal.close(&mut self.bytes[start..], start as u64);
+        self.framing.close(&mut self.bytes[start..], start as u64);
         (self.block_start - start) as u64
     }
 }
@@ -223,9 +223,9 @@ pub(crate) struct Blocks<'a> {
 
 impl<'a> Blocks<'a> {
     pub(crate) fn open(extent: Extent, mut bytes: &'a [u8]) -> Result<Self, Error> {
-        let (seal, mut bodies) = (Seal::new(extent.object), Vec::new());
+        let (framing, mut bodies) = (Framing::new(extent.object), Vec::new());
         while !bytes.is_empty() {
-            let (body, rest) = seal.open(bytes, extent.end() - bytes.len() as u64)?;
+            let (body, rest) = framing.open(bytes, extent.end() - bytes.len() as u64)?;
             bodies.push(packing::unpack(body).map_err(|why| Error::corrupt(extent.object, why))?);
             bytes = rest;
         }

@@ -147,7 +147,7 @@ pub struct Coordinator {
     progressed: Duration,
     views_since_cut: u32,
     /// It has seen a record arrive, so this is not the whole cluster starting.
-    is_witness: bool,
+    has_seen_news: bool,
     roll: Roll,
     ailments: Ailments,
     probation: Probation,
@@ -166,7 +166,7 @@ impl Coordinator {
             unread: None,
             progressed: Duration::ZERO,
             views_since_cut: 0,
-            is_witness: false,
+            has_seen_news: false,
             roll: Roll::default(),
             ailments: Ailments::default(),
             probation: Probation::default(),
@@ -208,7 +208,7 @@ impl Coordinator {
             }
         }
         self.progressed = now;
-        self.is_witness |= is_news;
+        self.has_seen_news |= is_news;
     }
 
     pub fn heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) {
@@ -303,7 +303,7 @@ impl Coordinator {
         let delay = match self.settings.expected_workers {
             _ if !is_fresh_start && is_over => FOUNDING_PATIENCE,
             _ if !is_fresh_start => self.backed_off(FOUNDING_PATIENCE),
-            _ if is_over && self.is_witness => EVICTION_DELAY,
+            _ if is_over && self.has_seen_news => EVICTION_DELAY,
             Some(expected) if members.len() >= expected => EVICTION_DELAY,
             Some(_) => FOUNDING_PATIENCE,
             None => FOUNDING_DELAY,

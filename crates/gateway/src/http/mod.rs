@@ -3,7 +3,7 @@
 mod access;
 mod batch;
 mod body;
-mod desk;
+mod collector;
 mod metrics_port;
 mod response;
 mod routes;
@@ -29,7 +29,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 pub use access::Access;
-pub(crate) use desk::Desk;
+pub(crate) use collector::Collector;
 pub use metrics_port::serve_metrics;
 
 use self::response::Response;
@@ -49,7 +49,7 @@ pub(crate) struct Front {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) control: watch::Receiver<ControlLog>,
     pub(crate) console: Arc<Console>,
-    pub(crate) desk: Arc<Desk>,
+    pub(crate) collector: Arc<Collector>,
     pub(crate) submit: mpsc::Sender<Submission>,
 }
 

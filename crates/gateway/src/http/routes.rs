@@ -10,7 +10,7 @@ use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
 
 use super::access::{Access, Right};
-use super::desk::Reply;
+use super::collector::Reply;
 use super::response::{JSON, Response, whole};
 use super::{Front, Responder, body};
 use crate::control::Status;
@@ -165,14 +165,14 @@ impl Front {
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 
         let call = Unchecked { id, entity, key, function, arguments };
-        let reply = self.desk.ask(|calls| Validator::new(&self.catalog).call(&call, calls))?;
+        let reply = self.collector.ask(|calls| Validator::new(&self.catalog).call(&call, calls))?;
         drop(body);
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
     }
 
     async fn lookup(&self, id: &str) -> Result<Reply, Refusal> {
         check_id(id)?;
-        let reply = self.desk.ask(|calls| {
+        let reply = self.collector.ask(|calls| {
             calls.push_lookup(id);
             Ok(())
         })?;

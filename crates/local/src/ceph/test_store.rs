@@ -17,7 +17,7 @@ use super::{CephNode, DEFAULT_GIB, REPLICAS, Site, Toolbox, health, osd};
 use crate::ports::{Lease, Ports};
 use crate::readiness::{Check, wait_until};
 use crate::tools::{self, Tools};
-use crate::{census, folder};
+use crate::{folder, processes};
 
 const PATIENCE: Duration = Duration::from_secs(180);
 
@@ -178,7 +178,7 @@ impl TestStore {
         let State::Running(daemon) = &*self.node(name)?.state() else {
             bail!("{name} is not running");
         };
-        census::signal(daemon.id(), signal);
+        processes::signal(daemon.id(), signal);
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::appender::Appender;
 use super::folder::Identity;
 use super::frame;
-use super::rollback::Seen;
+use super::old_copy::Seen;
 use super::wire::{self, Action, HEARTBEAT, RECONNECT_PAUSE, Remote, Request};
 use crate::address::Setback;
 use crate::feed::Feed;

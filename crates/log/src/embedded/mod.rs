@@ -18,7 +18,7 @@ mod appender;
 mod client;
 mod folder;
 mod frame;
-mod rollback;
+mod old_copy;
 mod segment;
 mod server;
 mod stream_files;

@@ -15,7 +15,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use super::folder::{Folder, Identity};
-use super::rollback::{Alarm, Ends};
+use super::old_copy::{Alarm, Ends};
 use super::wire::{self, Action, HEARTBEAT, Incoming, Outgoing, RECONNECT_PAUSE, Request};
 use super::writer::Writer;
 use crate::{DEFAULT_SHARDS, LogAddress, LogError, Offset, PATIENCE, Stream};

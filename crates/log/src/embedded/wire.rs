@@ -14,7 +14,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use super::folder::Identity;
-use super::rollback::Seen;
+use super::old_copy::Seen;
 use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
 
 /// A reader with nothing to read gets an empty batch this often, to tell silence from a cut.

@@ -19,11 +19,11 @@ use crate::pulse::Pulse;
 const GREETING_BYTES: u32 = 4096;
 const GREETING_WAIT: Duration = Duration::from_secs(5);
 /// The connections that may be waiting to greet, or be detours.
-const STRANGERS: usize = 1024;
+const MOST_UNROUTED: usize = 1024;
 
-/// Those who take connections.
+/// The parts of a worker that take connections.
 #[derive(Clone)]
-pub(super) struct Desk {
+pub(super) struct Handlers {
     pub(super) links: Links,
     pub(super) inbox: Inbox,
     pub(super) gateways: Gateways,
@@ -31,17 +31,17 @@ pub(super) struct Desk {
     pub(super) noticeboard: Noticeboard,
 }
 
-pub(super) async fn accept(listener: TcpListener, desk: Desk) {
-    let mut strangers = JoinSet::new();
+pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
+    let mut unrouted = JoinSet::new();
     loop {
-        while strangers.try_join_next().is_some() {}
-        if strangers.len() >= STRANGERS {
-            strangers.join_next().await;
+        while unrouted.try_join_next().is_some() {}
+        if unrouted.len() >= MOST_UNROUTED {
+            unrouted.join_next().await;
         }
         match listener.accept().await {
             Ok((socket, from)) => {
-                let routed = route(socket, desk.clone());
-                strangers.spawn(async move {
+                let routed = route(socket, handlers.clone());
+                unrouted.spawn(async move {
                     if let Err(error) = routed.await {
                         tracing::debug!(%from, %error, "dropped a connection");
                     }
@@ -55,8 +55,8 @@ pub(super) async fn accept(listener: TcpListener, desk: Desk) {
     }
 }
 
-async fn route(socket: TcpStream, desk: Desk) -> io::Result<()> {
-    let Desk { links, inbox, gateways, pulse, noticeboard } = desk;
+async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
+    let Handlers { links, inbox, gateways, pulse, noticeboard } = handlers;
     let mut socket = links.accept(socket).await?;
     match timeout(GREETING_WAIT, greeting(&mut socket)).await?? {
         Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_polled()?)).await,

@@ -42,7 +42,7 @@ use self::bulletin::Noticeboard;
 use self::driver::Driver;
 use self::gateways::Gateways;
 use self::guard::{Guard, Limits};
-use self::listener::Desk;
+use self::listener::Handlers;
 use self::logs::Logs;
 use self::memory::MemoryArgs;
 use self::metrics::Metrics;
@@ -142,14 +142,14 @@ async fn serve(
     let pulse = Pulse::start(me.clone(), links.clone(), args.coordinators)?;
     let gateways = Gateways::start();
     let noticeboard = Noticeboard::new(application.clone());
-    let desk = Desk {
+    let handlers = Handlers {
         links: links.clone(),
         inbox: inbox.clone(),
         gateways: gateways.clone(),
         pulse: pulse.clone(),
         noticeboard: noticeboard.clone(),
     };
-    tokio::spawn(listener::accept(listener, desk));
+    tokio::spawn(listener::accept(listener, handlers));
 
     let log = epochwright_log::connect_over(&links, &args.log).await?;
     let guard = Guard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;

@@ -1,4 +1,4 @@
-//! Single calls, gathered by the thread that serves their connections.
+//! Single calls, collected by the thread that serves their connections.
 //!
 //! Waking another thread is costly. So the calls that one thread reads in one turn of its event loop
 //! go to the dispatcher as one submission, and their replies come back in chunks, which are dealt out
@@ -25,36 +25,36 @@ const USUAL_BYTES: usize = USUAL_CALLS * 64;
 
 pub(super) type Reply = (StatusCode, Bytes);
 
-pub(crate) struct Desk {
+pub(crate) struct Collector {
     /// Only one thread takes this lock.
-    papers: Mutex<Papers>,
-    gathered: Notify,
+    open: Mutex<OpenCalls>,
+    has_unsent: Notify,
     replies: UnboundedSender<Chunk>,
     admission: Arc<Admission>,
 }
 
 /// Both are bounded by admission.
 #[derive(Default)]
-struct Papers {
+struct OpenCalls {
     /// All but the last are full.
     unsent: Vec<Submission>,
     /// By the tag of the call. Every call gets exactly one reply, which frees its tag.
     callers: Slab<oneshot::Sender<Reply>>,
 }
 
-impl Desk {
-    /// Also returns the desk's work, which belongs on the thread of its connections.
+impl Collector {
+    /// Also returns the collector's work, which belongs on the thread of its connections.
     pub(crate) fn open(
         admission: Arc<Admission>,
         submit: mpsc::Sender<Submission>,
     ) -> (Arc<Self>, impl Future<Output = ()>) {
         let (replies, chunks) = unbounded();
-        let (papers, gathered) = Default::default();
-        let desk = Arc::new(Self { papers, gathered, replies, admission });
-        (desk.clone(), async move {
+        let (open, has_unsent) = Default::default();
+        let collector = Arc::new(Self { open, has_unsent, replies, admission });
+        (collector.clone(), async move {
             tokio::select! {
-                () = desk.hand_in(submit) => {}
-                () = desk.deal_out(chunks) => {}
+                () = collector.submit_all(submit) => {}
+                () = collector.deal_out(chunks) => {}
             }
         })
     }
@@ -65,13 +65,13 @@ impl Desk {
         push: Push,
     ) -> Result<oneshot::Receiver<Reply>, Refusal> {
         self.admission.check()?;
-        let Papers { unsent, callers } = &mut *self.papers.lock();
+        let OpenCalls { unsent, callers } = &mut *self.open.lock();
         if unsent.last().is_none_or(|last| last.calls.is_full()) {
             let calls = Calls::with_capacity(USUAL_CALLS, USUAL_BYTES);
             let client = Client::new(self.replies.clone(), &self.admission);
             let mut none = self.admission.backlog_calls.charge(0);
             unsent.push(Submission::new(calls, client, &mut none, &self.admission));
-            self.gathered.notify_one();
+            self.has_unsent.notify_one();
         }
         let submission = unsent.last_mut().expect("there is one with room");
         push(&mut submission.calls)?;
@@ -80,12 +80,12 @@ impl Desk {
         Ok(reply)
     }
 
-    async fn hand_in(&self, submit: mpsc::Sender<Submission>) {
+    async fn submit_all(&self, submit: mpsc::Sender<Submission>) {
         loop {
-            self.gathered.notified().await;
+            self.has_unsent.notified().await;
             // The connections that are ready go first.
             tokio::task::yield_now().await;
-            let unsent = std::mem::take(&mut self.papers.lock().unsent);
+            let unsent = std::mem::take(&mut self.open.lock().unsent);
             for submission in unsent {
                 if submit.send(submission).await.is_err() {
                     return;
@@ -96,7 +96,7 @@ impl Desk {
 
     async fn deal_out(&self, mut chunks: Chunks) {
         while let Some(chunk) = chunks.next().await {
-            let callers = &mut self.papers.lock().callers;
+            let callers = &mut self.open.lock().callers;
             for (tag, status, line) in chunk.into_lines() {
                 // If the client has gone, so has its reply.
                 let _ = callers.remove(tag as usize).send((status, line));
