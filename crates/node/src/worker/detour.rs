@@ -9,6 +9,8 @@ use epochwright_link::{Link, Links};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
+use super::frames;
+
 /// For either end. The gateway has given up long before.
 const PATIENCE: Duration = Duration::from_secs(5);
 const BUFFER_BYTES: usize = 256 << 10;
@@ -21,18 +23,13 @@ pub(super) async fn pass_on(
     mut to: Link,
 ) -> io::Result<()> {
     let greeting = Greeting::Gateway(gateway).encode();
-    let frame = [&(greeting.len() as u32).to_be_bytes()[..], &greeting].concat();
     let mut from = timeout(PATIENCE, links.dial(&member.address)).await??;
-    send(&mut from, &frame).await?;
-    send(&mut to, &0u32.to_be_bytes()).await?;
+    timeout(PATIENCE, frames::write(&mut from, &greeting)).await??;
+    timeout(PATIENCE, frames::write(&mut to, &[])).await??;
     let mut buffer = vec![0; BUFFER_BYTES];
     while let length @ 1.. = timeout(PATIENCE, from.read(&mut buffer)).await?? {
-        send(&mut to, &buffer[..length]).await?;
+        timeout(PATIENCE, to.write_all(&buffer[..length])).await??;
+        timeout(PATIENCE, to.flush()).await??;
     }
     Ok(())
-}
-
-async fn send(link: &mut Link, bytes: &[u8]) -> io::Result<()> {
-    timeout(PATIENCE, link.write_all(bytes)).await??;
-    timeout(PATIENCE, link.flush()).await?
 }

@@ -4,19 +4,17 @@ use std::io;
 use std::time::Duration;
 
 use epochwright_cluster::Greeting;
-use epochwright_link::{Link, Links};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use epochwright_link::Links;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::bulletin::Noticeboard;
-use super::detour;
 use super::gateways::Gateways;
 use super::inbox::{Arrival, Inbox};
+use super::{detour, frames};
 use crate::pulse::Pulse;
 
-const GREETING_BYTES: u32 = 4096;
 const GREETING_WAIT: Duration = Duration::from_secs(5);
 /// The connections that may be waiting to greet, or be detours.
 const MOST_UNROUTED: usize = 1024;
@@ -58,7 +56,7 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
     let Handlers { links, inbox, gateways, pulse, noticeboard } = handlers;
     let mut socket = links.accept(socket).await?;
-    match timeout(GREETING_WAIT, greeting(&mut socket)).await?? {
+    match timeout(GREETING_WAIT, frames::read_greeting(&mut socket)).await?? {
         Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_polled()?)).await,
         Greeting::Gateway(gateway) => gateways.attach(gateway, socket),
         Greeting::Detour(gateway, incarnation) => {
@@ -68,21 +66,8 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         Greeting::Probe => pulse.answer_probes(socket),
         Greeting::Bulletin => {
             let bulletin = noticeboard.read().encode();
-            let frame = [&(bulletin.len() as u32).to_be_bytes()[..], &bulletin].concat();
-            timeout(GREETING_WAIT, socket.write_all(&frame)).await??;
-            timeout(GREETING_WAIT, socket.flush()).await??;
+            timeout(GREETING_WAIT, frames::write(&mut socket, &bulletin)).await??;
         }
     }
     Ok(())
-}
-
-/// Reads no further than the greeting, since a peer's frames may be right behind it.
-async fn greeting(socket: &mut Link) -> io::Result<Greeting> {
-    let length = socket.read_u32().await?;
-    if length > GREETING_BYTES {
-        return Err(io::Error::other("its first frame is too long to be a greeting"));
-    }
-    let mut frame = vec![0; length as usize];
-    socket.read_exact(&mut frame).await?;
-    Greeting::decode(&frame).map_err(io::Error::other)
 }

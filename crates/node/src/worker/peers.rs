@@ -17,9 +17,9 @@ use epochwright_link::{Links, PolledLink};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
+use super::frames;
 use super::inbox::{Arrival, Inbox, Task};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
@@ -128,11 +128,9 @@ impl Peers {
 
 async fn dial(network: Links, me: Member, peer: Member, after: Duration, inbox: Inbox) {
     let greeting = Greeting::Peer(me).encode();
-    let greeting = [&(greeting.len() as u32).to_be_bytes()[..], &greeting].concat();
     let attempt = || async {
         let mut socket = network.dial(&peer.address).await?;
-        socket.write_all(&greeting).await?;
-        socket.flush().await?;
+        frames::write(&mut socket, &greeting).await?;
         socket.into_polled()
     };
     sleep(after).await;

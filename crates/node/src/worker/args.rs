@@ -1,0 +1,81 @@
+//! The worker's command line.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use epochwright_cluster::worker::Settings;
+use epochwright_link::{SecurityArgs, TokenArgs};
+use epochwright_log::LogAddress;
+use epochwright_snapshot::StoreAddress;
+
+use super::guard::Limits;
+use super::memory::MemoryArgs;
+
+#[derive(clap::Args)]
+pub(crate) struct WorkerArgs {
+    /// A name that no other worker has, and that stays the same across restarts
+    #[arg(long)]
+    pub(super) name: String,
+    /// Where to listen for other workers and for gateways
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(super) listen: String,
+    /// Where the others reach this worker, if that differs from --listen
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// embedded://HOST:PORT, or kafka://HOST:PORT,HOST:PORT[/PREFIX]
+    #[arg(long)]
+    pub(super) log: LogAddress,
+    /// An absolute folder, or s3://BUCKET[/PREFIX][?endpoint=URL]
+    #[arg(long)]
+    pub(super) store: StoreAddress,
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    pub(super) coordinators: Vec<String>,
+    /// A folder of this worker's own. Nothing in it has to survive
+    #[arg(long, value_name = "DIR")]
+    pub(super) data_dir: PathBuf,
+    /// Serve Prometheus metrics here, at /metrics, with a gateway's TLS and tokens
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(super) metrics_listen: Option<String>,
+    #[command(flatten)]
+    pub(super) memory: MemoryArgs,
+    #[command(flatten)]
+    pub(super) limits: Limits,
+    /// The time between checkpoints, which is about what a recovery replays [default: 500ms]
+    #[arg(long, env = "EPOCHWRIGHT_CHECKPOINT_GAP", value_parser = humantime::parse_duration)]
+    checkpoint_gap: Option<Duration>,
+    /// The most megabytes that a compaction may read in a second. At 0 none runs, and the store
+    /// grows and recovery slows without limit [default: enough to keep up]
+    #[arg(long, env = "EPOCHWRIGHT_COMPACTION_RATE", value_name = "MB")]
+    compaction_rate: Option<u32>,
+    /// Go on from a replay that differs from the first run, up to the epoch that its error names.
+    /// Replies already given for the replayed epochs may no longer hold
+    #[arg(long, env = "EPOCHWRIGHT_ACCEPT_REPLAY_THROUGH", value_name = "EPOCH")]
+    accept_replay_through: Option<u64>,
+    #[command(flatten)]
+    pub(super) security: SecurityArgs,
+    #[command(flatten)]
+    pub(super) tokens: TokenArgs,
+}
+
+impl WorkerArgs {
+    pub(super) fn settings(&self) -> Settings {
+        let mut settings =
+            Settings { accept_replay_through: self.accept_replay_through, ..Settings::default() };
+        settings.retention.reply_bytes = self.memory.reply_bytes();
+        settings.checkpoint_gap = self.checkpoint_gap.unwrap_or(settings.checkpoint_gap);
+        settings.compaction_rate =
+            self.compaction_rate.map_or(settings.compaction_rate, |mb| f64::from(mb) * 1e6);
+        settings
+    }
+
+    /// Where the others reach a worker that listens on `bound`.
+    pub(super) fn advertised(&self, bound: SocketAddr) -> anyhow::Result<String> {
+        ensure!(
+            self.advertise.is_some() || !bound.ip().is_unspecified(),
+            "the others cannot reach this worker at {bound}: say where they can with --advertise"
+        );
+        Ok(self.advertise.clone().unwrap_or_else(|| bound.to_string()))
+    }
+}

@@ -1,0 +1,27 @@
+//! The frames that begin a connection to a worker: see [`Greeting`].
+//!
+//! They are read and written without a buffer, since the socket is then handed on.
+
+use std::io;
+
+use epochwright_cluster::Greeting;
+use epochwright_link::Link;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const GREETING_BYTES: u32 = 4096;
+
+pub(super) async fn write(link: &mut Link, body: &[u8]) -> io::Result<()> {
+    let length = u32::try_from(body.len()).map_err(io::Error::other)?;
+    link.write_all(&[&length.to_be_bytes(), body].concat()).await?;
+    link.flush().await
+}
+
+pub(super) async fn read_greeting(link: &mut Link) -> io::Result<Greeting> {
+    let length = link.read_u32().await?;
+    if length > GREETING_BYTES {
+        return Err(io::Error::other("its first frame is too long to be a greeting"));
+    }
+    let mut frame = vec![0; length as usize];
+    link.read_exact(&mut frame).await?;
+    Greeting::decode(&frame).map_err(io::Error::other)
+}
