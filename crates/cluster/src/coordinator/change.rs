@@ -1,0 +1,167 @@
+//! Which change of members is wanted, and for how long it must be wanted before it is proposed.
+
+use std::time::Duration;
+
+use super::roll::Standing;
+use super::{Coordinator, Fault, Imbalance, Reason, failure};
+use crate::{Activity, Member};
+
+/// Lets failures with one cause arrive together.
+const EVICTION_DELAY: Duration = Duration::from_millis(30);
+/// The same where all are dead. Deaths are seen at once, and so arrive closer together.
+const BURIAL_DELAY: Duration = Duration::from_millis(8);
+/// Lets a coordinator that hears the larger side of a split act first.
+const MINORITY_DELAY: Duration = Duration::from_millis(600);
+/// A stranded worker has often just lost a peer, and the eviction will bring a new view anyway.
+const RENEWAL_DELAY: Duration = Duration::from_millis(150);
+/// Lets workers that were started or stopped together move together.
+const RESIZE_DELAY: Duration = Duration::from_millis(400);
+/// Even a prepared move has a price, so an imbalance must last.
+const RELIEF_DELAY: Duration = Duration::from_secs(10);
+const EVENING_DELAY: Duration = Duration::from_secs(20);
+/// Since the last spare arrived, if nobody said how many to expect.
+const FOUNDING_DELAY: Duration = Duration::from_secs(1);
+/// For expected workers that do not come, and for a cut from members that may still be alive.
+const FOUNDING_PATIENCE: Duration = Duration::from_secs(3);
+/// With no cut for this long, a member that only its peers can hear is presumed to be the cause.
+const STALL: Duration = Duration::from_secs(10);
+
+#[derive(Debug, PartialEq)]
+pub(super) struct Change {
+    pub(super) members: Vec<Member>,
+    pub(super) reason: Reason,
+    pub(super) delay: Duration,
+}
+
+impl Coordinator {
+    /// The most urgent one.
+    pub(super) fn wanted_change(&mut self, now: Duration) -> Option<Change> {
+        let number = self.log.view_number();
+        if self.roll.present().any(|worker| worker.condition.view > number) {
+            return None;
+        }
+        let standing = self.roll.standing(self.log.view());
+        let ailing = self.ailments.examine(now, &standing);
+        let ready = self.probation.examine(now, &standing);
+        if standing.heard.is_empty() {
+            return self.founding(&standing);
+        }
+        self.log.view().into_iter().for_each(|view| self.balance.examine(now, view, &standing));
+        let failed = failure::find(&standing);
+        let faults = if failed.is_empty() { ailing } else { failed };
+        self.eviction(&standing, faults)
+            .or_else(|| self.eviction(&standing, self.unheard_in_a_stall(now, &standing)))
+            .or_else(|| self.renewal(&standing))
+            .or_else(|| self.reinforcement(&standing, &ready))
+            .or_else(|| self.resize(&standing, ready))
+            .or_else(|| self.rebalance(&standing))
+    }
+
+    fn founding(&self, standing: &Standing<'_>) -> Option<Change> {
+        let members: Vec<Member> = standing.spares.iter().map(|s| s.member.clone()).collect();
+        let is_refused = |member| {
+            let mut testimony = standing.spares.iter().filter_map(|s| s.testimony_on(member));
+            testimony.any(|testimony| testimony.refused)
+        };
+        // Evicted spares may be the losing side of a split, behind a firewall that refuses.
+        let is_fresh_start = standing.members.iter().all(is_refused)
+            && !members.iter().any(|member| self.probation.was_evicted(member));
+        // No recovery needs time if another process has the address of every member.
+        let is_replaced = |old: &Member| members.iter().any(|new| new.address == old.address);
+        let is_over = standing.members.iter().all(|old| is_refused(old) && is_replaced(old));
+        let delay = match self.settings.expected_workers {
+            _ if !is_fresh_start && is_over => FOUNDING_PATIENCE,
+            _ if !is_fresh_start => self.backed_off(FOUNDING_PATIENCE),
+            _ if is_over && self.has_seen_news => EVICTION_DELAY,
+            Some(expected) if members.len() >= expected => EVICTION_DELAY,
+            Some(_) => FOUNDING_PATIENCE,
+            None => FOUNDING_DELAY,
+        };
+        (!members.is_empty()).then_some(Change { members, reason: Reason::Founding, delay })
+    }
+
+    fn eviction(&self, standing: &Standing<'_>, faults: Vec<(&Member, Fault)>) -> Option<Change> {
+        // Without the store nobody could take over, whereas the member may yet come back.
+        if faults.is_empty() || !standing.any_worker(|worker| worker.vitals.reaches_store) {
+            return None;
+        }
+        let is_evicted = |member: &Member| faults.iter().any(|(faulty, _)| *faulty == member);
+        let mut members: Vec<Member> =
+            standing.members.iter().filter(|member| !is_evicted(member)).cloned().collect();
+        let alive = faults.iter().filter(|(_, fault)| *fault != Fault::Dead).count();
+        let delay = match alive {
+            0 => BURIAL_DELAY,
+            _ if alive > members.len() => MINORITY_DELAY,
+            _ => EVICTION_DELAY,
+        };
+        // Other spares would make survivors give up partitions, and lengthen the recovery.
+        let is_successor = |spare: &Member| {
+            faults.iter().any(|(faulty, _)| faulty.name == spare.name)
+                && !self.probation.was_evicted(spare)
+        };
+        let nobody_left = members.is_empty();
+        let spares = standing.spares.iter().map(|spare| &spare.member);
+        members.extend(spares.filter(|spare| nobody_left || is_successor(spare)).cloned());
+        let named = faults.iter().map(|(member, fault)| (member.name.clone(), *fault));
+        let reason = Reason::Eviction(named.collect());
+        (!members.is_empty()).then_some(Change { members, reason, delay })
+    }
+
+    /// A member that no coordinator hears cannot say that it is stranded, or cut from the log.
+    fn unheard_in_a_stall<'a>(
+        &self,
+        now: Duration,
+        standing: &Standing<'a>,
+    ) -> Vec<(&'a Member, Fault)> {
+        let is_stalled = now - self.progressed >= self.backed_off(STALL)
+            && !standing.any_is(Activity::Loading)
+            && standing.heard.iter().all(|member| member.vitals.reaches_log);
+        let unheard = standing.members.iter().filter(|m| is_stalled && !standing.is_heard(m));
+        unheard.map(|member| (member, Fault::Silent)).collect()
+    }
+
+    fn renewal(&self, standing: &Standing<'_>) -> Option<Change> {
+        (standing.any_is(Activity::Stranded) && !failure::is_suspected(standing)).then(|| Change {
+            members: standing.members.to_vec(),
+            reason: Reason::Renewal,
+            delay: self.backed_off(RENEWAL_DELAY),
+        })
+    }
+
+    /// Spares join at once, since a view that cannot start would never prepare a move.
+    fn reinforcement(&self, standing: &Standing<'_>, ready: &[&Member]) -> Option<Change> {
+        let is_new = |spare: &&Member| standing.members.iter().all(|m| m.name != spare.name);
+        let joining = ready.iter().copied().filter(is_new);
+        let members = Vec::from_iter(standing.members.iter().chain(joining).cloned());
+        (standing.any_is(Activity::Cramped) && members.len() > standing.members.len())
+            .then_some(Change { members, reason: Reason::Cramped, delay: RESIZE_DELAY })
+    }
+
+    fn resize(&self, standing: &Standing<'_>, mut ready: Vec<&Member>) -> Option<Change> {
+        let is_leaving = |member| standing.heard_from(member).is_some_and(|m| m.condition.leaving);
+        let staying = || standing.members.iter().filter(|member| !is_leaving(member));
+        ready.retain(|spare| staying().all(|member| member.name != spare.name));
+        let members = Vec::from_iter(staying().chain(ready).cloned());
+        (self.is_settled(standing) && !members.is_empty() && members != standing.members)
+            .then_some(Change { members, reason: Reason::Resize, delay: RESIZE_DELAY })
+    }
+
+    fn rebalance(&self, standing: &Standing<'_>) -> Option<Change> {
+        let imbalance = self.balance.imbalance.filter(|_| self.is_settled(standing))?;
+        let delay = if imbalance == Imbalance::Load { RELIEF_DELAY } else { EVENING_DELAY };
+        Some(Change {
+            members: standing.members.to_vec(),
+            reason: Reason::Imbalance(imbalance),
+            delay,
+        })
+    }
+
+    fn is_settled(&self, standing: &Standing<'_>) -> bool {
+        self.views_since_cut == 0 && !failure::is_suspected(standing)
+    }
+
+    /// Views that lead to no cut come ever more slowly, so that one of them gets time to recover.
+    fn backed_off(&self, delay: Duration) -> Duration {
+        delay * (1 << self.views_since_cut.saturating_sub(1).min(3))
+    }
+}

@@ -1,0 +1,64 @@
+//! What a coordinator asks the control log for, and why.
+
+use std::fmt;
+
+use super::Imbalance;
+use crate::ControlRecord;
+
+/// Why a worker is evicted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Dead,
+    Silent,
+    CutFromPeers,
+    CutFromLog,
+    CutFromStore,
+    StuckLoading,
+    Slow,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reason {
+    Founding,
+    Eviction(Vec<(String, Fault)>),
+    Renewal,
+    Cramped,
+    Resize,
+    Imbalance(Imbalance),
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Founding => f.write_str("no member of an earlier view is left"),
+            Self::Eviction(faults) => {
+                f.write_str("evicting")?;
+                faults.iter().try_for_each(|(name, fault)| write!(f, " {name} ({fault:?})"))
+            }
+            Self::Renewal => f.write_str("a member is stranded"),
+            Self::Cramped => f.write_str("a member has no room for its partitions"),
+            Self::Resize => f.write_str("workers are joining or leaving"),
+            Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),
+            Self::Imbalance(Imbalance::Counts) => f.write_str("equal counts would do again"),
+        }
+    }
+}
+
+/// A view or an intent to append to the control log. Whether the append succeeds need not be reported.
+#[derive(Debug)]
+pub struct Proposal {
+    pub record: ControlRecord,
+    pub reason: Reason,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.record {
+            ControlRecord::Intent(it) if it.ready => write!(f, "to enter view {}", it.view.number)?,
+            ControlRecord::Intent(it) => write!(f, "to prepare view {}", it.view.number)?,
+            ControlRecord::View(view) => write!(f, "view {}", view.number)?,
+            _ => {}
+        }
+        write!(f, ": {}", self.reason)
+    }
+}
