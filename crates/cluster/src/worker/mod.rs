@@ -27,6 +27,7 @@ mod agenda;
 mod backfill;
 mod cadence;
 mod confirm;
+mod context;
 mod departure;
 mod effect;
 mod event;
@@ -37,6 +38,7 @@ mod intake;
 mod meter;
 mod preload;
 mod prospect;
+mod reactions;
 mod recovery;
 mod room;
 mod running;
@@ -45,7 +47,6 @@ mod seat;
 mod settings;
 mod stride;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use epochwright_engine::{Engine, Epoch};
@@ -59,14 +60,11 @@ pub use halt::Halt;
 pub use room::Pressure;
 pub use settings::Settings;
 
-use crate::exchange::Mailbox;
-use crate::{Activity, Condition, Hold, Member, ViewNumber, version_hash};
+use crate::{Activity, Condition, Member, ViewNumber};
+use context::Context;
 use departure::Departure;
-use history::{Entry, History};
 use holdings::Holdings;
-use meter::Meter;
 use preload::Preloads;
-use prospect::Prospect;
 use recovery::{Loading, Replaying};
 use room::Room;
 use running::Running;
@@ -99,36 +97,6 @@ pub struct Worker {
     doubt: Option<(ViewNumber, Halt)>,
 }
 
-/// What every phase works with.
-struct Context {
-    identity: Identity,
-    /// The hash of the application's version.
-    application: u64,
-    settings: Settings,
-    now: Now,
-    engine: Engine,
-    history: History,
-    prospect: Option<Prospect>,
-    /// When the last [`Hold`] that binds this version lapses.
-    held_until: Duration,
-    meter: Meter,
-    pressure: Pressure,
-    mailbox: Mailbox<StepFacts>,
-    effects: VecDeque<Effect>,
-}
-
-impl Context {
-    fn is_held(&self) -> bool {
-        self.now.elapsed < self.held_until
-    }
-
-    /// Whether another version of the application took the newest checkpoint.
-    fn inherits(&self) -> bool {
-        let taken = self.history.counted(self.history.base());
-        taken.is_some_and(|counted| counted.cut().application != self.application)
-    }
-}
-
 enum Phase {
     /// Reading the control log up to where it ended when opened. Views on the way are stale.
     CatchingUp {
@@ -149,30 +117,14 @@ type Wake = Option<Duration>;
 
 impl Worker {
     /// `engine` must be new.
-    pub fn new(identity: Identity, settings: Settings, mut engine: Engine) -> Self {
-        engine.retain(settings.retention);
-        let context = Context {
-            application: version_hash(&identity.application_version),
-            identity,
-            settings,
-            now: Now::default(),
-            engine,
-            history: History::default(),
-            prospect: None,
-            held_until: Duration::ZERO,
-            meter: Meter::default(),
-            pressure: Pressure::Low,
-            mailbox: Mailbox::default(),
-            effects: VecDeque::from([Effect::OpenControl]),
-        };
-        let phase = Phase::CatchingUp { end: None };
+    pub fn new(identity: Identity, settings: Settings, engine: Engine) -> Self {
         Self {
-            context,
+            context: Context::new(identity, settings, engine),
             holdings: Holdings::default(),
             preloads: Preloads::default(),
             room: Room::default(),
             departure: None,
-            phase,
+            phase: Phase::CatchingUp { end: None },
             entered: 0,
             doubt: None,
         }
@@ -284,152 +236,6 @@ impl Worker {
     fn backfill(&mut self) -> Wake {
         let seat = self.phase.seat().filter(|_| self.holdings.lacking() == 0)?;
         seat.backfill.advance(&mut self.context, seat.view.number)
-    }
-
-    fn take(&mut self, event: Event) -> Result<(), Halt> {
-        let cx = &mut self.context;
-        match (event, self.phase.seat()) {
-            (Event::Frame(frame), _) => cx.mailbox.put(frame),
-            (Event::Dismissed, _) => {
-                self.departure.get_or_insert(Departure::hoping(cx.now.elapsed));
-            }
-            (Event::Preloaded { ticket, partitions }, _) => {
-                self.preloads.answered(cx, ticket, partitions);
-            }
-            (Event::Connected(peer), Some(seat)) => seat.resend(cx, &peer),
-            (Event::ControlOpened { bounds }, _) => {
-                cx.history = History::starting_at(bounds.start);
-                self.phase = Phase::CatchingUp { end: Some(bounds.end) };
-                self.finish_catching_up()?;
-            }
-            (Event::Control { offset, bytes }, _) => self.read_control(offset, &bytes)?,
-            (Event::ControlTrimmed, _) => self.start_over(),
-            (Event::ControlDamaged(detail), _) => return Err(Halt::ControlLog(detail)),
-            (Event::Input { view, shard, offset, bytes }, Some(seat)) if seat.is_in(view) => {
-                seat.intake.accept(cx, shard, offset, bytes)?;
-            }
-            (Event::InputLost { view, shard, detail }, Some(seat)) if seat.is_in(view) => {
-                self.doubt(Halt::InputLog { shard, detail });
-            }
-            (Event::Loaded { checkpoint, partitions }, _) => {
-                self.holdings.install(cx, checkpoint, partitions);
-            }
-            (Event::LoadFailed { checkpoint, detail }, _) if self.holdings.is_at(checkpoint) => {
-                self.doubt(Halt::Snapshot(detail));
-            }
-            (Event::Filled { view, lane, found }, Some(seat)) if seat.is_in(view) => {
-                seat.backfill.answered(lane, found);
-            }
-            (Event::FillFailed { view, lane, checkpoint, detail }, Some(seat))
-                if seat.is_in(view) =>
-            {
-                seat.backfill.answered(lane, Vec::new());
-                if self.holdings.is_at(checkpoint) {
-                    self.doubt(Halt::Snapshot(detail));
-                }
-            }
-            (Event::SnapshotsDamaged { view, detail }, Some(seat)) if seat.is_in(view) => {
-                self.doubt(Halt::Snapshot(detail));
-            }
-            (Event::Saved { view, epoch }, Some(seat)) if seat.is_in(view) => {
-                if let Phase::Running(running) = &mut self.phase {
-                    running.saved(epoch);
-                }
-            }
-            (Event::Recalled { view, answers }, Some(seat)) if seat.is_in(view) => {
-                cx.engine.recalled(answers);
-            }
-            (Event::Memory(pressure), _) => {
-                cx.pressure = pressure;
-                cx.engine.set_short_of_memory(pressure >= Pressure::Short);
-            }
-            (Event::AppendFailed { view, attempt }, Some(seat)) if seat.is_in(view) => {
-                if let Phase::Running(running) = &mut self.phase {
-                    running.append_failed(cx, attempt);
-                }
-            }
-            // The rest answer effects of a view that is over.
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn read_control(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Halt> {
-        let cx = &mut self.context;
-        if let Phase::CatchingUp { end } = self.phase {
-            if end.is_some() {
-                cx.history.read(offset, bytes)?;
-            }
-            return self.finish_catching_up();
-        }
-        match cx.history.read(offset, bytes)? {
-            Entry::View => self.change_view(),
-            Entry::Intent(intent) => {
-                if self.departure.is_some() && intent.view.index_of(&cx.identity.member).is_none() {
-                    self.departure = Some(Departure::hoping(cx.now.elapsed));
-                }
-                Prospect::read(cx, intent);
-            }
-            Entry::Announcement(checkpoint) => {
-                self.preloads.announced(cx);
-                if matches!(self.phase, Phase::Running(_)) {
-                    self.holdings.release(cx, checkpoint);
-                }
-            }
-            Entry::Hold(hold) if hold.successor != Some(cx.application) => {
-                cx.held_until = cx.now.elapsed + Hold::LAPSE;
-            }
-            Entry::Hold(_) | Entry::Other => {}
-        }
-        Ok(())
-    }
-
-    fn finish_catching_up(&mut self) -> Result<(), Halt> {
-        let history = &self.context.history;
-        if matches!(self.phase, Phase::CatchingUp { end: Some(end) } if history.has_read(end)) {
-            match self.doubt.take() {
-                Some((view, halt)) if view == history.view_number() => return Err(halt),
-                _ => self.change_view(),
-            }
-        }
-        Ok(())
-    }
-
-    fn change_view(&mut self) {
-        self.leave(Phase::Spare);
-        let cx = &mut self.context;
-        let Some(view) = cx.history.view() else { return };
-        cx.mailbox.enter(view.number);
-        cx.effects.push_back(Effect::Observe(Observation::View(view.clone())));
-        self.phase = match view.index_of(&cx.identity.member) {
-            Some(_) if view.number > self.entered => Phase::Called,
-            Some(_) => Phase::Stranded,
-            None => Phase::Spare,
-        };
-        if !matches!(self.phase, Phase::Called) {
-            self.holdings.clear(cx);
-            cx.effects.push_back(Effect::Link(Vec::new()));
-        }
-    }
-
-    fn doubt(&mut self, halt: Halt) {
-        tracing::warn!("checking whether this view is over, since otherwise: {halt}");
-        self.doubt = Some((self.context.history.view_number(), halt));
-        self.start_over();
-    }
-
-    fn start_over(&mut self) {
-        self.leave(Phase::CatchingUp { end: None });
-        self.holdings.clear(&mut self.context);
-        self.preloads.abandon(&mut self.context);
-        self.context.effects.push_back(Effect::OpenControl);
-    }
-
-    fn leave(&mut self, next: Phase) {
-        self.context.prospect = None;
-        if std::mem::replace(&mut self.phase, next).seat().is_some() {
-            self.context.effects.push_back(Effect::LeaveView);
-        }
     }
 }
 

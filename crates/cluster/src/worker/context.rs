@@ -1,0 +1,60 @@
+//! What every phase of a worker works with.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochwright_engine::Engine;
+
+use super::history::History;
+use super::meter::Meter;
+use super::prospect::Prospect;
+use super::{Effect, Identity, Now, Pressure, Settings, StepFacts};
+use crate::exchange::Mailbox;
+use crate::version_hash;
+
+pub(super) struct Context {
+    pub(super) identity: Identity,
+    /// The hash of the application's version.
+    pub(super) application: u64,
+    pub(super) settings: Settings,
+    pub(super) now: Now,
+    pub(super) engine: Engine,
+    pub(super) history: History,
+    pub(super) prospect: Option<Prospect>,
+    /// When the last [`Hold`] that binds this version lapses.
+    pub(super) held_until: Duration,
+    pub(super) meter: Meter,
+    pub(super) pressure: Pressure,
+    pub(super) mailbox: Mailbox<StepFacts>,
+    pub(super) effects: VecDeque<Effect>,
+}
+
+impl Context {
+    pub(super) fn new(identity: Identity, settings: Settings, mut engine: Engine) -> Self {
+        engine.retain(settings.retention);
+        Self {
+            application: version_hash(&identity.application_version),
+            identity,
+            settings,
+            now: Now::default(),
+            engine,
+            history: History::default(),
+            prospect: None,
+            held_until: Duration::ZERO,
+            meter: Meter::default(),
+            pressure: Pressure::Low,
+            mailbox: Mailbox::default(),
+            effects: VecDeque::from([Effect::OpenControl]),
+        }
+    }
+
+    pub(super) fn is_held(&self) -> bool {
+        self.now.elapsed < self.held_until
+    }
+
+    /// Whether another version of the application took the newest checkpoint.
+    pub(super) fn inherits(&self) -> bool {
+        let taken = self.history.counted(self.history.base());
+        taken.is_some_and(|counted| counted.cut().application != self.application)
+    }
+}
