@@ -53,7 +53,7 @@ keep both: the serial phase costs nothing until it is needed.
 
 The `relay` row flatters the combination. Once the chain's head has withdrawn, those behind it find
 empty wallets and abort, which is a valid order and ends the chain. The honest case is
-`a.v = b.mix(a.v)`, 2,000 times over 12 entities, in `crates/epochwright/tests/hot_spots.rs`. It
+`a.v = b.mix(a.v)`, 2,000 times over 12 entities, in `crates/epochwright/tests/hot_spots`. It
 finishes in one epoch of at most 25 steps.
 
 ## When to give up on repair

@@ -9,7 +9,7 @@ function takes a millisecond, offered 100 calls an epoch, turns 5 ms epochs into
 
 Each worker times the functions that it runs, by entity. Once an entity has had 6 ms in an epoch,
 transactions that come to it for the first time are carried over, oldest first, and beyond 250 ms of
-waiting work they get `retry`. In `crates/epochwright/tests/hot_spots.rs` that keeps the epoch under
+waiting work they get `retry`. In `crates/epochwright/tests/hot_spots` that keeps the epoch under
 8 ms when the entity is the root of its calls, and under 50 ms when it is called from everywhere and
 its result is used, since every worker then spends a ration on it and its owner checks the same again.
 

@@ -1,37 +1,28 @@
-//! A worker's process: it carries out the state machine's effects, as the real one does.
+//! A worker's process, and the ways in which it starts and ends.
 
+mod driver;
 mod links;
 mod monitor;
 mod pulse;
 mod snapshots;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
-use epochwright_cluster::worker::{
-    Effect, Event, Halt, Identity, Now, Observation, Pressure, Worker,
-};
-use epochwright_cluster::{
-    Accusation, Condition, ControlRecord, Liveness, Member, Offence, ViewNumber,
-};
-use epochwright_engine::testing::Dice;
-use epochwright_engine::{Engine, Running};
-use futures::StreamExt;
+use epochwright_cluster::worker::{Event, Now, Pressure};
+use epochwright_cluster::{Accusation, Condition, ControlRecord, Liveness, Member, Offence};
+use epochwright_engine::Running;
 use futures::channel::mpsc;
 use parking_lot::Mutex;
 
-use self::links::Links;
+use self::driver::Driver;
+use self::monitor::Conduct;
 pub(crate) use self::monitor::Vices;
-use self::monitor::{Conduct, Erratic};
-use self::snapshots::Errands;
 use crate::census::Traffic;
-use crate::log::{Stream, Trimmed};
+use crate::log::Stream;
 use crate::network::Node;
 use crate::scheduler::Scope;
-use crate::upgrade::go_back;
 use crate::world::World;
 
 /// What the rest of the world can see of it, and do to it.
@@ -61,9 +52,7 @@ impl Process {
         let (worker, view) = (self.member.name.clone(), self.condition.get().view);
         Accusation { request, function, offence, on_trial, worker, view }
     }
-}
 
-impl Process {
     pub(crate) fn set_pressure(&self, pressure: Pressure) {
         self.inbox.unbounded_send(Event::Memory(pressure)).ok();
     }
@@ -198,177 +187,4 @@ impl World {
 
 fn machine_of(member: &Member) -> usize {
     member.name.parse().expect("a worker is named after its machine")
-}
-
-struct Driver {
-    host: Host,
-    worker: Worker,
-    links: Links,
-    errands: Errands,
-    control_reader: Rc<Scope>,
-    shard_readers: Rc<Scope>,
-    paused_shards: BTreeMap<u16, Rc<Cell<bool>>>,
-}
-
-impl Driver {
-    fn new(host: Host) -> Self {
-        let Host { world, process } = &host;
-        let identity = Identity {
-            member: process.member.clone(),
-            application_version: world.releases.running(),
-            shards: world.shape.shards,
-            seed: world.dice.borrow_mut().roll(),
-        };
-        let monitor =
-            Erratic::new(Dice(identity.seed), world.vices.clone(), Arc::clone(&process.conduct));
-        let engine = Engine::new(world.application.clone(), Box::new(monitor));
-        Self {
-            worker: Worker::new(identity, world.shape.settings.clone(), engine),
-            links: Links::default(),
-            errands: Errands::new(&host),
-            control_reader: Scope::inside(&process.scope),
-            shard_readers: Scope::inside(&process.scope),
-            paused_shards: BTreeMap::new(),
-            host,
-        }
-    }
-
-    async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) {
-        let Host { world, process } = self.host.clone();
-        let scheduler = &world.scheduler;
-        loop {
-            let wake = match self.worker.advance(self.host.now()) {
-                Ok(wake) => wake,
-                Err(Halt::ReplayOfOtherVersion { epoch, .. }) => return go_back(&world, epoch),
-                Err(halt) => return world.fail(format!("{:?} halted: {halt}", process.node)),
-            };
-            let offence = process.conduct.lock().offence;
-            if let Some((running, offence)) = offence {
-                return world.start_afresh(&process, running, offence);
-            }
-            while let Some(effect) = self.worker.next_effect() {
-                self.carry_out(effect);
-            }
-            process.condition.set(self.worker.condition());
-
-            let mut event = match wake.map(|wake| wake.saturating_sub(scheduler.now())) {
-                None => events.next().await,
-                Some(Duration::ZERO) => None,
-                Some(wait) => scheduler.timeout(wait, events.next()).await.flatten(),
-            };
-            // Work takes time, in which several events can arrive.
-            let work = Duration::from_micros(1 + world.below(100) as u64);
-            scheduler.sleep(work * process.slowdown.get()).await;
-            self.worker.worked(work * world.shape.exaggeration);
-            process.conduct.lock().last = None;
-            while let Some(event) = event.take().or_else(|| events.try_recv().ok()) {
-                self.worker.handle(self.host.now(), event);
-            }
-        }
-    }
-
-    fn carry_out(&mut self, effect: Effect) {
-        let host = &self.host;
-        let (world, node) = (&host.world, host.process.node);
-        host.process.traffic.borrow_mut().note(&effect);
-        match effect {
-            Effect::OpenControl => {
-                self.control_reader.renew();
-                host.spawn(&self.control_reader, read_control);
-            }
-            Effect::Append { view, attempt, record } => {
-                let append = world.append(node, Stream::Control, record);
-                host.spawn(&host.process.scope, async move |host| {
-                    if append.await.is_none() {
-                        host.tell(Event::AppendFailed { view, attempt });
-                    }
-                });
-            }
-            Effect::ReadShard { view, shard, from } => {
-                let paused = Rc::new(Cell::new(false));
-                self.paused_shards.insert(shard, Rc::clone(&paused));
-                host.spawn(&self.shard_readers, |host| read_shard(host, view, shard, from, paused));
-            }
-            Effect::PauseShard { shard, paused } => self.paused_shards[&shard].set(paused),
-            Effect::Link(peers) => self.links.keep(host, peers),
-            Effect::Send(frame) => self.links.send(host, &frame),
-            Effect::Reply(replies) => {
-                for (gateway, bytes) in replies {
-                    host.process.traffic.borrow_mut().reply_frames += 1;
-                    world.reply(node, gateway, &bytes);
-                }
-            }
-            Effect::OpenSnapshots { view, me, from } => self.errands.open(host, view, me, from),
-            Effect::Save(snapshot) => self.errands.save(snapshot),
-            Effect::Recall(recalls) => self.errands.recall(recalls),
-            Effect::Load { checkpoint, partitions, whole } => {
-                self.errands.load(host, checkpoint, partitions, whole);
-            }
-            Effect::CancelLoads => self.errands.cancel_loads(),
-            Effect::Preload { ticket, checkpoint, partitions } => {
-                self.errands.preload(host, ticket, checkpoint, partitions);
-            }
-            Effect::CatchUp { ticket, checkpoints, partitions } => {
-                self.errands.catch_up(host, ticket, checkpoints, partitions);
-            }
-            Effect::CancelPreload => self.errands.cancel_preload(),
-            Effect::Exit => world.kill_worker(machine_of(&host.process.member), true),
-            Effect::Fill(fill) => self.errands.fill(host, fill),
-            Effect::EndFills => self.errands.end_fills(),
-            Effect::LeaveView => {
-                self.shard_readers.renew();
-                self.errands.close();
-            }
-            Effect::Retire(horizon) => self.errands.retire(host, horizon),
-            Effect::ClaimStore { .. } | Effect::Discard(_) => {}
-            Effect::Observe(Observation::View(view)) => {
-                host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
-            }
-            Effect::Observe(Observation::Load(load)) => {
-                host.process.liveness.borrow_mut().set_load(load);
-            }
-            Effect::Observe(Observation::Recovered(times)) => {
-                world.trace(format_args!("{node:?}: {times:?}"));
-                if times.replayed_epochs > 0 {
-                    world.count("recoveries with a replay");
-                }
-            }
-            Effect::Observe(Observation::Epoch { tally, .. }) if tally.gathered => {
-                world.count("gathered epochs, on each worker");
-            }
-            Effect::Observe(_) => {}
-        }
-    }
-}
-
-async fn read_control(host: Host) {
-    let (world, node) = (&host.world, host.process.node);
-    let bounds = world.bounds(node, Stream::Control).await;
-    let mut offset = bounds.start;
-    host.tell(Event::ControlOpened { bounds });
-    while let Ok(records) = world.read(node, Stream::Control, offset).await {
-        for bytes in records {
-            host.tell(Event::Control { offset, bytes });
-            offset += 1;
-        }
-    }
-    host.tell(Event::ControlTrimmed);
-}
-
-async fn read_shard(host: Host, view: ViewNumber, shard: u16, from: u64, paused: Rc<Cell<bool>>) {
-    let (world, mut offset) = (&host.world, from);
-    loop {
-        while paused.get() {
-            world.linger(5..20).await;
-        }
-        match world.read(host.process.node, Stream::Shard(shard), offset).await {
-            Ok(records) => records.into_iter().for_each(|bytes| {
-                host.tell(Event::Input { view, shard, offset, bytes });
-                offset += 1;
-            }),
-            Err(Trimmed) => {
-                return host.tell(Event::InputLost { view, shard, detail: "trimmed".into() });
-            }
-        }
-    }
 }

@@ -1,0 +1,173 @@
+//! Carrying out what a worker asks for, and saying so in the transcript.
+
+use bytes::Bytes;
+use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
+use epochwright_cluster::{Checkpoint, ControlRecord, Intent};
+use epochwright_engine::{Answer, Partition, PartitionId, Reply};
+
+use super::World;
+
+impl World {
+    pub(super) fn carry_out(&mut self, name: &str, effect: Effect) {
+        let kind = match effect {
+            Effect::Append { .. } => "appends",
+            Effect::Save(_) => "saves",
+            Effect::Load { .. } => "loads",
+            _ => "",
+        };
+        if self.held.contains(kind) {
+            return self.delayed.push((name.into(), effect));
+        }
+        match effect {
+            Effect::OpenControl => {
+                let bounds = self.control.first..self.control.records.len() as u64;
+                self.node(name).control = Some(bounds.start);
+                self.tell(name, Event::ControlOpened { bounds });
+            }
+            Effect::Append { record, .. } => self.append(record),
+            Effect::ReadShard { view, shard, from } => {
+                self.node(name).readers.insert(shard, (view, from));
+            }
+            Effect::LeaveView => self.node(name).readers.clear(),
+            Effect::Link(peers) => self.node(name).peers = peers.into_iter().collect(),
+            Effect::Send(frame) => {
+                let to = self.node(name).peers[&frame.to].name.clone();
+                if !self.broken.contains(&(name.into(), to.clone())) {
+                    self.tell(&to, Event::Frame(frame));
+                }
+            }
+            Effect::Reply(replies) => replies.into_iter().for_each(|(_, r)| self.reply(name, &r)),
+            Effect::OpenSnapshots { view, from, .. } => {
+                let from = from.map_or((0, 0), |from| (from.view.number, from.epoch));
+                self.node(name).saving = (view.number, from);
+            }
+            Effect::Save(snapshot) => self.save(name, snapshot),
+            Effect::Load { checkpoint, partitions, .. } => {
+                self.load(name, &checkpoint, &partitions)
+            }
+            Effect::Preload { ticket, checkpoint, partitions } => {
+                self.say(
+                    name,
+                    format!("preloads {partitions:?} from checkpoint {}", checkpoint.epoch),
+                );
+                self.preload(name, ticket, &checkpoint, &partitions);
+            }
+            Effect::CatchUp { ticket, checkpoints, partitions } => {
+                let epochs = Vec::from_iter(checkpoints.iter().map(|it| it.epoch));
+                self.say(name, format!("applies the changes of {epochs:?}"));
+                let ids = Vec::from_iter(partitions.iter().map(Partition::id));
+                self.preload(name, ticket, checkpoints.last().unwrap(), &ids);
+            }
+            Effect::Exit => {
+                self.say(name, "exits");
+                self.kill(name);
+            }
+            Effect::Retire(horizon) => {
+                let (epoch, control, shards) =
+                    (horizon.checkpoint.epoch, horizon.control, horizon.shards);
+                self.say(name, format!("retires all before checkpoint {epoch}, control {control}, shards {shards:?}"));
+                self.store.retain(|&(_, stored, _), _| stored >= epoch);
+                self.control.first = self.control.first.max(control);
+                for (shard, first) in self.shards.iter_mut().zip(shards) {
+                    shard.first = shard.first.max(first);
+                }
+            }
+            Effect::Observe(Observation::Recovered(times)) => {
+                let (view, epochs) = (times.view, times.replayed_epochs);
+                self.say(name, format!("runs in view {view}, having replayed {epochs}"));
+            }
+            Effect::Recall(_) => unreachable!("no reply is evicted here"),
+            Effect::PauseShard { .. }
+            | Effect::CancelLoads
+            | Effect::ClaimStore { .. }
+            | Effect::CancelPreload
+            | Effect::Fill(_)
+            | Effect::EndFills
+            | Effect::Discard(_)
+            | Effect::Observe(_) => {}
+        }
+    }
+
+    pub(super) fn append(&mut self, bytes: Bytes) {
+        let (offset, record) = (self.control.records.len(), ControlRecord::decode(&bytes).unwrap());
+        self.control.records.push(bytes);
+        let counts = self.decided.accept(offset as u64, &record);
+        let line = match record {
+            ControlRecord::Hold(_) => "hold".into(),
+            ControlRecord::View(view) => {
+                let owners = view.placement.owners.iter();
+                let owners = Vec::from_iter(owners.map(|&i| &*view.members[usize::from(i)].name));
+                format!("view {}, owners {}", view.number, owners.join(" "))
+            }
+            ControlRecord::Accusation(accusation) => format!("{accusation:?}"),
+            ControlRecord::Intent(Intent { view, ready }) => {
+                format!("intent for view {}{}", view.number, if ready { ", ready" } else { "" })
+            }
+            ControlRecord::Cut(cut) => {
+                let news = cut.checkpoint.map(|c| format!(", announces checkpoint {}", c.epoch));
+                format!(
+                    "cut {} of view {}, ends {:?}{}{}",
+                    cut.epoch,
+                    cut.view,
+                    cut.ends,
+                    news.unwrap_or_default(),
+                    if cut.resting { ", resting" } else { "" }
+                )
+            }
+        };
+        self.say(&format!("log {offset}"), line + if counts { "" } else { " (does not count)" });
+    }
+
+    fn reply(&mut self, name: &str, replies: &[u8]) {
+        for reply in Reply::read_all(replies) {
+            let Ok(Reply { ticket, answer: Answer::Committed { position, result } }) = reply else {
+                panic!("{reply:?}");
+            };
+            let (id, result) = (&self.ids[ticket as usize], String::from_utf8_lossy(result));
+            self.say(name, format!("answers {id} = {result}, from epoch {}", position.epoch));
+        }
+    }
+
+    fn save(&mut self, name: &str, snapshot: Snapshot) {
+        let ((view, base), epoch) = (self.node(name).saving, snapshot.epoch());
+        for (id, changes) in snapshot.into_changes() {
+            let mut image = self.store.get(&(base.0, base.1, id)).cloned().unwrap_or_default();
+            for (key, value) in changes.iter() {
+                match value {
+                    Some(value) => image.insert(key.into(), value.into()),
+                    None => image.remove(key),
+                };
+            }
+            self.store.insert((view, epoch, id), image);
+        }
+        self.node(name).saving = (view, (view, epoch));
+        self.say(name, format!("saves {epoch}"));
+        self.tell(name, Event::Saved { view, epoch });
+    }
+
+    fn load(&mut self, name: &str, from: &Checkpoint, ids: &[PartitionId]) {
+        let checkpoint = from.epoch;
+        self.say(name, format!("loads {ids:?} from checkpoint {checkpoint}"));
+        let event = match self.restore(from, ids) {
+            Some(partitions) => Event::Loaded { checkpoint, partitions },
+            None => Event::LoadFailed { checkpoint, detail: "an object is missing".into() },
+        };
+        self.tell(name, event);
+    }
+
+    fn preload(&mut self, name: &str, ticket: u64, from: &Checkpoint, ids: &[PartitionId]) {
+        let partitions = self.restore(from, ids).ok_or_else(|| "an object is missing".into());
+        self.tell(name, Event::Preloaded { ticket, partitions });
+    }
+
+    fn restore(&self, from: &Checkpoint, ids: &[PartitionId]) -> Option<Vec<Partition>> {
+        let partitions = ids.iter().map(|&id| {
+            let mut partition = Partition::empty(id);
+            for (key, value) in self.store.get(&(from.view.number, from.epoch, id))? {
+                partition.restore(key, value).unwrap();
+            }
+            Some(partition)
+        });
+        partitions.collect()
+    }
+}

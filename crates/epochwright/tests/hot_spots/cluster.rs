@@ -1,0 +1,123 @@
+//! Engines in lockstep, timed as if they ran side by side.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwright_engine::{
+    Answer, Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Placement, Reply,
+    Request, RequestHash, Ruling,
+};
+
+use crate::node::{CLOCK, Node, Watch};
+
+const EXCHANGE: Duration = Duration::from_micros(10);
+
+/// The result or the abort's code, and the epoch that gave it.
+type Final = (Result<String, String>, u64);
+
+pub(crate) struct Cluster {
+    application: Arc<dyn Application>,
+    pub(crate) engines: Lockstep,
+    writer: BatchWriter,
+    pub(crate) rulings: Vec<(RequestHash, Ruling)>,
+    tickets: u64,
+    pub(crate) replies: BTreeMap<u64, Final>,
+    log: Vec<(Input, u64)>,
+    pub(crate) carried: u64,
+    /// The last epoch's time, had the workers run side by side.
+    pub(crate) took: Duration,
+    /// Made in the last epoch.
+    pub(crate) checks: u64,
+}
+
+impl Cluster {
+    pub(crate) fn new() -> Self {
+        Self::of(8)
+    }
+
+    pub(crate) fn of(workers: u16) -> Self {
+        let application: Arc<dyn Application> = Arc::new(epochwright::application!(Node));
+        let engines =
+            Lockstep::new(&application, &Placement::even(64, workers), || Box::new(Watch));
+        let (writer, (rulings, replies, log, took)) =
+            (BatchWriter::new(GatewayId(0)), Default::default());
+        Self {
+            application,
+            engines,
+            writer,
+            rulings,
+            tickets: 0,
+            replies,
+            log,
+            carried: 0,
+            checks: 0,
+            took,
+        }
+    }
+
+    pub(crate) fn send(&mut self, key: impl ToString, function: &str, arguments: &str) -> u64 {
+        let (ticket, key) = (self.tickets, &key.to_string());
+        let call = Some(Call { entity: "node", key, function, arguments: arguments.as_bytes() });
+        self.writer.push(&Request { ticket, id: &ticket.to_string(), call });
+        self.tickets += 1;
+        ticket
+    }
+
+    /// Returns the number of steps.
+    pub(crate) fn epoch(&mut self) -> u32 {
+        let batch = std::mem::replace(&mut self.writer, BatchWriter::new(GatewayId(0))).finish();
+        let shards = vec![vec![Batch::verify(batch.into()).unwrap()]];
+        let mut input = Input { shards, rulings: self.rulings.clone(), ..Input::default() };
+        let (mut since, mut slowest) = (CLOCK.get(), Duration::ZERO);
+        let last = self.engines.engines.len() - 1;
+        self.took = Duration::ZERO;
+        let reports = self.engines.run_watched(&input, |worker| {
+            slowest = slowest.max(CLOCK.get() - std::mem::replace(&mut since, CLOCK.get()));
+            if worker == last {
+                self.took += std::mem::take(&mut slowest);
+                since += EXCHANGE;
+                CLOCK.set(since);
+            }
+        });
+        for reply in
+            reports.iter().flat_map(|r| &r.replies).flat_map(|(_, bytes)| Reply::read_all(bytes))
+        {
+            let Reply { ticket, answer } = reply.unwrap();
+            let outcome = match answer {
+                Answer::Committed { result, .. } => Ok(String::from_utf8_lossy(result).into()),
+                Answer::Aborted { code, .. } => Err(code.into()),
+                other => Err(format!("{other:?}")),
+            };
+            self.replies.insert(ticket, (outcome, self.engines.epoch));
+        }
+        (input.replay, self.carried) = (Some(reports[0].plan.clone()), reports[0].carried);
+        self.checks = reports.iter().map(|report| report.tally.checks).sum();
+        self.log.push((input, reports[0].digest));
+        reports[0].tally.steps
+    }
+
+    /// Runs until nothing is carried, and checks that three workers replay it all alike.
+    /// Returns the steps of the replay's longest epoch.
+    pub(crate) fn finish(&mut self) -> u32 {
+        self.epoch();
+        while self.carried > 0 {
+            self.epoch();
+        }
+        assert_eq!(self.replies.len() as u64, self.tickets);
+        let mut others =
+            Lockstep::new(&self.application, &Placement::even(64, 3), || Box::new(Watch));
+        let steps = self.log.iter().map(|(input, digest)| {
+            let report = &others.run(input)[0];
+            assert_eq!(report.digest, *digest);
+            report.tally.steps
+        });
+        let most_steps = steps.max().unwrap();
+        assert_eq!(others.fingerprint(), self.engines.fingerprint());
+        most_steps
+    }
+
+    pub(crate) fn committed(&self, ticket: u64, result: impl ToString, epoch: u64) {
+        assert_eq!(self.replies[&ticket], (Ok(result.to_string()), epoch));
+    }
+}

@@ -1,0 +1,118 @@
+//! An entity with one function for each kind of trouble, and the clock that they spend.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use epochwright::{Result, abort, all, entity, functions};
+use epochwright_engine::{Monitor, Running};
+
+/// Slow enough for the serial phase to run out of time, but not to be rationed.
+pub(crate) const READ: Duration = Duration::from_micros(20);
+
+thread_local! {
+    /// Time passes only between steps, and where a function says so.
+    pub(crate) static CLOCK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static ON_TRIAL: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(crate) struct Watch;
+
+impl Monitor for Watch {
+    fn elapsed(&self) -> Duration {
+        CLOCK.get()
+    }
+
+    fn enter(&self, running: Running) {
+        ON_TRIAL.set(running.on_trial);
+    }
+}
+
+#[entity]
+pub struct Node {
+    value: u64,
+}
+
+#[functions]
+impl Node {
+    pub fn add(&mut self, amount: u64) {
+        self.value += amount;
+    }
+
+    pub fn get(&self) -> u64 {
+        self.value
+    }
+
+    pub fn mix(&mut self, with: u64) -> u64 {
+        self.value = (self.value * 31 + with + 1) % 1_000_003;
+        self.value
+    }
+
+    pub fn pay(&mut self, to: &str) -> Result<()> {
+        self.value += 1;
+        self.entity::<Node>(to).add(1)
+    }
+
+    pub fn pay_in_vain(&mut self, to: &str) -> Result<()> {
+        self.entity::<Node>(to).add(1)?;
+        self.entity::<Node>(&format!("guard of {}", self.key())).refuse()
+    }
+
+    /// Each call needs the whole of the one before.
+    pub fn entangle(&mut self, other: &str) -> Result<u64> {
+        self.value = self.entity::<Node>(other).mix(self.value)?;
+        Ok(self.value)
+    }
+
+    pub fn gather(&self, count: u64) -> Result<u64> {
+        Ok(all((0..count).map(|n| self.entity::<Node>(&n.to_string()).get()))?.iter().sum())
+    }
+
+    pub fn scan(&self, count: u64) -> Result<u64> {
+        (0..count).map(|n| self.entity::<Node>(&n.to_string()).get()).sum()
+    }
+
+    /// Moves a cursor to the next node that holds something.
+    pub fn advance(&mut self) -> Result<u64> {
+        loop {
+            self.value += 1;
+            CLOCK.set(CLOCK.get() + READ);
+            if self.entity::<Node>(&self.value.to_string()).get()? > 0 {
+                return Ok(self.value);
+            }
+        }
+    }
+
+    /// Follows a linked list, whose next key cannot be guessed.
+    pub fn chase(&self, hops: u64) -> Result<u64> {
+        (0..hops).try_fold(0, |at: u64, _| self.entity::<Node>(&at.to_string()).get())
+    }
+
+    /// Takes a millisecond.
+    pub fn toil(&mut self) -> u64 {
+        CLOCK.set(CLOCK.get() + Duration::from_millis(1));
+        self.mix(0)
+    }
+
+    /// As if its worker were preempted.
+    pub fn stall(&mut self) {
+        CLOCK.set(CLOCK.get() + Duration::from_millis(20));
+    }
+
+    pub fn delegate(&self, to: &str) -> Result<u64> {
+        self.entity::<Node>(to).toil()
+    }
+
+    pub fn refuse(&self) -> Result<()> {
+        abort("refused", "always")
+    }
+
+    pub fn guarded(&self) -> Result<()> {
+        assert!(ON_TRIAL.get());
+        self.entity::<Node>("guard").refuse()?;
+        std::process::abort()
+    }
+
+    pub fn recurse(&self) -> Result<()> {
+        self.entity::<Node>(&format!("{}", self.random())).recurse()
+    }
+}
