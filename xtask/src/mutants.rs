@@ -89,7 +89,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a reply is evicted before its checkpoint is announced",
-        edits: &[("engine/src/state/partition.rs", "self.undo.front()", "self.undo.back()")],
+        edits: &[("engine/src/state/partition/mod.rs", "self.undo.front()", "self.undo.back()")],
     },
     Mutant {
         bug: "the plan does not say which calls were dropped",

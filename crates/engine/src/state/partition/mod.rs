@@ -1,33 +1,22 @@
-//! One partition: its contents, their form in a snapshot, and the way back to a checkpoint.
+//! One partition: its contents, and the way back to a checkpoint.
+
+mod entries;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde_bytes::Bytes;
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::entries::{CARRIED, FIELD, REPLY, field_key};
 use super::entities::{self, Entities};
 use super::ids::{self, IdHash, Ids, shorten};
 use super::replies::{Mark, Replies};
 use crate::admission::Admitted;
 use crate::key::EntityKey;
-use crate::large::{Large, Summary};
 use crate::post::{append, read_all};
 use crate::row::{LargeFields, Row};
-use crate::{Absent, Changes, Epoch, FieldId, Malformed, PartitionId};
-
-// The first byte of a key in a snapshot.
-/// Followed by an entity's key. The value is its small fields.
-const ENTITY: u8 = b'e';
-/// Followed by an entity's key and a field's ID. The value is that large field.
-const FIELD: u8 = b'f';
-/// Followed by the same. The value is the [`Summary`] of that large field.
-const SUMMARY: u8 = b'h';
-/// The value is all the carried transactions.
-const CARRIED: u8 = b'p';
-/// Followed by a request ID. The value is its call's fingerprint and its answer.
-const REPLY: u8 = b'r';
+use crate::{Absent, Changes, Epoch, PartitionId};
 
 /// Few enough to stay in the processor's cache.
 const UNDONE_AT_ONCE: usize = 256;
@@ -75,70 +64,6 @@ impl Partition {
             undo: VecDeque::new(),
             generation: 0,
         }
-    }
-
-    /// Takes one live entry of a snapshot. Each key comes once, in ascending order. Large values
-    /// may be left out, and are then [absent](crate::Engine::absent).
-    pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
-        if let [ENTITY, key @ ..] = key {
-            self.entities.load(key, value);
-            return Ok(());
-        }
-        self.entities.shelve();
-        match key {
-            [FIELD, key @ .., a, b, c, d] => {
-                let key = EntityKey::from_bytes(key);
-                let mut row = self.entities.read(&key);
-                row.set_large(
-                    FieldId(u32::from_le_bytes([*a, *b, *c, *d])),
-                    Some(Large::Here(value.into())),
-                );
-                self.entities.write(&key, &row, 0);
-            }
-            [SUMMARY, key @ .., a, b, c, d] => {
-                let key = EntityKey::from_bytes(key);
-                let field = FieldId(u32::from_le_bytes([*a, *b, *c, *d]));
-                let mut row = self.entities.read(&key);
-                if row.large(field).is_none() {
-                    let large = Large::awaiting(Summary::decode(value)?);
-                    self.absent.extend(large.absent(|| field_key(FIELD, &key, field)));
-                    row.set_large(field, Some(large));
-                    self.entities.write(&key, &row, 0);
-                }
-            }
-            [CARRIED] => {
-                self.carried =
-                    postcard::from_bytes(value).map_err(|_| Malformed("snapshot entry"))?;
-            }
-            [REPLY, id @ ..] => self.remember(xxh3_64(id), id, value),
-            _ => return Err(Malformed("snapshot key")),
-        }
-        Ok(())
-    }
-
-    /// Takes one change from a later checkpoint, once restored in full and before it is installed.
-    pub fn amend(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Malformed> {
-        self.entities.shelve();
-        let mut edit = |key: &[u8], change: &dyn Fn(&mut Row)| {
-            let key = EntityKey::from_bytes(key);
-            let mut row = self.entities.read(&key);
-            change(&mut row);
-            self.entities.write(&key, &row, 0);
-        };
-        match (key, value) {
-            ([ENTITY, key @ ..], small) => {
-                edit(key, &|row| row.small = SmallVec::from_slice(small.unwrap_or_default()));
-            }
-            ([FIELD, key @ .., a, b, c, d], None) => {
-                let field = FieldId(u32::from_le_bytes([*a, *b, *c, *d]));
-                edit(key, &|row| row.set_large(field, None));
-            }
-            ([SUMMARY, ..], _) => {}
-            ([CARRIED], None) => self.carried.clear(),
-            (key, Some(value)) => self.restore(key, value)?,
-            (_, None) => return Err(Malformed("snapshot key")),
-        }
-        Ok(())
     }
 
     /// Takes the hashes of all IDs whose replies stay in the store. `partitions` is the cluster's
@@ -193,18 +118,7 @@ impl Partition {
                 .map(|old| old.len())
                 .sum::<usize>();
         }
-        if new.small != old.small {
-            self.changes.put_kind(ENTITY, key.bytes(), &new.small);
-        }
-        for (field, large) in new.large_changes(old) {
-            let value = large.map(|large| large.value().expect("it was just written"));
-            self.changes.share(field_key(FIELD, key, field), value.cloned());
-            let key = field_key(SUMMARY, key, field);
-            match value {
-                Some(value) => self.changes.put(&key, &Summary::of(value).encode()),
-                None => self.changes.delete(&key),
-            }
-        }
+        self.note_change(key, old, new);
     }
 
     /// The large values that are still in the store, neighbours together.
@@ -342,8 +256,4 @@ impl Partition {
     fn encode_carried(&self) -> Vec<u8> {
         postcard::to_stdvec(&self.carried).expect("a vector takes any write")
     }
-}
-
-fn field_key(kind: u8, key: &EntityKey, field: FieldId) -> Vec<u8> {
-    [&[kind], key.bytes(), &field.0.to_le_bytes()].concat()
 }
