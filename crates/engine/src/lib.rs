@@ -1,4 +1,21 @@
 //! Epochs, steps, commit, state and replies, with no IO.
+//!
+//! Each worker has one [`Engine`], and all of them run an epoch together, in *steps*: an engine
+//! takes an [`Inbox`], and returns an [`Outbox`] with a parcel for every worker. In an epoch
+//!
+//! 1. each request goes to the owner of its ID, which admits it only once (`admission`);
+//! 2. each admitted call goes to the owner of its entity, and runs there (`run`);
+//! 3. the workers arrive at the outcome of one serial order (`commit`);
+//! 4. owners write their entities (`state`), and each outcome returns to its ID (`closing`).
+//!
+//! Invariants:
+//!
+//! - Given its input, its [`Stamp`] and its [`Plan`], an epoch has the same outcome and digest on
+//!   any number of workers, with any placement and any timing.
+//! - Entities are written only when an epoch closes, and can be rolled back to any checkpoint that
+//!   has not been released.
+//!
+//! Left out: delivering parcels, storing anything, and deciding when a reply may leave.
 
 mod admission;
 mod application;

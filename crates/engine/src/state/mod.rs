@@ -1,7 +1,7 @@
 //! What a worker owns between epochs: for each partition its entities, the replies to its request
 //! IDs, and its transactions that are carried over to the next epoch.
 //!
-//! State is written only when an epoch closes. Each write is also noted twice: forwards, for the
+//! Entities and replies are written only when an epoch closes. Each write is also noted twice: forwards, for the
 //! next checkpoint, and backwards, so that a survivor can return to an earlier one without a reload.
 //!
 //! Replies beyond a budget are evicted, once they are in an announced checkpoint. Three bytes of

@@ -12,7 +12,7 @@
 //! - A client never follows a log that was emptied and begun again at the same address, nor one that
 //!   has lost records that the client saw.
 //!
-//! Left out: surviving the loss of the disk, which is what Kafka is for, and authentication.
+//! Left out: surviving the loss of the disk, which is what Kafka is for.
 
 mod appender;
 mod client;

@@ -7,7 +7,7 @@
 //!   and a stream whose leader is away holds up no other.
 //! - Each reader has its own consumer, which is told its offset and never picks another.
 //!
-//! Left out: consumer groups, transactions (their markers would leave gaps), TLS and SASL.
+//! Left out: consumer groups, and transactions, whose markers would leave gaps.
 
 mod appender;
 mod brokers;
