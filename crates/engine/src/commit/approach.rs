@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 
 /// Repair that takes no more steps than this is not challenged.
 const FEW_STEPS: u32 = 8;
-/// Gathering that takes more may carry transactions over, so its time counts this many times.
+/// Gathering takes fewer only if no transaction needs a second worker.
+const GATHER_STEPS: u32 = 6;
+/// Gathering that takes more than a few may carry transactions over, so its time counts this many times.
 const HANDICAP: u32 = 4;
 /// How many of the holder's epochs make up what is usual. A trial has as many, or ends
 /// early with so many that are no quicker than that.
@@ -24,7 +26,8 @@ const LOSSES_TO_DISMISS: usize = 2;
 /// A loser waits this many times as long as one of its epochs lost by.
 const PENALTY: u32 = 1024;
 const LEAST_WAIT: Duration = Duration::from_millis(100);
-const MOST_WAIT: Duration = Duration::from_secs(20);
+/// The most that it waits after each loss in a row. The first may well have been bad luck.
+const MOST_WAIT_MILLIS: [u64; 4] = [250, 1_000, 4_000, 20_000];
 /// The wait ends when the holder takes this many times its least since the last trial.
 const SLOWDOWN: u32 = 3;
 
@@ -39,7 +42,8 @@ pub(crate) enum Approach {
 #[derive(Clone, Copy, Debug, Default)]
 struct Score {
     time: Duration,
-    /// It took many steps, and not to find entities, which many workers do better than one.
+    /// Gathering had something to do. Or repair took many steps, and not to find entities, which
+    /// many workers do better than one.
     tangled: bool,
 }
 
@@ -57,6 +61,8 @@ pub(crate) struct Contest {
     /// The challenger's epochs, during a trial.
     trial: Vec<Score>,
     next_trial: Duration,
+    /// The trials that the holder has survived.
+    defences: usize,
     /// The least that was usual since the last trial.
     least: Duration,
     running: Option<Running>,
@@ -66,6 +72,9 @@ impl Contest {
     pub(crate) fn choose(&mut self, now: Duration) -> Approach {
         let is_due = now >= self.next_trial || median(&self.recent) > self.least * SLOWDOWN;
         let is_tangled = self.recent.iter().filter(|score| score.tangled).count() > WINDOW / 2;
+        if self.holder == Approach::Gather && !is_tangled {
+            *self = Self::default();
+        }
         let approach = match self.holder {
             Approach::Repair if is_due && is_tangled => Approach::Gather,
             Approach::Gather if is_due => Approach::Repair,
@@ -90,7 +99,11 @@ impl Contest {
         let Some(Running { approach, began, explores }) = self.running.take() else { return };
         let is_long = steps > FEW_STEPS;
         let handicap = if is_long && approach == Approach::Gather { HANDICAP } else { 1 };
-        let score = Score { time: (now - began) * handicap, tangled: is_long && !explores };
+        let tangled = match approach {
+            Approach::Repair => is_long && !explores,
+            Approach::Gather => steps >= GATHER_STEPS,
+        };
+        let score = Score { time: (now - began) * handicap, tangled };
         if approach == self.holder {
             self.recent.rotate_left(1);
             self.recent[WINDOW - 1] = score;
@@ -98,14 +111,19 @@ impl Contest {
             return;
         }
         self.trial.push(score);
-        let usual = median(&self.recent);
+        let usual = match approach {
+            Approach::Repair => median(&self.recent),
+            // Epochs are growing while repair falls behind, so the median is out of date.
+            Approach::Gather => median(&self.recent).max(self.recent[WINDOW - 1].time),
+        };
         let losses = self.trial.iter().map(|score| score.time).filter(|time| *time >= usual);
         // Repair that is both slower and still tangled has not just been unlucky.
         let is_clear = approach == Approach::Repair && score.tangled && score.time >= usual;
         if is_clear || losses.clone().count() == LOSSES_TO_DISMISS {
             self.end_trial(now, losses.min().unwrap_or(usual));
+            self.defences += 1;
         } else if let Ok(trial) = self.trial[..].try_into() {
-            (self.holder, self.recent) = (approach, trial);
+            (self.holder, self.recent, self.defences) = (approach, trial, 0);
             self.end_trial(now, usual);
         }
     }
@@ -113,7 +131,8 @@ impl Contest {
     fn end_trial(&mut self, now: Duration, lost_with: Duration) {
         self.least = median(&self.recent);
         let wait = lost_with.saturating_sub(self.least).saturating_mul(PENALTY);
-        self.next_trial = now + wait.clamp(LEAST_WAIT, MOST_WAIT);
+        let most = MOST_WAIT_MILLIS[self.defences.min(MOST_WAIT_MILLIS.len() - 1)];
+        self.next_trial = now + wait.clamp(LEAST_WAIT, Duration::from_millis(most));
         self.trial.clear();
     }
 }
@@ -154,7 +173,7 @@ mod tests {
         assert_eq!(traffic.run(1000, (8, 6), (4, 6)), 0, "short repair is left alone");
         assert!(traffic.run(1000, (20, 20), (10, 6)) > 990);
         assert!(traffic.run(1000, (8, 6), (40, 6)) < 10, "gathering became slower");
-        assert!(traffic.run(10_000, (10, 12), (50, 6)) < 20);
+        assert!(traffic.run(10_000, (10, 12), (50, 6)) < 50);
         assert!(traffic.run(1000, (60, 20), (50, 6)) > 980, "repair became slower");
         assert!(traffic.run(1000, (5, 4), (50, 6)) < 220, "repair became quicker");
     }
@@ -163,12 +182,26 @@ mod tests {
     fn a_bad_loss_in_a_backlog_is_not_held_against_repair_once_the_traffic_has_changed() {
         let traffic = &mut Traffic::default();
         assert!(traffic.run(20, (400, 20), (60, 6)) > 10);
-        assert_eq!(traffic.run(20, (9, 10), (5, 6)), 20);
+        assert!(traffic.run(20, (9, 10), (5, 6)) > 15);
         assert!(traffic.run(100, (6, 4), (120, 6)) < 5);
     }
 
     #[test]
+    fn one_unlucky_trial_is_soon_made_up_for() {
+        let traffic = &mut Traffic::default();
+        assert!(traffic.run(8, (30, 20), (90, 6)) > 0);
+        assert!(traffic.run(50, (30, 20), (10, 6)) > 35);
+    }
+
+    #[test]
+    fn gathering_ends_when_there_is_nothing_to_gather() {
+        let traffic = &mut Traffic::default();
+        assert!(traffic.run(1000, (20, 20), (10, 6)) > 990);
+        assert_eq!(traffic.run(100, (2, 3), (1, 5)), 3);
+    }
+
+    #[test]
     fn gathering_in_many_rounds_must_win_by_far() {
-        assert!(Traffic::default().run(10_000, (20, 20), (10, 12)) < 30);
+        assert!(Traffic::default().run(10_000, (20, 20), (10, 12)) < 50);
     }
 }
