@@ -57,6 +57,10 @@ side by side on a machine with a load average over 50; `relay` and `sale` each l
 | uniform `transfer` | 26,100 to 21,600 | 8.1, 3.8, 5.6 | 5.4, 3.5, 3.8 | 1.76, 0.40, 0.98 | 1.02, 0.40, 0.51 |
 | `relay` | 43,600 to 37,500 | 7.5, 7.7, 7.1 | 9.4, 8.7, 6.4 | 1.29, 1.30, 1.19 | 1.58, 1.47, 1.06 |
 
+End to end, in runs of 6 s with Kafka, Ceph and 12 workers, `all-buy` at 400,000 had a p99 of 83 ms once,
+in epochs of 6 ms. On a busier machine it had 179, 637 and 778 ms, and seconds where gathering was
+[stuck on](gathering.md). 500,000 and 550,000 were never within 400 ms.
+
 What we tried or weighed, and left:
 
 - **Fat LTO with one codegen unit** saves another 5% of the instructions, and 3% and 9% of the time in

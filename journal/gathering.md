@@ -34,14 +34,21 @@ Gathering is no good in general. `best-available` takes 41 ms an epoch that way,
 count says which is quicker on a network that we have not seen. So worker 0 times both, and the choice
 reaches a replay through [the plan](plan.md), as the ranks of the serial phase.
 
-A trial of the slower approach is a slow epoch, and slow epochs are the tail. Hence three rules:
+A trial of the slower approach is a slow epoch, and slow epochs are the tail. So gathering is tried only
+when most recent epochs took over 8 steps, and not because transactions were finding their entities one
+after another. `sale`, `all-buy`, `floor` and `best-available` never try it. And a loser waits 1,024
+times as long as it lost by.
 
-- Gathering is tried only when most recent epochs took over 8 steps, and not because transactions were
-  finding their entities one after another. `sale`, `all-buy`, `floor` and `best-available` never try it.
-- A loser waits 1,024 epochs for each whole multiple by which it was slower, and at most 4,096, unless
-  the winner becomes slower than that.
-- A trial ends at its second loss. At first it ended at its first, and on a busy machine gathering then
-  got 2% of the calls where it should have had 67%. Noise can still send it away wrongly for some seconds.
+The other rules each come from a version that failed:
+
+- A trial ended at its first loss. On a busy machine gathering then got 2% of the calls where it should
+  have had 67%. Now it takes two, unless repair loses with many steps, which is no accident.
+- The wait was counted in epochs, and ended early only if the winner became slower than the loser had
+  been (516b0fa). Repair lost badly in a backlog, and `all-buy`, which came next on that cluster, was
+  gathered in epochs of 123 ms. Now the wait is at most 20 s, ends when epochs become three times as
+  long, and gathering stops by itself when nothing needs a second worker.
+- Gathering could lose by bad luck, or because epochs were still growing, and then sat out its whole
+  wait: a p99 of 3.1 s in one run (45eee88). Now a first loss costs at most 250 ms.
 
 ## End to end
 
@@ -54,7 +61,9 @@ The old build is c787711 and the new one 423ad3a, which has others' changes too.
 | new, first cluster | 101 ms | 99 ms | 217 ms |
 | new, second cluster | 177 ms | 92 ms | |
 
-The run at 150,000 was each cluster's first, with Kafka still cold.
+The run at 150,000 was each cluster's first, with Kafka still cold. Later runs of 6 s at 250,000, with
+the last rules and a load average over 60, gave 174, 85, 146, 122 and 125 ms, in epochs of 11 to 20 ms and
+6 steps. So it keeps up at that rate, but these runs do not show that it stays within 100 ms.
 
 ## What it costs
 

@@ -111,10 +111,12 @@ impl Contest {
             return;
         }
         self.trial.push(score);
+        let (typical, latest) = (median(&self.recent), self.recent[WINDOW - 1].time);
         let usual = match approach {
-            Approach::Repair => median(&self.recent),
-            // Epochs are growing while repair falls behind, so the median is out of date.
-            Approach::Gather => median(&self.recent).max(self.recent[WINDOW - 1].time),
+            Approach::Repair => typical,
+            // Epochs grow while repair falls behind, so the latest says more, unless it stalled.
+            Approach::Gather if latest < typical * SLOWDOWN => typical.max(latest),
+            Approach::Gather => typical,
         };
         let losses = self.trial.iter().map(|score| score.time).filter(|time| *time >= usual);
         // Repair that is both slower and still tangled has not just been unlucky.
