@@ -20,9 +20,6 @@ use crate::fetch::PARALLEL_REQUESTS;
 use crate::name::{ObjectName, Origin};
 use crate::{Error, Snapshots};
 
-/// A store may sync several times for a delete, so they overlap only where there are more than this.
-const DELETES_IN_A_ROW: usize = 128;
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cleaned {
     pub objects: usize,
@@ -55,10 +52,9 @@ impl Snapshots {
             bytes: dead.iter().map(|object| object.bytes).sum(),
             kept_bytes: kept.iter().map(|object| object.bytes).sum(),
         };
-        let at_once = (1 + dead.len() / DELETES_IN_A_ROW).min(PARALLEL_REQUESTS);
         let deletes =
             stream::iter(dead).map(|object| async move { self.store.delete(&object.name).await });
-        deletes.buffer_unordered(at_once).try_collect::<()>().await?;
+        deletes.buffer_unordered(PARALLEL_REQUESTS).try_collect::<()>().await?;
         Ok(cleaned)
     }
 }
