@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::name::{JobNumber, ObjectName, Origin};
 use crate::policy::{Lane, Task};
-use crate::segment::{Segment, SegmentWriter};
+use crate::segment::{Segment, SegmentWriter, kind};
 use crate::slice::{Slice, pack};
 use crate::{Error, Settings, Writer};
 
@@ -20,6 +20,7 @@ pub struct Compaction {
     lane: Lane,
     job: JobNumber,
     next_part: u32,
+    mostly_copies: bool,
     /// In groups that share an object, or alone if they need several.
     waiting: VecDeque<Vec<Task>>,
     running: Option<Group>,
@@ -42,16 +43,32 @@ impl Writer {
         state.manifest.jobs_begun += 1;
         state.manifest.jobs_open.insert(job);
 
+        let large = tasks.iter().filter(|task| task.stack.kind == kind::FIELDS).map(Task::bytes);
+        let mostly_copies = 2 * large.sum::<u64>() > tasks.iter().map(Task::bytes).sum();
+
         // Kinds grow and die at different rates, so they do not share objects.
         tasks.sort_by_key(|task| task.stack.kind);
         let limit = self.snapshots.settings.merged_bytes();
         let kinds = tasks.chunk_by(|a, b| a.stack.kind == b.stack.kind);
         let waiting = kinds.flat_map(|tasks| pack(tasks.to_vec(), limit, Task::bytes)).collect();
-        Some(Compaction { writer: self.clone(), lane, job, next_part: 0, waiting, running: None })
+        Some(Compaction {
+            writer: self.clone(),
+            lane,
+            job,
+            next_part: 0,
+            mostly_copies,
+            waiting,
+            running: None,
+        })
     }
 }
 
 impl Compaction {
+    /// Whether most of its bytes are large values, which take far less computing than small entries.
+    pub fn mostly_copies(&self) -> bool {
+        self.mostly_copies
+    }
+
     /// About what the first step will read.
     pub fn step_bytes(&self) -> u64 {
         let first = self.waiting.front().into_iter().flatten().map(Task::bytes).sum::<u64>();

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_engine::WorkerIndex;
+use epochwright_snapshot::Compaction;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -25,7 +26,8 @@ const FIRST_SLOT: Duration = Duration::from_millis(100);
 /// A compaction may read this many times as fast as checkpoints are written. One that falls behind
 /// merges more runs at once, and so needs less.
 const COMPACTION_FACTOR: f64 = 1.5;
-const LEAST_COMPACTION_BYTES: f64 = 6e6;
+const LEAST_COMPACTION_BYTES: f64 = 2e6;
+const LEAST_COPYING_BYTES: f64 = 6e6;
 /// After this long without a checkpoint there are no calls to disturb.
 const IDLE: Duration = Duration::from_secs(2);
 const IDLE_COMPACTION_BYTES: f64 = 64e6;
@@ -42,6 +44,7 @@ pub(super) struct Pace {
     me: WorkerIndex,
     workers: u16,
     most_compaction_bytes: f64,
+    least_bytes: f64,
     /// When the last checkpoint came, and the bytes a second that checkpoints have lately had.
     recent: Arc<Mutex<(Instant, f64)>>,
     slowdown: Arc<Mutex<f64>>,
@@ -55,6 +58,7 @@ impl Pace {
             me,
             workers,
             most_compaction_bytes,
+            least_bytes: LEAST_COMPACTION_BYTES,
             recent: Arc::new(Mutex::new((Instant::now(), 0.0))),
             slowdown: Arc::new(Mutex::new(1.0)),
             free_from: Arc::new(Mutex::new(Instant::now())),
@@ -87,6 +91,11 @@ impl Pace {
         self.most_compaction_bytes > 0.0
     }
 
+    pub(super) fn for_job(&self, job: &Compaction) -> Self {
+        let least_bytes = if job.mostly_copies() { LEAST_COPYING_BYTES } else { self.least_bytes };
+        Self { least_bytes, ..self.clone() }
+    }
+
     /// When a compaction may begin. Every worker finds its own due at the same checkpoint.
     pub(super) fn before_merging(&self, bytes: u64) -> Instant {
         self.slot_after(self.rest(bytes).mul_f64(rand::random()))
@@ -101,8 +110,7 @@ impl Pace {
 
     fn rest(&self, bytes: u64) -> Duration {
         let (last, written) = *self.recent.lock();
-        let least =
-            if last.elapsed() > IDLE { IDLE_COMPACTION_BYTES } else { LEAST_COMPACTION_BYTES };
+        let least = if last.elapsed() > IDLE { IDLE_COMPACTION_BYTES } else { self.least_bytes };
         let least = least * (WORKERS_AT_FULL_RATE / f64::from(self.workers)).min(1.0);
         let rate = (written * COMPACTION_FACTOR).max(least) / *self.slowdown.lock();
         Duration::from_secs_f64(bytes as f64 / rate.min(self.most_compaction_bytes))

@@ -319,7 +319,7 @@ impl Saver {
             while self.pace.allows_merging()
                 && let Some(compaction) = writer.compaction()
             {
-                let (pace, metrics) = (self.pace.clone(), self.metrics.clone());
+                let (pace, metrics) = (self.pace.for_job(&compaction), self.metrics.clone());
                 compactions.spawn(compact(compaction, pace, self.patience, metrics));
             }
         }
