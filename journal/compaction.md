@@ -75,7 +75,7 @@ the most runs that a stack can have. Sweeping every 16 checkpoints cut the write
   placement: see [loading.md](loading.md#neighbours).
 - Rewritten profiles cost 8 writes each. That is the price of allowing only 15% of garbage.
 - The peak of 2.2 comes just after a full merge, while the older checkpoint still names its inputs.
-- What compaction does to the latency of calls is not measured here; `cargo xtask large latency` does that.
+- What compaction does to the latency of calls is in [store-and-latency.md](store-and-latency.md).
 
 ## Clean-up
 

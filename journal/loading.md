@@ -30,7 +30,7 @@ at 5,000.
 | **lean, folder** | **450, 450** | 248, 255 | 1, 2 | 77, 112 | 155, 133 | 4,769, 4,737 |
 
 We kept lean loading. Eager loading meets 3 s here, but its time grows with the profiles, and an heir
-of ten partitions would not. Planned moves still load eagerly, since nobody waits for them.
+of ten partitions would not. Planned moves [came to do the same](moving-partitions.md#how-much-to-preload-and-how-fast).
 
 Whether the background load hurts could not be settled: p99 was often over 100 ms before any kill,
 with either design. In the one lean kill that came at a calm moment, the worst 50 ms of each second

@@ -43,6 +43,23 @@ keep counts within one, and refused nothing. But the longest gaps were 440 and 3
 60 to 110 ms to load, and the rest was replay, because no checkpoint was quick: worker 0 waited four
 seconds, while its idea of "quick" relaxed.
 
+## How much to preload, and how fast
+
+Preloading whole partitions at full speed made calls take 0.7 s. One run on a machine with no other
+work, `sale` at 250,000 a second and 32 partitions of 150 MB, changed size six times, so each figure is
+one move:
+
+| preload | `scale` to 12, and to 6 | slowest calls (99th percentile of the worst 10 ms) |
+|---|---|---|
+| whole, at full speed | 3.4, 3.3 s | 545, 655 ms |
+| whole, from 64 MB/s up (513e039) | 7.3, 8.2 s | 485, 187 ms |
+| **without large values, and paced** | 2.0, 2.3 s | 251, 245 ms |
+
+The last is how a failure loads, and its time does not grow with the profiles, which matters to a
+worker that has been told to stop. The price is that a call which reads a profile soon after a move may
+wait for the store. Rows are still paced. A failure does not wait for a preload that is far behind,
+but loads afresh.
+
 ## Following a partition
 
 Comparing two manifests does not say what changed, since compaction rewrites old data and drops
@@ -83,4 +100,9 @@ A worker's processor time includes its sockets, whose cost rises with the number
 by it could feed on itself. The signal is the time inside the state machine, summed over the workers
 in each epoch's agenda and written in the cut, so that any gateway can report it. A debug build with
 five workers showed 0.18 at 2,000 calls a second, and 2.3 to 3.0 when saturated. The thresholds are
-set from that alone, and deserve a quiet machine.
+set from that alone.
+
+They held on a quiet machine. `up --replicated --workers 4..12` under `sale` at 250,000 a second showed
+3.2, went to 7 workers, and 9 s later to 11, where it stayed at 3.1 to 3.5. It went back to 4 about 20 s
+after the load. Nothing was refused, and no pause was over 147 ms. It takes two steps because
+saturated workers understate the need.

@@ -93,4 +93,4 @@ uniform transfers from 177 to 82 ms. `all-buy` in single calls still missed, for
 
 ## Next
 
-Fewer bytes to the store, by compressing blocks once and before replication; or a disk for the log.
+[What the store costs a call](store-and-latency.md) goes on from here.

@@ -38,7 +38,7 @@ reads only a block of their IDs' hashes: see [replies.md](replies.md).
 At first there was none: most of Larkspur's bytes are profiles, which do not compress, and entries
 were read in place. That overlooked what a sale writes, which is rows and replies. They came to about
 180 bytes a request, so twenty minutes of sale would have taken 90 GB in three replicas. Now each block
-of small entries is compressed with LZ4, and large fields are left alone. One sale of 3.5M requests,
+of small entries is compressed, at first with LZ4, and large fields are left alone. One sale of 3.5M requests,
 on two workers and a folder:
 
 | | checkpoints | read by compaction | left in the store | workers' processor time |
@@ -48,7 +48,7 @@ on two workers and a folder:
 
 The machine's load was over 200, so the last column shows only that the cost is not large. The first
 LZ4 run also fell 40 s behind, while compilers ran beside it; we did not find out why, and the second
-had a p99 of 80 ms. Shared key prefixes and zstd are untried.
+had a p99 of 80 ms. zstd has since [replaced LZ4](store-and-latency.md#fewer-bytes).
 
 ## Reading in few requests
 
