@@ -61,6 +61,9 @@ and it shortened epochs from 6.3 to 5.3 ms. So what is left is probably a matter
 a core, though twenty were free. We did not keep it: on a full machine it could starve a recovery's
 loads and Ceph's heartbeats. An idle thread for merges alone is the next thing to try.
 
+One thing is unexplained. In the second run's last turns Ceph used 2.8 cores while it was sent nothing.
+An idle store, and one under a light load, did not do that.
+
 ## Fewer bytes
 
 Blocks from a real sale, packed in several ways, in KB:
