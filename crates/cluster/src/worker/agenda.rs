@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use epochwright_engine::Facts;
 use serde::{Deserialize, Serialize};
 
+use super::overlap::Foretold;
 use crate::exchange::{Frame, Merge};
 
 pub type PeerFrame = Frame<StepFacts>;
@@ -14,6 +15,7 @@ pub struct StepFacts {
     pub(super) engine: Facts,
     /// Empty after the first step, and in a replay.
     pub(super) agenda: Agenda,
+    pub(super) next: Foretold,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,7 @@ pub(super) struct Agenda {
 impl Merge for StepFacts {
     fn merge(&mut self, other: &Self) {
         self.engine.merge(&other.engine);
+        self.next.merge(&other.next);
         let (ours, theirs) = (&mut self.agenda, &other.agenda);
         ours.ends.extend(&theirs.ends);
         ours.checkpoint |= theirs.checkpoint;

@@ -36,6 +36,7 @@ mod history;
 mod holdings;
 mod intake;
 mod meter;
+mod overlap;
 mod preload;
 mod prospect;
 mod reactions;
