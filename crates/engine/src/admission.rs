@@ -5,10 +5,6 @@
 //! close, and are answered from the reply that was recorded for the ID. If that reply may have
 //! been evicted, they wait for the store instead: see [`recall`](crate::recall).
 
-use std::collections::BTreeMap;
-use std::iter::StepBy;
-use std::ops::RangeInclusive;
-
 use bytes::Bytes;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
@@ -26,10 +22,6 @@ use crate::{Answer, Batch, Epoch, GatewayId, Request, RequestHash};
 
 /// A request's place in its epoch's input: its number within its shard, then the shard.
 type Slot = u32;
-
-/// The slots that each shard has left in one epoch.
-#[derive(Default)]
-pub struct Slots(BTreeMap<u8, StepBy<RangeInclusive<Slot>>>);
 
 #[derive(Serialize, Deserialize)]
 struct Arrival<'a> {
@@ -84,16 +76,9 @@ pub(crate) enum Fate<'a> {
 }
 
 /// Sends the requests of one shard to the owners of their IDs.
-pub(crate) fn distribute(
-    shard: u16,
-    batches: &[Batch],
-    slots: &mut Slots,
-    state: &State,
-    post: &mut Post,
-) {
+pub(crate) fn distribute(shard: u16, batches: &[Batch], state: &State, post: &mut Post) {
     let shard = u8::try_from(shard).expect("at most 256 shards");
-    let slots =
-        slots.0.entry(shard).or_insert_with(|| (Slot::from(shard)..=Slot::MAX).step_by(256));
+    let mut slots = (Slot::from(shard)..=Slot::MAX).step_by(256);
     for batch in batches {
         let gateway = batch.gateway().0.to_le_bytes();
         for (Request { id, .. }, request) in batch.encoded() {

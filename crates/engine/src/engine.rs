@@ -12,9 +12,8 @@ use crate::run::Runner;
 use crate::state::State;
 use crate::transaction::Identity;
 use crate::{
-    Absent, Application, Batch, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox,
-    Partition, PartitionId, Placement, Progress, Recall, Retention, Slots, Stamp, Tally,
-    WorkerIndex,
+    Absent, Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
+    PartitionId, Placement, Progress, Recall, Retention, Tally, WorkerIndex,
 };
 
 /// What an epoch evicts beyond what it has added, while replies are over their budget.
@@ -134,7 +133,12 @@ impl Engine {
     /// Starts an epoch, and takes its first step.
     pub fn begin(&mut self, opening: Opening) -> Outbox {
         assert!(self.running.is_none(), "an epoch began while another was running");
-        let outbox = self.distribute(&opening.shards, opening.stamp, &mut Slots::default());
+        let mut post = Post::new(self.state.placement.workers);
+        post.facts.stamp = opening.stamp;
+        post.facts.short_of_memory = self.short_of_memory;
+        for (shard, batches) in &opening.shards {
+            admission::distribute(*shard, batches, &self.state, &mut post);
+        }
         self.runner.begin_epoch();
         self.experience.contest.abandon();
         let running = RunningEpoch {
@@ -144,23 +148,6 @@ impl Engine {
             tally: Tally::default(),
         };
         self.running = Some((Phase::Distributing, running));
-        outbox
-    }
-
-    /// A part of an epoch's first step. It reads no state, so it may come while the epoch before
-    /// is running. The epoch then begins without input, and is given all the parts as one inbox.
-    pub fn distribute(
-        &self,
-        shards: &[(u16, Vec<Batch>)],
-        stamp: Option<Stamp>,
-        slots: &mut Slots,
-    ) -> Outbox {
-        let mut post = Post::new(self.state.placement.workers);
-        post.facts.stamp = stamp;
-        post.facts.short_of_memory = self.short_of_memory;
-        for (shard, batches) in shards {
-            admission::distribute(*shard, batches, slots, &self.state, &mut post);
-        }
         post.finish()
     }
 

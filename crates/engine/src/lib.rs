@@ -45,7 +45,6 @@ mod transaction;
 mod vet;
 mod waiter;
 
-pub use admission::Slots;
 pub use application::{
     Abort, Application, FieldId, Function, FunctionId, Invocation, Json, Scope, Stop, Stored,
 };

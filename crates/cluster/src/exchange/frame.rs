@@ -37,8 +37,6 @@ impl Hop {
 pub struct Parcel {
     pub from: WorkerIndex,
     pub to: WorkerIndex,
-    /// It belongs to the next epoch.
-    pub early: bool,
     pub bytes: Bytes,
 }
 
@@ -61,13 +59,13 @@ struct Head<F> {
     to: WorkerIndex,
     facts: F,
     /// Sender, receiver and length.
-    parcels: Vec<(WorkerIndex, WorkerIndex, bool, usize)>,
+    parcels: Vec<(WorkerIndex, WorkerIndex, usize)>,
 }
 
 impl<F: Serialize + DeserializeOwned> Frame<F> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let Self { step, hop, from, to, ref facts, ref parcels } = *self;
-        let lengths = parcels.iter().map(|p| (p.from, p.to, p.early, p.bytes.len())).collect();
+        let lengths = parcels.iter().map(|p| (p.from, p.to, p.bytes.len())).collect();
         postcard::to_io(&Head { step, hop, from, to, facts, parcels: lengths }, &mut *out)
             .expect("a vector takes any write");
         for parcel in parcels {
@@ -80,9 +78,9 @@ impl<F: Serialize + DeserializeOwned> Frame<F> {
         let (Head { step, hop, from, to, facts, parcels: lengths }, mut rest) =
             postcard::take_from_bytes(bytes).map_err(|_| MALFORMED)?;
         let mut parcels = Vec::with_capacity(lengths.len());
-        for (from, to, early, length) in lengths {
+        for (from, to, length) in lengths {
             let parcel = rest.split_off(..length).ok_or(MALFORMED)?;
-            parcels.push(Parcel { from, to, early, bytes: bytes.slice_ref(parcel) });
+            parcels.push(Parcel { from, to, bytes: bytes.slice_ref(parcel) });
         }
         rest.is_empty().then_some(Self { step, hop, from, to, facts, parcels }).ok_or(MALFORMED)
     }

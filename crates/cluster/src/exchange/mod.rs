@@ -35,7 +35,6 @@ pub(crate) trait Merge: Clone {
 pub(crate) struct Delivery<F> {
     /// By sender.
     pub(crate) parcels: Vec<Bytes>,
-    pub(crate) early: Vec<Bytes>,
     pub(crate) facts: F,
 }
 
@@ -65,7 +64,6 @@ impl<F: Merge> Exchange<F> {
         &mut self,
         step: StepId,
         parcels: Vec<Bytes>,
-        early: Vec<Bytes>,
         facts: F,
         mut send: impl FnMut(Frame<F>),
     ) {
@@ -75,11 +73,8 @@ impl<F: Merge> Exchange<F> {
         self.sent.retain(|frame| Some(frame.step) == previous);
 
         let from = self.routes.me();
-        let label = |all: Vec<Bytes>, early| {
-            (0..).zip(all).map(move |(to, bytes)| Parcel { from, to, early, bytes })
-        };
-        let parcels = label(parcels, false).chain(label(early, true));
-        let parcels = parcels.filter(|parcel| !parcel.bytes.is_empty()).collect();
+        let parcels = (0..).zip(parcels).filter(|(_, bytes)| !bytes.is_empty());
+        let parcels = parcels.map(|(to, bytes)| Parcel { from, to, bytes }).collect();
         if step.step == 1 {
             // A crew hears only from its hub, so this is how it learns that an epoch has begun.
             for &to in self.routes.senders(Hop::Gather) {
@@ -106,15 +101,10 @@ impl<F: Merge> Exchange<F> {
     pub(crate) fn deliver(&mut self, mailbox: &mut Mailbox<F>) -> Option<Delivery<F>> {
         let held = self.gather(Hop::Scatter, mailbox)?;
         let mut parcels = vec![Bytes::new(); self.routes.workers().into()];
-        let mut early = Vec::new();
         for parcel in held.parcels {
-            if parcel.early {
-                early.push(parcel.bytes);
-            } else {
-                parcels[usize::from(parcel.from)] = parcel.bytes;
-            }
+            parcels[usize::from(parcel.from)] = parcel.bytes;
         }
-        Some(Delivery { parcels, early, facts: held.facts })
+        Some(Delivery { parcels, facts: held.facts })
     }
 
     /// The frames that `peer` may still lack.

@@ -39,7 +39,7 @@ impl Peer {
             let (me, workers) = (self.exchange.routes.me(), self.exchange.routes.workers());
             let parcels = (0..workers).map(|to| parcel(self.step, me, to)).collect();
             let step = StepId { view: 1, epoch: 1, step: self.step };
-            self.exchange.post(step, parcels, Vec::new(), vec![me], |frame| wire.push(frame));
+            self.exchange.post(step, parcels, vec![me], |frame| wire.push(frame));
         }
     }
 
@@ -152,7 +152,7 @@ fn frames_of_a_step(workers: u16, on_each_machine: u16) -> (usize, usize) {
         let (mut exchange, mut wire) = (Exchange::new(Routes::new(&machines, me)), Vec::new());
         let parcels = vec![Bytes::from_static(b"parcel"); workers.into()];
         let (step, mut mailbox) = (StepId { view: 0, epoch: 1, step: 2 }, Mailbox::default());
-        exchange.post(step, parcels, Vec::new(), vec![me], |frame| wire.push(frame));
+        exchange.post(step, parcels, vec![me], |frame| wire.push(frame));
         exchange.relay(&mut mailbox, |frame| wire.push(frame));
         ((exchange, mailbox), wire)
     };

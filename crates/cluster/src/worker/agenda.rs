@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use epochwright_engine::Facts;
 use serde::{Deserialize, Serialize};
 
-use super::overlap::Foretold;
 use crate::exchange::{Frame, Merge};
 
 pub type PeerFrame = Frame<StepFacts>;
@@ -15,7 +14,6 @@ pub struct StepFacts {
     pub(super) engine: Facts,
     /// Empty after the first step, and in a replay.
     pub(super) agenda: Agenda,
-    pub(super) next: Foretold,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +37,6 @@ pub(super) struct Agenda {
 impl Merge for StepFacts {
     fn merge(&mut self, other: &Self) {
         self.engine.merge(&other.engine);
-        self.next.merge(&other.next);
         let (ours, theirs) = (&mut self.agenda, &other.agenda);
         ours.ends.extend(&theirs.ends);
         ours.checkpoint |= theirs.checkpoint;

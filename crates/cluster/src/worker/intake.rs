@@ -24,8 +24,6 @@ struct Shard {
     first: u64,
     batches: VecDeque<Batch>,
     bytes: usize,
-    /// The bytes that it has given the next epoch.
-    given: usize,
     paused: bool,
 }
 
@@ -42,14 +40,7 @@ impl Intake {
             if reader(shard, from.len(), view.members.len()) == me {
                 cx.effects.push_back(Effect::ReadShard { view: view.number, shard, from: first });
                 let batches = VecDeque::new();
-                shards.push(Shard {
-                    number: shard,
-                    first,
-                    batches,
-                    bytes: 0,
-                    given: 0,
-                    paused: false,
-                });
+                shards.push(Shard { number: shard, first, batches, bytes: 0, paused: false });
             }
         }
         Self { shards, workers: view.members.len(), stride: Stride::default() }
@@ -86,23 +77,18 @@ impl Intake {
     pub(super) fn take_share(&mut self, cx: &mut Context) -> (Input, Vec<(u16, u64)>) {
         let bytes = self.stride.stretch(cx.settings.epoch_bytes);
         let share = bytes * self.workers / usize::from(cx.identity.shards);
-        let ready = self.shards.iter_mut().filter(|it| !it.batches.is_empty() && it.given <= share);
+        let ready = self.shards.iter_mut().filter(|shard| !shard.batches.is_empty());
         ready
             .map(|shard| {
-                let mut bytes = shard.given;
+                let mut bytes = 0;
                 let fitting = shard.batches.iter().take_while(|batch| {
                     bytes += batch.bytes();
                     bytes <= share
                 });
                 let batches = shard.take(cx, fitting.count().max(1));
-                shard.given += batches.iter().map(Batch::bytes).sum::<usize>();
                 ((shard.number, batches), (shard.number, shard.first))
             })
             .unzip()
-    }
-
-    pub(super) fn renew_shares(&mut self) {
-        self.shards.iter_mut().for_each(|shard| shard.given = 0);
     }
 
     /// Takes a logged epoch's input, once all of it is here.

@@ -36,7 +36,6 @@ mod history;
 mod holdings;
 mod intake;
 mod meter;
-mod overlap;
 mod preload;
 mod prospect;
 mod reactions;

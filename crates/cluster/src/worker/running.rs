@@ -107,11 +107,6 @@ impl Running {
                 later => return Ok(later),
             }
         } else {
-            let next = self.seat.epoch() + 2;
-            self.seat.overlap.stamp = self.scribe.as_mut().map(|scribe| scribe.stamp(cx, next));
-            self.seat.overlap.is_wanted = self.streaming
-                && self.takes_input(cx)
-                && (cx.now.unix_micros / 2_000_000).is_multiple_of(2);
             match self.seat.turn(cx)? {
                 Turn::Waiting => return Ok(None),
                 Turn::Stepped => {}
@@ -135,7 +130,6 @@ impl Running {
         let has_input = self.takes_input(cx) && !self.seat.intake.is_empty();
         if has_input
             || self.streaming
-            || self.seat.overlap.has_input()
             || cx.engine.has_recalled()
             || self.carried > 0
             || (self.said_full && !is_full(cx))
@@ -159,9 +153,8 @@ impl Running {
     fn begin_epoch(&mut self, cx: &mut Context) {
         let (now, epoch) = (cx.now.elapsed, self.seat.epoch() + 1);
         let first = self.scribe.is_some();
-        let takes_input = self.takes_input(cx) && !self.seat.overlap.has_input();
         let (shards, ends) =
-            if takes_input { self.seat.intake.take_share(cx) } else { Default::default() };
+            if self.takes_input(cx) { self.seat.intake.take_share(cx) } else { Default::default() };
         self.last_start = now;
         self.said_full = is_full(cx);
         let agenda = Agenda {
@@ -200,14 +193,6 @@ impl Running {
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
         self.streaming = agenda.ends.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
-        if self.scribe.is_some() {
-            tracing::info!(
-                "EPOCH {epoch} {} {} {}",
-                cx.now.unix_micros,
-                report.tally.steps,
-                report.tally.committed
-            );
-        }
         self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, changes);
         self.unconfirmed.push_back((outcome, now));

@@ -6,7 +6,6 @@ use epochwright_engine::{Epoch, EpochReport, Inbox, Opening, Outbox, Progress, W
 use super::agenda::{Agenda, StepFacts};
 use super::backfill::Backfill;
 use super::intake::Intake;
-use super::overlap::Overlap;
 use super::{Context, Effect, Halt};
 use crate::exchange::{Exchange, Routes, StepId};
 use crate::{Member, View, ViewNumber};
@@ -16,7 +15,6 @@ pub(super) struct Seat {
     pub(super) me: WorkerIndex,
     pub(super) intake: Intake,
     pub(super) backfill: Backfill,
-    pub(super) overlap: Overlap,
     exchange: Exchange<StepFacts>,
     /// A delivered step of a replay, which waits for the store.
     held: Option<Inbox>,
@@ -45,20 +43,8 @@ impl Seat {
         cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
         let intake = Intake::open(cx, &view, me, ends);
         let exchange = Exchange::new(routes);
-        let (backfill, overlap, held, is_replay, agenda) = Default::default();
-        Self {
-            view,
-            me,
-            intake,
-            backfill,
-            overlap,
-            exchange,
-            held,
-            is_replay,
-            epoch,
-            step: 0,
-            agenda,
-        }
+        let (backfill, held, is_replay, agenda) = Default::default();
+        Self { view, me, intake, backfill, exchange, held, is_replay, epoch, step: 0, agenda }
     }
 
     pub(super) fn is_in(&self, view: ViewNumber) -> bool {
@@ -76,17 +62,8 @@ impl Seat {
     pub(super) fn begin(&mut self, cx: &mut Context, opening: Opening, agenda: Agenda) {
         assert!(self.is_between_epochs() && opening.epoch == self.epoch + 1);
         self.is_replay = opening.replay.is_some();
-        let mut outbox = cx.engine.begin(opening);
-        let early = self.overlap.take().map(|(inbox, ends)| {
-            let Progress::Continue(second) = cx.engine.step(inbox) else {
-                unreachable!("an epoch has several steps")
-            };
-            outbox = second;
-            ends
-        });
-        let ends = early.filter(|_| self.me == 0).unwrap_or(agenda.ends);
-        self.intake.renew_shares();
-        self.post(cx, outbox, Agenda { ends, ..agenda });
+        let outbox = cx.engine.begin(opening);
+        self.post(cx, outbox, agenda);
     }
 
     /// Takes the next step, if the last has been delivered.
@@ -133,8 +110,7 @@ impl Seat {
         }
         let Some(delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
         self.intake.stride.step_ends(cx.now.elapsed);
-        let StepFacts { engine: facts, agenda, next } = delivery.facts;
-        self.overlap.receive(delivery.early, next);
+        let StepFacts { engine: facts, agenda } = delivery.facts;
         if self.step == 1 {
             check_versions(cx, &agenda)?;
             self.agenda = agenda;
@@ -146,10 +122,9 @@ impl Seat {
         self.step += 1;
         self.intake.stride.step_begins(cx.now.elapsed);
         let step = StepId { view: self.view.number, epoch: self.epoch + 1, step: self.step };
-        let (early, next) = self.overlap.send(cx, &mut self.intake);
-        let facts = StepFacts { engine: outbox.facts, agenda, next };
+        let facts = StepFacts { engine: outbox.facts, agenda };
         let send = |frame| cx.effects.push_back(Effect::Send(frame));
-        self.exchange.post(step, outbox.parcels, early, facts, send);
+        self.exchange.post(step, outbox.parcels, facts, send);
     }
 }
 
