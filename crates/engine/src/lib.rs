@@ -25,6 +25,7 @@ mod commit;
 mod description;
 mod engine;
 mod key;
+pub mod kind;
 mod large;
 mod lockstep;
 mod monitor;

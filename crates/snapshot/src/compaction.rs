@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use epochwright_engine::kind;
 
 use crate::name::{JobNumber, ObjectName, Origin};
 use crate::policy::{Lane, Task};
-use crate::segment::{Segment, SegmentWriter, kind};
+use crate::segment::{Segment, SegmentWriter};
 use crate::slice::{Slice, pack};
 use crate::{Error, Settings, Writer};
 
@@ -43,7 +44,7 @@ impl Writer {
         state.manifest.jobs_begun += 1;
         state.manifest.jobs_open.insert(job);
 
-        let large = tasks.iter().filter(|task| task.stack.kind == kind::FIELDS).map(Task::bytes);
+        let large = tasks.iter().filter(|task| task.stack.kind == kind::FIELD).map(Task::bytes);
         let mostly_copies = 2 * large.sum::<u64>() > tasks.iter().map(Task::bytes).sum();
 
         // Kinds grow and die at different rates, so they do not share objects.

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 
 use epochwright_cluster::Checkpoint;
-use epochwright_engine::{IdHash, Malformed, Partition, PartitionId};
+use epochwright_engine::{IdHash, Malformed, Partition, PartitionId, kind};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::manifest::{Manifest, Stacks};
-use crate::segment::{Segment, block_bytes, kind};
+use crate::segment::{Segment, block_bytes};
 use crate::slice::{Slice, pack};
 use crate::{Error, Snapshots};
 
@@ -67,7 +67,7 @@ impl Snapshots {
     ) -> Result<Vec<S>, Error> {
         let mut manifest = self.inherit(checkpoint, partitions).await?;
         for stacks in manifest.partitions.values_mut() {
-            stacks.remove(&kind::FIELDS);
+            stacks.remove(&kind::FIELD);
         }
         self.build(checkpoint, manifest, partitions).await
     }
@@ -148,11 +148,11 @@ impl Snapshots {
 }
 
 fn hashed_for<S: Sink>(stacks: &Stacks) -> &[Segment] {
-    stacks.get(&kind::REPLIES).filter(|_| !S::TAKES_REPLIES).map_or(&[], Vec::as_slice)
+    stacks.get(&kind::REPLY).filter(|_| !S::TAKES_REPLIES).map_or(&[], Vec::as_slice)
 }
 
 fn wanted_by<S: Sink>(stacks: &Stacks) -> impl Iterator<Item = &[Segment]> {
-    let wanted = stacks.iter().filter(|(kind, _)| S::TAKES_REPLIES || **kind != kind::REPLIES);
+    let wanted = stacks.iter().filter(|(kind, _)| S::TAKES_REPLIES || **kind != kind::REPLY);
     wanted.map(|(_, stack)| stack.as_slice())
 }
 

@@ -13,12 +13,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochwright_engine::PartitionId;
+use epochwright_engine::{PartitionId, kind};
 
 use crate::Settings;
 use crate::manifest::{Manifest, StackId};
 use crate::name::{ObjectName, Origin};
-use crate::segment::{Segment, block_bytes, kind};
+use crate::segment::{Segment, block_bytes};
 
 /// Small rows are all merged once the newer runs reach this share of the oldest.
 const ROWS_GROWTH_PERCENT: u64 = 50;
@@ -170,13 +170,13 @@ impl Policy {
         let bytes = block_bytes(stack);
         let mut biggest_tier = u64::MAX;
         match id.kind {
-            kind::REPLIES => {}
-            kind::PENDING => return Some(all()),
-            kind::FIELDS if self.survey_due(id, bytes) => {
+            kind::REPLY => {}
+            kind::CARRIED => return Some(all()),
+            kind::FIELD if self.survey_due(id, bytes) => {
                 return Some(Task { survey: true, ..all() });
             }
             // A run this big already reads at nearly the store's full speed.
-            kind::FIELDS => biggest_tier = self.settings.merged_bytes() / 4,
+            kind::FIELD => biggest_tier = self.settings.merged_bytes() / 4,
             _ if exceeds(bytes, block_bytes(oldest), ROWS_GROWTH_PERCENT) => return Some(all()),
             _ => {}
         }

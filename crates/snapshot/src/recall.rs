@@ -8,11 +8,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochwright_engine::{PartitionId, Recall};
+use epochwright_engine::{PartitionId, Recall, kind};
 
 use crate::fetch::Extent;
 use crate::policy::runs;
-use crate::segment::{Blocks, Segment, block_bytes, kind};
+use crate::segment::{Blocks, Segment, block_bytes};
 use crate::{Error, Writer};
 
 /// About how many blocks the first round reads, unless there are more IDs.
@@ -67,7 +67,7 @@ impl Writer {
         let (state, mut all) = (self.state.lock(), Runs::new());
         for Recall { partition, .. } in recalls {
             all.entry(*partition).or_insert_with(|| {
-                let stack = state.manifest.partitions[partition].get(&kind::REPLIES);
+                let stack = state.manifest.partitions[partition].get(&kind::REPLY);
                 let mut runs =
                     Vec::from_iter(stack.into_iter().flat_map(|s| runs(s).map(Vec::from)));
                 runs.sort_by_key(|run| Reverse(block_bytes(run)));

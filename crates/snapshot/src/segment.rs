@@ -11,7 +11,7 @@
 
 use std::borrow::Cow;
 
-use epochwright_engine::{IdHash, id_hash};
+use epochwright_engine::{IdHash, id_hash, kind};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -19,16 +19,6 @@ use crate::block::Framing;
 use crate::fetch::Extent;
 use crate::name::ObjectName;
 use crate::{Error, Settings, packing};
-
-/// The kinds that are treated specially. Any other holds small rows that may be overwritten.
-pub(crate) mod kind {
-    /// Large values. Each has a block to itself, so the index lists every key.
-    pub(crate) const FIELDS: u8 = b'f';
-    /// One entry, which each write replaces.
-    pub(crate) const PENDING: u8 = b'p';
-    /// Written once, and never deleted.
-    pub(crate) const REPLIES: u8 = b'r';
-}
 
 /// A key and its value, or `None` where it was deleted.
 pub(crate) type Entry<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -151,11 +141,10 @@ impl SegmentWriter {
         key.clone_into(&mut self.last_key);
         postcard::to_io(&(Bytes::new(key), value.map(Bytes::new)), &mut self.bytes)
             .expect("a vector takes any write");
-        if let [kind::REPLIES, id @ ..] = key {
+        if let [kind::REPLY, id @ ..] = key {
             self.hashes.push(id_hash(id));
         }
-        if key[0] == kind::FIELDS
-            || (self.bytes.len() - self.block_start) as u64 >= self.block_bytes
+        if key[0] == kind::FIELD || (self.bytes.len() - self.block_start) as u64 >= self.block_bytes
         {
             self.end_block();
         }
@@ -201,7 +190,7 @@ impl SegmentWriter {
 
     fn end_block(&mut self) {
         // Large values are most of the bytes, seldom shrink, and are best read in place.
-        if self.first_key[0] != kind::FIELDS {
+        if self.first_key[0] != kind::FIELD {
             packing::compress(&mut self.bytes, self.body_start);
         }
         let bytes = self.seal_block();

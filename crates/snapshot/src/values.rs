@@ -11,12 +11,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochwright_cluster::Checkpoint;
-use epochwright_engine::{Absent, Found, PartitionId};
+use epochwright_engine::{Absent, Found, PartitionId, kind};
 use parking_lot::Mutex;
 
 use crate::fetch::Extent;
 use crate::name::ObjectName;
-use crate::segment::{Blocks, Segment, kind};
+use crate::segment::{Blocks, Segment};
 use crate::{Error, Snapshots};
 
 type Directory = BTreeMap<Box<[u8]>, Extent>;
@@ -61,7 +61,7 @@ impl Values {
         partitions: &[PartitionId],
     ) -> Result<BTreeMap<PartitionId, Arc<Directory>>, Error> {
         let manifest = self.snapshots.inherit(checkpoint, partitions).await?;
-        let stacks = manifest.stacks().filter(|(id, _)| id.kind == kind::FIELDS);
+        let stacks = manifest.stacks().filter(|(id, _)| id.kind == kind::FIELD);
         let segments: Vec<_> =
             stacks.flat_map(|(id, stack)| stack.iter().map(move |s| (id.partition, *s))).collect();
         let extents = Vec::from_iter(segments.iter().map(|(_, segment)| segment.index()));

@@ -5,21 +5,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Partition;
 use crate::key::EntityKey;
+use crate::kind::{CARRIED, ENTITY, FIELD, REPLY, SUMMARY};
 use crate::large::{Large, Summary};
 use crate::row::Row;
 use crate::{FieldId, Malformed};
-
-// The first byte of a key in a snapshot.
-/// Followed by an entity's key. The value is its small fields.
-const ENTITY: u8 = b'e';
-/// Followed by an entity's key and a field's ID. The value is that large field.
-pub(super) const FIELD: u8 = b'f';
-/// Followed by the same. The value is the [`Summary`] of that large field.
-const SUMMARY: u8 = b'h';
-/// The value is all the carried transactions.
-pub(super) const CARRIED: u8 = b'p';
-/// Followed by a request ID. The value is its call's fingerprint and its answer.
-pub(super) const REPLY: u8 = b'r';
 
 impl Partition {
     /// Takes one live entry of a snapshot. Each key comes once, in ascending order. Large values

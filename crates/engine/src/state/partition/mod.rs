@@ -8,12 +8,13 @@ use std::sync::Arc;
 use serde_bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::entries::{CARRIED, FIELD, REPLY, field_key};
+use self::entries::field_key;
 use super::entities::{self, Entities};
 use super::ids::{self, IdHash, Ids, shorten};
 use super::replies::{Mark, Replies};
 use crate::admission::Admitted;
 use crate::key::EntityKey;
+use crate::kind::{CARRIED, FIELD, REPLY};
 use crate::post::{append, read_all};
 use crate::row::{LargeFields, Row};
 use crate::{Absent, Changes, Epoch, PartitionId};
