@@ -34,14 +34,14 @@ Gathering is no good in general. `best-available` takes 41 ms an epoch that way,
 count says which is quicker on a network that we have not seen. So worker 0 times both, and the choice
 reaches a replay through [the plan](plan.md), as the ranks of the serial phase.
 
-A trial of the slower approach is a slow epoch, and slow epochs are the tail. So gathering is tried only
+A challenge of the slower approach is a slow epoch, and slow epochs are the tail. So gathering is tried only
 when most recent epochs took over 8 steps, and not because transactions were finding their entities one
 after another. `sale`, `all-buy`, `floor` and `best-available` never try it. And a loser waits 1,024
 times as long as it lost by.
 
 The other rules each come from a version that failed:
 
-- A trial ended at its first loss. On a busy machine gathering then got 2% of the calls where it should
+- A challenge ended at its first loss. On a busy machine gathering then got 2% of the calls where it should
   have had 67%. Now it takes two, unless repair loses with many steps, which is no accident.
 - The wait was counted in epochs, and ended early only if the winner became slower than the loser had
   been (516b0fa). Repair lost badly in a backlog, and `all-buy`, which came next on that cluster, was

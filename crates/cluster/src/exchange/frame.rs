@@ -18,17 +18,15 @@ pub struct StepId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Hop {
-    /// From a crew to its hub.
-    Gather,
+    ToHub,
     Row,
     Column,
-    /// From a hub to its crew.
-    Scatter,
+    FromHub,
 }
 
 impl Hop {
     pub(super) fn next(self) -> Option<Self> {
-        [Self::Row, Self::Column, Self::Scatter].get(self as usize).copied()
+        [Self::Row, Self::Column, Self::FromHub].get(self as usize).copied()
     }
 }
 

@@ -22,7 +22,7 @@ pub(crate) struct Mailbox<F> {
 
 impl<F> Default for Mailbox<F> {
     fn default() -> Self {
-        Self { frames: BTreeMap::new(), done: (StepId::default(), Hop::Gather), newest_view: 0 }
+        Self { frames: BTreeMap::new(), done: (StepId::default(), Hop::ToHub), newest_view: 0 }
     }
 }
 
@@ -40,7 +40,7 @@ impl<F> Mailbox<F> {
 
     /// Forgets the views before `view`.
     pub(crate) fn enter(&mut self, view: ViewNumber) {
-        self.finish(StepId { view, ..StepId::default() }, Hop::Gather);
+        self.finish(StepId { view, ..StepId::default() }, Hop::ToHub);
     }
 
     /// Whether some peer has begun `epoch`.

@@ -1,10 +1,10 @@
 //! The exchange: one step's all-to-all delivery, which is also its barrier.
 //!
-//! A step takes up to four hops ([`Routes`]). Each machine's hub gathers its crew's parcels. It
+//! A step takes up to four hops ([`Routes`]). Each machine's hub collects its crew's parcels. It
 //! sends, to one relay in each column of the grid of hubs, those for that whole column. Each relay
-//! passes them up and down its column, and each hub hands its crew theirs. Up to 32 machines are
-//! one row, so that a step crosses the network once. Facts ride on every frame and are merged along
-//! the way.
+//! passes them up and down its column, and each hub hands its crew theirs. Up to 24 or 32
+//! machines are one row, so that a step crosses the network once. Facts ride on every frame and are
+//! merged along the way.
 //!
 //! - Every parcel reaches its worker, and every worker's facts are merged, exactly once.
 //! - A step completes only after every worker has begun it, so no two are more than a step apart.
@@ -77,21 +77,21 @@ impl<F: Merge> Exchange<F> {
         let parcels = parcels.map(|(to, bytes)| Parcel { from, to, bytes }).collect();
         if step.step == 1 {
             // A crew hears only from its hub, so this is how it learns that an epoch has begun.
-            for &to in self.routes.senders(Hop::Gather) {
-                let (hop, facts) = (Hop::Gather, facts.clone());
+            for &to in self.routes.senders(Hop::ToHub) {
+                let (hop, facts) = (Hop::ToHub, facts.clone());
                 let summons = Frame { step, hop, from, to, facts, parcels: Vec::new() };
                 self.sent.push(summons.clone());
                 send(summons);
             }
         }
-        self.forward(Waiting { step, hop: Hop::Gather, parcels, facts }, &mut send);
+        self.forward(Waiting { step, hop: Hop::ToHub, parcels, facts }, &mut send);
     }
 
     /// Takes every hop but the last whose frames are all here, and passes their parcels on.
     pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, mut send: impl FnMut(Frame<F>)) {
         while let Some(hop) = self.waiting.as_ref().map(|held| held.hop)
             && let Some(next) = hop.next()
-            && let Some(held) = self.gather(hop, mailbox)
+            && let Some(held) = self.receive(hop, mailbox)
         {
             self.forward(Waiting { hop: next, ..held }, &mut send);
         }
@@ -99,7 +99,7 @@ impl<F: Merge> Exchange<F> {
 
     /// Completes the step, once the last hop's parcels are here.
     pub(crate) fn deliver(&mut self, mailbox: &mut Mailbox<F>) -> Option<Delivery<F>> {
-        let held = self.gather(Hop::Scatter, mailbox)?;
+        let held = self.receive(Hop::FromHub, mailbox)?;
         let mut parcels = vec![Bytes::new(); self.routes.workers().into()];
         for parcel in held.parcels {
             parcels[usize::from(parcel.from)] = parcel.bytes;
@@ -112,14 +112,14 @@ impl<F: Merge> Exchange<F> {
         self.sent.iter().filter(move |frame| frame.to == peer)
     }
 
-    fn gather(&mut self, hop: Hop, mailbox: &mut Mailbox<F>) -> Option<Waiting<F>> {
+    fn receive(&mut self, hop: Hop, mailbox: &mut Mailbox<F>) -> Option<Waiting<F>> {
         let step = self.waiting.as_ref().filter(|held| held.hop == hop)?.step;
         let frames = mailbox.take(step, hop, self.routes.me(), self.routes.senders(hop))?;
         let mut held = self.waiting.take()?;
         for frame in frames {
             match hop {
                 // The hub has merged this worker's already.
-                Hop::Scatter => held.facts = frame.facts,
+                Hop::FromHub => held.facts = frame.facts,
                 _ => held.facts.merge(&frame.facts),
             }
             held.parcels.extend(frame.parcels);

@@ -115,10 +115,10 @@ impl Routes {
         let [here, there] = [self.me, to].map(|worker| self.crews[usize::from(worker)]);
         match hop {
             _ if to == self.me => to,
-            Hop::Gather => self.hubs[here],
+            Hop::ToHub => self.hubs[here],
             Hop::Row => self.hubs[self.grid.relay(here, there)],
             Hop::Column => self.hubs[there],
-            Hop::Scatter => to,
+            Hop::FromHub => to,
         }
     }
 }

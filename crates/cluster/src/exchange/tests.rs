@@ -113,7 +113,7 @@ proptest! {
     ) {
         let machines = machines(workers, most, &mut StdRng::seed_from_u64(seed));
         let routes = Routes::new(&machines, me % workers);
-        let hops = std::iter::successors(Some(Hop::Gather), |hop| hop.next());
+        let hops = std::iter::successors(Some(Hop::ToHub), |hop| hop.next());
         let frames: usize = hops.map(|hop| routes.receivers(hop).len()).sum();
         let square_root = 2 * usize::from(workers.isqrt());
         let bound = if most == 1 { square_root } else { square_root.max(31) + 15 };

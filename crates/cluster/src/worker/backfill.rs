@@ -60,7 +60,7 @@ impl Backfill {
         found.into_iter().for_each(Found::fill);
     }
 
-    /// All the seat's partitions must be installed.
+    /// All this worker's partitions must be installed.
     pub(super) fn advance(&mut self, cx: &mut Context, view: ViewNumber) -> Wake {
         let (now, limit) = (cx.now.elapsed, cx.settings.fill_bytes);
         if !self.busy[Lane::Urgent as usize] {

@@ -21,7 +21,7 @@ pub(super) struct Context {
     pub(super) engine: Engine,
     pub(super) history: History,
     pub(super) prospect: Option<Prospect>,
-    /// When the last [`Hold`] that binds this version lapses.
+    /// When the last [`Hold`](crate::Hold) that binds this version lapses.
     pub(super) held_until: Duration,
     pub(super) meter: Meter,
     pub(super) pressure: Pressure,

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use epochwright_engine::{Epoch, Partition, PartitionId, vet};
 
+use super::membership::Membership;
 use super::preload::Preloads;
-use super::seat::Seat;
 use super::{Context, Effect, Halt, Observation};
 
 #[derive(Default)]
@@ -39,19 +39,24 @@ impl Holdings {
         self.loaded
     }
 
-    /// Keeps what can return to the newest checkpoint, and asks for the rest of the seat's partitions.
-    pub(super) fn take_seat(&mut self, cx: &mut Context, seat: &Seat, preloads: &mut Preloads) {
+    /// Keeps what can return to the newest checkpoint, and asks for the rest of this worker's partitions.
+    pub(super) fn join(
+        &mut self,
+        cx: &mut Context,
+        membership: &Membership,
+        preloads: &mut Preloads,
+    ) {
         let base = cx.history.base();
         if !self.is_at(base) {
             self.clear(cx);
             self.base = Some(base);
         }
-        let placement = &seat.view.placement;
-        let given_up = cx.engine.join(seat.me, placement.clone());
+        let placement = &membership.view.placement;
+        let given_up = cx.engine.join(membership.me, placement.clone());
         discard(cx, given_up);
 
-        self.lacking = placement.owned_by(seat.me).collect();
-        self.unvetted = placement.owned_by(seat.me).filter(|_| cx.inherits()).collect();
+        self.lacking = placement.owned_by(membership.me).collect();
+        self.unvetted = placement.owned_by(membership.me).filter(|_| cx.inherits()).collect();
         for partition in cx.engine.partitions() {
             self.lacking.remove(&partition.id());
         }
@@ -78,13 +83,13 @@ impl Holdings {
         }
     }
 
-    /// Follows `take_seat`, once its loads are under way.
+    /// Follows `join`, once its loads are under way.
     pub(super) fn roll_back(&self, cx: &mut Context) {
-        let base = self.base.expect("a seat has been taken");
+        let base = self.base.expect("a view has been joined");
         cx.engine.roll_back(base);
     }
 
-    /// Keeps what the last view that was entered lacks. If another has come since, taking a seat in
+    /// Keeps what the last view that was entered lacks. If another has come since, joining
     /// that one sorts it out.
     pub(super) fn install(&mut self, cx: &mut Context, from: Epoch, partitions: Vec<Partition>) {
         let mut unwanted = Vec::new();

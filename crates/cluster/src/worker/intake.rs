@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use epochwright_engine::{Batch, WorkerIndex};
 
-use super::stride::Stride;
+use super::epoch_size::EpochSize;
 use super::{Context, Effect, Halt};
 use crate::View;
 
@@ -15,7 +15,7 @@ pub(super) type Input = Vec<(u16, Vec<Batch>)>;
 pub(super) struct Intake {
     shards: Vec<Shard>,
     workers: usize,
-    pub(super) stride: Stride,
+    pub(super) epoch_size: EpochSize,
 }
 
 struct Shard {
@@ -43,7 +43,7 @@ impl Intake {
                 shards.push(Shard { number: shard, first, batches, bytes: 0, paused: false });
             }
         }
-        Self { shards, workers: view.members.len(), stride: Stride::default() }
+        Self { shards, workers: view.members.len(), epoch_size: EpochSize::default() }
     }
 
     pub(super) fn accept(
@@ -75,7 +75,7 @@ impl Intake {
 
     /// Takes a new epoch's share of each shard, and says where those that gave any now end.
     pub(super) fn take_share(&mut self, cx: &mut Context) -> (Input, Vec<(u16, u64)>) {
-        let bytes = self.stride.stretch(cx.settings.epoch_bytes);
+        let bytes = self.epoch_size.stretch(cx.settings.epoch_bytes);
         let share = bytes * self.workers / usize::from(cx.identity.shards);
         let ready = self.shards.iter_mut().filter(|shard| !shard.batches.is_empty());
         ready

@@ -30,11 +30,13 @@ mod confirm;
 mod context;
 mod departure;
 mod effect;
+mod epoch_size;
 mod event;
 mod halt;
 mod history;
 mod holdings;
 mod intake;
+mod membership;
 mod meter;
 mod preload;
 mod prospect;
@@ -43,9 +45,7 @@ mod recovery;
 mod room;
 mod running;
 mod scribe;
-mod seat;
 mod settings;
-mod stride;
 
 use std::time::Duration;
 
@@ -64,11 +64,11 @@ use crate::{Activity, Condition, Member, ViewNumber};
 use context::Context;
 use departure::Departure;
 use holdings::Holdings;
+use membership::Membership;
 use preload::Preloads;
 use recovery::{Loading, Replaying};
 use room::Room;
 use running::Running;
-use seat::Seat;
 
 /// What stays the same for the life of a worker's process.
 #[derive(Clone, Debug)]
@@ -200,8 +200,8 @@ impl Worker {
     /// The last epoch that it finished in this view.
     fn epoch(&self) -> Epoch {
         match &self.phase {
-            Phase::Replaying(replaying) => replaying.seat.epoch(),
-            Phase::Running(running) => running.seat.epoch(),
+            Phase::Replaying(replaying) => replaying.membership.epoch(),
+            Phase::Running(running) => running.membership.epoch(),
             _ => 0,
         }
     }
@@ -234,17 +234,17 @@ impl Worker {
     }
 
     fn backfill(&mut self) -> Wake {
-        let seat = self.phase.seat().filter(|_| self.holdings.lacking() == 0)?;
-        seat.backfill.advance(&mut self.context, seat.view.number)
+        let membership = self.phase.membership().filter(|_| self.holdings.lacking() == 0)?;
+        membership.backfill.advance(&mut self.context, membership.view.number)
     }
 }
 
 impl Phase {
-    fn seat(&mut self) -> Option<&mut Seat> {
+    fn membership(&mut self) -> Option<&mut Membership> {
         match self {
-            Self::Loading(loading) => Some(&mut loading.seat),
-            Self::Replaying(replaying) => Some(&mut replaying.seat),
-            Self::Running(running) => Some(&mut running.seat),
+            Self::Loading(loading) => Some(&mut loading.membership),
+            Self::Replaying(replaying) => Some(&mut replaying.membership),
+            Self::Running(running) => Some(&mut running.membership),
             _ => None,
         }
     }

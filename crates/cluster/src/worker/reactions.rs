@@ -9,7 +9,7 @@ use crate::Hold;
 impl Worker {
     pub(super) fn take(&mut self, event: Event) -> Result<(), Halt> {
         let cx = &mut self.context;
-        match (event, self.phase.seat()) {
+        match (event, self.phase.membership()) {
             (Event::Frame(frame), _) => cx.mailbox.put(frame),
             (Event::Dismissed, _) => {
                 self.departure.get_or_insert(Departure::hoping(cx.now.elapsed));
@@ -17,7 +17,7 @@ impl Worker {
             (Event::Preloaded { ticket, partitions }, _) => {
                 self.preloads.answered(cx, ticket, partitions);
             }
-            (Event::Connected(peer), Some(seat)) => seat.resend(cx, &peer),
+            (Event::Connected(peer), Some(membership)) => membership.resend(cx, &peer),
             (Event::ControlOpened { bounds }, _) => {
                 cx.history = History::starting_at(bounds.start);
                 self.phase = Phase::CatchingUp { end: Some(bounds.end) };
@@ -26,10 +26,14 @@ impl Worker {
             (Event::Control { offset, bytes }, _) => self.read_control(offset, &bytes)?,
             (Event::ControlTrimmed, _) => self.start_over(),
             (Event::ControlDamaged(detail), _) => return Err(Halt::ControlLog(detail)),
-            (Event::Input { view, shard, offset, bytes }, Some(seat)) if seat.is_in(view) => {
-                seat.intake.accept(cx, shard, offset, bytes)?;
+            (Event::Input { view, shard, offset, bytes }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                membership.intake.accept(cx, shard, offset, bytes)?;
             }
-            (Event::InputLost { view, shard, detail }, Some(seat)) if seat.is_in(view) => {
+            (Event::InputLost { view, shard, detail }, Some(membership))
+                if membership.is_in(view) =>
+            {
                 self.doubt(Halt::InputLog { shard, detail });
             }
             (Event::Loaded { checkpoint, partitions }, _) => {
@@ -38,33 +42,35 @@ impl Worker {
             (Event::LoadFailed { checkpoint, detail }, _) if self.holdings.is_at(checkpoint) => {
                 self.doubt(Halt::Snapshot(detail));
             }
-            (Event::Filled { view, lane, found }, Some(seat)) if seat.is_in(view) => {
-                seat.backfill.answered(lane, found);
+            (Event::Filled { view, lane, found }, Some(membership)) if membership.is_in(view) => {
+                membership.backfill.answered(lane, found);
             }
-            (Event::FillFailed { view, lane, checkpoint, detail }, Some(seat))
-                if seat.is_in(view) =>
+            (Event::FillFailed { view, lane, checkpoint, detail }, Some(membership))
+                if membership.is_in(view) =>
             {
-                seat.backfill.answered(lane, Vec::new());
+                membership.backfill.answered(lane, Vec::new());
                 if self.holdings.is_at(checkpoint) {
                     self.doubt(Halt::Snapshot(detail));
                 }
             }
-            (Event::SnapshotsDamaged { view, detail }, Some(seat)) if seat.is_in(view) => {
+            (Event::SnapshotsDamaged { view, detail }, Some(membership))
+                if membership.is_in(view) =>
+            {
                 self.doubt(Halt::Snapshot(detail));
             }
-            (Event::Saved { view, epoch }, Some(seat)) if seat.is_in(view) => {
+            (Event::Saved { view, epoch }, Some(membership)) if membership.is_in(view) => {
                 if let Phase::Running(running) = &mut self.phase {
                     running.saved(epoch);
                 }
             }
-            (Event::Recalled { view, answers }, Some(seat)) if seat.is_in(view) => {
+            (Event::Recalled { view, answers }, Some(membership)) if membership.is_in(view) => {
                 cx.engine.recalled(answers);
             }
             (Event::Memory(pressure), _) => {
                 cx.pressure = pressure;
                 cx.engine.set_short_of_memory(pressure >= Pressure::Short);
             }
-            (Event::AppendFailed { view, attempt }, Some(seat)) if seat.is_in(view) => {
+            (Event::AppendFailed { view, attempt }, Some(membership)) if membership.is_in(view) => {
                 if let Phase::Running(running) = &mut self.phase {
                     running.append_failed(cx, attempt);
                 }
@@ -148,7 +154,7 @@ impl Worker {
 
     fn leave(&mut self, next: Phase) {
         self.context.prospect = None;
-        if std::mem::replace(&mut self.phase, next).seat().is_some() {
+        if std::mem::replace(&mut self.phase, next).membership().is_some() {
             self.context.effects.push_back(Effect::LeaveView);
         }
     }

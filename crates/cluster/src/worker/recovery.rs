@@ -7,13 +7,13 @@ use epochwright_engine::{Epoch, EpochReport, Opening};
 use super::agenda::Agenda;
 use super::confirm::Unconfirmed;
 use super::holdings::Holdings;
+use super::membership::{Membership, Turn};
 use super::preload::Preloads;
 use super::running::Running;
-use super::seat::{Seat, Turn};
 use super::{Context, Effect, Halt, Observation, Phase, RecoveryTimes, Wake};
 
 pub(super) struct Loading {
-    pub(super) seat: Seat,
+    pub(super) membership: Membership,
     began: Duration,
     has_rolled_back: bool,
     /// Known only when time is next given.
@@ -22,7 +22,7 @@ pub(super) struct Loading {
 }
 
 pub(super) struct Replaying {
-    pub(super) seat: Seat,
+    pub(super) membership: Membership,
     last: Epoch,
     /// The transactions that the last epoch left to the next.
     carried: u64,
@@ -40,12 +40,12 @@ impl Loading {
         let ends = check_replayable(cx)?;
         cx.effects.push_back(Effect::ClaimStore { cluster: cx.history.log().cluster() });
         // The shards are opened now, so that they are read while the partitions load.
-        let seat = Seat::take(cx, view.clone(), cx.history.base(), &ends);
-        holdings.take_seat(cx, &seat, preloads);
+        let membership = Membership::join(cx, view.clone(), cx.history.base(), &ends);
+        holdings.join(cx, &membership, preloads);
         let from = cx.history.checkpoint().cloned();
-        cx.effects.push_back(Effect::OpenSnapshots { view, me: seat.me, from });
+        cx.effects.push_back(Effect::OpenSnapshots { view, me: membership.me, from });
         let (began, partitions) = (cx.now.elapsed, holdings.lacking());
-        Ok(Self { seat, began, has_rolled_back: false, rolled_back: None, partitions })
+        Ok(Self { membership, began, has_rolled_back: false, rolled_back: None, partitions })
     }
 
     pub(super) fn advance(
@@ -67,14 +67,15 @@ impl Loading {
         }
         let last = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         let times = RecoveryTimes {
-            view: self.seat.view.number,
+            view: self.membership.view.number,
             rollback: rolled_back - self.began,
             load: now - rolled_back,
             loaded_partitions: self.partitions,
             replay: Duration::ZERO,
-            replayed_epochs: last - self.seat.epoch(),
+            replayed_epochs: last - self.membership.epoch(),
         };
-        let replaying = Replaying { seat: self.seat, last, carried: 0, began: now, times };
+        let replaying =
+            Replaying { membership: self.membership, last, carried: 0, began: now, times };
         Ok((Phase::Replaying(Box::new(replaying)), Some(now)))
     }
 }
@@ -115,16 +116,16 @@ fn other_version(cx: &Context, epoch: Epoch) -> Halt {
 impl Replaying {
     pub(super) fn advance(mut self: Box<Self>, cx: &mut Context) -> Result<(Phase, Wake), Halt> {
         let now = cx.now.elapsed;
-        if self.seat.epoch() == self.last {
+        if self.membership.epoch() == self.last {
             self.times.replay = now - self.began;
             cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
-            let running = Running::new(cx, self.seat, self.carried);
+            let running = Running::new(cx, self.membership, self.carried);
             return Ok((Phase::Running(Box::new(running)), Some(now)));
         }
-        let progressed = if self.seat.is_between_epochs() {
+        let progressed = if self.membership.is_between_epochs() {
             self.begin_epoch(cx)
         } else {
-            match self.seat.turn(cx)? {
+            match self.membership.turn(cx)? {
                 Turn::Waiting => false,
                 Turn::Stepped => true,
                 Turn::Finished(report, _) => self.finish_epoch(cx, *report).map(|()| true)?,
@@ -135,20 +136,20 @@ impl Replaying {
 
     /// Returns false if the epoch's input has not been read yet.
     fn begin_epoch(&mut self, cx: &mut Context) -> bool {
-        let epoch = self.seat.epoch() + 1;
+        let epoch = self.membership.epoch() + 1;
         let cut = cx.history.counted(epoch).expect("cuts are kept from the checkpoint on").cut();
         let (ends, stamp, plan) = (cut.ends.clone(), cut.stamp, cut.plan.clone());
-        let Some(shards) = self.seat.intake.take_until(cx, &ends) else { return false };
-        let stamp = (self.seat.me == 0).then_some(stamp);
+        let Some(shards) = self.membership.intake.take_until(cx, &ends) else { return false };
+        let stamp = (self.membership.me == 0).then_some(stamp);
         let rulings = cx.history.log().rulings().in_force(epoch);
         let opening =
             Opening { epoch, stamp, shards, replay: Some(plan), rulings, ..Opening::default() };
-        self.seat.begin(cx, opening, Agenda::default());
+        self.membership.begin(cx, opening, Agenda::default());
         true
     }
 
     fn finish_epoch(&mut self, cx: &mut Context, report: EpochReport) -> Result<(), Halt> {
-        let epoch = self.seat.epoch();
+        let epoch = self.membership.epoch();
         let counted = cx.history.counted(epoch).expect("cuts are kept from the checkpoint on");
         // An epoch with no input still runs what the checkpoint carried.
         if counted.cut().application != cx.application

@@ -13,15 +13,15 @@ use epochwright_engine::{Epoch, EpochReport, Opening};
 use super::agenda::Agenda;
 use super::cadence::Cadence;
 use super::confirm::Unconfirmed;
+use super::membership::{Membership, Turn};
 use super::meter::Meter;
 use super::prospect::Prospect;
 use super::scribe::Scribe;
-use super::seat::{Seat, Turn};
 use super::{Context, Effect, Halt, Observation, Wake};
 use crate::Checkpoint;
 
 pub(super) struct Running {
-    pub(super) seat: Seat,
+    pub(super) membership: Membership,
     /// On worker 0.
     scribe: Option<Scribe>,
     cadence: Cadence,
@@ -43,11 +43,11 @@ pub(super) struct Running {
 }
 
 impl Running {
-    pub(super) fn new(cx: &mut Context, seat: Seat, carried: u64) -> Self {
+    pub(super) fn new(cx: &mut Context, membership: Membership, carried: u64) -> Self {
         Meter::restart(cx);
         Self {
-            scribe: (seat.me == 0).then(|| Scribe::new(cx)),
-            seat,
+            scribe: (membership.me == 0).then(|| Scribe::new(cx)),
+            membership,
             cadence: Cadence::default(),
             unconfirmed: VecDeque::new(),
             began: cx.now.elapsed,
@@ -89,7 +89,7 @@ impl Running {
         while let Some(counted) =
             self.unconfirmed.front().and_then(|(oldest, _)| cx.history.counted(oldest.epoch()))
         {
-            assert!(self.seat.is_in(counted.cut().view), "a phase outlived its view");
+            assert!(self.membership.is_in(counted.cut().view), "a phase outlived its view");
             let (outcome, finished) = self.unconfirmed.pop_front().expect("it has a front");
             cx.effects.extend(outcome.confirm(counted)?);
             let waited = cx.now.elapsed - finished;
@@ -101,13 +101,13 @@ impl Running {
 
     fn execute(&mut self, cx: &mut Context) -> Result<Wake, Halt> {
         let now = cx.now.elapsed;
-        if self.seat.is_between_epochs() {
+        if self.membership.is_between_epochs() {
             match self.next_start(cx) {
                 Some(start) if start <= now => self.begin_epoch(cx),
                 later => return Ok(later),
             }
         } else {
-            match self.seat.turn(cx)? {
+            match self.membership.turn(cx)? {
                 Turn::Waiting => return Ok(None),
                 Turn::Stepped => {}
                 Turn::Finished(report, agenda) => self.finish_epoch(cx, *report, &agenda),
@@ -121,13 +121,13 @@ impl Running {
         if self.unconfirmed.len() >= settings.unconfirmed_epochs {
             return None;
         }
-        if cx.mailbox.has_begun(self.seat.view.number, self.seat.epoch() + 1) {
+        if cx.mailbox.has_begun(self.membership.view.number, self.membership.epoch() + 1) {
             return Some(cx.now.elapsed);
         }
         // Cuts that come faster than the log takes them only wait for each other.
         let gap = (self.usual_wait / 2).clamp(settings.epoch_gap, settings.epoch_gap * 4);
         let soonest = self.last_start + gap;
-        let has_input = self.takes_input(cx) && !self.seat.intake.is_empty();
+        let has_input = self.takes_input(cx) && !self.membership.intake.is_empty();
         if has_input
             || self.streaming
             || cx.engine.has_recalled()
@@ -151,10 +151,13 @@ impl Running {
     }
 
     fn begin_epoch(&mut self, cx: &mut Context) {
-        let (now, epoch) = (cx.now.elapsed, self.seat.epoch() + 1);
+        let (now, epoch) = (cx.now.elapsed, self.membership.epoch() + 1);
         let first = self.scribe.is_some();
-        let (shards, ends) =
-            if self.takes_input(cx) { self.seat.intake.take_share(cx) } else { Default::default() };
+        let (shards, ends) = if self.takes_input(cx) {
+            self.membership.intake.take_share(cx)
+        } else {
+            Default::default()
+        };
         self.last_start = now;
         self.said_full = is_full(cx);
         let agenda = Agenda {
@@ -170,11 +173,11 @@ impl Running {
         let rulings = cx.history.log().rulings().in_force(epoch);
         let caution = cx.history.log().rulings().caution(epoch, now - self.began);
         let opening = Opening { epoch, stamp, shards, replay: None, rulings, caution };
-        self.seat.begin(cx, opening, agenda);
+        self.membership.begin(cx, opening, agenda);
     }
 
     fn finish_epoch(&mut self, cx: &mut Context, report: EpochReport, agenda: &Agenda) {
-        let (now, epoch, view) = (cx.now.elapsed, self.seat.epoch(), &self.seat.view);
+        let (now, epoch, view) = (cx.now.elapsed, self.membership.epoch(), &self.membership.view);
         let completed = self.cadence.completed(agenda, view.placement.workers);
         if !agenda.ends.is_empty() || self.carried > 0 {
             self.cadence.note_changes();

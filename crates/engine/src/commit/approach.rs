@@ -6,7 +6,7 @@
 //! depends on the application and the network, so worker 0 tries both and times them.
 //!
 //! The approach in use is challenged now and then, for a few epochs. The worse a challenger does,
-//! the longer it waits for its next turn, so that trials cost a small, fixed share of the time.
+//! the longer it waits for its next turn, so that challenges cost a small, fixed share of the time.
 //! It need not wait once epochs have become much longer, since the traffic may have changed.
 
 use std::time::Duration;
@@ -19,7 +19,7 @@ const FEW_STEPS: u32 = 8;
 const GATHER_STEPS: u32 = 6;
 /// Gathering that takes more than a few may carry transactions over, so its time counts this many times.
 const HANDICAP: u32 = 4;
-/// How many of the holder's epochs make up what is usual. A trial has as many, or ends
+/// How many of the holder's epochs make up what is usual. A challenge has as many, or ends
 /// early with so many that are no quicker than that.
 const WINDOW: usize = 5;
 const LOSSES_TO_DISMISS: usize = 2;
@@ -28,7 +28,7 @@ const PENALTY: u32 = 1024;
 const LEAST_WAIT: Duration = Duration::from_millis(100);
 /// The most that it waits after each loss in a row. The first may well have been bad luck.
 const MOST_WAIT_MILLIS: [u64; 4] = [250, 1_000, 4_000, 20_000];
-/// The wait ends when the holder takes this many times its least since the last trial.
+/// The wait ends when the holder takes this many times its least since the last challenge.
 const SLOWDOWN: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,19 +58,19 @@ pub(crate) struct Contest {
     holder: Approach,
     /// The holder's latest epochs.
     recent: [Score; WINDOW],
-    /// The challenger's epochs, during a trial.
-    trial: Vec<Score>,
-    next_trial: Duration,
-    /// The trials that the holder has survived.
+    /// The challenger's epochs, during a challenge.
+    challenge: Vec<Score>,
+    next_challenge: Duration,
+    /// The challenges that the holder has survived.
     defences: usize,
-    /// The least that was usual since the last trial.
+    /// The least that was usual since the last challenge.
     least: Duration,
     running: Option<Running>,
 }
 
 impl Contest {
     pub(crate) fn choose(&mut self, now: Duration) -> Approach {
-        let is_due = now >= self.next_trial || median(&self.recent) > self.least * SLOWDOWN;
+        let is_due = now >= self.next_challenge || median(&self.recent) > self.least * SLOWDOWN;
         let is_tangled = self.recent.iter().filter(|score| score.tangled).count() > WINDOW / 2;
         if self.holder == Approach::Gather && !is_tangled {
             *self = Self::default();
@@ -110,7 +110,7 @@ impl Contest {
             self.least = self.least.min(median(&self.recent));
             return;
         }
-        self.trial.push(score);
+        self.challenge.push(score);
         let (typical, latest) = (median(&self.recent), self.recent[WINDOW - 1].time);
         let usual = match approach {
             Approach::Repair => typical,
@@ -118,24 +118,24 @@ impl Contest {
             Approach::Gather if latest < typical * SLOWDOWN => typical.max(latest),
             Approach::Gather => typical,
         };
-        let losses = self.trial.iter().map(|score| score.time).filter(|time| *time >= usual);
+        let losses = self.challenge.iter().map(|score| score.time).filter(|time| *time >= usual);
         // Repair that is both slower and still tangled has not just been unlucky.
         let is_clear = approach == Approach::Repair && score.tangled && score.time >= usual;
         if is_clear || losses.clone().count() == LOSSES_TO_DISMISS {
-            self.end_trial(now, losses.min().unwrap_or(usual));
+            self.end_challenge(now, losses.min().unwrap_or(usual));
             self.defences += 1;
-        } else if let Ok(trial) = self.trial[..].try_into() {
-            (self.holder, self.recent, self.defences) = (approach, trial, 0);
-            self.end_trial(now, usual);
+        } else if let Ok(challenge) = self.challenge[..].try_into() {
+            (self.holder, self.recent, self.defences) = (approach, challenge, 0);
+            self.end_challenge(now, usual);
         }
     }
 
-    fn end_trial(&mut self, now: Duration, lost_with: Duration) {
+    fn end_challenge(&mut self, now: Duration, lost_with: Duration) {
         self.least = median(&self.recent);
         let wait = lost_with.saturating_sub(self.least).saturating_mul(PENALTY);
         let most = MOST_WAIT_MILLIS[self.defences.min(MOST_WAIT_MILLIS.len() - 1)];
-        self.next_trial = now + wait.clamp(LEAST_WAIT, Duration::from_millis(most));
-        self.trial.clear();
+        self.next_challenge = now + wait.clamp(LEAST_WAIT, Duration::from_millis(most));
+        self.challenge.clear();
     }
 }
 
@@ -189,7 +189,7 @@ mod tests {
     }
 
     #[test]
-    fn one_unlucky_trial_is_soon_made_up_for() {
+    fn one_unlucky_challenge_is_soon_made_up_for() {
         let traffic = &mut Traffic::default();
         assert!(traffic.run(8, (30, 20), (90, 6)) > 0);
         assert!(traffic.run(50, (30, 20), (10, 6)) > 35);

@@ -29,19 +29,19 @@
 //! Everything here but the order is a heuristic, and may depend on placement and clocks: who was
 //! moved in the order goes into the [`Plan`](crate::Plan).
 
-mod agenda;
 mod approach;
 mod attempt;
 mod copies;
+mod queue;
 mod repair;
 mod serial;
 mod timelines;
 
-use agenda::Agenda;
 pub(crate) use approach::Approach;
 use approach::Contest;
 use bytes::Bytes;
 use copies::Copies;
+use queue::Queue;
 use repair::{Repair, Stage};
 use serde::{Deserialize, Serialize};
 use serial::Serial;

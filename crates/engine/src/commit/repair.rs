@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::attempt::{Attempt, Correction, Status};
 use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
-use super::{Agenda, Copies, Forecast, MOST_TOUCHES_IN_VAIN, Message, copies, wire};
+use super::{Copies, Forecast, MOST_TOUCHES_IN_VAIN, Message, Queue, copies, wire};
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
@@ -38,7 +38,7 @@ pub(super) struct Repair {
     /// In order, so that an index is also a priority.
     attempts: Vec<Attempt>,
     /// Those that must run again.
-    agenda: Agenda<u32>,
+    to_run: Queue<u32>,
     /// Those that wait for copies.
     waiting: Vec<u32>,
     /// The first that only the serial phase may run, in a replay, where the order cannot change.
@@ -92,12 +92,12 @@ impl Repair {
         }
         context.runner.start_clock();
         loop {
-            let next = self.agenda.first();
+            let next = self.to_run.first();
             let order = next.map_or(Order::MAX, |index| self.order(index));
             match (self.timelines.next_stale(order), next) {
                 (Some(visit), _) => self.check(visit, stage, context),
                 (None, Some(index)) => {
-                    self.agenda.pop();
+                    self.to_run.pop();
                     self.run(index, stage, context);
                 }
                 (None, None) => break,
@@ -294,7 +294,7 @@ impl Repair {
 
     fn enqueue(&mut self, index: u32) {
         if !std::mem::replace(&mut self.attempts[index as usize].queued, true) {
-            self.agenda.push(index);
+            self.to_run.push(index);
         }
     }
 

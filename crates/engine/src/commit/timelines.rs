@@ -1,14 +1,14 @@
 //! For each entity that a worker owns, the visits of this epoch's transactions, in order.
 //!
 //! Invariant: a visit that is not stale was run on the row that the visit before it leaves. Whatever
-//! would break that marks the visit stale and puts it on the agenda.
+//! would break that marks the visit stale and puts it on the queue.
 //!
 //! A timeline is a linked list with a cursor. Each step works through it in ascending order, so even
 //! a hot entity's costs constant time for each visit.
 
 use serde::{Deserialize, Serialize};
 
-use super::Agenda;
+use super::Queue;
 use crate::key::{EntityKey, KeyMap};
 use crate::row::Row;
 use crate::run::Trace;
@@ -74,8 +74,8 @@ pub(super) struct Timelines {
     timelines: KeyMap<Timeline>,
     visits: Vec<Visit>,
     /// The visits that have been stale.
-    agenda: Agenda<(Order, VisitId)>,
-    /// Stale visits to crowded entities that are being kept off the agenda.
+    to_check: Queue<(Order, VisitId)>,
+    /// Stale visits to crowded entities that are being kept off the queue.
     postponed: Option<Vec<(Order, VisitId)>>,
 }
 
@@ -162,11 +162,11 @@ impl Timelines {
         self.mark(disturbed);
     }
 
-    /// Takes the first stale visit off the agenda, if it comes before `order`.
+    /// Takes the first stale visit off the queue, if it comes before `order`.
     pub(super) fn next_stale(&mut self, order: Order) -> Option<VisitId> {
         loop {
-            let (place, id) = self.agenda.first().filter(|(first, _)| *first < order)?;
-            self.agenda.pop();
+            let (place, id) = self.to_check.first().filter(|(first, _)| *first < order)?;
+            self.to_check.pop();
             let visit = &self.visits[id as usize];
             let Timeline { visits, is_root, .. } = self.timelines[visit.timeline.index()];
             match &mut self.postponed {
@@ -182,7 +182,7 @@ impl Timelines {
         if postpone {
             self.postponed.get_or_insert_default();
         } else {
-            self.postponed.take().into_iter().flatten().for_each(|visit| self.agenda.push(visit));
+            self.postponed.take().into_iter().flatten().for_each(|visit| self.to_check.push(visit));
         }
     }
 
@@ -267,7 +267,7 @@ impl Timelines {
         if let Some(id) = visit
             && !std::mem::replace(&mut self.visits[id as usize].stale, true)
         {
-            self.agenda.push((self.visits[id as usize].visitor.order, id));
+            self.to_check.push((self.visits[id as usize].visitor.order, id));
         }
     }
 }

@@ -81,13 +81,13 @@ impl Run {
 
 /// The memory of runs that are over, which is still in the processor's cache for the next.
 #[derive(Default)]
-pub(super) struct Spare {
+pub(super) struct Buffers {
     touches: KeyMap<Touch>,
     traces: Vec<Vec<u8>>,
     prints: Vec<u8>,
 }
 
-impl Spare {
+impl Buffers {
     pub(super) fn take_back(&mut self, Run { outcome, mut touches }: Run) -> Option<Outcome> {
         for touch in touches.values_mut() {
             touch.trace.clear();
@@ -119,7 +119,7 @@ pub(super) fn run(
     source: &mut Source,
 ) -> Run {
     let application = runner.application.clone();
-    let touches = std::mem::take(&mut runner.spare.touches);
+    let touches = std::mem::take(&mut runner.buffers.touches);
     let mut execution = Execution {
         application: &*application,
         runner,
@@ -203,7 +203,7 @@ impl Execution<'_, '_> {
             copy: (self.source)(key, &mut self.runner.rations).map(WorkingCopy::of),
             need: None,
             read_large: false,
-            trace: self.runner.spare.traces.pop().unwrap_or_default(),
+            trace: self.runner.buffers.traces.pop().unwrap_or_default(),
         });
         let Invocation { function, arguments, result_used, .. } = invocation;
         let entry = Event::Enter { function, arguments, result_used };

@@ -21,7 +21,7 @@ use std::time::Duration;
 pub(crate) use catalog::Catalog;
 pub(crate) use check::Verdict;
 use decoded::DecodedFields;
-use execution::Spare;
+use execution::Buffers;
 pub(crate) use execution::{Manner, Need, Run, Touch};
 pub(crate) use footprint::{Footprint, Print};
 pub(crate) use rations::{Rations, Refusal};
@@ -68,18 +68,18 @@ pub(crate) struct Runner {
     turns: u64,
     /// When the running function's turn began. Turns follow each other, to halve the clock's reads.
     since: Duration,
-    spare: Spare,
+    buffers: Buffers,
 }
 
 impl Runner {
     pub(crate) fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
         let catalog = Catalog::new(application.functions());
-        let (decoded, rations, stamp, since, spare) = Default::default();
-        Self { application, catalog, monitor, decoded, rations, stamp, turns: 0, since, spare }
+        let (decoded, rations, stamp, since, buffers) = Default::default();
+        Self { application, catalog, monitor, decoded, rations, stamp, turns: 0, since, buffers }
     }
 
     pub(crate) fn begin_epoch(&mut self) {
-        (self.rations, self.spare) = Default::default();
+        (self.rations, self.buffers) = Default::default();
     }
 
     /// Must come before a series of runs and checks, or the first is charged for the time since
@@ -95,12 +95,12 @@ impl Runner {
 
     /// Keeps a run's memory for the next.
     pub(crate) fn discard(&mut self, run: Run) -> Option<Outcome> {
-        self.spare.take_back(run)
+        self.buffers.take_back(run)
     }
 
     /// The same, for a transaction that may run again.
     pub(crate) fn retire(&mut self, run: Run) -> (Footprint, Option<Outcome>) {
-        (self.spare.footprint(&run), self.discard(run))
+        (self.buffers.footprint(&run), self.discard(run))
     }
 
     /// Runs a whole transaction. `source` is also lent the rations, to consult.

@@ -19,9 +19,9 @@ mod logs;
 mod memory;
 mod metrics;
 mod pace;
+mod paced_store;
 mod peers;
 mod storage;
-mod trickle;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -18,7 +18,7 @@ use tokio::time::{sleep, sleep_until};
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
 use super::pace::Pace;
-use super::trickle::Trickle;
+use super::paced_store::PacedStore;
 
 /// A load is made in parts, so that one that is long is seen to make progress, and an outage does
 /// not undo all of it.
@@ -181,8 +181,8 @@ impl Storage {
 
     pub(super) fn preload(&mut self, ticket: u64, from: Checkpoint, ids: Vec<PartitionId>) {
         let (snapshots, patience) = (self.snapshots.clone(), self.patience);
-        let trickle = Arc::new(Trickle::new(Arc::clone(&self.store), self.fill_rate));
-        let slow = Snapshots::new(trickle, Arc::new(TokioSpawner), Default::default());
+        let paced = Arc::new(PacedStore::new(Arc::clone(&self.store), self.fill_rate));
+        let slow = Snapshots::new(paced, Arc::new(TokioSpawner), Default::default());
         self.prepare(ticket, async move {
             patience.insist(|| snapshots.get()).await?;
             patience.insist(|| slow.load_lean(&from, &ids)).await

@@ -10,7 +10,7 @@ use super::{Context, Effect, Halt};
 use crate::exchange::{Exchange, Routes, StepId};
 use crate::{Member, View, ViewNumber};
 
-pub(super) struct Seat {
+pub(super) struct Membership {
     pub(super) view: View,
     pub(super) me: WorkerIndex,
     pub(super) intake: Intake,
@@ -34,9 +34,9 @@ pub(super) enum Turn {
     Finished(Box<EpochReport>, Agenda),
 }
 
-impl Seat {
-    /// Sits down after `epoch`, where the shards ended at `ends`.
-    pub(super) fn take(cx: &mut Context, view: View, epoch: Epoch, ends: &[u64]) -> Self {
+impl Membership {
+    /// Joins after `epoch`, where the shards ended at `ends`.
+    pub(super) fn join(cx: &mut Context, view: View, epoch: Epoch, ends: &[u64]) -> Self {
         let me = view.index_of(&cx.identity.member).expect("only a member is called");
         let routes = Routes::of(&view, me);
         let peer = |index| (index, view.members[usize::from(index)].clone());
@@ -92,7 +92,7 @@ impl Seat {
             }
             Progress::Finished(report) => {
                 (self.epoch, self.step) = (self.epoch + 1, 0);
-                self.intake.stride.epoch_ends();
+                self.intake.epoch_size.epoch_ends();
                 Turn::Finished(Box::new(report), std::mem::take(&mut self.agenda))
             }
         })
@@ -109,7 +109,7 @@ impl Seat {
             return Ok(self.held.take());
         }
         let Some(delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
-        self.intake.stride.step_ends(cx.now.elapsed);
+        self.intake.epoch_size.step_ends(cx.now.elapsed);
         let StepFacts { engine: facts, agenda } = delivery.facts;
         if self.step == 1 {
             check_versions(cx, &agenda)?;
@@ -120,7 +120,7 @@ impl Seat {
 
     fn post(&mut self, cx: &mut Context, outbox: Outbox, agenda: Agenda) {
         self.step += 1;
-        self.intake.stride.step_begins(cx.now.elapsed);
+        self.intake.epoch_size.step_begins(cx.now.elapsed);
         let step = StepId { view: self.view.number, epoch: self.epoch + 1, step: self.step };
         let facts = StepFacts { engine: outbox.facts, agenda };
         let send = |frame| cx.effects.push_back(Effect::Send(frame));

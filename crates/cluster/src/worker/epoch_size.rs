@@ -11,7 +11,7 @@ const QUICK_STEP: Duration = Duration::from_micros(750);
 const MOST_STRETCH: f64 = 8.0;
 
 #[derive(Default)]
-pub(super) struct Stride {
+pub(super) struct EpochSize {
     step_began: Duration,
     /// In the running epoch.
     quickest: Option<Duration>,
@@ -19,7 +19,7 @@ pub(super) struct Stride {
     usual: Duration,
 }
 
-impl Stride {
+impl EpochSize {
     pub(super) fn step_begins(&mut self, now: Duration) {
         self.step_began = now;
     }
@@ -43,16 +43,16 @@ mod tests {
     use super::*;
 
     fn after_epochs_of(step_micros: &[u64]) -> usize {
-        let (mut stride, mut now) = (Stride::default(), Duration::ZERO);
+        let (mut epoch_size, mut now) = (EpochSize::default(), Duration::ZERO);
         for _ in 0..100 {
             for &micros in step_micros {
-                stride.step_begins(now);
+                epoch_size.step_begins(now);
                 now += Duration::from_micros(micros);
-                stride.step_ends(now);
+                epoch_size.step_ends(now);
             }
-            stride.epoch_ends();
+            epoch_size.epoch_ends();
         }
-        stride.stretch(100)
+        epoch_size.stretch(100)
     }
 
     #[test]

@@ -16,14 +16,14 @@ use tokio::time::{Instant, sleep_until};
 /// The first rate is added again in this time.
 const QUICKENING: Duration = Duration::from_secs(15);
 
-pub(super) struct Trickle {
+pub(super) struct PacedStore {
     store: Arc<dyn ObjectStore>,
     first_rate: f64,
     began: Instant,
     next_turn: Mutex<Instant>,
 }
 
-impl Trickle {
+impl PacedStore {
     pub(super) fn new(store: Arc<dyn ObjectStore>, first_rate: f64) -> Self {
         let began = Instant::now();
         Self { store, first_rate, began, next_turn: Mutex::new(began) }
@@ -39,7 +39,7 @@ impl Trickle {
 }
 
 #[async_trait]
-impl ObjectStore for Trickle {
+impl ObjectStore for PacedStore {
     async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
         let range = part.within(u64::MAX);
         sleep_until(self.take_turn(range.end - range.start)).await;
@@ -70,9 +70,9 @@ mod tests {
     async fn reads_take_turns_that_get_shorter() {
         // Each read is a second's worth at the first rate.
         for (reads, seconds) in [(4, 2), (500, 108)] {
-            let trickle = Trickle::new(Arc::new(MemoryStore::default()), 100.0);
-            join_all((0..reads).map(|_| trickle.get("a", Part::Range(0..100)))).await;
-            assert_eq!(trickle.began.elapsed().as_secs(), seconds);
+            let paced = PacedStore::new(Arc::new(MemoryStore::default()), 100.0);
+            join_all((0..reads).map(|_| paced.get("a", Part::Range(0..100)))).await;
+            assert_eq!(paced.began.elapsed().as_secs(), seconds);
         }
     }
 }

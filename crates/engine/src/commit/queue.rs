@@ -5,12 +5,12 @@ use std::collections::{BinaryHeap, VecDeque};
 
 /// The least item comes out first.
 #[derive(Default)]
-pub(super) struct Agenda<T> {
+pub(super) struct Queue<T> {
     in_order: VecDeque<T>,
     others: BinaryHeap<Reverse<T>>,
 }
 
-impl<T: Copy + Ord> Agenda<T> {
+impl<T: Copy + Ord> Queue<T> {
     pub(super) fn push(&mut self, item: T) {
         match self.in_order.back() {
             Some(last) if item < *last => self.others.push(Reverse(item)),
