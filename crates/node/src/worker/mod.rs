@@ -18,8 +18,6 @@ mod listener;
 mod logs;
 mod memory;
 mod metrics;
-mod pace;
-mod paced_store;
 mod peers;
 mod storage;
 

@@ -1,33 +1,31 @@
 //! A worker's dealings with the snapshot store: loads, saves, old replies, compaction and clean-up.
 
+mod pace;
+mod paced_store;
+mod patience;
+mod saver;
+
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::{Event, Fill, Settings, Snapshot};
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{Partition, PartitionId, Recall, WorkerIndex};
-use epochwright_snapshot::{
-    Compaction, Error, ObjectStore, Part, Snapshots, TokioSpawner, Values, Writer,
-};
+use epochwright_snapshot::{Error, ObjectStore, Part, Snapshots, TokioSpawner, Values};
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{OnceCell, mpsc};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, sleep_until};
 
+use self::pace::Pace;
+use self::paced_store::PacedStore;
+use self::patience::Patience;
+use self::saver::Saver;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
-use super::pace::Pace;
-use super::paced_store::PacedStore;
 
 /// A load is made in parts, so that one that is long is seen to make progress, and an outage does
 /// not undo all of it.
 const PARTITIONS_IN_A_PART: usize = 64;
 const PARTS_AT_ONCE: usize = 2;
-/// IDs that are sought together share reads.
-const RECALLS_IN_A_BATCH: usize = 512;
-const BATCHES_AT_ONCE: usize = 4;
-const COMPLAINT_GAP: Duration = Duration::from_secs(5);
 
 pub(super) struct Storage {
     store: Arc<dyn ObjectStore>,
@@ -265,109 +263,5 @@ impl Claimed {
         let cluster = self.cluster.expect("a worker claims the store before it uses it");
         self.claim.get_or_try_init(|| self.snapshots.claim(cluster)).await?;
         Ok(&self.snapshots)
-    }
-}
-
-/// Stores one view's snapshots, compacts them as they pile up, and finds old replies in them.
-struct Saver {
-    view: View,
-    pace: Pace,
-    patience: Patience,
-    metrics: Metrics,
-    inbox: Inbox,
-}
-
-impl Saver {
-    async fn recall(
-        &self,
-        writer: &Writer,
-        mut asked: mpsc::UnboundedReceiver<Recall>,
-    ) -> Result<(), Error> {
-        let batches = stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(RECALLS_IN_A_BATCH);
-        let seek = async |batch: Vec<Recall>| {
-            let answers = self.patience.insist(|| writer.recall(batch.clone())).await?;
-            self.inbox.tell(Event::Recalled { view: self.view.number, answers }).await;
-            Ok(())
-        };
-        batches.map(Ok).try_for_each_concurrent(BATCHES_AT_ONCE, &seek).await
-    }
-
-    async fn run(
-        &self,
-        writer: &Writer,
-        mut queued: mpsc::Receiver<Snapshot>,
-    ) -> Result<(), Error> {
-        let mut compactions = JoinSet::new();
-        loop {
-            tokio::select! {
-                snapshot = queued.recv() => {
-                    let Some(snapshot) = snapshot else { return Ok(()) };
-                    let (epoch, began) = (snapshot.epoch(), Instant::now());
-                    let changes = snapshot.into_changes();
-                    let bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
-                    sleep(self.pace.before_encoding(bytes)).await;
-                    let staged = writer.stage(epoch, changes).await;
-                    sleep(self.pace.before_checkpoint(staged.bytes())).await;
-                    let sent = Instant::now();
-                    self.patience.insist(|| staged.store()).await?;
-                    self.pace.after_checkpoint(sent.elapsed());
-                    self.metrics.saved(staged.bytes() as u64, began.elapsed());
-                    self.inbox.tell(Event::Saved { view: self.view.number, epoch }).await;
-                }
-                Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked")?,
-            }
-            while self.pace.allows_merging()
-                && let Some(compaction) = writer.compaction()
-            {
-                let (pace, metrics) = (self.pace.for_job(&compaction), self.metrics.clone());
-                compactions.spawn(compact(compaction, pace, self.patience, metrics));
-            }
-        }
-    }
-}
-
-async fn compact(
-    mut job: Compaction,
-    pace: Pace,
-    patience: Patience,
-    metrics: Metrics,
-) -> Result<(), Error> {
-    sleep_until(pace.before_merging(job.step_bytes())).await;
-    loop {
-        match job.step().await {
-            Ok(None) => return Ok(()),
-            Ok(Some(bytes)) => {
-                metrics.compacted(bytes);
-                sleep_until(pace.after_merging(bytes)).await;
-            }
-            Err(error) if error.is_transient() => sleep(patience.0).await,
-            Err(damage) => return Err(damage),
-        }
-    }
-}
-
-/// The pause between attempts.
-#[derive(Clone, Copy)]
-struct Patience(Duration);
-
-impl Patience {
-    /// Tries until the store gives an answer, good or bad.
-    async fn insist<T, F>(self, attempt: impl Fn() -> F) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        let mut complained: Option<Instant> = None;
-        loop {
-            match attempt().await {
-                Err(error) if error.is_transient() => {
-                    if complained.is_none_or(|at| at.elapsed() > COMPLAINT_GAP) {
-                        tracing::warn!(%error, "waiting for the store");
-                        complained = Some(Instant::now());
-                    }
-                }
-                answer => return answer,
-            }
-            sleep(self.0).await;
-        }
     }
 }

@@ -1,0 +1,98 @@
+//! Stores one view's snapshots, compacts them as they pile up, and finds old replies in them.
+
+use std::time::Instant;
+
+use epochwright_cluster::View;
+use epochwright_cluster::worker::{Event, Snapshot};
+use epochwright_engine::Recall;
+use epochwright_snapshot::{Compaction, Error, Writer};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, sleep_until};
+
+use super::pace::Pace;
+use super::patience::Patience;
+use crate::worker::inbox::Inbox;
+use crate::worker::metrics::Metrics;
+
+/// IDs that are sought together share reads.
+const RECALLS_IN_A_BATCH: usize = 512;
+const BATCHES_AT_ONCE: usize = 4;
+
+pub(super) struct Saver {
+    pub(super) view: View,
+    pub(super) pace: Pace,
+    pub(super) patience: Patience,
+    pub(super) metrics: Metrics,
+    pub(super) inbox: Inbox,
+}
+
+impl Saver {
+    pub(super) async fn recall(
+        &self,
+        writer: &Writer,
+        mut asked: mpsc::UnboundedReceiver<Recall>,
+    ) -> Result<(), Error> {
+        let batches = stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(RECALLS_IN_A_BATCH);
+        let seek = async |batch: Vec<Recall>| {
+            let answers = self.patience.insist(|| writer.recall(batch.clone())).await?;
+            self.inbox.tell(Event::Recalled { view: self.view.number, answers }).await;
+            Ok(())
+        };
+        batches.map(Ok).try_for_each_concurrent(BATCHES_AT_ONCE, &seek).await
+    }
+
+    pub(super) async fn run(
+        &self,
+        writer: &Writer,
+        mut queued: mpsc::Receiver<Snapshot>,
+    ) -> Result<(), Error> {
+        let mut compactions = JoinSet::new();
+        loop {
+            tokio::select! {
+                snapshot = queued.recv() => {
+                    let Some(snapshot) = snapshot else { return Ok(()) };
+                    let (epoch, began) = (snapshot.epoch(), Instant::now());
+                    let changes = snapshot.into_changes();
+                    let bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
+                    sleep(self.pace.before_encoding(bytes)).await;
+                    let staged = writer.stage(epoch, changes).await;
+                    sleep(self.pace.before_checkpoint(staged.bytes())).await;
+                    let sent = Instant::now();
+                    self.patience.insist(|| staged.store()).await?;
+                    self.pace.after_checkpoint(sent.elapsed());
+                    self.metrics.saved(staged.bytes() as u64, began.elapsed());
+                    self.inbox.tell(Event::Saved { view: self.view.number, epoch }).await;
+                }
+                Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked")?,
+            }
+            while self.pace.allows_merging()
+                && let Some(compaction) = writer.compaction()
+            {
+                let (pace, metrics) = (self.pace.for_job(&compaction), self.metrics.clone());
+                compactions.spawn(compact(compaction, pace, self.patience, metrics));
+            }
+        }
+    }
+}
+
+async fn compact(
+    mut job: Compaction,
+    pace: Pace,
+    patience: Patience,
+    metrics: Metrics,
+) -> Result<(), Error> {
+    sleep_until(pace.before_merging(job.step_bytes())).await;
+    loop {
+        match job.step().await {
+            Ok(None) => return Ok(()),
+            Ok(Some(bytes)) => {
+                metrics.compacted(bytes);
+                sleep_until(pace.after_merging(bytes)).await;
+            }
+            Err(error) if error.is_transient() => sleep(patience.0).await,
+            Err(damage) => return Err(damage),
+        }
+    }
+}
