@@ -33,7 +33,9 @@ impl Drop for Started {
 
 impl Rig {
     pub(crate) fn start() -> Self {
-        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        // A program knows itself by its real path, and `target` may be a link.
+        let parent = fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let dir = tempfile::tempdir_in(parent).unwrap();
         for edition in ["first", "second", "flawed"] {
             fs::hard_link(env!("CARGO_BIN_EXE_editions"), dir.path().join(edition)).unwrap();
         }
