@@ -112,4 +112,4 @@ which a node dies; more than one machine; and rates near the peak.
 | `chaos` waits until every broker listens (`9497126`) | Right. It only keeps a round from starting with a replica still down, and fails if one never returns. No limit changed. |
 | The `stalled_store` transcript (`bb61b1c`, its only change in the history) | As strict. Input is still held for the whole stall, and `r5` still commits in epoch 15. Only the next checkpoint comes sooner, which is what `cb858bf` meant to do, though the transcript changed in an unrelated commit. |
 | The simulated operator dawdles more (`a129933`) | **Same assertions and floor, but not only harsher.** With the change undone, all 2,000 seeds keep every promise and only the floor fails, with 93 upgrades taken back of 100. So it hid no bug. But waits of 1.9 to 2.2 s, just as the 2 s hold lapses, are no longer drawn. The range should start at 1.9 s again. |
-| Step counts in `hot_spots.rs` (`7bc63ff`, `be62da5`) | Stricter. Each is still exact, and one lower. The checks of results are unchanged. |
+| Step counts in `hot_spots` (`7bc63ff`, `be62da5`) | Stricter. Each is still exact, and one lower. The checks of results are unchanged. |
