@@ -4,12 +4,17 @@
 //! then stores them twice. So a producer is never allowed to time a record out. If one is overdue,
 //! or the producer has failed, the whole producer is retired with all its appends, and the next
 //! append makes a new one.
+//!
+//! A broker serves a connection's requests one at a time. While one is out, librdkafka seals the
+//! next with its first record, and later ones wait for both. So records are held here until the
+//! request before them is answered, and then all go in one.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{self, BoxFuture};
@@ -21,7 +26,7 @@ use rdkafka::{ClientContext, Message};
 
 use super::Place;
 use super::settings::{self, Diagnostics};
-use crate::{LogError, MAX_RECORD_BYTES, Offset, PATIENCE};
+use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, PATIENCE};
 
 /// How often a producer's health is checked. Outcomes are passed on as soon as they arrive.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,33 +44,41 @@ impl Appender {
         Appender { place, slot: Arc::default() }
     }
 
-    pub(super) fn append(&self, record: &[u8]) -> BoxFuture<'static, Outcome> {
+    pub(super) fn append(&self, record: Bytes) -> BoxFuture<'static, Outcome> {
         assert!(record.len() <= MAX_RECORD_BYTES, "a record of {} bytes", record.len());
-        match self.send(record) {
+        match self.enqueue(record) {
             Ok(outcome) => async { outcome.await.map_err(LogError::unavailable)? }.boxed(),
-            Err(error) => future::err(LogError::unavailable(error)).boxed(),
+            Err(error) => future::err(error).boxed(),
         }
     }
 
-    fn send(&self, record: &[u8]) -> Result<oneshot::Receiver<Outcome>, KafkaError> {
+    fn enqueue(&self, record: Bytes) -> Result<oneshot::Receiver<Outcome>, LogError> {
         let mut slot = self.slot.lock();
         let producer = match &mut *slot {
             Some(producer) => producer,
-            None => slot.insert(self.start_producer()?),
+            None => slot.insert(self.start_producer().map_err(LogError::unavailable)?),
         };
+        let mut queue = producer.context().queue.lock();
+        if queue.held_bytes + record.len() > MAX_PENDING_BYTES {
+            return Err(LogError::unavailable("too many appends are waiting for Kafka"));
+        }
         let (outcome, receiver) = oneshot::channel();
-        let message =
-            BaseRecord::<(), [u8], _>::with_opaque_to(&self.place.topic, Box::new(outcome));
-        let mut pending = producer.context().pending.lock();
-        producer.send(message.partition(self.place.partition).payload(record)).map_err(|e| e.0)?;
-        pending.push_back(Instant::now());
+        queue.held_bytes += record.len();
+        queue.held.push(Held { record, outcome: Box::new(outcome), since: Instant::now() });
+        queue.release(producer);
         Ok(receiver)
     }
 
     fn start_producer(&self) -> Result<Arc<BaseProducer<Deliveries>>, KafkaError> {
         let config = settings::producer(&self.place.brokers);
-        let producer: Arc<BaseProducer<_>> =
-            Arc::new(config.create_with_context(Deliveries::default())?);
+        let deliveries = Deliveries {
+            place: self.place.clone(),
+            producer: OnceLock::new(),
+            queue: Mutex::default(),
+            retired: AtomicBool::new(false),
+        };
+        let producer: Arc<BaseProducer<_>> = Arc::new(config.create_with_context(deliveries)?);
+        producer.context().producer.get_or_init(|| Arc::downgrade(&producer));
         let (tended, slot) = (producer.clone(), Arc::downgrade(&self.slot));
         let topic = self.place.topic.clone();
         std::thread::spawn(move || {
@@ -84,7 +97,7 @@ fn tend(producer: &BaseProducer<Deliveries>, slot: &Weak<Slot>) {
             break reason;
         }
         let abandoned = slot.strong_count() == 0;
-        match producer.context().pending.lock().front() {
+        match producer.context().queue.lock().sent.front() {
             Some(oldest) if oldest.elapsed() > PATIENCE => break "an append is overdue".into(),
             None if abandoned => return,
             _ => {}
@@ -97,10 +110,46 @@ fn tend(producer: &BaseProducer<Deliveries>, slot: &Weak<Slot>) {
     }
 }
 
+/// The appends without an outcome. Some are held only while others have been sent.
 #[derive(Default)]
+struct Queue {
+    /// When each was made. Outcomes come in the same order.
+    sent: VecDeque<Instant>,
+    held: Vec<Held>,
+    held_bytes: usize,
+}
+
+struct Held {
+    record: Bytes,
+    outcome: Box<oneshot::Sender<Outcome>>,
+    since: Instant,
+}
+
+impl Queue {
+    /// Sends all that is held, unless a request is still out.
+    fn release(&mut self, producer: &BaseProducer<Deliveries>) {
+        if !self.sent.is_empty() {
+            return;
+        }
+        let Place { topic, partition, .. } = &producer.context().place;
+        self.held_bytes = 0;
+        for Held { record, outcome, since } in self.held.drain(..) {
+            let message = BaseRecord::<(), [u8], _>::with_opaque_to(topic, outcome);
+            match producer.send(message.partition(*partition).payload(&record)) {
+                Ok(()) => self.sent.push_back(since),
+                Err((error, message)) => {
+                    let _ = message.delivery_opaque.send(Err(LogError::unavailable(error)));
+                }
+            }
+        }
+    }
+}
+
 struct Deliveries {
-    /// When each append without an outcome was made. Outcomes come in the same order.
-    pending: Mutex<VecDeque<Instant>>,
+    place: Place,
+    /// The one whose deliveries these are.
+    producer: OnceLock<Weak<BaseProducer<Deliveries>>>,
+    queue: Mutex<Queue>,
     /// A record still in flight may land behind its successor's, so it must not count as a success.
     retired: AtomicBool,
 }
@@ -119,7 +168,11 @@ impl ProducerContext for Deliveries {
     type DeliveryOpaque = Box<oneshot::Sender<Outcome>>;
 
     fn delivery(&self, delivery: &DeliveryResult<'_>, outcome: Self::DeliveryOpaque) {
-        self.pending.lock().pop_front();
+        let mut queue = self.queue.lock();
+        queue.sent.pop_front();
+        if let Some(producer) = self.producer.get().and_then(Weak::upgrade) {
+            queue.release(&producer);
+        }
         let _ = outcome.send(match delivery {
             _ if self.retired.load(Ordering::Relaxed) => {
                 Err(LogError::unavailable("Kafka did not acknowledge the record in time"))

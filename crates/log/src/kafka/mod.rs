@@ -93,7 +93,7 @@ impl Log for KafkaLog {
         stream: Stream,
         record: Bytes,
     ) -> BoxFuture<'static, Result<Offset, LogError>> {
-        self.streams[&stream].1.append(&record)
+        self.streams[&stream].1.append(record)
     }
 
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {

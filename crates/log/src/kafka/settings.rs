@@ -55,7 +55,6 @@ pub(super) fn producer(brokers: &Brokers) -> ClientConfig {
         .set("linger.ms", "0")
         .set("batch.size", MAX_RECORD_BYTES.to_string())
         // A broker serves a connection's requests one at a time, so a second one would only queue.
-        // Held back here, the records that arrive meanwhile share one request and one sync.
         .set("max.in.flight.requests.per.connection", "1")
         .set("request.timeout.ms", millis(REQUEST_TIMEOUT))
         // The appender gives up on a whole producer instead of on single records.
