@@ -1,6 +1,5 @@
 //! The engine thread's loop.
 
-use std::io::ErrorKind;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -18,6 +17,7 @@ use super::logs::Logs;
 use super::metrics::Metrics;
 use super::peers::Peers;
 use super::storage::Storage;
+use super::wait::Waiter;
 use crate::pulse::Pulse;
 
 pub(super) struct Driver {
@@ -33,20 +33,13 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub(super) fn run(
-        mut self,
-        mut poll: Poll,
-        mut arrivals: Receiver<Arrival>,
-    ) -> anyhow::Result<()> {
+    pub(super) fn run(mut self, poll: Poll, mut arrivals: Receiver<Arrival>) -> anyhow::Result<()> {
         self.guard.start()?;
         let (origin, pulse) = (Instant::now(), self.pulse.clone());
-        let mut ready = Events::with_capacity(256);
+        let (mut waiter, mut ready) = (Waiter::new(poll), Events::with_capacity(256));
         let mut wake = Some(Duration::ZERO);
         loop {
-            match poll.poll(&mut ready, wake.map(|at| at.saturating_sub(origin.elapsed()))) {
-                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
-                _ => {}
-            }
+            waiter.wait(&mut ready, wake.map(|at| origin + at))?;
             let _working = pulse.working();
             let woken = now(origin);
             for link in ready.iter().filter(|event| event.token() != inbox::WAKER) {
@@ -60,10 +53,19 @@ impl Driver {
             let began = now(origin);
             wake = self.worker.advance(began)?;
             self.worker.worked(origin.elapsed() - began.elapsed);
+            let mut sent = false;
             while let Some(effect) = self.worker.next_effect() {
+                match effect {
+                    Effect::Send(_) => sent = true,
+                    Effect::Observe(Observation::Epoch { .. }) => waiter.expect_nothing(),
+                    _ => {}
+                }
                 if self.carry_out(effect).is_break() {
                     return Ok(());
                 }
+            }
+            if sent {
+                waiter.expect_frames();
             }
             pulse.report(self.worker.condition());
             self.noticeboard.worked(origin.elapsed() - woken.elapsed);

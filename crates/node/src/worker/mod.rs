@@ -1,7 +1,7 @@
 //! The worker process: it carries out the effects of [`Worker`], and decides nothing.
 //!
 //! - The *engine thread* runs the state machine and serves the peers' sockets itself, without
-//!   blocking, so that a step costs no hand-off between threads. It waits in one place only.
+//!   blocking, so that a step costs no hand-off between threads. It waits in one place, `wait`.
 //! - The *main thread* does the rest of the quick IO: the logs, the listener, replies, metrics.
 //! - The *store threads* load, save and compact, so that none of that delays a reply.
 //! - The [`Pulse`] has a thread of its own, and so has the [`Guard`]'s watchdog.
@@ -20,6 +20,7 @@ mod memory;
 mod metrics;
 mod peers;
 mod storage;
+mod wait;
 
 use std::sync::Arc;
 use std::time::Duration;
