@@ -16,6 +16,17 @@ const REPLICAS: usize = 3;
 /// As small as can be: a trim deletes whole segments, and a disk that discards them stalls meanwhile.
 const SEGMENT_BYTES: usize = MAX_MESSAGE_BYTES;
 
+/// What a topic is created with, beside what is required of it.
+struct Shape {
+    partitions: u16,
+    /// Kafka syncs two indexes with every append, which costs less while they are unchanged. But a
+    /// read scans the records since the last entry.
+    index_interval_bytes: usize,
+}
+
+const CONTROL: Shape = Shape { partitions: 1, index_interval_bytes: 4 << 10 };
+const INPUT: Shape = Shape { partitions: DEFAULT_SHARDS, index_interval_bytes: 128 << 10 };
+
 enum Need {
     Exactly(&'static str),
     AtLeast(usize),
@@ -54,14 +65,12 @@ pub(super) async fn prepare(
     control: &str,
     input: &str,
 ) -> Result<u16, Setback> {
-    let (_, shards) = tokio::try_join!(
-        prepare_one(admin, control, 1),
-        prepare_one(admin, input, DEFAULT_SHARDS)
-    )?;
+    let (_, shards) =
+        tokio::try_join!(prepare_one(admin, control, CONTROL), prepare_one(admin, input, INPUT))?;
     Ok(shards)
 }
 
-async fn prepare_one(admin: &Arc<Admin>, topic: &str, if_new: u16) -> Result<u16, Setback> {
+async fn prepare_one(admin: &Arc<Admin>, topic: &str, if_new: Shape) -> Result<u16, Setback> {
     let Some(replicas) = count_replicas(admin, topic).await? else {
         create(admin, topic, if_new).await?;
         return Err(not_yet(format!("the topic {topic} is being created")));
@@ -105,12 +114,14 @@ async fn count_replicas(admin: &Arc<Admin>, topic: &str) -> Result<Option<Vec<us
     }
 }
 
-async fn create(admin: &Admin, topic: &str, partitions: u16) -> Result<(), Setback> {
+async fn create(admin: &Admin, topic: &str, shape: Shape) -> Result<(), Setback> {
     let mut config: Vec<_> = REQUIRED.iter().map(|(name, need, _)| (*name, need.value())).collect();
     config.push(("segment.bytes", SEGMENT_BYTES.to_string()));
+    config.push(("index.interval.bytes", shape.index_interval_bytes.to_string()));
     // Nothing reads Kafka's timestamps, so a client's wrong clock must not get a record refused.
     config.push(("message.timestamp.after.max.ms", i64::MAX.to_string()));
-    let new = NewTopic::new(topic, partitions.into(), TopicReplication::Fixed(REPLICAS as i32));
+    let new =
+        NewTopic::new(topic, shape.partitions.into(), TopicReplication::Fixed(REPLICAS as i32));
     let new = config.iter().fold(new, |new, (name, value)| new.set(name, value));
     let created = admin.create_topics([&new], &settings::admin_options());
     match created.await.map_err(not_yet)?.remove(0) {
