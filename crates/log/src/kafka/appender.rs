@@ -9,8 +9,7 @@
 //! next with its first record, and later ones wait for both. So records are held here until the
 //! request before them is answered, and then all go in one.
 
-use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -64,7 +63,7 @@ impl Appender {
         }
         let (outcome, receiver) = oneshot::channel();
         queue.held_bytes += record.len();
-        queue.held.push(Held { record, outcome: Box::new(outcome), since: Instant::now() });
+        queue.held.push((record, Append { outcome, since: Instant::now() }));
         queue.release(producer);
         Ok(receiver)
     }
@@ -75,7 +74,6 @@ impl Appender {
             place: self.place.clone(),
             producer: OnceLock::new(),
             queue: Mutex::default(),
-            retired: AtomicBool::new(false),
         };
         let producer: Arc<BaseProducer<_>> = Arc::new(config.create_with_context(deliveries)?);
         producer.context().producer.get_or_init(|| Arc::downgrade(&producer));
@@ -97,31 +95,34 @@ fn tend(producer: &BaseProducer<Deliveries>, slot: &Weak<Slot>) {
             break reason;
         }
         let abandoned = slot.strong_count() == 0;
-        match producer.context().queue.lock().sent.front() {
-            Some(oldest) if oldest.elapsed() > PATIENCE => break "an append is overdue".into(),
+        match producer.context().queue.lock().sent.first_key_value() {
+            Some((_, oldest)) if oldest.since.elapsed() > PATIENCE => {
+                break "an append is overdue".into();
+            }
             None if abandoned => return,
             _ => {}
         }
     };
     tracing::warn!(reason, "giving up a Kafka producer and its pending appends");
-    producer.context().retired.store(true, Ordering::Relaxed);
     if let Some(slot) = slot.upgrade() {
         slot.lock().take();
     }
+    // A record still in flight may land behind its successor's, so it must not count as a success.
+    producer.context().queue.lock().fail(&LogError::Unavailable(reason));
 }
 
 /// The appends without an outcome. Some are held only while others have been sent.
 #[derive(Default)]
 struct Queue {
-    /// When each was made. Outcomes come in the same order.
-    sent: VecDeque<Instant>,
-    held: Vec<Held>,
+    /// By the number that librdkafka gives back with each outcome.
+    sent: BTreeMap<usize, Append>,
+    next_number: usize,
+    held: Vec<(Bytes, Append)>,
     held_bytes: usize,
 }
 
-struct Held {
-    record: Bytes,
-    outcome: Box<oneshot::Sender<Outcome>>,
+struct Append {
+    outcome: oneshot::Sender<Outcome>,
     since: Instant,
 }
 
@@ -133,14 +134,20 @@ impl Queue {
         }
         let Place { topic, partition, .. } = &producer.context().place;
         self.held_bytes = 0;
-        for Held { record, outcome, since } in self.held.drain(..) {
-            let message = BaseRecord::<(), [u8], _>::with_opaque_to(topic, outcome);
+        for (record, append) in self.held.drain(..) {
+            self.next_number += 1;
+            let message = BaseRecord::<(), [u8], _>::with_opaque_to(topic, self.next_number);
             match producer.send(message.partition(*partition).payload(&record)) {
-                Ok(()) => self.sent.push_back(since),
-                Err((error, message)) => {
-                    let _ = message.delivery_opaque.send(Err(LogError::unavailable(error)));
-                }
+                Ok(()) => drop(self.sent.insert(self.next_number, append)),
+                Err((error, _)) => drop(append.outcome.send(Err(LogError::unavailable(error)))),
             }
+        }
+    }
+
+    fn fail(&mut self, error: &LogError) {
+        let held = self.held.drain(..).map(|(_, append)| append);
+        for append in std::mem::take(&mut self.sent).into_values().chain(held) {
+            let _ = append.outcome.send(Err(error.clone()));
         }
     }
 }
@@ -150,8 +157,6 @@ struct Deliveries {
     /// The one whose deliveries these are.
     producer: OnceLock<Weak<BaseProducer<Deliveries>>>,
     queue: Mutex<Queue>,
-    /// A record still in flight may land behind its successor's, so it must not count as a success.
-    retired: AtomicBool,
 }
 
 impl ClientContext for Deliveries {
@@ -165,18 +170,15 @@ impl ClientContext for Deliveries {
 }
 
 impl ProducerContext for Deliveries {
-    type DeliveryOpaque = Box<oneshot::Sender<Outcome>>;
+    type DeliveryOpaque = usize;
 
-    fn delivery(&self, delivery: &DeliveryResult<'_>, outcome: Self::DeliveryOpaque) {
+    fn delivery(&self, delivery: &DeliveryResult<'_>, number: usize) {
         let mut queue = self.queue.lock();
-        queue.sent.pop_front();
+        let Some(append) = queue.sent.remove(&number) else { return };
         if let Some(producer) = self.producer.get().and_then(Weak::upgrade) {
             queue.release(&producer);
         }
-        let _ = outcome.send(match delivery {
-            _ if self.retired.load(Ordering::Relaxed) => {
-                Err(LogError::unavailable("Kafka did not acknowledge the record in time"))
-            }
+        let _ = append.outcome.send(match delivery {
             Err((error, _)) => Err(LogError::unavailable(error)),
             Ok(message) => Offset::try_from(message.offset())
                 .map_err(|_| LogError::unavailable("Kafka no longer knows the record's offset")),

@@ -6,11 +6,14 @@
 //! - Each stream has its own idempotent producer, so retries neither reorder nor repeat a record,
 //!   and a stream whose leader is away holds up no other.
 //! - Each reader has its own consumer, which is told its offset and never picks another.
+//! - No client is trusted to recover from an outage. One that makes no progress is replaced.
 //!
 //! Left out: consumer groups, and transactions, whose markers would leave gaps.
 
+mod admin;
 mod appender;
 mod brokers;
+mod disposable;
 mod reader;
 mod settings;
 mod topics;
@@ -25,17 +28,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use rdkafka::TopicPartitionList;
-use rdkafka::admin::AdminClient;
-use tokio::sync::OnceCell;
 
 use crate::address::Setback;
 use crate::{Log, LogError, Offset, PATIENCE, Record, Stream};
+use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
-use settings::{Diagnostics, REQUEST_TIMEOUT, RETRY_PAUSE};
-
-type Admin = AdminClient<Diagnostics>;
+use settings::{REQUEST_TIMEOUT, RETRY_PAUSE};
 
 /// Where a stream lives.
 #[derive(Clone)]
@@ -51,7 +50,7 @@ struct KafkaLog {
     admin: Arc<Admin>,
     /// A trim waits for every replica's disk, and a broker serves a connection's requests in turn.
     /// Behind one, `bounds` would time out, and the log would seem to be out of reach.
-    trimmer: OnceCell<Admin>,
+    trimmer: Admin,
 }
 
 pub(crate) async fn connect(
@@ -60,10 +59,9 @@ pub(crate) async fn connect(
     security: Option<&Path>,
 ) -> Result<Arc<dyn Log>, Setback> {
     let brokers = Brokers::new(brokers, security).map_err(Setback::Never)?;
-    let admin = settings::client(&brokers).create_with_context(Diagnostics);
-    let admin = Arc::new(admin.map_err(|error| Setback::Never(brokers::explain(&error)))?);
+    let client = admin::create(&brokers).map_err(Setback::Never)?;
     let (control, input) = (format!("{prefix}-control"), format!("{prefix}-input"));
-    let shards = match topics::prepare(&admin, &control, &input).await {
+    let shards = match topics::prepare(&client, &control, &input).await {
         Err(Setback::NotYet(_)) if let Some(refusal) = brokers.refusal().await => {
             Err(Setback::NotYet(refusal))
         }
@@ -79,7 +77,8 @@ pub(crate) async fn connect(
             (stream, (place.clone(), Appender::new(place)))
         })
         .collect();
-    Ok(Arc::new(KafkaLog { shards, streams, admin, trimmer: OnceCell::new() }))
+    let admin = Arc::new(Admin::new(brokers.clone(), Some(client)));
+    Ok(Arc::new(KafkaLog { shards, streams, admin, trimmer: Admin::new(brokers, None) }))
 }
 
 #[async_trait]
@@ -97,7 +96,7 @@ impl Log for KafkaLog {
     }
 
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
-        reader::start(self.streams[&stream].0.clone(), stream, from)
+        reader::start(self.streams[&stream].0.clone(), self.admin.clone(), stream, from)
     }
 
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
@@ -105,11 +104,9 @@ impl Log for KafkaLog {
         let ask = move || {
             let deadline = Instant::now() + PATIENCE - REQUEST_TIMEOUT;
             loop {
-                match admin.inner().fetch_watermarks(&place.topic, place.partition, REQUEST_TIMEOUT)
-                {
-                    Ok((first, end)) => return Ok(first as Offset..end as Offset),
+                match admin.bounds(&place, REQUEST_TIMEOUT) {
                     Err(_) if Instant::now() < deadline => std::thread::sleep(RETRY_PAUSE),
-                    Err(error) => return Err(LogError::unavailable(error)),
+                    outcome => return outcome,
                 }
             }
         };
@@ -117,18 +114,6 @@ impl Log for KafkaLog {
     }
 
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
-        let Place { brokers, topic, partition } = &self.streams[&stream].0;
-        let create = async || settings::client(brokers).create_with_context(Diagnostics);
-        let trimmer = self
-            .trimmer
-            .get_or_try_init(create)
-            .await
-            .map_err(|error| LogError::unavailable(brokers::explain(&error)))?;
-        let mut cut = TopicPartitionList::new();
-        let offset = rdkafka::Offset::Offset(first.try_into().map_err(LogError::unavailable)?);
-        cut.add_partition_offset(topic, *partition, offset).map_err(LogError::unavailable)?;
-        let outcome = trimmer.delete_records(&cut, &settings::admin_options());
-        let outcome = outcome.await.map_err(LogError::unavailable)?;
-        outcome.elements().iter().try_for_each(|cut| cut.error()).map_err(LogError::unavailable)
+        self.trimmer.trim(&self.streams[&stream].0, first).await
     }
 }

@@ -2,8 +2,9 @@
 //! neglecting one reader never blocks the caller or another reader.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::executor::block_on;
@@ -13,12 +14,20 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{Message, TopicPartitionList};
 
 use super::Place;
+use super::admin::Admin;
+use super::disposable::Disposable;
 use super::settings::{self, Diagnostics, REQUEST_TIMEOUT, RETRY_PAUSE};
 use crate::feed::{BATCH_BYTES, Feed};
 use crate::{LogError, Offset, Record, Stream};
 
 /// How long an idle thread takes to notice that its reader was dropped.
 const IDLE_WAIT: Duration = Duration::from_millis(500);
+
+/// After an outage, a consumer can go on waiting for records that have long been there. So one
+/// that is silent for this long has another client ask where the stream ends.
+const SUSPICIOUS_SILENCE: Duration = Duration::from_secs(2);
+/// Short, since records that arrive meanwhile have to wait.
+const QUESTION_TIMEOUT: Duration = Duration::from_millis(200);
 
 const MAX_BATCH_RECORDS: usize = 1024;
 
@@ -27,13 +36,14 @@ const MAX_DEPOSED_LEADERS: usize = 8;
 
 pub(super) fn start(
     place: Place,
+    admin: Arc<Admin>,
     stream: Stream,
     from: Offset,
 ) -> BoxStream<'static, Result<Record, LogError>> {
     let (mut feed, records) = Feed::open(stream, from);
     let work = move || {
         while !feed.is_abandoned() {
-            match follow(&place, &mut feed) {
+            match follow(&place, &admin, &mut feed) {
                 Ok(()) => {}
                 Err(LogError::Unavailable(reason)) => {
                     tracing::warn!(%stream, reason, "replacing a consumer that gave up");
@@ -47,18 +57,24 @@ pub(super) fn start(
     records
 }
 
-fn follow(place: &Place, feed: &mut Feed) -> Result<(), LogError> {
-    let consumer: BaseConsumer<Diagnostics> = settings::consumer(&place.brokers)
-        .create_with_context(Diagnostics)
-        .map_err(LogError::unavailable)?;
+fn follow(place: &Place, admin: &Admin, feed: &mut Feed) -> Result<(), LogError> {
+    let consumer = settings::consumer(&place.brokers).create_with_context(Diagnostics);
+    let consumer: Disposable<BaseConsumer<_>> =
+        Disposable::new(consumer.map_err(LogError::unavailable)?);
     settings::hurry(consumer.client(), &place.topic);
     assign(&consumer, place, feed.next())?;
+    let mut silence = Silence::begin();
     while !feed.is_abandoned() {
         let (records, error) = gather(&consumer, feed)?;
-        block_on(feed.deliver(records))?;
+        if records.is_empty() {
+            silence.check(place, admin, feed.next())?;
+        } else {
+            block_on(feed.deliver(records))?;
+            silence = Silence::begin();
+        }
         match error {
             Some(KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset)) => {
-                reposition(&consumer, place, feed)?;
+                reposition(&consumer, place, admin, feed)?;
             }
             Some(KafkaError::MessageConsumption(RDKafkaErrorCode::BadMessage)) => {
                 let (stream, offset) = (feed.stream(), feed.next());
@@ -73,6 +89,32 @@ fn follow(place: &Place, feed: &mut Feed) -> Result<(), LogError> {
         }
     }
     Ok(())
+}
+
+/// A time in which a consumer has fetched nothing.
+struct Silence {
+    ask_at: Instant,
+    is_behind: bool,
+}
+
+impl Silence {
+    fn begin() -> Self {
+        Self { ask_at: Instant::now() + SUSPICIOUS_SILENCE, is_behind: false }
+    }
+
+    /// Fails if record `next` was there at the last question, and has still not been fetched.
+    fn check(&mut self, place: &Place, admin: &Admin, next: Offset) -> Result<(), LogError> {
+        if Instant::now() < self.ask_at {
+            return Ok(());
+        }
+        if self.is_behind {
+            return Err(LogError::unavailable(format!("it does not fetch record {next}")));
+        }
+        self.is_behind =
+            admin.bounds(place, QUESTION_TIMEOUT).is_ok_and(|bounds| bounds.end > next);
+        self.ask_at = Instant::now() + SUSPICIOUS_SILENCE;
+        Ok(())
+    }
 }
 
 /// Waits for the next record, and takes those that came with it.
@@ -108,15 +150,16 @@ fn gather(
 fn reposition(
     consumer: &BaseConsumer<Diagnostics>,
     place: &Place,
+    admin: &Admin,
     feed: &Feed,
 ) -> Result<(), LogError> {
     let (wanted, mut short_ends) = (feed.next(), BTreeSet::new());
     while !feed.is_abandoned() {
-        match consumer.fetch_watermarks(&place.topic, place.partition, REQUEST_TIMEOUT) {
-            Ok((first, _)) if wanted < first as Offset => {
-                return Err(LogError::Trimmed { wanted, first: first as Offset });
+        match admin.bounds(place, REQUEST_TIMEOUT).map(|bounds| (bounds.start, bounds.end)) {
+            Ok((first, _)) if wanted < first => {
+                return Err(LogError::Trimmed { wanted, first });
             }
-            Ok((_, end)) if feed.has_passed(end as Offset) => {
+            Ok((_, end)) if feed.has_passed(end) => {
                 let news = format!("{} ends at {end}, but was read up to {wanted}", feed.stream());
                 if short_ends.insert(end) {
                     tracing::warn!("{news}; waiting for a broker that has the rest");
@@ -126,10 +169,10 @@ fn reposition(
                 }
                 thread::sleep(RETRY_PAUSE);
             }
-            Ok((first, _)) if feed.has_passed(first as Offset) => {
+            Ok((first, _)) if feed.has_passed(first) => {
                 return assign(consumer, place, wanted - 1);
             }
-            Ok((_, end)) => return assign(consumer, place, wanted.min(end as Offset)),
+            Ok((_, end)) => return assign(consumer, place, wanted.min(end)),
             Err(_) => thread::sleep(RETRY_PAUSE),
         }
     }

@@ -33,6 +33,8 @@ pub(super) fn client(brokers: &Brokers) -> ClientConfig {
         .set("socket.nagle.disable", "true")
         // With a connection to each broker ready, there is always a live one to ask.
         .set("enable.sparse.connections", "false")
+        // Starting over from the first addresses, when all brokers seem down, can hang a client.
+        .set("metadata.recovery.strategy", "none")
         // A frozen broker closes no connection, so only these timers can find its successor.
         .set("socket.timeout.ms", millis(REQUEST_TIMEOUT))
         .set("socket.connection.setup.timeout.ms", millis(REQUEST_TIMEOUT))

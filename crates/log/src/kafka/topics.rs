@@ -6,7 +6,7 @@ use rdkafka::admin::{NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::types::RDKafkaRespErr::RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART;
 
-use super::Admin;
+use super::admin::Client;
 use super::settings::{self, MAX_MESSAGE_BYTES, REQUEST_TIMEOUT};
 use crate::DEFAULT_SHARDS;
 use crate::address::Setback;
@@ -61,7 +61,7 @@ impl Need {
 
 /// Makes sure that both topics exist and are safe, and returns the number of shards.
 pub(super) async fn prepare(
-    admin: &Arc<Admin>,
+    admin: &Arc<Client>,
     control: &str,
     input: &str,
 ) -> Result<u16, Setback> {
@@ -70,7 +70,7 @@ pub(super) async fn prepare(
     Ok(shards)
 }
 
-async fn prepare_one(admin: &Arc<Admin>, topic: &str, if_new: Shape) -> Result<u16, Setback> {
+async fn prepare_one(admin: &Arc<Client>, topic: &str, if_new: Shape) -> Result<u16, Setback> {
     let Some(replicas) = count_replicas(admin, topic).await? else {
         create(admin, topic, if_new).await?;
         return Err(not_yet(format!("the topic {topic} is being created")));
@@ -102,7 +102,7 @@ async fn prepare_one(admin: &Arc<Admin>, topic: &str, if_new: Shape) -> Result<u
 }
 
 /// How many replicas each partition has, if the topic exists.
-async fn count_replicas(admin: &Arc<Admin>, topic: &str) -> Result<Option<Vec<usize>>, Setback> {
+async fn count_replicas(admin: &Arc<Client>, topic: &str) -> Result<Option<Vec<usize>>, Setback> {
     let (admin, name) = (admin.clone(), topic.to_owned());
     let fetch = move || admin.inner().fetch_metadata(Some(&name), 2 * REQUEST_TIMEOUT);
     let metadata = tokio::task::spawn_blocking(fetch).await.map_err(not_yet)?.map_err(not_yet)?;
@@ -114,7 +114,7 @@ async fn count_replicas(admin: &Arc<Admin>, topic: &str) -> Result<Option<Vec<us
     }
 }
 
-async fn create(admin: &Admin, topic: &str, shape: Shape) -> Result<(), Setback> {
+async fn create(admin: &Client, topic: &str, shape: Shape) -> Result<(), Setback> {
     let mut config: Vec<_> = REQUIRED.iter().map(|(name, need, _)| (*name, need.value())).collect();
     config.push(("segment.bytes", SEGMENT_BYTES.to_string()));
     config.push(("index.interval.bytes", shape.index_interval_bytes.to_string()));

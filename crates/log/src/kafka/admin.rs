@@ -1,0 +1,77 @@
+//! A client for questions and trims, which is replaced when it has long had no answer.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rdkafka::TopicPartitionList;
+use rdkafka::admin::AdminClient;
+
+use super::Place;
+use super::brokers::{self, Brokers};
+use super::disposable::Disposable;
+use super::settings::{self, Diagnostics};
+use crate::{LogError, Offset, PATIENCE};
+
+pub(super) type Client = Disposable<AdminClient<Diagnostics>>;
+
+pub(super) struct Admin {
+    brokers: Brokers,
+    state: Mutex<State>,
+}
+
+struct State {
+    client: Option<Arc<Client>>,
+    failing_since: Option<Instant>,
+}
+
+pub(super) fn create(brokers: &Brokers) -> Result<Arc<Client>, String> {
+    let client = settings::client(brokers).create_with_context(Diagnostics);
+    Ok(Arc::new(Disposable::new(client.map_err(|error| brokers::explain(&error))?)))
+}
+
+impl Admin {
+    /// Without a client, it makes one on first use.
+    pub(super) fn new(brokers: Brokers, client: Option<Arc<Client>>) -> Self {
+        Self { brokers, state: Mutex::new(State { client, failing_since: None }) }
+    }
+
+    /// Blocks.
+    pub(super) fn bounds(&self, place: &Place, wait: Duration) -> Result<Range<Offset>, LogError> {
+        let marks = self.client()?.inner().fetch_watermarks(&place.topic, place.partition, wait);
+        self.note(marks).map(|(first, end)| first as Offset..end as Offset)
+    }
+
+    pub(super) async fn trim(&self, place: &Place, first: Offset) -> Result<(), LogError> {
+        let mut cut = TopicPartitionList::new();
+        let offset = rdkafka::Offset::Offset(first.try_into().map_err(LogError::unavailable)?);
+        cut.add_partition_offset(&place.topic, place.partition, offset)
+            .map_err(LogError::unavailable)?;
+        let client = self.client()?;
+        let request = client.delete_records(&cut, &settings::admin_options());
+        let outcome = self.note(tokio::time::timeout(PATIENCE, request).await.map_or_else(
+            |late| Err(late.to_string()),
+            |outcome| outcome.map_err(|error| error.to_string()),
+        ))?;
+        outcome.elements().iter().try_for_each(|cut| cut.error()).map_err(LogError::unavailable)
+    }
+
+    fn client(&self) -> Result<Arc<Client>, LogError> {
+        let state = &mut *self.state.lock();
+        if state.failing_since.take_if(|since| since.elapsed() > PATIENCE).is_some() {
+            state.client = None;
+        }
+        let client = match &mut state.client {
+            Some(client) => client,
+            none => none.insert(create(&self.brokers).map_err(LogError::Unavailable)?),
+        };
+        Ok(Arc::clone(client))
+    }
+
+    fn note<T>(&self, outcome: Result<T, impl ToString>) -> Result<T, LogError> {
+        let since = &mut self.state.lock().failing_since;
+        *since = outcome.is_err().then(|| since.unwrap_or_else(Instant::now));
+        outcome.map_err(|error| LogError::Unavailable(error.to_string()))
+    }
+}
