@@ -64,7 +64,7 @@ also trimmed one by one. The worst second of three minutes was then 166 ms.
 ## Epochs
 
 - **Spinning** for 1 ms before sleeping halved an epoch, from 12.6 to 6.1 ms. But the cuts then queued
-  for the log, 20 ms instead of 11, and it cost five cores. Dropped.
+  for the log, 20 ms instead of 11, and it cost five cores. Dropped, and [later taken up again](appends.md).
 - **Smaller epochs** help skewed transfers: at 250,000 a second, 384 KB took 806,000 runs a second and
   2 MB took 1,279,000. They did nothing for `all-buy`. An epoch now takes 96 KB for each worker, and
   records are 64 to 128 KB. The cost is a lower ceiling where a step is slow.
