@@ -3,9 +3,10 @@
 The project's own checker shares its authors, and so their assumptions, with the runtime. This check
 was written from the contract and `docs/` alone, with a client, a recorder, a Larkspur model and a
 checker of its own, in Go. It tested commit `1eae33e`, and a [second round](#the-second-round) tested
-`9f6cc99`, after the last fixes.
+`9f6cc99`. [The third](#the-third-round), at peak load and with old disks, tested `7226395`. It too found
+no wrong answer, but **two faults of Kafka stop commits for longer than is promised**.
 
-**It found no wrong answer, lost commit or repeated effect**, in 5.2 million requests and 17 million
+The first round **found no wrong answer, lost commit or repeated effect**, in 5.2 million requests and 17 million
 attempts, through 56 rounds of faults. Four runs were on Kafka and Ceph, and two were embedded. Two of
 its time limits were passed, once each; see [What was slow](#what-was-slow).
 
@@ -113,3 +114,64 @@ which a node dies; more than one machine; and rates near the peak.
 | The `stalled_store` transcript (`bb61b1c`, its only change in the history) | As strict. Input is still held for the whole stall, and `r5` still commits in epoch 15. Only the next checkpoint comes sooner, which is what `cb858bf` meant to do, though the transcript changed in an unrelated commit. |
 | The simulated operator dawdles more (`a129933`) | **Same assertions and floor, but not only harsher.** With the change undone, all 2,000 seeds keep every promise and only the floor fails, with 93 upgrades taken back of 100. So it hid no bug. But waits of 1.9 to 2.2 s, just as the 2 s hold lapses, are no longer drawn. The range should start at 1.9 s again. |
 | Step counts in `hot_spots` (`7bc63ff`, `be62da5`) | Stricter. Each is still exact, and one lower. The checks of results are unchanged. |
+
+## The third round
+
+An independent check of `7226395`, after a trial at `1e70c3f`: 26 clusters, 22 of them on Kafka and Ceph,
+and 31 million requests. It took 12.5 minutes, on a machine that was shared with compilers. New to it:
+
+- **Peak load.** 250,000 calls a second were offered to 12 workers, and 239,000 and 242,000 answered, pauses
+  included. Four in ten were committed purchases, all from one promoter. Every reply went through a model.
+- **Another application**, written from the documents in both Rust and Python, with its own model. It has
+  walks whose next key depends on the data and which re-enter, late aborts, panics, fields of 2 MB, the
+  clock, and one entity that most calls touch. Larkspur ran in Python too.
+- **Old disks**: twelve mixtures of a log replica, a store replica or both; copied while running, frozen or
+  stopped; put back by renaming, into an emptied folder or over the top; alone, beside a replica that is
+  dead, frozen or behind, and through a restart or a move of everything. All workers, gateways and
+  coordinators were then wiped, so that only the log and the store could remember.
+
+| promise | how it was tested | found |
+|---|---|---|
+| What committed survives; the history is serializable; aborts leave no trace | the models, at peak while every role was killed and wiped, workers and replicas were frozen and cut off, and the cluster was rescaled; old disks; skewed transfers with tight funds, and scans of thousands of sold seats | held |
+| Positions are distinct, and follow real time | every request of every run | held |
+| An ID has one effect and one reply | IDs of every age, repeated and reused across recoveries and rescaling; 320,000 second replies at peak; single calls from 4,000 clients | held |
+| Delayed or told to retry, never wrong | every run; a worker cut only from the gateways; workers at their memory limit, and one of them killed | held |
+| Commits resume within 30 s | the fault is held until 24 new calls commit | **broken by 1 and 2**; otherwise 4.9 s at most at peak (7.5 s in the trial), and 13.9 s at most anywhere |
+| Nothing commits without a log majority; an old disk does not vote | no final reply for 15 s beside an old disk | held |
+| A cluster can be moved; a waiting replica can be vouched for, or its dead peer started empty | `mv`, `cp -r` and `cp -a`; both ways out | held; `up` took 12 to 19 s |
+| Bad code is contained | 12 calls that hang, in Rust and in Python, with a worker killed; 300 at once for 30 s | held: each of the 12 was set aside, and no innocent call; beside the 300, others waited up to 6.8 s |
+| Even shares return; no node stops for another's fault; the API's limits | after every fault; the 90 checks | held |
+
+### What it found
+
+1. **A Kafka node that nobody can reach, but that can still open connections, may stop all commits** until
+   the cut is healed. Nothing was answered for 48 s at peak (`1e70c3f`), nor for 38 s at 500 calls a
+   second, with two healthy replicas left.
+   It took one particular node of the three: presumably the one that leads the
+   partitions, whose heartbeats still go out.
+2. **All three Kafka nodes are killed, and two return with intact disks.** In three trials of four, on both
+   commits, nothing committed until the third was started, 35 to 45 s later.
+   [The cause was known](lost-disks.md#what-it-costs-and-what-is-left), but the guarantees made no exception.
+
+Neither gave a wrong answer. One false alarm is worth knowing: clusters in separate network namespaces,
+with the same ports and one `/tmp`, collide on an OSD's socket. That OSD serves, but answers no questions,
+so a copied replica waits for ever, saying that "the others lack objects".
+
+The check can fail. It caught all 24 errors that were planted in its records. In a build that believes
+copied disks, both runs with an old disk beside one that is behind failed: all workers stopped.
+
+Not tested: power cuts and real reboots, damaged data, full disks, clocks, slow nodes, tokens, TLS, HTTP/2,
+upgrades, several machines, and old disks or Python at peak. Peak load lasted under a minute a run.
+
+### Fault tests that their authors had changed
+
+| change | verdict |
+|---|---|
+| Ceph's old disk waits for one answering OSD and 15 s, not two and 10 s (`b948284`) | **Necessary, and a little weaker.** The old OSD no longer starts, so it cannot be awaited. In the build that believes copies, this test and its new twin both fail on a lost object. But nothing shows that the old OSD had time to start, so a slow machine could pass that build. It should assert that only one answers after the 15 s. |
+| `chaos` requires even shares within 60 s of the load's end (`800ed7e`) | Stricter. It is added to the earlier check, and closes the second round's gap. |
+| `cut-worker-from-gateways` has a 3 s target, and lasts 12 s, not 8 (`0163260`) | Stricter. Its new test also allows no refusal and no new view, though it asserts neither without network faults. |
+| The gateway tests' fake worker (`0163260`) | As strict. Its keep-alive is now the real worker's, 250 ms. It hangs up on detours, so those tests do not cover them. |
+| A worker without the store must go in 3.3 s, not 6.5 (`bff9a79`) | Stricter. |
+| The simulator's bad calls (`2cf8950`), memory pressure and hosts | Harsher. One run in four still has bad calls, and half of those have three to six. Its deadlines are unchanged. No floor requires that storms, abandoned loads or gathered epochs occur. |
+| The simulated operator waits 1.9 to 4 s (`9d9e667`) | As strict as the original. Waits of 1.9 to 2.2 s are back, in 11% of upgrades where it was 14%. |
+| Kafka's health check, `hot_spots`, the exchange's and the ledger's tests | As strict. The exchange's bound on frames is wider only for the new cases with shared machines. |
