@@ -173,6 +173,10 @@ impl Requests {
         self.dropped.extend(call.map(|_| Order::from(slot)));
     }
 
+    pub(crate) fn admitted(&self) -> usize {
+        self.admitted.len()
+    }
+
     fn push(&mut self, hash: u64, admitted: Admitted) {
         let index = self.admitted.len() as u32;
         self.admitted.push((hash, admitted));

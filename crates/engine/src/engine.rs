@@ -187,7 +187,7 @@ impl Engine {
                 let door = Door { recalls, mistake_one_in, short_of_memory };
                 let requests = Requests::admit(*epoch, &parcels, door, context);
                 requests.dispatch(context);
-                commit::choose_approach(context);
+                commit::choose_approach(requests.admitted(), context);
                 Phase::Dispatching(requests)
             }
             Phase::Dispatching(requests) => {

@@ -9,6 +9,8 @@ use std::time::Duration;
 /// Up to this time for a step, an epoch takes [`Settings::epoch_bytes`](super::Settings).
 const QUICK_STEP: Duration = Duration::from_micros(750);
 const MOST_STRETCH: f64 = 8.0;
+/// Conflicts, and the work of a hot entity's owner, grow with the whole epoch however many share it.
+const MOST_STRETCHED_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct EpochSize {
@@ -34,7 +36,8 @@ impl EpochSize {
     }
 
     pub(super) fn stretch(&self, bytes: usize) -> usize {
-        (bytes as f64 * self.usual.div_duration_f64(QUICK_STEP).clamp(1.0, MOST_STRETCH)) as usize
+        let factor = self.usual.div_duration_f64(QUICK_STEP).min(MOST_STRETCH);
+        ((bytes as f64 * factor) as usize).min(MOST_STRETCHED_BYTES).max(bytes)
     }
 }
 
@@ -60,5 +63,11 @@ mod tests {
         assert_eq!(after_epochs_of(&[50_000, 200, 50_000]), 100);
         assert_eq!(after_epochs_of(&[50_000, 3_001, 4_000]), 400);
         assert_eq!(after_epochs_of(&[1_000_000]), 800);
+    }
+
+    #[test]
+    fn an_epoch_that_is_large_anyway_is_not_stretched() {
+        let slow = EpochSize { usual: Duration::from_secs(1), ..EpochSize::default() };
+        assert_eq!([4 << 20, 9 << 20].map(|bytes| slow.stretch(bytes)), [8 << 20, 9 << 20]);
     }
 }

@@ -75,8 +75,8 @@ impl Intake {
 
     /// Takes a new epoch's share of each shard, and says where those that gave any now end.
     pub(super) fn take_share(&mut self, cx: &mut Context) -> (Input, Vec<(u16, u64)>) {
-        let bytes = self.epoch_size.stretch(cx.settings.epoch_bytes);
-        let share = bytes * self.workers / usize::from(cx.identity.shards);
+        let bytes = self.epoch_size.stretch(cx.settings.epoch_bytes * self.workers);
+        let share = bytes / usize::from(cx.identity.shards);
         let ready = self.shards.iter_mut().filter(|shard| !shard.batches.is_empty());
         ready
             .map(|shard| {

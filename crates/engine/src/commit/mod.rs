@@ -68,6 +68,10 @@ const MOST_TOUCHES_IN_VAIN: usize = 2 << 10;
 /// more than this, a step costs less than an offer that is made in vain.
 const OFFER_BUDGET: usize = 6 << 10;
 
+/// An epoch with more calls, as in a large cluster's backlog, always begins with repair. For one
+/// worker to run them all, even once as a challenge, would stop everyone for seconds.
+const MOST_TO_GATHER: usize = 32_000;
+
 /// The most epochs that a transaction waits behind others before it is shed.
 const MOST_EPOCHS_WAITING: u32 = 128;
 /// Longer than a full backlog takes to clear, at one ration an epoch.
@@ -110,8 +114,10 @@ pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = EntityKey
 }
 
 /// Has worker 0 tell the others how to commit, in the step before they start.
-pub(crate) fn choose_approach(context: &mut Context) {
-    if context.state.me == 0 && !context.directions.is_replay() {
+/// `admitted` is its own share of the epoch's calls.
+pub(crate) fn choose_approach(admitted: usize, context: &mut Context) {
+    let calls = admitted * usize::from(context.state.placement.workers);
+    if context.state.me == 0 && !context.directions.is_replay() && calls <= MOST_TO_GATHER {
         let now = context.runner.monitor.elapsed();
         context.post.facts.approach = context.experience.contest.choose(now);
     }
