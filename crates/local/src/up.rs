@@ -24,6 +24,10 @@ use crate::workforce::Workforce;
 const TICK: Duration = Duration::from_millis(50);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
+/// How long a cluster that can commit waits for its last replicas before it is announced. Whoever
+/// is about to harm it needs them all, but one that waits for its peers must not keep clients out.
+const REPLICA_PATIENCE: Duration = Duration::from_secs(20);
+
 #[derive(clap::Args)]
 pub struct UpArgs {
     /// The cluster's folder; a later run on it carries on with the same data
@@ -79,7 +83,10 @@ pub fn run(args: &UpArgs, settle: impl FnOnce(&Process)) -> anyhow::Result<()> {
     for process in plan.processes {
         supervisor.start(process)?;
     }
-    if await_ready(&mut supervisor, plan.checks, &interrupt)? {
+    // There is no deadline for commits, because a recovery may have much to replay.
+    if await_ready(&mut supervisor, plan.checks, Duration::MAX, &interrupt)?
+        && await_ready(&mut supervisor, plan.replica_checks, REPLICA_PATIENCE, &interrupt)?
+    {
         let manifest =
             Manifest { gateways: plan.gateways, ca: plan.ca, processes: supervisor.processes() };
         manifest.publish(dir)?;
@@ -103,13 +110,15 @@ pub fn run(args: &UpArgs, settle: impl FnOnce(&Process)) -> anyhow::Result<()> {
     Ok(Manifest::withdraw(dir)?)
 }
 
-/// False if told to stop first. There is no deadline, because a recovery may have much to replay.
+/// Waits until `checks` hold or `patience` runs out. False if told to stop first.
 fn await_ready(
     supervisor: &mut Supervisor,
     checks: Vec<Check>,
+    patience: Duration,
     interrupt: &Interrupt,
 ) -> anyhow::Result<bool> {
-    let (mut reported, mut checks) = (Instant::now(), checks.iter().peekable());
+    let started = Instant::now();
+    let (mut reported, mut checks) = (started, checks.iter().peekable());
     while let Some(pending) = checks.peek() {
         if pending.holds() {
             checks.next();
@@ -122,6 +131,10 @@ fn await_ready(
         supervisor.tend(true);
         if let Some(report) = supervisor.failing() {
             bail!(report);
+        }
+        if started.elapsed() >= patience {
+            warn!("not waiting any longer for {}; see the logs", pending.subject);
+            break;
         }
         if reported.elapsed() >= PROGRESS_EVERY {
             info!("waiting for {}", pending.subject);

@@ -24,7 +24,10 @@ pub(crate) struct Plan<'a> {
     pub processes: Vec<Process>,
     pub gateways: Vec<String>,
     pub ca: Option<PathBuf>,
+    /// These hold once calls can commit.
     pub checks: Vec<Check>,
+    /// These hold once every replica of the log and the store is there too.
+    pub replica_checks: Vec<Check>,
     pub recruiter: Recruiter<'a>,
 }
 
@@ -58,6 +61,7 @@ struct Planner<'a> {
     ports: Ports,
     processes: Vec<Process>,
     checks: Vec<Check>,
+    replica_checks: Vec<Check>,
 }
 
 impl<'a> Plan<'a> {
@@ -75,6 +79,7 @@ impl<'a> Plan<'a> {
             ports: Ports::from(args.port),
             processes: Vec::new(),
             checks: Vec::new(),
+            replica_checks: Vec::new(),
         };
         ensure!(
             planner.ports.reserve(args.port),
@@ -105,9 +110,10 @@ impl<'a> Plan<'a> {
         }
         let gateways = planner.gateways(&gateway_ports, &shape, &storage);
         let (processes, checks) = (take(&mut planner.processes), take(&mut planner.checks));
+        let replica_checks = take(&mut planner.replica_checks);
         let ca = planner.security.ca.clone();
         let recruiter = Recruiter { planner, storage, coordinators, planned: args.workers.fewest };
-        Ok(Self { shape, processes, gateways, ca, checks, recruiter })
+        Ok(Self { shape, processes, gateways, ca, checks, replica_checks, recruiter })
     }
 }
 

@@ -63,7 +63,8 @@ impl Planner<'_> {
             self.add(&format!("log-{index}"), Role::Log, &words, Some("--dir"));
         }
         let nodes = peers.clone();
-        self.checks.push(Check::new("all three log replicas", move || kafka_caught_up(&nodes)));
+        self.replica_checks
+            .push(Check::new("all three log replicas", move || kafka_caught_up(&nodes)));
         format!("kafka://{peers}")
     }
 
@@ -86,11 +87,11 @@ impl Planner<'_> {
             let listen = self.free_address(&name, 1)?;
             let words: &[&str] = if index == 0 { &["gateway", "--first"] } else { &["gateway"] };
             add(self, &name, Role::Support, listen, words);
-            self.checks.push(Check::answers(&name, format!("http://{listen}")));
+            self.replica_checks.push(Check::answers(&name, format!("http://{listen}")));
             gateways.push(listen);
         }
         let toolbox = ceph::Toolbox::open(tools.as_ref(), self.dir, &monitors)?;
-        self.checks
+        self.replica_checks
             .push(Check::new("all three store replicas", move || toolbox.all_replicas().is_some()));
         ceph::store_address(&gateways, self.dir)
     }
