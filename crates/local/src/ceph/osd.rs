@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tracing::warn;
 use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::toolbox::{Toolbox, output};
 use super::{REPLICAS, health};
@@ -80,7 +81,9 @@ pub(super) fn prepare(
 
     let (ip, port) = (listen.ip().to_string(), listen.port());
     // A socket's path must be short, and a socket in the folder would trip those who copy it.
-    let socket = std::env::temp_dir().join(format!("epochwright-osd-{ip}-{port}.sock"));
+    // The folder names it, since other network namespaces may have the same address.
+    let folder = xxh3_64(data.canonicalize()?.as_os_str().as_encoded_bytes());
+    let socket = std::env::temp_dir().join(format!("epochwright-osd-{folder:016x}.sock"));
     let mut daemon = osd(toolbox, id, &data);
     daemon.args(["--foreground", "--public-addr", &ip, "--cluster-addr", &ip]);
     daemon.args(["--ms-bind-port-min", &port.to_string()]);
