@@ -103,9 +103,8 @@ fn leave_all_to([first, second]: [Broker; 2], me: usize) -> anyhow::Result<()> {
     let peers = BTreeSet::from([first.node_id, second.node_id]);
     ensure!(first.alive == peers && second.alive == peers, "the others have yet to take over");
     for partition in first.leaderless() {
-        let mut ends = [(first.log_end(partition)?, &first), (second.log_end(partition)?, &second)];
-        ends.sort_by_key(|(end, _)| *end);
-        let [(_, shorter), (_, longer)] = ends;
+        let first_covers = first.log_end(partition)?.covers(second.log_end(partition)?);
+        let (longer, shorter) = if first_covers { (&first, &second) } else { (&second, &first) };
         elect(longer, partition, [shorter.node_id, me])?;
     }
     let is_whole = |partition: &Partition| partition.in_sync == peers;
@@ -121,7 +120,8 @@ fn give_way_to(peer: &Broker, me: usize, replicas: &Replicas) -> anyhow::Result<
     ensure!(peer.alive == [peer.node_id].into(), "node {} has yet to take over", peer.node_id);
     let (held_back, mut elected) = (3 - me - peer.node_id, false);
     for partition in peer.leaderless() {
-        if Some(peer.log_end(partition)?) >= replicas.end(&partition.topic, partition.index) {
+        let theirs = peer.log_end(partition)?;
+        if replicas.end(&partition.topic, partition.index).is_none_or(|ours| theirs.covers(ours)) {
             elect(peer, partition, [me, held_back])?;
             elected = true;
         }

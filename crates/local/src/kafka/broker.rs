@@ -8,21 +8,22 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use kafka_protocol::error::ParseResponseErrorCode;
+use kafka_protocol::error::{ParseResponseErrorCode, ResponseError};
 use kafka_protocol::messages::alter_partition_reassignments_request::{
     ReassignablePartition, ReassignableTopic,
 };
 use kafka_protocol::messages::describe_quorum_request::{PartitionData, TopicData};
 use kafka_protocol::messages::elect_leaders_request::TopicPartitions;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{
     AlterPartitionReassignmentsRequest, BrokerId, DescribeQuorumRequest, ElectLeadersRequest,
-    ListOffsetsRequest, MetadataRequest, RequestHeader, ResponseHeader, TopicName,
+    FetchRequest, ListOffsetsRequest, MetadataRequest, RequestHeader, ResponseHeader, TopicName,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 
 use super::Peer;
-use super::replicas::LogEnd;
+use super::replicas::{LogEnd, NO_RECORDS};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RESPONSE_BYTES: u32 = 16 << 20;
@@ -85,7 +86,33 @@ impl Broker {
         let topics = call(&self.socket, 7, request)?.topics;
         let end = topics.iter().flat_map(|topic| &topic.partitions).next().context("no answer")?;
         succeeded(end.error_code)?;
-        Ok(LogEnd { leader_epoch: end.leader_epoch, offset: end.offset })
+        // That answer's epoch is the partition's current one, whoever wrote the last record.
+        for leader_epoch in (0..=end.leader_epoch).rev() {
+            if self.has_reached(partition, leader_epoch)? {
+                return Ok(LogEnd { leader_epoch, offset: end.offset });
+            }
+        }
+        Ok(LogEnd { leader_epoch: NO_RECORDS, offset: end.offset })
+    }
+
+    /// Whether this broker's replica holds a record of `leader_epoch` or later. Asked to go on from
+    /// beyond that epoch's end, it either tells where that is, or knows of no such epoch.
+    fn has_reached(&self, partition: &Partition, leader_epoch: i32) -> anyhow::Result<bool> {
+        let beyond = FetchPartition::default()
+            .with_partition(partition.index)
+            .with_last_fetched_epoch(leader_epoch)
+            .with_fetch_offset(i64::MAX);
+        let topic =
+            FetchTopic::default().with_topic(partition.topic.clone()).with_partitions(vec![beyond]);
+        let request = FetchRequest::default().with_topics(vec![topic]);
+        let topics = call(&self.socket, 12, request)?.responses;
+        let answer =
+            topics.iter().flat_map(|topic| &topic.partitions).next().context("no answer")?;
+        match answer.error_code.err() {
+            None => Ok(true),
+            Some(ResponseError::OffsetOutOfRange) => Ok(false),
+            Some(error) => Err(error.into()),
+        }
     }
 
     /// The controllers that have a vote and are up to date.

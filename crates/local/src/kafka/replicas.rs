@@ -8,12 +8,25 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Buf;
 
-/// Of two replicas, the one with the greater end holds every acknowledged record that the other
-/// holds. Offsets alone cannot say so, because a deposed leader may keep a long, dead tail.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// The leader epoch of a replica that is new, or was trimmed up to its end.
+pub(super) const NO_RECORDS: i32 = -1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LogEnd {
+    /// Of the last record.
     pub(super) leader_epoch: i32,
     pub(super) offset: i64,
+}
+
+impl LogEnd {
+    /// Whether this replica holds every acknowledged record that `other` holds. Offsets alone
+    /// cannot say so, because a deposed leader may keep a long, dead tail.
+    pub(super) fn covers(self, other: LogEnd) -> bool {
+        if self.leader_epoch == NO_RECORDS || other.leader_epoch == NO_RECORDS {
+            return self.offset >= other.offset;
+        }
+        (self.leader_epoch, self.offset) >= (other.leader_epoch, other.offset)
+    }
 }
 
 /// The end of each replica that holds a record, by its folder's name: `TOPIC-PARTITION`.
@@ -72,7 +85,7 @@ fn replica_end(folder: &Path) -> io::Result<Option<Tail>> {
         }
     }
     // Everything was trimmed, but the empty segment's name still tells how much there was.
-    let end = segments.last().map(|&(offset, _)| LogEnd { leader_epoch: -1, offset });
+    let end = segments.last().map(|&(offset, _)| LogEnd { leader_epoch: NO_RECORDS, offset });
     Ok(end.map(|end| Tail { end, milliseconds: 0 }))
 }
 
