@@ -8,6 +8,7 @@
 //!   stranger, and Kafka makes it a voter, in place of its old self, once it has caught up.
 //! - A node that may have forgotten a record makes no majority with one that lacks it, and is not
 //!   there when Kafka looks for a leader of last resort.
+//! - A node that has forgotten nothing stays eligible to lead through a crash (`registration`).
 //!
 //! Left out: changing the nodes' number or addresses. TLS and authentication on the listeners that
 //! the launcher and the nodes themselves use.
@@ -17,6 +18,7 @@ mod broker;
 mod install;
 mod lone_controller;
 mod peer;
+mod registration;
 mod replicas;
 
 use std::convert::Infallible;
@@ -95,11 +97,13 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Command> {
     }
 
     let (mut home, draft) = (Home::inspect(&dir)?, dir.join("draft"));
+    let registered = registration::recall(&dir, &home)?;
     let (logging, properties) = (dir.join("log4j2.properties"), args.write_properties(&dir)?);
     fs::write(&logging, include_str!("log4j2.properties"))?;
     let node = || {
         let mut java = kafka.java();
         java.args(JVM_OPTIONS).arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
+        java.arg(format!("-Dregistrations={}", registration::file(&dir).display()));
         java.arg("kafka.Kafka").arg(&properties);
         java
     };
@@ -124,7 +128,11 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Command> {
         fs::remove_dir_all(draft)?;
     }
     home.seal()?;
-    Ok(node())
+    let mut java = node();
+    if let Some(epoch) = registered {
+        registration::resume(&mut java, &home, epoch)?;
+    }
+    Ok(java)
 }
 
 /// Creates `dir/data`, whole or not at all.

@@ -121,6 +121,33 @@ async fn all_nodes_crash_and_the_leader_returns_empty() {
     traffic.check(&cluster.address("test")).await;
 }
 
+/// The second time, one of the two that return lacks acknowledged records, and has a head start.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn all_nodes_crash_and_two_go_on_without_the_leader() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    for one_is_behind in [false, true] {
+        let leader = cluster.await_health().await;
+        let (first, second) = ((leader + 1) % 3, (leader + 2) % 3);
+        if one_is_behind {
+            cluster.kill(&[first]);
+            traffic.await_progress().await;
+        }
+        let start = Instant::now();
+        cluster.kill(&ALL);
+        // They must still repair their logs, as after any crash.
+        [first, second].into_iter().for_each(|node| cluster.tear(node));
+        cluster.launch(first);
+        sleep(Duration::from_secs(2)).await;
+        cluster.launch(second);
+        traffic.await_progress().await;
+        traffic.report_pauses("all killed, and two restarted", start);
+        cluster.launch(leader);
+    }
+    cluster.await_health().await;
+    traffic.check(&cluster.address("test")).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn the_leader_returns_with_an_old_disk_alone_and_after_all_nodes_crash() {

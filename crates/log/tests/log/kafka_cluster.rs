@@ -1,6 +1,7 @@
 //! Three real Kafka nodes, started by the launcher that users run, and the harm a test can do them.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command};
@@ -130,6 +131,13 @@ impl KafkaCluster {
 
     pub(crate) fn wipe(&self, node: usize) {
         fs::remove_dir_all(self.folder(node)).unwrap();
+    }
+
+    /// Ends a dead node's replica of the control stream with half a batch, as its death might have.
+    pub(crate) fn tear(&self, node: usize) {
+        let segment = self.folder(node).join("data/test-control-0/00000000000000000000.log");
+        let start = &fs::read(&segment).unwrap()[..40];
+        File::options().append(true).open(segment).unwrap().write_all(start).unwrap();
     }
 
     /// Copies a node's folder while the node stands still, as a snapshot of its disk would.
