@@ -80,6 +80,30 @@ that a crash could leave, such as a log with a gap. So a copy that nobody needs 
 Kafka's keeps its controller's log, because a new disk has no vote for a while. A disk that was only
 rebooted is kept whole.
 
+**A comparison that compared nothing.** We took the epoch in a broker's answer to `ListOffsets` for that of
+its last record. It is the partition's current one. So two running brokers were compared by offset alone,
+and a running one always beat the files of a waiting one. No test had caught it; we saw it in Kafka's
+bytecode. The epoch now comes from `Fetch`, which tells even on a follower where an epoch ends.
+
+## Two intact disks, and no leader
+
+Kill all three Kafka nodes and restart two: nothing committed until the third was back. Kafka lists the
+replicas that hold every acknowledged record, but strikes off one that returns from a crash, which may
+have lost its page cache. Only the dead node was left on the list.
+
+The obvious cure is a process beside each JVM that elects the longer of two replicas. We did not build it.
+An election cannot name its winner, so if the longer one is fenced at that moment, the shorter wins. And
+"longer" is unsafe without care, since Kafka commits an old leader's records without writing one of its own.
+
+But the seal already proves what Kafka doubts. A broker stays on the list if it names its previous
+registration, which it reads from the mark of a clean shutdown. So the launcher supplies that mark for an
+intact disk, and Kafka holds an ordinary, clean election. The same mark would also make it skip the repair
+of its logs. Ours is therefore a named pipe that is gone once it has been read. That leans on the order
+of two steps inside Kafka, so the test tears the logs' tails.
+
+In `all_nodes_crash_and_two_go_on_without_the_leader`, appends paused for 10.5 s, and for 12.3 s when one
+of the two was behind; 2 s of each are the test's own. Without the mark they had not resumed after 90 s.
+
 ## The readers' own check
 
 A reader stopped its node as soon as Kafka's log was shorter than what it had read. The first run of
@@ -108,8 +132,9 @@ are replaced by ones that have seen nothing.
 - A rebooted replica cannot stand in for a dead one: with one of each, nothing is served until the dead
   one is back, if only with an empty disk. An operator can [vouch](../docs/deploying.md#replacing-a-replicas-disk) for it.
   That is also the way out if a Kafka node reboots in the seconds before another's new disk has its vote.
-- After a crash of all three Kafka nodes, two intact ones now start without the third. But a partition
-  that the third led last waits for it, since no launcher is left to order an election.
+- Two Kafka nodes go on without the third after a crash of all only if their disks are intact. If they were
+  rebooted or vouched for, a partition that the third led last waits for it.
+- The elections that launchers order for such disks have the gap described above, for some milliseconds.
 - Among disks that all lack a proof, the order rests on clocks: the times in Kafka's records, and those
   of Ceph's files. A move that drops file times, with one disk old and another behind, can still lose data.
 - The seal does not see a virtual machine restored with its memory, or a file system that rolls back
