@@ -103,6 +103,7 @@ of two steps inside Kafka, so the test tears the logs' tails.
 
 In `all_nodes_crash_and_two_go_on_without_the_leader`, appends paused for 10.5 s, and for 12.3 s when one
 of the two was behind; 2 s of each are the test's own. Without the mark they had not resumed after 90 s.
+In a whole cluster, with each node absent in turn, calls committed 6.4, 6.4 and 9.8 s after the restart.
 
 ## The readers' own check
 
@@ -134,7 +135,9 @@ are replaced by ones that have seen nothing.
   That is also the way out if a Kafka node reboots in the seconds before another's new disk has its vote.
 - Two Kafka nodes go on without the third after a crash of all only if their disks are intact. If they were
   rebooted or vouched for, a partition that the third led last waits for it.
-- The elections that launchers order for such disks have the gap described above, for some milliseconds.
+- For such disks the launchers do order elections, with the two risks named above.
+- An intact disk is taken at its word, so Kafka no longer doubts one whose files rotted while it was down.
+- The pipe's writer stays in the process table as a zombie until the JVM ends.
 - Among disks that all lack a proof, the order rests on clocks: the times in Kafka's records, and those
   of Ceph's files. A move that drops file times, with one disk old and another behind, can still lose data.
 - The seal does not see a virtual machine restored with its memory, or a file system that rolls back

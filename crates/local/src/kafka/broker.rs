@@ -95,8 +95,8 @@ impl Broker {
         Ok(LogEnd { leader_epoch: NO_RECORDS, offset: end.offset })
     }
 
-    /// Whether this broker's replica holds a record of `leader_epoch` or later. Asked to go on from
-    /// beyond that epoch's end, it either tells where that is, or knows of no such epoch.
+    /// Whether this broker's replica has led in `leader_epoch` or later, or holds a record from then.
+    /// Asked to go on from beyond that epoch's end, it tells where that is, or knows no such epoch.
     fn has_reached(&self, partition: &Partition, leader_epoch: i32) -> anyhow::Result<bool> {
         let beyond = FetchPartition::default()
             .with_partition(partition.index)

@@ -13,7 +13,7 @@ pub(super) const NO_RECORDS: i32 = -1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LogEnd {
-    /// Of the last record.
+    /// Of the last record, or a later one in which this replica led.
     pub(super) leader_epoch: i32,
     pub(super) offset: i64,
 }
