@@ -129,6 +129,7 @@ fn forget_while_the_witness_is_away(
     store.await_answering(1)?;
     // Time for the two that lack the objects to agree that there are none, if they were going to.
     std::thread::sleep(Duration::from_secs(15));
+    ensure!(store.answering() < 2, "the old disk answers without having caught up");
     store.thaw("osd-2")
 }
 

@@ -162,9 +162,13 @@ impl TestStore {
         Ok(())
     }
 
-    /// Waits until so many replicas answer, whether or not they have any object.
+    /// How many replicas answer, whether or not they have any object.
+    pub fn answering(&self) -> usize {
+        health::answering(&self.toolbox)
+    }
+
     pub fn await_answering(&self, replicas: usize) -> anyhow::Result<()> {
-        let answering = wait_until(PATIENCE, || health::answering(&self.toolbox) >= replicas);
+        let answering = wait_until(PATIENCE, || self.answering() >= replicas);
         ensure!(answering, "fewer than {replicas} replicas answer\n{}", self.logs());
         Ok(())
     }
