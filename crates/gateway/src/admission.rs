@@ -10,6 +10,10 @@
 //!   well inside their deadline, and drains quickly. Congestion ends when nobody has been refused
 //!   for a while.
 //!
+//! The bound limits the very rate from which it is worked out, and could hold itself down for good.
+//! So time in which the cluster had nothing to do does not count, and the bound falls only while
+//! calls are waiting long.
+//!
 //! A request is let in whole if the backlog is below the bound, so the largest batch always fits.
 
 use std::collections::VecDeque;
@@ -125,11 +129,19 @@ impl Admission {
     }
 }
 
+/// The time between two adjustments.
+struct Interval {
+    end: Instant,
+    answered: usize,
+    /// Its length, if the cluster had nothing of this gateway's to do.
+    idle: Duration,
+}
+
 /// Sets the bound on the backlog.
 #[derive(Default)]
 pub(crate) struct Governor {
-    /// How many calls were answered before each recent adjustment, and since the last.
-    history: VecDeque<(Instant, usize)>,
+    history: VecDeque<Interval>,
+    /// Since the last adjustment.
     answered: usize,
     congested_until: Option<Instant>,
     cramped_until: Option<Instant>,
@@ -149,22 +161,37 @@ impl Governor {
 
     /// `waited` is the age of the oldest call that has not been executed.
     pub(crate) fn adjust(&mut self, waited: Duration, admission: &Admission, now: Instant) {
-        self.history.push_back((now, std::mem::take(&mut self.answered)));
-        while self.history.pop_front_if(|(at, _)| now - *at >= WINDOW).is_some() {}
-
+        self.close_interval(waited, now);
         admission.cramped.store(self.cramped_until.is_some_and(|until| now < until), Relaxed);
         let refused = admission.refused.swap(false, Relaxed);
         self.congested_until.take_if(|until| *until <= now);
         if waited > limits::CONGESTED_AGE || (refused && self.congested_until.is_some()) {
             self.congested_until = Some(now + limits::CONGESTION_ENDS);
         }
-        let bound = if self.congested_until.is_some() {
-            let lately: usize = self.history.iter().map(|(_, calls)| calls).sum();
-            (lately as f64 * limits::CONGESTED_BACKLOG.div_duration_f64(WINDOW)) as usize
-        } else {
-            usize::MAX
+        let bound = match self.congested_until {
+            None => usize::MAX,
+            Some(_) if waited > limits::LONG_WAIT => self.calls_in(limits::CONGESTED_BACKLOG),
+            Some(_) => self.calls_in(limits::CONGESTED_BACKLOG).max(admission.bound()),
         };
         let bound = bound.clamp(limits::LEAST_BACKLOG_CALLS, limits::BACKLOG_CALLS);
         admission.bound.store(bound, Relaxed);
+    }
+
+    fn close_interval(&mut self, waited: Duration, now: Instant) {
+        let answered = std::mem::take(&mut self.answered);
+        let idle = match self.history.back() {
+            Some(last) if answered == 0 && waited.is_zero() => now - last.end,
+            _ => Duration::ZERO,
+        };
+        self.history.push_back(Interval { end: now, answered, idle });
+        while self.history.pop_front_if(|oldest| now - oldest.end >= WINDOW).is_some() {}
+    }
+
+    /// How many calls the cluster has lately answered in so much time at work.
+    fn calls_in(&self, time: Duration) -> usize {
+        let answered: usize = self.history.iter().map(|interval| interval.answered).sum();
+        let idle = self.history.iter().map(|interval| interval.idle).sum();
+        let busy = WINDOW.saturating_sub(idle).max(limits::SWEEP);
+        (answered as f64 * time.div_duration_f64(busy)) as usize
     }
 }

@@ -37,6 +37,8 @@ pub(crate) const CONGESTED_AGE: Duration = Duration::from_millis(1500);
 /// How long calls are refused after a worker says that it has no room for its partitions.
 pub(crate) const CRAMPED: Duration = Duration::from_secs(1);
 pub(crate) const CONGESTED_BACKLOG: Duration = Duration::from_millis(500);
+/// A shorter wait never lowers the bound on the backlog.
+pub(crate) const LONG_WAIT: Duration = Duration::from_secs(1);
 pub(crate) const CONGESTION_ENDS: Duration = Duration::from_secs(2);
 pub(crate) const LEAST_BACKLOG_CALLS: usize = 1000;
 

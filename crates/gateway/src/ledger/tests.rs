@@ -103,6 +103,7 @@ fn cut(ends: [u64; SHARDS as usize]) -> Cut {
 #[derive(Default)]
 struct Cluster {
     capacity: usize,
+    empty_epoch: usize,
     appending: VecDeque<(usize, u16, Vec<u64>)>,
     logged: VecDeque<(u16, Vec<u64>)>,
     log_ends: [u64; SHARDS as usize],
@@ -112,6 +113,10 @@ struct Cluster {
 }
 
 impl Cluster {
+    fn new(capacity: usize) -> Self {
+        Self { capacity, empty_epoch: EMPTY_EPOCH, ..Self::default() }
+    }
+
     fn append(&mut self, ledger: &mut Ledger, time: usize, now: Instant) {
         while let Some((_, shard, tickets)) = self.appending.pop_front_if(|(at, ..)| *at <= time) {
             let end = &mut self.log_ends[usize::from(shard)];
@@ -142,7 +147,7 @@ impl Cluster {
             calls += record.1.len();
             self.running.push(record);
         }
-        self.epoch_ends_at = time + EMPTY_EPOCH + calls / self.capacity;
+        self.epoch_ends_at = time + self.empty_epoch + calls / self.capacity;
     }
 }
 
@@ -166,19 +171,18 @@ impl Run {
         pause: Range<usize>,
         load: impl Fn(usize) -> usize,
     ) -> Self {
-        Self::at(rand::random, capacity, length, pause, load)
+        Self::at(rand::random, Cluster::new(capacity), length, pause, load)
     }
 
     fn at(
         turnstile: fn() -> Turnstile,
-        capacity: usize,
+        mut cluster: Cluster,
         length: usize,
         pause: Range<usize>,
         load: impl Fn(usize) -> usize,
     ) -> Self {
         let start = Instant::now();
         let mut ledger = ledger(start);
-        let mut cluster = Cluster { capacity, ..Cluster::default() };
         let mut waiting = Vec::<(usize, Chunks)>::new();
         let mut run = vec![Seen::default(); length];
         for (time, seen) in run.iter_mut().enumerate() {
@@ -249,6 +253,29 @@ fn a_burst_is_not_refused() {
 #[test]
 fn a_hiccup_is_not_refused() {
     assert_eq!(Run::new(400, 3000, 1000..1300, |_| 250).retries(0..3000), 0);
+}
+
+/// As when all those who were refused come back after the same wait.
+#[test]
+fn refusals_end_after_a_stall_though_calls_come_in_bursts() {
+    let load = |time| if time % 1000 == 0 { 20_000 } else { 0 };
+    for stall in [2000, 7000] {
+        let end = 1000 + stall;
+        let run = Run::new(200, end + 8000, 1000..end, load);
+        assert!(run.retries(0..end + 1) > 0);
+        assert_eq!(run.retries(end + 5000..end + 8000), 0);
+    }
+}
+
+#[test]
+fn refusals_end_after_a_stall_though_even_small_epochs_are_slow() {
+    for empty_epoch in [100, 200, 300] {
+        let cluster = Cluster { empty_epoch, ..Cluster::new(200) };
+        let run = Run::at(rand::random, cluster, 14_000, 3000..5000, |_| 20);
+        assert_eq!(run.retries(0..3000), 0, "it can carry the load");
+        assert!(run.retries(3000..5000) > 0);
+        assert_eq!(run.retries(10_000..14_000), 0, "with epochs of {empty_epoch} ms");
+    }
 }
 
 #[test]
@@ -367,14 +394,15 @@ fn a_crowd_at_one_entity_waits_and_is_refused_while_others_pass() {
 fn one_entity_gets_most_of_the_capacity_also_after_a_pause() {
     for pause in [0..0, 1000..1150, 1000..2000] {
         let load = |time| if time < 500 { 5 } else { 170 };
-        assert_eq!(Run::at(|| 0, 200, 8000, pause, load).retries(7000..8000), 0);
+        assert_eq!(Run::at(|| 0, Cluster::new(200), 8000, pause, load).retries(7000..8000), 0);
     }
 }
 
 #[test]
 fn a_flooded_entity_leaves_the_cluster_room_and_a_busy_one_need_not() {
     let served = |load| {
-        let run = Run::at(|| 0, 200, 6000, 0..0, |time| if time < 1000 { 5 } else { load });
+        let run =
+            Run::at(|| 0, Cluster::new(200), 6000, 0..0, |time| if time < 1000 { 5 } else { load });
         run.total(5000..6000, |seen| seen.committed) / 1000
     };
     assert!(served(350) > 160);
