@@ -181,3 +181,22 @@ impl Directions {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The cluster's bounds on an epoch's calls rely on this.
+    #[test]
+    fn an_exception_takes_about_three_bytes_though_the_serial_phase_has_many_rounds() {
+        const CALLS: i64 = 100_000;
+        const ROUNDS: i64 = 32;
+        for shards in [1, 8, 256] {
+            let calls = (0..ROUNDS).flat_map(|round| (round..CALLS).step_by(ROUNDS as usize));
+            let orders = calls.map(|call| call / shards * 256 + call % shards);
+            let exceptions = (AFTER_ALL..).map(Exception::Serial).zip(orders).collect();
+            let Plan(bytes) = Plan::encode(exceptions, &Hints::default());
+            assert!(bytes.len() as i64 <= 3 * CALLS + 10 * ROUNDS);
+        }
+    }
+}

@@ -20,6 +20,9 @@ use super::scribe::Scribe;
 use super::{Context, Effect, Halt, Observation, Wake};
 use crate::Checkpoint;
 
+/// No input is taken while more transactions are carried, since each adds to every cut.
+const MOST_CARRIED: u64 = 500_000;
+
 pub(super) struct Running {
     pub(super) membership: Membership,
     /// On worker 0.
@@ -147,7 +150,7 @@ impl Running {
     }
 
     fn takes_input(&self, cx: &Context) -> bool {
-        !self.anyone_full && !cx.is_held()
+        !self.anyone_full && !cx.is_held() && self.carried <= MOST_CARRIED
     }
 
     fn begin_epoch(&mut self, cx: &mut Context) {
