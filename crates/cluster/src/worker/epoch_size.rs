@@ -4,12 +4,9 @@
 //! more, or the network alone would cap the rate. The measure is the *quickest* step of an epoch,
 //! which is nearly all waiting. The whole epoch's time would not do: it grows with the input.
 //!
-//! On one machine nothing is stretched. A slow step there means a shortage of processor time, and
-//! a larger epoch would only make the steps slower still.
+//! Steps are slow in an overloaded cluster too. There a larger epoch works off a backlog sooner.
 
 use std::time::Duration;
-
-use crate::Member;
 
 /// Up to this time for a step, an epoch takes [`Settings::epoch_bytes`](super::Settings).
 const QUICK_STEP: Duration = Duration::from_micros(750);
@@ -19,8 +16,6 @@ const MOST_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub(super) struct EpochSize {
-    workers: usize,
-    has_network: bool,
     step_began: Duration,
     /// In the running epoch.
     quickest: Option<Duration>,
@@ -29,11 +24,6 @@ pub(super) struct EpochSize {
 }
 
 impl EpochSize {
-    pub(super) fn new(members: &[Member]) -> Self {
-        let has_network = members.iter().any(|member| member.host() != members[0].host());
-        Self { workers: members.len(), has_network, ..Self::default() }
-    }
-
     pub(super) fn step_begins(&mut self, now: Duration) {
         self.step_began = now;
     }
@@ -47,11 +37,10 @@ impl EpochSize {
         self.usual = (self.usual * 3 + self.quickest.take().unwrap_or_default()) / 4;
     }
 
-    /// The input of the whole cluster, given that of one worker where steps are quick.
-    pub(super) fn bytes(&self, each: usize) -> usize {
-        let most = if self.has_network { MOST_STRETCH } else { 1.0 };
-        let stretch = self.usual.div_duration_f64(QUICK_STEP).clamp(1.0, most);
-        MOST_BYTES.min((each as f64 * stretch) as usize * self.workers)
+    /// The input of the whole cluster, given what that is where steps are quick.
+    pub(super) fn stretch(&self, bytes: usize) -> usize {
+        let stretch = self.usual.div_duration_f64(QUICK_STEP).clamp(1.0, MOST_STRETCH);
+        MOST_BYTES.min((bytes as f64 * stretch) as usize)
     }
 }
 
@@ -59,13 +48,8 @@ impl EpochSize {
 mod tests {
     use super::*;
 
-    fn after_epochs_of(addresses: [&str; 2], step_micros: &[u64]) -> EpochSize {
-        let members = addresses.map(|address| Member {
-            name: address.into(),
-            incarnation: 0,
-            address: address.into(),
-        });
-        let (mut epoch_size, mut now) = (EpochSize::new(&members), Duration::ZERO);
+    fn after_epochs_of(step_micros: &[u64]) -> usize {
+        let (mut epoch_size, mut now) = (EpochSize::default(), Duration::ZERO);
         for _ in 0..100 {
             for &micros in step_micros {
                 epoch_size.step_begins(now);
@@ -74,20 +58,18 @@ mod tests {
             }
             epoch_size.epoch_ends();
         }
-        epoch_size
+        epoch_size.stretch(100)
     }
 
     #[test]
     fn slow_steps_stretch_an_epoch_and_long_work_does_not() {
-        let apart = |step_micros| after_epochs_of(["a:1", "b:1"], step_micros);
-        assert_eq!(apart(&[50_000, 200, 50_000]).bytes(100), 200);
-        assert_eq!(apart(&[50_000, 3_001, 4_000]).bytes(100), 800);
-        assert_eq!(apart(&[1_000_000]).bytes(100), 1600);
-        assert_eq!(apart(&[1_000_000]).bytes(MOST_BYTES / 4), MOST_BYTES);
+        assert_eq!(after_epochs_of(&[50_000, 200, 50_000]), 100);
+        assert_eq!(after_epochs_of(&[50_000, 3_001, 4_000]), 400);
+        assert_eq!(after_epochs_of(&[1_000_000]), 800);
     }
 
     #[test]
-    fn nothing_is_stretched_on_one_machine() {
-        assert_eq!(after_epochs_of(["a:1", "a:2"], &[1_000_000]).bytes(100), 200);
+    fn no_number_of_workers_lifts_the_bound() {
+        assert_eq!(EpochSize::default().stretch(1000 * (96 << 10)), MOST_BYTES);
     }
 }

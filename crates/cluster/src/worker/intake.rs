@@ -14,6 +14,7 @@ pub(super) type Input = Vec<(u16, Vec<Batch>)>;
 
 pub(super) struct Intake {
     shards: Vec<Shard>,
+    workers: usize,
     pub(super) epoch_size: EpochSize,
 }
 
@@ -42,7 +43,7 @@ impl Intake {
                 shards.push(Shard { number: shard, first, batches, bytes: 0, paused: false });
             }
         }
-        Self { shards, epoch_size: EpochSize::new(&view.members) }
+        Self { shards, workers: view.members.len(), epoch_size: EpochSize::default() }
     }
 
     pub(super) fn accept(
@@ -74,8 +75,8 @@ impl Intake {
 
     /// Takes a new epoch's share of each shard, and says where those that gave any now end.
     pub(super) fn take_share(&mut self, cx: &mut Context) -> (Input, Vec<(u16, u64)>) {
-        let share =
-            self.epoch_size.bytes(cx.settings.epoch_bytes) / usize::from(cx.identity.shards);
+        let bytes = self.epoch_size.stretch(cx.settings.epoch_bytes * self.workers);
+        let share = bytes / usize::from(cx.identity.shards);
         let ready = self.shards.iter_mut().filter(|shard| !shard.batches.is_empty());
         ready
             .map(|shard| {
