@@ -11,8 +11,7 @@
 //!   for a while.
 //!
 //! The bound limits the very rate from which it is worked out, and could hold itself down for good.
-//! So time in which the cluster had nothing to do does not count, and the bound falls only while
-//! calls are waiting long.
+//! So it falls only while calls wait long, and a refusal does not count while they hardly wait.
 //!
 //! A request is let in whole if the backlog is below the bound, so the largest batch always fits.
 
@@ -129,19 +128,11 @@ impl Admission {
     }
 }
 
-/// The time between two adjustments.
-struct Interval {
-    end: Instant,
-    answered: usize,
-    /// Its length, if the cluster had nothing of this gateway's to do.
-    idle: Duration,
-}
-
 /// Sets the bound on the backlog.
 #[derive(Default)]
 pub(crate) struct Governor {
-    history: VecDeque<Interval>,
-    /// Since the last adjustment.
+    /// How many calls were answered before each recent adjustment, and since the last.
+    history: VecDeque<(Instant, usize)>,
     answered: usize,
     congested_until: Option<Instant>,
     cramped_until: Option<Instant>,
@@ -161,37 +152,24 @@ impl Governor {
 
     /// `waited` is the age of the oldest call that has not been executed.
     pub(crate) fn adjust(&mut self, waited: Duration, admission: &Admission, now: Instant) {
-        self.close_interval(waited, now);
+        self.history.push_back((now, std::mem::take(&mut self.answered)));
+        while self.history.pop_front_if(|(at, _)| now - *at >= WINDOW).is_some() {}
+
         admission.cramped.store(self.cramped_until.is_some_and(|until| now < until), Relaxed);
-        let refused = admission.refused.swap(false, Relaxed);
+        let refused = admission.refused.swap(false, Relaxed) && waited > limits::SHORT_WAIT;
         self.congested_until.take_if(|until| *until <= now);
         if waited > limits::CONGESTED_AGE || (refused && self.congested_until.is_some()) {
             self.congested_until = Some(now + limits::CONGESTION_ENDS);
         }
-        let bound = match self.congested_until {
-            None => usize::MAX,
-            Some(_) if waited > limits::LONG_WAIT => self.calls_in(limits::CONGESTED_BACKLOG),
-            Some(_) => self.calls_in(limits::CONGESTED_BACKLOG).max(admission.bound()),
+        let bound = if self.congested_until.is_some() {
+            let lately: usize = self.history.iter().map(|(_, calls)| calls).sum();
+            let calls = lately as f64 * limits::CONGESTED_BACKLOG.div_duration_f64(WINDOW);
+            let least = if waited > limits::LONG_WAIT { 0 } else { admission.bound() };
+            least.max(calls as usize)
+        } else {
+            usize::MAX
         };
         let bound = bound.clamp(limits::LEAST_BACKLOG_CALLS, limits::BACKLOG_CALLS);
         admission.bound.store(bound, Relaxed);
-    }
-
-    fn close_interval(&mut self, waited: Duration, now: Instant) {
-        let answered = std::mem::take(&mut self.answered);
-        let idle = match self.history.back() {
-            Some(last) if answered == 0 && waited.is_zero() => now - last.end,
-            _ => Duration::ZERO,
-        };
-        self.history.push_back(Interval { end: now, answered, idle });
-        while self.history.pop_front_if(|oldest| now - oldest.end >= WINDOW).is_some() {}
-    }
-
-    /// How many calls the cluster has lately answered in so much time at work.
-    fn calls_in(&self, time: Duration) -> usize {
-        let answered: usize = self.history.iter().map(|interval| interval.answered).sum();
-        let idle = self.history.iter().map(|interval| interval.idle).sum();
-        let busy = WINDOW.saturating_sub(idle).max(limits::SWEEP);
-        (answered as f64 * time.div_duration_f64(busy)) as usize
     }
 }

@@ -39,6 +39,8 @@ pub(crate) const CRAMPED: Duration = Duration::from_secs(1);
 pub(crate) const CONGESTED_BACKLOG: Duration = Duration::from_millis(500);
 /// A shorter wait never lowers the bound on the backlog.
 pub(crate) const LONG_WAIT: Duration = Duration::from_secs(1);
+/// With no longer a wait, a refusal shows only that the bound is too low.
+pub(crate) const SHORT_WAIT: Duration = Duration::from_millis(250);
 pub(crate) const CONGESTION_ENDS: Duration = Duration::from_secs(2);
 pub(crate) const LEAST_BACKLOG_CALLS: usize = 1000;
 

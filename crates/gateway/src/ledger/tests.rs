@@ -258,9 +258,9 @@ fn a_hiccup_is_not_refused() {
 /// As when all those who were refused come back after the same wait.
 #[test]
 fn refusals_end_after_a_stall_though_calls_come_in_bursts() {
-    let load = |time| if time % 1000 == 0 { 20_000 } else { 0 };
-    for stall in [2000, 7000] {
+    for (stall, first_burst) in [(2000, 0), (7000, 0), (2000, 2900)] {
         let end = 1000 + stall;
+        let load = |time| if time >= first_burst && time % 1000 == 0 { 20_000 } else { 1 };
         let run = Run::new(200, end + 8000, 1000..end, load);
         assert!(run.retries(0..end + 1) > 0);
         assert_eq!(run.retries(end + 5000..end + 8000), 0);
