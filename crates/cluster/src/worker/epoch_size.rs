@@ -11,7 +11,9 @@ use std::time::Duration;
 /// Up to this time for a step, an epoch takes [`Settings::epoch_bytes`](super::Settings).
 const QUICK_STEP: Duration = Duration::from_micros(750);
 const MOST_STRETCH: f64 = 8.0;
-/// In the whole cluster. Any call may add a few bytes to the cut, which must fit in one record.
+/// Conflicts, and the work of a hot entity's owner, grow with the whole epoch however many share it.
+const MOST_STRETCHED_BYTES: usize = 8 << 20;
+/// Any call may add a few bytes to the cut, which must fit in one record.
 const MOST_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
@@ -37,10 +39,9 @@ impl EpochSize {
         self.usual = (self.usual * 3 + self.quickest.take().unwrap_or_default()) / 4;
     }
 
-    /// The input of the whole cluster, given what that is where steps are quick.
     pub(super) fn stretch(&self, bytes: usize) -> usize {
-        let stretch = self.usual.div_duration_f64(QUICK_STEP).clamp(1.0, MOST_STRETCH);
-        MOST_BYTES.min((bytes as f64 * stretch) as usize)
+        let factor = self.usual.div_duration_f64(QUICK_STEP).min(MOST_STRETCH);
+        ((bytes as f64 * factor) as usize).min(MOST_STRETCHED_BYTES).max(bytes).min(MOST_BYTES)
     }
 }
 
@@ -69,7 +70,9 @@ mod tests {
     }
 
     #[test]
-    fn no_number_of_workers_lifts_the_bound() {
-        assert_eq!(EpochSize::default().stretch(1000 * (96 << 10)), MOST_BYTES);
+    fn an_epoch_that_is_large_anyway_is_not_stretched() {
+        let slow = EpochSize { usual: Duration::from_secs(1), ..EpochSize::default() };
+        assert_eq!([4 << 20, 9 << 20].map(|bytes| slow.stretch(bytes)), [8 << 20, 9 << 20]);
+        assert_eq!(slow.stretch(100 << 20), MOST_BYTES);
     }
 }
