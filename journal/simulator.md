@@ -22,9 +22,9 @@ runs whole clusters in one thread from a seed, and holds every reply against the
 10,000 seeds took 16 s, or 23 ms of CPU each, on 32 cores shared with other load. They made 118,009
 faults, 48,213 views, 103,808 recoveries with a replay and 214,779 compactions, and all passed.
 
-At commit 9f6cc99, with moves, upgrades, bad calls and evicted replies added, **100,000 seeds all passed**:
-1.2 million faults, 541,467 views, 1.2 million recoveries with a replay and 29 million commits. At about
-the same commit `cargo xtask mutants` had 22 planted bugs, and the simulator found each within 1,000 seeds.
+With moves, upgrades, bad calls and evicted replies added, and after the last fixes below, **100,000 seeds
+all pass**: 1.2 million faults, 580,000 views, 1.2 million recoveries with a replay and 29 million commits.
+At 5bb44d5 `cargo xtask mutants` had 24 planted bugs. The simulator found 23, and a test of the store the other.
 
 ## What it found
 
@@ -35,6 +35,15 @@ The first 23,000 seeds, under Aria's commit rule, found nothing. With repair and
    then be turned away at another, so nothing promised that anyone finishes. See [rations](rations.md).
 2. **A lookup could be answered `Shed`** (10 of 1,425), if it arrived in the epoch that shed its call.
    That answer is for calls. It now gets `Unfinished`.
+
+A later run of 100,000, with up to six bad calls in a seed, failed three. All were late, none wrong.
+
+3. **A call on trial did not finish for a minute.** It may not guess, so it finds one entity a round, and
+   its path changed with each epoch's seed. A slow clock left it three rounds. A trial now gets all 32.
+4. **A long replay was repeated for each death.** A bad call ended every view before its first checkpoint.
+   After a replay of over a second, with a case open, a view now takes that checkpoint first.
+5. **Each death of the last member cost 3 s more**, waiting for workers as if everything had been
+   restarted. A spare that was there before the death now takes over after one.
 
 ## Would it find a bug?
 

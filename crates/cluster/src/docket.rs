@@ -164,6 +164,10 @@ impl Rulings {
         current.map(|&(request, ruling, _)| (request, ruling)).collect()
     }
 
+    pub fn has_trials(&self) -> bool {
+        self.all.iter().any(|(_, ruling, _)| matches!(ruling, Ruling::Trial(_)))
+    }
+
     /// For a worker that has been running new epochs in this view for so long.
     pub fn caution(&self, epoch: Epoch, running_for: Duration) -> Caution {
         let epochs = epoch - self.epoch;

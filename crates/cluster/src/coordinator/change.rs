@@ -19,7 +19,7 @@ const RESIZE_DELAY: Duration = Duration::from_millis(400);
 /// Even a prepared move has a price, so an imbalance must last.
 const RELIEF_DELAY: Duration = Duration::from_secs(10);
 const EVENING_DELAY: Duration = Duration::from_secs(20);
-/// Since the last spare arrived, if nobody said how many to expect.
+/// Since the last spare arrived, if nobody said how many to expect, or it outlived the members.
 const FOUNDING_DELAY: Duration = Duration::from_secs(1);
 /// For expected workers that do not come, and for a cut from members that may still be alive.
 const FOUNDING_PATIENCE: Duration = Duration::from_secs(3);
@@ -69,13 +69,17 @@ impl Coordinator {
         // No recovery needs time if another process has the address of every member.
         let is_replaced = |old: &Member| members.iter().any(|new| new.address == old.address);
         let is_over = standing.members.iter().all(|old| is_refused(old) && is_replaced(old));
+        // Then this is no restart of everything, and others are not on their way.
+        let has_outlived = |spare: &Member| self.roll.was_heard_before(spare, self.progressed);
         let delay = match self.settings.expected_workers {
             _ if !is_fresh_start && is_over => FOUNDING_PATIENCE,
             _ if !is_fresh_start => self.backed_off(FOUNDING_PATIENCE),
             _ if is_over && self.has_seen_news => EVICTION_DELAY,
             Some(expected) if members.len() >= expected => EVICTION_DELAY,
-            Some(_) => FOUNDING_PATIENCE,
-            None => FOUNDING_DELAY,
+            Some(_) if standing.members.is_empty() || !members.iter().any(has_outlived) => {
+                FOUNDING_PATIENCE
+            }
+            _ => FOUNDING_DELAY,
         };
         (!members.is_empty()).then_some(Change { members, reason: Reason::Founding, delay })
     }

@@ -12,6 +12,7 @@ const FORGOTTEN: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 struct Entry {
     heartbeat: Heartbeat,
+    first_heard: Duration,
     heard: Duration,
     hung_up: bool,
 }
@@ -28,7 +29,9 @@ impl Roll {
         self.now = now;
         let incarnation = heartbeat.member.incarnation;
         if self.entries.get(&incarnation).is_none_or(|old| old.heartbeat.beat < heartbeat.beat) {
-            self.entries.insert(incarnation, Entry { heartbeat, heard: now, hung_up: false });
+            let first_heard = self.entries.get(&incarnation).map_or(now, |old| old.first_heard);
+            self.entries
+                .insert(incarnation, Entry { heartbeat, first_heard, heard: now, hung_up: false });
         }
     }
 
@@ -41,6 +44,10 @@ impl Roll {
     pub(super) fn advance(&mut self, now: Duration) {
         self.now = now;
         self.entries.retain(|_, entry| now - entry.heard < FORGOTTEN);
+    }
+
+    pub(super) fn was_heard_before(&self, worker: &Member, time: Duration) -> bool {
+        self.entries.get(&worker.incarnation).is_some_and(|entry| entry.first_heard < time)
     }
 
     /// The workers that can be heard now.

@@ -119,7 +119,7 @@ impl Replaying {
         if self.membership.epoch() == self.last {
             self.times.replay = now - self.began;
             cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
-            let running = Running::new(cx, self.membership, self.carried);
+            let running = Running::new(cx, self.membership, self.carried, self.times.replay);
             return Ok((Phase::Running(Box::new(running)), Some(now)));
         }
         let progressed = if self.membership.is_between_epochs() {

@@ -22,6 +22,8 @@ use crate::Checkpoint;
 
 /// No input is taken while more transactions are carried, since each adds to every cut.
 const MOST_CARRIED: u64 = 500_000;
+/// A bad call that ends the view again would have a replay as long as this one repeated.
+const LONG_REPLAY: Duration = Duration::from_secs(1);
 
 pub(super) struct Running {
     pub(super) membership: Membership,
@@ -30,6 +32,8 @@ pub(super) struct Running {
     cadence: Cadence,
     /// Each with the time when it finished.
     unconfirmed: VecDeque<(Unconfirmed, Duration)>,
+    /// When the respite for bad calls begins. After a long replay that is put off, and so is all input,
+    /// until the view has a checkpoint or has waited for one as long as the replay took.
     began: Duration,
     last_start: Duration,
     /// How long an epoch has lately waited for its cut.
@@ -46,14 +50,20 @@ pub(super) struct Running {
 }
 
 impl Running {
-    pub(super) fn new(cx: &mut Context, membership: Membership, carried: u64) -> Self {
+    pub(super) fn new(
+        cx: &mut Context,
+        membership: Membership,
+        carried: u64,
+        replay: Duration,
+    ) -> Self {
         Meter::restart(cx);
+        let is_at_risk = replay > LONG_REPLAY && cx.history.log().rulings().has_trials();
         Self {
             scribe: (membership.me == 0).then(|| Scribe::new(cx)),
             membership,
             cadence: Cadence::default(),
             unconfirmed: VecDeque::new(),
-            began: cx.now.elapsed,
+            began: cx.now.elapsed + if is_at_risk { replay } else { Duration::ZERO },
             last_start: cx.now.elapsed,
             usual_wait: Duration::ZERO,
             carried,
@@ -150,7 +160,10 @@ impl Running {
     }
 
     fn takes_input(&self, cx: &Context) -> bool {
-        !self.anyone_full && !cx.is_held() && self.carried <= MOST_CARRIED
+        !self.anyone_full
+            && !cx.is_held()
+            && self.carried <= MOST_CARRIED
+            && cx.now.elapsed >= self.began
     }
 
     fn begin_epoch(&mut self, cx: &mut Context) {
@@ -174,7 +187,8 @@ impl Running {
         };
         let stamp = self.scribe.as_mut().map(|scribe| scribe.stamp(cx, epoch));
         let rulings = cx.history.log().rulings().in_force(epoch);
-        let caution = cx.history.log().rulings().caution(epoch, now - self.began);
+        let mut caution = cx.history.log().rulings().caution(epoch, now.saturating_sub(self.began));
+        caution.adjourns |= now < self.began;
         let opening = Opening { epoch, stamp, shards, replay: None, rulings, caution };
         self.membership.begin(cx, opening, agenda);
     }
@@ -182,6 +196,9 @@ impl Running {
     fn finish_epoch(&mut self, cx: &mut Context, report: EpochReport, agenda: &Agenda) {
         let (now, epoch, view) = (cx.now.elapsed, self.membership.epoch(), &self.membership.view);
         let completed = self.cadence.completed(agenda, view.placement.workers);
+        if completed.is_some() {
+            self.began = self.began.min(now);
+        }
         if !agenda.ends.is_empty() || self.carried > 0 {
             self.cadence.note_changes();
         }

@@ -142,9 +142,11 @@ impl Serial {
     fn is_last_round(&self, context: &Context) -> bool {
         let patience = 1 << (self.queue[0].transaction.identity.age() / PATIENCE_EPOCHS).min(20);
         let (round, elapsed) = (self.steps / 2, context.runner.monitor.elapsed() - self.began);
+        // A call on trial may not guess, so each round finds it only one more entity.
+        let has_time =
+            elapsed <= TIME_LIMIT * patience || self.queue.iter().any(|q| q.transaction.suspect);
         !context.directions.is_replay()
-            && round >= LEAST_ROUNDS * patience
-            && (round >= MOST_ROUNDS * patience || elapsed > TIME_LIMIT * patience)
+            && round >= if has_time { MOST_ROUNDS } else { LEAST_ROUNDS } * patience
     }
 
     fn round(&mut self, is_last: bool, entities: &mut KeyMap<Settled>, context: &mut Context) {
