@@ -80,4 +80,5 @@ its own. In a worker this would have stopped commits, though never given a wrong
 
 Our first fix, replacing a consumer that is behind and fetches nothing, was in those twelve runs and did
 nothing: as far as we can tell, closing a stuck client hangs too. Now clients do not start over, each kind
-is replaced when it makes no progress, and nothing waits for one to close.
+is replaced when it makes no progress, and nothing waits for one to close. The test then passed twelve
+runs of twelve, on as busy a machine, but without the tracing.

@@ -22,7 +22,7 @@ runs whole clusters in one thread from a seed, and holds every reply against the
 10,000 seeds took 16 s, or 23 ms of CPU each, on 32 cores shared with other load. They made 118,009
 faults, 48,213 views, 103,808 recoveries with a replay and 214,779 compactions, and all passed.
 
-With moves, upgrades, bad calls and evicted replies added, and after the last fixes below, **100,000 seeds
+With moves, upgrades, bad calls and evicted replies added, and after the fixes below (af61f3f), **100,000 seeds
 all pass**: 1.2 million faults, 580,000 views, 1.2 million recoveries with a replay and 29 million commits.
 At 5bb44d5 `cargo xtask mutants` had 24 planted bugs. The simulator found 23, and a test of the store the other.
 
