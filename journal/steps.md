@@ -74,8 +74,9 @@ have keep-alives and a limit of 3 s.
 
 Whoever has input starts one, and the others join when its first frame arrives, so a call in a quiet
 cluster waits for no tick. A deposit took 1.9 ms with 1 worker, 2.6 ms with 3 and 3.8 ms with 8, on
-the embedded log. Under load epochs follow each other at once, at least 2 ms apart, and take at most
-2 MiB of input, an equal share from each shard.
+the embedded log. Under load epochs follow each other at once, at least 2 ms apart, and take a bounded
+amount of input, an equal share from each shard. [Many machines](many-machines.md#second-round) has how
+that bound came to follow the time of a step, and why workers that share a machine now share a route.
 
 The plan was for an idle cluster to run no epochs at all. But a coordinator that hears no worker can
 tell a live view from a dead one only by its cuts, so an empty epoch runs every 400 ms. With 8
