@@ -80,5 +80,6 @@ its own. In a worker this would have stopped commits, though never given a wrong
 
 Our first fix, replacing a consumer that is behind and fetches nothing, was in those twelve runs and did
 nothing: as far as we can tell, closing a stuck client hangs too. Now clients do not start over, each kind
-is replaced when it makes no progress, and nothing waits for one to close. The test then passed twelve
-runs of twelve, on as busy a machine, but without the tracing.
+is replaced when it makes no progress, and nothing waits for one to close. In twelve more runs, on as
+busy a machine but without the tracing, no client stuck. One failed all the same: the overloaded machine
+stalled Kafka for 5 s during the final reading, and the test takes `Unavailable` there for a failure.
