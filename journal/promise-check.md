@@ -3,8 +3,11 @@
 The project's own checker shares its authors, and so their assumptions, with the runtime. This check
 was written from the contract and `docs/` alone, with a client, a recorder, a Larkspur model and a
 checker of its own, in Go. It tested commit `1eae33e`, and a [second round](#the-second-round) tested
-`9f6cc99`. [The third](#the-third-round), at peak load and with old disks, tested `7226395`. It too found
-no wrong answer, but **two faults of Kafka stop commits for longer than is promised**.
+`9f6cc99`. [The third](#the-third-round), at peak load and with old disks, tested `7226395`.
+
+**[The last round](#the-last-round) tested `af61f3f`. It found no wrong answer, and every promise held but
+one: in two cases commits did not resume within 30 seconds.** The guarantees state both as limits. No
+commit has passed the whole check.
 
 The first round **found no wrong answer, lost commit or repeated effect**, in 5.2 million requests and 17 million
 attempts, through 56 rounds of faults. Four runs were on Kafka and Ceph, and two were embedded. Two of
@@ -175,3 +178,56 @@ upgrades, several machines, and old disks or Python at peak. Peak load lasted un
 | The simulator's bad calls (`2cf8950`), memory pressure and hosts | Harsher. One run in four still has bad calls, and half of those have three to six. Its deadlines are unchanged. No floor requires that storms, abandoned loads or gathered epochs occur. |
 | The simulated operator waits 1.9 to 4 s (`9d9e667`) | As strict as the original. Waits of 1.9 to 2.2 s are back, in 11% of upgrades where it was 14%. |
 | Kafka's health check, `hot_spots`, the exchange's and the ledger's tests | As strict. The exchange's bound on frames is wider only for the new cases with shared machines. |
+
+## The last round
+
+An independent check of `af61f3f`. It repeated the third round's 26 clusters unchanged, and added eight
+for what had changed since. Thirty were on Kafka and Ceph, and there were 48 million requests. Each ran
+once, none was cut short, and **32 of the 34 passed**. The checker again caught all 24 planted errors.
+The machine was shared, with a load average of up to 150, so the times are upper bounds.
+
+| promise | how it was tested | found |
+|---|---|---|
+| What committed survives; the history is serializable; aborts leave no trace | the models, in Rust and Python, on both applications; at peak, with 231,000 and 233,000 calls a second answered through kills, freezes, cuts, wipes and rescaling | held |
+| Positions are distinct, and follow real time | every request of every run | held |
+| An ID has one effect and one reply | as before, with 460,000 second replies at peak | held |
+| Delayed or told to retry, never wrong | every run, the two that failed included | held |
+| Commits resume within 30 s | the fault is held until 24 new calls commit | **not in 1 and 2**; otherwise 5.7 s at most at peak, and 19.9 s at most anywhere |
+| the same, when two Kafka nodes return from a crash of all | each node absent in turn; one of the two behind, and started first; both killed three more times while they start | **now holds**: 7.1 to 14.6 s, in six trials |
+| the same, when all of Kafka returns to the same clients | dead for 6, 11 and 46 s, or frozen; dead for 6 s at peak | held: 12.1 s at most, Kafka's start included |
+| Refusals end after a stall | at peak, every node frozen for 8 s; then that outage of Kafka | held: a backlog of 750,000 calls was gone, and 250,000 a second answered, within 3 s of the first reply |
+| Nothing commits without a log majority; an old disk does not vote | the twelve mixtures; and three copies taken during a restart, with [the launcher's pipe](lost-disks.md#two-intact-disks-and-no-leader) in them, put back after a crash of all | held |
+| A cluster can be moved; a waiting replica can be vouched for | as before; and `cp -r` of one that was killed while Kafka restarted | held |
+| Bad code is contained | as before; and six calls that hang after a long replay | held: each was set aside, and no innocent call; but see 2 |
+| Even shares return; no node stops for another's fault; `up`, `scale` and the API's limits | after every fault; the 90 checks | held |
+
+### What still fails
+
+1. **A Kafka leader that nobody can reach, but that can still open connections, stops all commits.** As in
+   the third round, nothing committed for the 39 s until the cut was healed. It is not fixed. The remedy that
+   the guarantees give, to stop that node, works: in three such stalls, with the cut left in place, calls
+   committed 1.3 and 2.2 s after SIGTERM, and 2.2 s after SIGKILL. An operator must find the node first.
+2. **A long outage of the store, then the loss of every worker, and calls that hang: 71.6 s.** The store had
+   been dead for 40 s at 2,000 calls a second, which left 3,520 epochs to replay. That took 49 s, on the
+   machine at its busiest. The hanging calls then took five workers down before any checkpoint, so the other
+   three replayed it all again, in 9 s. The guarantees allow a long replay after such an outage. But a view
+   [takes its checkpoint first](simulator.md) only once a call stands accused, so the first bad call still
+   costs the replay twice. Later ones did not.
+
+Promised, but not tested here: power cuts and real reboots; damaged data, and a replay that differs; calls
+that crash their worker; full disks, clocks and slow nodes; the bound on memory while the store is down;
+tokens, TLS and HTTP/2; upgrades; `up` announcing a cluster while one replica waits; several machines; and old
+disks or Python at peak. Peak load lasted 74 s a run at most. The README's latencies were not checked.
+
+### Fault tests that their authors had changed
+
+None became looser. `chaos`, the simulator, the checker and the tests of bad code are as they were at
+`7226395`. The changes were read, not run.
+
+| change | verdict |
+|---|---|
+| Ceph's old disk must still be silent after the 15 s (`f1582ad`) | Stricter, and what the third round asked for. A failed question to the monitors counts as silence, but the test must still read every object back. |
+| The upgrade tests resolve their folder's real path (`efad42d`) | As strict. It is the same folder, and no assertion, limit or wait changed. They no longer start a program through a link. |
+| `all_nodes_crash_and_two_go_on_without_the_leader` (`4161251`) | New. It tears the logs' tails, and lets a node that is behind start first. |
+| The ledger's tests take the length of an empty epoch as a parameter | As strict: the old cases keep the old value. Two new ones require refusals to end after a stall. |
+| The exchange's, the paced store's, the epoch size's and the approaches' tests | Renamed only, beside one new case. |
