@@ -70,3 +70,10 @@ may replay epochs that have no input and run no function.
 What rollback needs is freed only when a checkpoint is announced. Commits go on without the store
 until some worker holds 1 GiB of it. That worker says so in a step, and nobody takes input until it
 says otherwise; empty epochs still run, to finish checkpoints. Gateways then fill up and say `retry`.
+
+A bound on memory is no bound on time. An independent check kept the store down for 40 s and then killed
+every worker, and commits took 72 s to resume on an overloaded machine: a replay of 49 s, and another
+because a bad call struck before the first checkpoint. By arithmetic a healthy machine at peak could be
+left with over a minute to replay. So input also stops once the unsaved epochs have taken 20 s, and after
+a replay of over 5 s a view takes its checkpoint first. This refuses calls that we could have served, to
+keep the promise of 30 s if a second fault comes.

@@ -19,6 +19,9 @@ pub(super) struct Cadence {
     last_taken: Option<Duration>,
     taken_before: Option<Duration>,
     changed: bool,
+    /// What the epochs took that the checkpoint in flight covers, and what those after it took.
+    time_in_flight: Duration,
+    time_since: Duration,
     /// A planned change of view, or a hold, is waiting for a young checkpoint.
     pub(super) hurried: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
@@ -50,9 +53,19 @@ impl Cadence {
         self.changed = true;
     }
 
+    pub(super) fn note_time(&mut self, took: Duration) {
+        self.time_since += took;
+    }
+
+    /// About how long a replay from the last announced checkpoint would take.
+    pub(super) fn unsaved_time(&self) -> Duration {
+        self.time_in_flight + self.time_since
+    }
+
     pub(super) fn taken(&mut self, epoch: Epoch, now: Duration) {
         assert!(self.flight.is_none(), "two checkpoints in flight");
         (self.flight, self.changed) = (Some((epoch, Part::Saving)), false);
+        self.time_in_flight = std::mem::take(&mut self.time_since);
         self.taken_before = self.last_taken.replace(now);
     }
 
@@ -80,6 +93,8 @@ impl Cadence {
 
     /// The checkpoint that an epoch with this agenda announces.
     pub(super) fn completed(&mut self, agenda: &Agenda, workers: u16) -> Option<Epoch> {
-        self.flight.take_if(|_| agenda.saved == workers).map(|(epoch, _)| epoch)
+        let (epoch, _) = self.flight.take_if(|_| agenda.saved == workers)?;
+        self.time_in_flight = Duration::ZERO;
+        Some(epoch)
     }
 }

@@ -22,8 +22,12 @@ use crate::Checkpoint;
 
 /// No input is taken while more transactions are carried, since each adds to every cut.
 const MOST_CARRIED: u64 = 500_000;
-/// A bad call that ends the view again would have a replay as long as this one repeated.
+/// A bad call that ends the view again would have the replay repeated. One this long is not risked
+/// while a call awaits its trial, and one of the second length not at all.
 const LONG_REPLAY: Duration = Duration::from_secs(1);
+const VERY_LONG_REPLAY: Duration = Duration::from_secs(5);
+/// An epoch that took longer was waiting for something, and its replay would not.
+const LONGEST_EPOCH: Duration = Duration::from_secs(1);
 
 pub(super) struct Running {
     pub(super) membership: Membership,
@@ -57,11 +61,14 @@ impl Running {
         replay: Duration,
     ) -> Self {
         Meter::restart(cx);
-        let is_at_risk = replay > LONG_REPLAY && cx.history.log().rulings().has_trials();
+        let has_trials = cx.history.log().rulings().has_trials();
+        let is_at_risk = replay > if has_trials { LONG_REPLAY } else { VERY_LONG_REPLAY };
+        let mut cadence = Cadence::default();
+        cadence.note_time(replay);
         Self {
             scribe: (membership.me == 0).then(|| Scribe::new(cx)),
             membership,
-            cadence: Cadence::default(),
+            cadence,
             unconfirmed: VecDeque::new(),
             began: cx.now.elapsed + if is_at_risk { replay } else { Duration::ZERO },
             last_start: cx.now.elapsed,
@@ -145,7 +152,7 @@ impl Running {
             || self.streaming
             || cx.engine.has_recalled()
             || self.carried > 0
-            || (self.said_full && !is_full(cx))
+            || (self.said_full && !self.is_full(cx))
         {
             return Some(soonest);
         }
@@ -175,7 +182,7 @@ impl Running {
             Default::default()
         };
         self.last_start = now;
-        self.said_full = is_full(cx);
+        self.said_full = self.is_full(cx);
         let agenda = Agenda {
             ends,
             checkpoint: first && self.cadence.due(&cx.settings).is_some_and(|due| due <= now),
@@ -210,6 +217,7 @@ impl Running {
                 scribe.append_view(cx, next);
             }
         }
+        self.cadence.note_time((now - self.last_start).min(LONGEST_EPOCH));
         let changes = agenda.checkpoint.then(|| {
             self.cadence.taken(epoch, now);
             cx.engine.checkpoint(epoch)
@@ -228,8 +236,9 @@ impl Running {
         let seen = Observation::Epoch { epoch, tally: report.tally, took, unsaved_bytes };
         cx.effects.push_back(Effect::Observe(seen));
     }
-}
 
-fn is_full(cx: &Context) -> bool {
-    cx.engine.unsaved_bytes() > cx.settings.unsaved_bytes
+    fn is_full(&self, cx: &Context) -> bool {
+        cx.engine.unsaved_bytes() > cx.settings.unsaved_bytes
+            || self.cadence.unsaved_time() > cx.settings.unsaved_time
+    }
 }

@@ -31,6 +31,9 @@ pub struct Settings {
     pub news_delay: Duration,
     /// No input is taken while any worker holds more than this for rollback and checkpoints.
     pub unsaved_bytes: usize,
+    /// Nor while the epochs since the last checkpoint took longer than this together, since a
+    /// recovery would take about as long.
+    pub unsaved_time: Duration,
     pub retention: Retention,
     /// How often the logs and the store are cleaned, each time up to the newest checkpoint of the
     /// time before.
@@ -64,6 +67,7 @@ impl Default for Settings {
             handover_span: Duration::from_millis(70),
             news_delay: Duration::from_millis(20),
             unsaved_bytes: 1 << 30,
+            unsaved_time: Duration::from_secs(20),
             retention: Retention::default(),
             retire_gap: Duration::from_secs(2),
             compaction_rate: f64::INFINITY,

@@ -4,7 +4,7 @@
 //!
 //! | command | meaning |
 //! |---|---|
-//! | `start W.. [version=] [stride=] [unsaved=]` | start workers, as new incarnations |
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=]` | start workers, as new incarnations |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `intend W.. [ready=]` | append an intent for that view |
 //! | `make-way VERSION` | append a hold on all other versions |
@@ -43,6 +43,9 @@ impl Runner for World {
                     idle_epoch_gap: Duration::from_secs(10),
                     unconfirmed_epochs: 3,
                     unsaved_bytes: arguments.lookup_parse("unsaved")?.unwrap_or(usize::MAX),
+                    unsaved_time: arguments
+                        .lookup_parse("unsaved-ms")?
+                        .map_or(Duration::MAX, Duration::from_millis),
                     ..Settings::default()
                 };
                 let application = Arc::new(Counter::new(version, stride));
@@ -94,6 +97,7 @@ scenarios! {
     failure_during_recovery
     planned_move
     stalled_store
+    too_much_to_replay
     trimming
     trimming_during_a_move
     divergence
