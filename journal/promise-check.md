@@ -4,10 +4,11 @@ The project's own checker shares its authors, and so their assumptions, with the
 was written from the contract and `docs/` alone, with a client, a recorder, a Larkspur model and a
 checker of its own, in Go. It tested commit `1eae33e`, and a [second round](#the-second-round) tested
 `9f6cc99`. [The third](#the-third-round), at peak load and with old disks, tested `7226395`.
+[The fourth](#the-fourth-round) tested `af61f3f`.
 
-**[The last round](#the-last-round) tested `af61f3f`. It found no wrong answer, and every promise held but
-one: in two cases commits did not resume within 30 seconds.** The guarantees state both as limits. No
-commit has passed the whole check.
+**[The last round](#the-last-round) tested `d7b590e`. It found no wrong answer, and every promise held but
+one: commits did not always resume within 30 seconds.** Two restarts of Kafka on an overloaded machine took
+53 and 67 s, and a Kafka leader that nobody can reach still stops commits. No commit has passed the whole check.
 
 The first round **found no wrong answer, lost commit or repeated effect**, in 5.2 million requests and 17 million
 attempts, through 56 rounds of faults. Four runs were on Kafka and Ceph, and two were embedded. Two of
@@ -179,7 +180,7 @@ upgrades, several machines, and old disks or Python at peak. Peak load lasted un
 | The simulated operator waits 1.9 to 4 s (`9d9e667`) | As strict as the original. Waits of 1.9 to 2.2 s are back, in 11% of upgrades where it was 14%. |
 | Kafka's health check, `hot_spots`, the exchange's and the ledger's tests | As strict. The exchange's bound on frames is wider only for the new cases with shared machines. |
 
-## The last round
+## The fourth round
 
 An independent check of `af61f3f`. It repeated the third round's 26 clusters unchanged, and added eight
 for what had changed since. Thirty were on Kafka and Ceph, and there were 48 million requests. Each ran
@@ -201,7 +202,7 @@ The machine was shared, with a load average of up to 150, so the times are upper
 | Bad code is contained | as before; and six calls that hang after a long replay | held: each was set aside, and no innocent call; but see 2 |
 | Even shares return; no node stops for another's fault; `up`, `scale` and the API's limits | after every fault; the 90 checks | held |
 
-### What still fails
+### What failed
 
 1. **A Kafka leader that nobody can reach, but that can still open connections, stops all commits.** As in
    the third round, nothing committed for the 39 s until the cut was healed. It is not fixed. The remedy that
@@ -231,3 +232,43 @@ None became looser. `chaos`, the simulator, the checker and the tests of bad cod
 | `all_nodes_crash_and_two_go_on_without_the_leader` (`4161251`) | New. It tears the logs' tails, and lets a node that is behind start first. |
 | The ledger's tests take the length of an empty epoch as a parameter | As strict: the old cases keep the old value. Two new ones require refusals to end after a stall. |
 | The exchange's, the paced store's, the epoch size's and the approaches' tests | Renamed only, beside one new case. |
+
+## The last round
+
+An independent check of `d7b590e`, which [bounds a replay by time](rollback.md). It repeated the fourth
+round's 34 clusters unchanged, with 42 million requests. Each ran once, none was cut short, and **32 of the
+34 passed**: the third round's 26, and six of the other eight. There was **no wrong answer, lost commit or
+repeated effect**. The 90 checks of the API passed, and the checker caught all 24 planted errors. The
+machine's 32 cores were shared with a test suite and a chaos run, and its load average was 46 to 340.
+
+At peak, 248,000 and 239,000 calls a second were answered through the faults, and commits resumed within 5.2 s.
+
+The long outage of the store, which took 71.6 s before, **now passes, in 19.7 s**. That is weak evidence for
+the fix. Only 640 epochs were unsaved, not 3,520, and half as many calls had been answered. The bound would
+do that, but so would a slow machine, and the logs do not say which. One worker's replay took 3.3 s, so it
+did not reach the rule for replays over 5 s, and the hanging calls still made it replay twice.
+
+### What still fails
+
+1. **Two restarts of Kafka beside an old disk took 53.2 and 66.8 s** to the first commit, from the return of the
+   last intact node. In one the other node was behind, and in the other all three had crashed. On `af61f3f`
+   they took 10.3 and 11.1 s. Both fell in the same two minutes, at a load average of 165 to 290.
+
+   The likeliest cause is how the check was run: these clusters had ordinary priority, beside five others
+   that had the highest. The returning Kafka node took 27 and 29 s to start, where it had taken 8 and 10.
+   Its controller then stalled for seconds at a time, and healthy workers were evicted as `CutFromLog`. No
+   replay that finished before the first commit took over 1.1 s, so the new rules do not seem to be involved.
+   But that is read from the logs, and not proven. Neither was run again, and both count as failures. Two
+   other restarts of Kafka at that priority passed narrowly, in 27.6 and 28.1 s.
+2. **A Kafka leader that nobody can reach, but that can still open connections, stops all commits.** It is not
+   fixed. Its own cluster passed this time, but only because none of its three cuts caused a stall. In the
+   two clusters that try the remedy, five cuts of six did. Stopping the node worked each time: the first
+   commit came within 5.2 s, and all 24 within 10.8 s.
+
+What the fourth round left untested is still untested. So is the new bound at peak load.
+
+### Fault tests that their authors had changed
+
+None became looser. The commit adds the scenario `too_much_to_replay`, and changes no other transcript, limit
+or seed. The other scenarios run with the new bound off, and so as they did. The simulator does not shrink
+this bound, as it does the one on memory. The changes were read, not run.
