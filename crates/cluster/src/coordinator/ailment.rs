@@ -1,7 +1,8 @@
 //! Members that their peers can reach, and that still hold everyone up.
 //!
 //! A symptom counts only while some other worker is free of it, since an outage of the log or the
-//! store is nobody's fault, and only once it has lasted.
+//! store is nobody's fault, and only once it has lasted: for longer, if others have had one lately
+//! (`wariness`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use super::Fault;
 use super::roll::Standing;
 use super::slowness::Pace;
+use super::wariness::Wariness;
 use crate::{Activity, Heartbeat, Member, ViewNumber};
 
 /// Workers find a new leader of the log, or another gateway of the store, at different times.
@@ -21,6 +23,8 @@ const STORE_GRACE: Duration = Duration::from_millis(1500);
 const SHARED_STORE_GRACE: Duration = Duration::from_secs(30);
 const SLOWNESS_GRACE: Duration = Duration::from_secs(3);
 const LOADING_GRACE: Duration = Duration::from_secs(30);
+/// A symptom is more than chance after two thirds of its grace, or after this long.
+const NOTABLE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Symptom {
@@ -36,6 +40,7 @@ pub(super) struct Ailments {
     since: BTreeMap<Symptom, Duration>,
     /// The incarnations that have been without the log ever since all were.
     stragglers: BTreeSet<u64>,
+    pub(super) wariness: Wariness,
 }
 
 impl Ailments {
@@ -51,7 +56,7 @@ impl Ailments {
             .collect();
 
         let before = std::mem::take(&mut self.since);
-        let mut ailing: Vec<(&Member, Fault)> = Vec::new();
+        let mut lasting = Vec::new();
         for (member, fault, grace) in symptoms(standing) {
             let straggles =
                 fault == Fault::CutFromLog && self.stragglers.contains(&member.incarnation);
@@ -61,7 +66,17 @@ impl Ailments {
             let symptom = Symptom { incarnation: member.incarnation, fault, grace, progress };
             let since = before.get(&symptom).copied().unwrap_or(now);
             self.since.insert(symptom, since);
-            if now - since >= grace && ailing.iter().all(|(other, _)| *other != member) {
+            if now - since >= NOTABLE.min(grace * 2 / 3) {
+                lasting.push((member, fault, now - since, grace));
+            }
+        }
+        self.wariness.observe(lasting.iter().map(|(member, ..)| member.incarnation).collect());
+
+        let mut ailing: Vec<(&Member, Fault)> = Vec::new();
+        for (member, fault, lasted, grace) in lasting {
+            if lasted >= self.wariness.stretch(grace, member.incarnation)
+                && ailing.iter().all(|(other, _)| *other != member)
+            {
                 ailing.push((member, fault));
             }
         }

@@ -27,6 +27,7 @@ mod probation;
 mod proposal;
 mod roll;
 mod slowness;
+mod wariness;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -122,6 +123,7 @@ impl Coordinator {
             }
             ControlRecord::Cut(_) => {
                 self.views_since_cut = 0;
+                self.ailments.wariness.cut(now);
                 // It takes every member to make a cut, so they are alive, heard or not.
                 self.pending.take_if(|(change, _)| change.reason == Reason::Founding);
             }

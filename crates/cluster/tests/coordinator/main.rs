@@ -3,6 +3,7 @@
 mod balance;
 mod placement;
 mod rig;
+mod starvation;
 
 use std::time::Duration;
 

@@ -1,0 +1,75 @@
+//! A machine that is short of processors gives every worker symptoms in turn, and no eviction helps.
+
+use std::time::Duration;
+
+use epochwright_cluster::Activity;
+
+use crate::rig::Node::{Log, Store, Worker};
+use crate::rig::Rig;
+
+/// Gives each of `workers` in turn one of the three symptoms. Returns the number of new views.
+fn afflict_in_turn(rig: &mut Rig, workers: impl Iterator<Item = usize>, millis: u64) -> u64 {
+    let afflict = |(turn, worker): (usize, usize)| {
+        match turn % 3 {
+            0 => rig.separate(&[Log], &[Worker(worker)]),
+            1 => rig.separate(&[Store], &[Worker(worker)]),
+            _ => rig.workers[worker].delay = Duration::from_millis(100),
+        }
+        let views = rig.run(millis);
+        rig.cuts.clear();
+        rig.workers[worker].delay = Duration::ZERO;
+        views
+    };
+    workers.enumerate().map(afflict).sum()
+}
+
+#[test]
+fn evictions_that_do_not_end_a_recovery_back_off() {
+    let mut rig = Rig::running(8);
+    rig.workers[0].stuck = Some(Activity::Replaying);
+    rig.kill(7);
+    assert_eq!(rig.run(200), 1);
+    let evictions = afflict_in_turn(&mut rig, (1..7).cycle().take(18), 5000);
+    assert!(evictions <= 2, "{evictions} evictions leave {:?}", rig.members());
+}
+
+#[test]
+fn symptoms_that_pass_by_themselves_make_later_ones_less_telling() {
+    let mut rig = Rig::running(8);
+    for worker in 0..3 {
+        rig.separate(&[Log], &[Worker(worker)]);
+        assert_eq!(rig.run(2000), 0);
+        rig.cuts.clear();
+    }
+    assert_eq!(afflict_in_turn(&mut rig, (0..8).cycle().take(24), 6000), 0);
+}
+
+#[test]
+fn a_fault_that_lasts_is_still_found_in_time_and_calm_restores_the_haste() {
+    let mut rig = Rig::running(8);
+    afflict_in_turn(&mut rig, 0..8, 4000);
+    rig.separate(&[Log], &[Worker(5)]);
+    rig.run(13_000);
+    assert!(!rig.members().contains(&5));
+
+    rig.run(12_000);
+    rig.separate(&[Log], &[Worker(6)]);
+    assert_eq!(rig.run(2500), 1);
+}
+
+#[test]
+fn a_worker_gains_no_time_by_its_own_false_alarms_or_by_failing_with_others() {
+    let mut rig = Rig::running(8);
+    for _ in 0..5 {
+        rig.separate(&[Log], &[Worker(0)]);
+        assert_eq!(rig.run(2000), 0);
+        rig.cuts.clear();
+        rig.run(500);
+    }
+    rig.separate(&[Log], &[Worker(0)]);
+    assert_eq!(rig.run(2500), 1);
+
+    let mut rig = Rig::running(8);
+    rig.separate(&[Log], &[Worker(0), Worker(1), Worker(2)]);
+    assert_eq!((rig.run(2500), rig.members().len()), (1, 5));
+}
