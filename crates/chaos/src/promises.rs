@@ -27,6 +27,8 @@ pub(crate) struct Evidence {
     rounds: usize,
     /// `Duration::MAX` if commits once never resumed.
     worst_wait: Duration,
+    /// When the round with that wait began, and its harms.
+    worst_round: String,
     log_outages: usize,
     commits_without_log: usize,
     comebacks: usize,
@@ -49,7 +51,9 @@ impl Evidence {
             self.rounds += 1;
             for report in reports {
                 let wait = round.worst_wait(report).unwrap_or(Duration::MAX);
-                self.worst_wait = self.worst_wait.max(wait);
+                if wait > self.worst_wait {
+                    (self.worst_wait, self.worst_round) = (wait, round.to_string());
+                }
             }
             if round.stops_the_log {
                 self.log_outages += 1;
@@ -80,7 +84,7 @@ impl Evidence {
             promise(
                 "Commits resume within 30 s",
                 self.worst_wait <= PROMISED,
-                format!("the longest wait was {wait}"),
+                format!("the longest wait was {wait}, in {}", self.worst_round),
             ),
             promise(
                 "Nothing commits without a majority of the log",

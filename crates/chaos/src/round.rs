@@ -1,5 +1,6 @@
 //! Doing some harm, holding it, healing it, and noting when each happened.
 
+use std::fmt;
 use std::time::{Duration, Instant, SystemTime};
 
 use epochwright_bench::Report;
@@ -8,7 +9,7 @@ use epochwright_local::Role;
 use crate::harm::{Damage, Harm};
 use crate::load::Load;
 use crate::observer::Status;
-use crate::testbed::{Moment, Testbed};
+use crate::testbed::{Moment, Testbed, time_of_day};
 
 /// The promise: commits resume within this time.
 pub(crate) const PROMISED: Duration = Duration::from_secs(30);
@@ -136,6 +137,14 @@ impl Round {
     pub(crate) fn committed_meanwhile(&self, report: &Report) -> bool {
         let first = report.resumed_after(self.last_harm.after);
         first.is_some_and(|first| self.last_harm.after + first < self.healing.before)
+    }
+}
+
+impl fmt::Display for Round {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let [began, healed] = [self.first_harm.before, self.healing.after].map(time_of_day);
+        write!(f, "the round from {began} to its healing at {healed}")?;
+        self.harms.iter().try_for_each(|harm| write!(f, "; {harm}"))
     }
 }
 

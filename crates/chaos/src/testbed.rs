@@ -63,10 +63,9 @@ impl Testbed {
         self.cluster.replicas_caught_up()
     }
 
-    /// With the time of day, to find the same moment in the nodes' logs.
     pub(crate) fn say(&self, news: impl std::fmt::Display) {
-        let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
-        eprintln!("{} {:>7.1} s  {news}", &now[11..23], self.started.elapsed().as_secs_f64());
+        let now = time_of_day(SystemTime::now());
+        eprintln!("{now} {:>7.1} s  {news}", self.started.elapsed().as_secs_f64());
     }
 
     /// Says whether `condition` came to hold in time. Ctrl-C is an error.
@@ -195,6 +194,11 @@ impl Testbed {
     fn network(&self) -> anyhow::Result<&Network> {
         self.network.as_ref().context("this cluster has no network of its own")
     }
+}
+
+/// As the nodes' logs have it.
+pub(crate) fn time_of_day(time: SystemTime) -> String {
+    humantime::format_rfc3339_millis(time).to_string()[11..23].to_owned()
 }
 
 /// With `cp`, which keeps the holes in Ceph's enormous sparse files.
