@@ -6,6 +6,7 @@ use std::time::Duration;
 use epochwright_cluster::worker::Pressure;
 use epochwright_cluster::{ControlRecord, Intent, next_view};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use crate::clients::GATEWAYS;
@@ -21,6 +22,8 @@ enum Fault {
     PowerCut,
     Pause,
     Slowness,
+    /// All workers are short of processors, and each loses the log or the store now and then.
+    Starvation,
     ClockJump,
     ShortOfMemory,
     CoordinatorCrash,
@@ -50,10 +53,10 @@ enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 21] = [
+const FAULTS: [Fault; 22] = [
     Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, Cut, Isolation,
     Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, Whim,
-    Shuffle, ShortOfMemory, Upgrade,
+    Shuffle, ShortOfMemory, Upgrade, Starvation,
 ];
 
 /// Starts faults until `end`, and returns when all are over.
@@ -131,6 +134,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
             worker.set_pressure(Pressure::Low);
         }
         (Pause | Slowness | ShortOfMemory | ClockJump, None) => {}
+        (Starvation, _) => starve(world).await,
         (CoordinatorCrash, _) => {
             coordinator_scope().end();
             last(world).await;
@@ -170,6 +174,21 @@ pub(crate) async fn restart_all(world: &Rc<World>) {
     let size = Shape::draw_workers(&mut world.dice.borrow_mut());
     resize(world, size);
     (0..world.shape.coordinators).for_each(|index| world.start_coordinator(index));
+}
+
+async fn starve(world: &World) {
+    let end = world.scheduler.now() + world.millis(0..8000);
+    let suffer = async |index| {
+        while world.scheduler.now() < end {
+            let Some(worker) = world.live_worker(index) else { return };
+            worker.slowdown.set(2 + world.below(19) as u32);
+            world.linger(0..2000).await;
+            let service = [Node::Log, Node::Store][world.below(2)];
+            trouble(world, vec![Trouble::Cut(service, Node::Worker(index))]).await;
+            worker.slowdown.set(1);
+        }
+    };
+    join_all((0..world.size.get()).map(suffer)).await;
 }
 
 async fn planned_move(world: &Rc<World>) {

@@ -64,6 +64,7 @@ impl Shape {
                 checkpoint_gap: millis(dice, &[20, 200, 500]),
                 idle_checkpoint_gap: millis(dice, &[1000, 30_000]),
                 unsaved_bytes: pick(dice, &[2000, usual.unsaved_bytes, usual.unsaved_bytes]),
+                unsaved_time: millis(dice, &[5, 200, 20_000, 20_000]),
                 retire_gap: millis(dice, &[0, 200, 2000]),
                 retention: Retention {
                     reply_bytes: pick(dice, &[0, 0, 2000, usual.retention.reply_bytes]),

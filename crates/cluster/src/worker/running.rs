@@ -217,7 +217,10 @@ impl Running {
                 scribe.append_view(cx, next);
             }
         }
-        self.cadence.note_time((now - self.last_start).min(LONGEST_EPOCH));
+        // The empty epochs that a full cluster needs for its checkpoint must not keep it full.
+        if !self.anyone_full || self.carried > 0 {
+            self.cadence.note_time((now - self.last_start).min(LONGEST_EPOCH));
+        }
         let changes = agenda.checkpoint.then(|| {
             self.cadence.taken(epoch, now);
             cx.engine.checkpoint(epoch)
