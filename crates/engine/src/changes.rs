@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde_bytes::Bytes;
 
-use crate::post::append;
+use crate::post::{append, read_all};
 
 /// The writes to one partition since its last checkpoint.
 ///
@@ -17,6 +17,9 @@ pub struct Changes {
     /// Large values are shared with the state, not copied.
     shared: BTreeMap<Vec<u8>, Option<Arc<[u8]>>>,
     shared_bytes: usize,
+    /// Where the writes begin that have not been [copied](Self::copy_recent), and their shared keys.
+    recent_start: usize,
+    recent_shared: Vec<Vec<u8>>,
 }
 
 impl Changes {
@@ -37,6 +40,7 @@ impl Changes {
 
     /// Sets or deletes a large value. A key is written either this way or the other, never both.
     pub fn share(&mut self, key: Vec<u8>, value: Option<Arc<[u8]>>) {
+        self.recent_shared.push(key.clone());
         self.shared_bytes += value.as_ref().map_or(0, |value| value.len());
         self.shared_bytes -= self.shared.insert(key, value).flatten().map_or(0, |old| old.len());
     }
@@ -51,13 +55,17 @@ impl Changes {
 
     /// Keys with their new values, or `None` if deleted. Of two with one key, the later counts.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        let mut rest = &self.appended[..];
-        let appended = std::iter::from_fn(move || {
-            let (entry, tail) = postcard::take_from_bytes(rest).ok()?;
-            rest = tail;
-            Some(entry)
-        });
-        appended.chain(self.shared.iter().map(|(key, value)| (&key[..], value.as_deref())))
+        let shared = self.shared.iter().map(|(key, value)| (&key[..], value.as_deref()));
+        read_all(&self.appended).chain(shared)
+    }
+
+    /// Adds the writes since the last call to `out`, each in the form that `iter` gives.
+    pub(crate) fn copy_recent(&mut self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.appended[self.recent_start..]);
+        self.recent_start = self.appended.len();
+        for key in self.recent_shared.drain(..) {
+            append(out, &(Bytes::new(&key), self.shared[&key].as_deref().map(Bytes::new)));
+        }
     }
 
     fn append(&mut self, key: &[u8], value: Option<&[u8]>) {

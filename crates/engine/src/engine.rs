@@ -13,7 +13,7 @@ use crate::state::State;
 use crate::transaction::Identity;
 use crate::{
     Absent, Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
-    PartitionId, Placement, Progress, Recall, Retention, Tally, WorkerIndex,
+    PartitionId, Placement, Progress, Recall, Retention, Tally, WorkerIndex, Writes,
 };
 
 /// What an epoch evicts beyond what it has added, while replies are over their budget.
@@ -273,6 +273,18 @@ impl Engine {
         self.running = None;
         self.recalls = Recalls::default();
         self.state.partitions_mut().for_each(|partition| partition.roll_back(epoch));
+    }
+
+    /// What has been written since the last call, checkpoint or rollback, between epochs.
+    pub fn take_writes(&mut self) -> Writes {
+        Writes::take(self.state.partitions_mut())
+    }
+
+    /// Takes a partition through the epochs that wrote `parts` of their [`Writes`], in order,
+    /// without running them. The last of those epochs must have carried nothing.
+    pub fn redo(&mut self, id: PartitionId, parts: &[&[u8]]) {
+        let partition = self.state.partitions_mut().find(|partition| partition.id() == id);
+        partition.expect("an installed partition").redo(parts);
     }
 
     /// How much work each partition has made since the last call, in units of no fixed size.

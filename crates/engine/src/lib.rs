@@ -45,6 +45,7 @@ pub mod testing;
 mod transaction;
 mod vet;
 mod waiter;
+mod writes;
 
 pub use application::{
     Abort, Application, FieldId, Function, FunctionId, Invocation, Json, Scope, Stop, Stored,
@@ -65,6 +66,7 @@ pub use sample::Sample;
 pub use state::{IdHash, Partition, id_hash};
 pub use step::{Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
 pub use vet::{Unreadable, vet};
+pub use writes::Writes;
 
 /// Bytes that are not what their format says they should be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -65,6 +65,7 @@ impl Shape {
                 idle_checkpoint_gap: millis(dice, &[1000, 30_000]),
                 unsaved_bytes: pick(dice, &[2000, usual.unsaved_bytes, usual.unsaved_bytes]),
                 unsaved_time: millis(dice, &[5, 200, 20_000, 20_000]),
+                trail_bytes: pick(dice, &[0, 2000, usual.trail_bytes, usual.trail_bytes]),
                 retire_gap: millis(dice, &[0, 200, 2000]),
                 retention: Retention {
                     reply_bytes: pick(dice, &[0, 0, 2000, usual.retention.reply_bytes]),

@@ -49,6 +49,10 @@ impl Cadence {
         self.last_taken.is_some() && !self.changed && self.flight.is_none()
     }
 
+    pub(super) fn has_taken_any(&self) -> bool {
+        self.last_taken.is_some()
+    }
+
     pub(super) fn note_changes(&mut self) {
         self.changed = true;
     }

@@ -8,6 +8,7 @@ use epochwright_engine::Engine;
 use super::history::History;
 use super::meter::Meter;
 use super::prospect::Prospect;
+use super::trail::Trails;
 use super::{Effect, Identity, Now, Pressure, Settings, StepFacts};
 use crate::exchange::Mailbox;
 use crate::version_hash;
@@ -20,6 +21,7 @@ pub(super) struct Context {
     pub(super) now: Now,
     pub(super) engine: Engine,
     pub(super) history: History,
+    pub(super) trails: Trails,
     pub(super) prospect: Option<Prospect>,
     /// When the last [`Hold`](crate::Hold) that binds this version lapses.
     pub(super) held_until: Duration,
@@ -35,6 +37,7 @@ impl Context {
         Self {
             application: version_hash(&identity.application_version),
             identity,
+            trails: Trails::new(settings.trail_bytes),
             settings,
             now: Now::default(),
             engine,
@@ -46,6 +49,10 @@ impl Context {
             mailbox: Mailbox::default(),
             effects: VecDeque::from([Effect::OpenControl]),
         }
+    }
+
+    pub(super) fn release_trails(&mut self) {
+        self.trails.release(self.history.checkpoint());
     }
 
     pub(super) fn is_held(&self) -> bool {

@@ -137,6 +137,7 @@ pub struct RecoveryTimes {
     pub rollback: Duration,
     pub load: Duration,
     pub loaded_partitions: usize,
+    pub redone_epochs: u64,
     /// It includes waiting for the peer with the longest load.
     pub replay: Duration,
     pub replayed_epochs: u64,

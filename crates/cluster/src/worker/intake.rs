@@ -12,6 +12,7 @@ use crate::View;
 /// An epoch's records, by shard.
 pub(super) type Input = Vec<(u16, Vec<Batch>)>;
 
+#[derive(Default)]
 pub(super) struct Intake {
     shards: Vec<Shard>,
     workers: usize,

@@ -1,11 +1,17 @@
 //! A worker's place in one view: it turns the engine and the exchange, step by step, through an
 //! epoch, whether new or replayed.
 
-use epochwright_engine::{Epoch, EpochReport, Inbox, Opening, Outbox, Progress, WorkerIndex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::{
+    Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, WorkerIndex,
+};
 
 use super::agenda::{Agenda, StepFacts};
 use super::backfill::Backfill;
 use super::intake::Intake;
+use super::trail::{Leg, keeper, ward};
 use super::{Context, Effect, Halt};
 use crate::exchange::{Exchange, Routes, StepId};
 use crate::{Member, View, ViewNumber};
@@ -35,16 +41,41 @@ pub(super) enum Turn {
 }
 
 impl Membership {
-    /// Joins after `epoch`, where the shards ended at `ends`.
-    pub(super) fn join(cx: &mut Context, view: View, epoch: Epoch, ends: &[u64]) -> Self {
+    pub(super) fn join(cx: &mut Context, view: View) -> Self {
         let me = view.index_of(&cx.identity.member).expect("only a member is called");
         let routes = Routes::of(&view, me);
         let peer = |index| (index, view.members[usize::from(index)].clone());
         cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
-        let intake = Intake::open(cx, &view, me, ends);
-        let exchange = Exchange::new(routes);
-        let (backfill, held, is_replay, agenda) = Default::default();
+        let (exchange, epoch) = (Exchange::new(routes), cx.history.base());
+        let (intake, backfill, held, is_replay, agenda) = Default::default();
         Self { view, me, intake, backfill, exchange, held, is_replay, epoch, step: 0, agenda }
+    }
+
+    /// Begins a step of the members' own, before any epoch. It goes by the checkpoint's number.
+    pub(super) fn confer(&mut self, cx: &mut Context, parcels: Vec<Bytes>) {
+        let step = StepId { view: self.view.number, epoch: self.epoch, step: 1 };
+        let facts = StepFacts { engine: Facts::default(), agenda: Agenda::default() };
+        self.exchange.post(step, parcels, facts, |frame| cx.effects.push_back(Effect::Send(frame)));
+    }
+
+    /// That step's parcels, once they have all come.
+    pub(super) fn conferred(&mut self, cx: &mut Context) -> Option<Vec<Bytes>> {
+        self.exchange.relay(&mut cx.mailbox, |frame| cx.effects.push_back(Effect::Send(frame)));
+        self.exchange.deliver(&mut cx.mailbox).map(|delivery| delivery.parcels)
+    }
+
+    /// Opens the shards where `epoch` left them, to begin with the next.
+    pub(super) fn start_after(&mut self, cx: &mut Context, epoch: Epoch) {
+        let ends = cx.history.counted(epoch).map(|counted| counted.cut().ends.clone());
+        let ends = ends.unwrap_or_else(|| vec![0; cx.identity.shards.into()]);
+        (self.epoch, self.intake) = (epoch, Intake::open(cx, &self.view, self.me, &ends));
+    }
+
+    /// Adds the epoch that has just finished to this worker's trail.
+    pub(super) fn leave_trail(&self, cx: &mut Context, report: &EpochReport, took: Duration) {
+        let (writes, is_clean) = (cx.engine.take_writes(), report.carried == 0);
+        let leg = Leg { epoch: self.epoch, writes, is_clean, took };
+        cx.trails.extend((self.view.number, self.me), leg);
     }
 
     pub(super) fn is_in(&self, view: ViewNumber) -> bool {
@@ -62,7 +93,11 @@ impl Membership {
     pub(super) fn begin(&mut self, cx: &mut Context, opening: Opening, agenda: Agenda) {
         assert!(self.is_between_epochs() && opening.epoch == self.epoch + 1);
         self.is_replay = opening.replay.is_some();
-        let outbox = cx.engine.begin(opening);
+        let mut outbox = cx.engine.begin(opening);
+        let keeper = keeper(&self.view, self.me);
+        let leg = cx.trails.newest((self.view.number, self.me));
+        let leg = leg.filter(|leg| leg.epoch == self.epoch && keeper != self.me);
+        Leg::enclose(leg, &mut outbox.parcels[usize::from(keeper)]);
         self.post(cx, outbox, agenda);
     }
 
@@ -108,12 +143,16 @@ impl Membership {
         if self.held.is_some() {
             return Ok(self.held.take());
         }
-        let Some(delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
+        let Some(mut delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
         self.intake.epoch_size.step_ends(cx.now.elapsed);
         let StepFacts { engine: facts, agenda } = delivery.facts;
         if self.step == 1 {
             check_versions(cx, &agenda)?;
             self.agenda = agenda;
+            let ward = ward(&self.view, self.me);
+            if let Some(leg) = Leg::extract(&mut delivery.parcels[usize::from(ward)]) {
+                cx.trails.extend((self.view.number, ward), leg);
+            }
         }
         Ok(Some(Inbox { parcels: delivery.parcels, facts }))
     }

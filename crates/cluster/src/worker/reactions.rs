@@ -90,7 +90,13 @@ impl Worker {
             return self.finish_catching_up();
         }
         match cx.history.read(offset, bytes)? {
-            Entry::View => self.change_view(),
+            Entry::View => {
+                // The epochs that counted just before it may be redone, which sends no replies.
+                if let Phase::Running(running) = &mut self.phase {
+                    running.confirm(cx)?;
+                }
+                self.change_view();
+            }
             Entry::Intent(intent) => {
                 if self.departure.is_some() && intent.view.index_of(&cx.identity.member).is_none() {
                     self.departure = Some(Departure::hoping(cx.now.elapsed));
@@ -99,6 +105,7 @@ impl Worker {
             }
             Entry::Announcement(checkpoint) => {
                 self.preloads.announced(cx);
+                cx.release_trails();
                 if matches!(self.phase, Phase::Running(_)) {
                     self.holdings.release(cx, checkpoint);
                 }

@@ -1,4 +1,4 @@
-//! From a new view to the end of the log: roll back, load, replay.
+//! From a new view to the end of the log: roll back, load, redo, replay.
 
 use std::time::Duration;
 
@@ -9,11 +9,13 @@ use super::confirm::Unconfirmed;
 use super::holdings::Holdings;
 use super::membership::{Membership, Turn};
 use super::preload::Preloads;
+use super::redo::Redo;
 use super::running::Running;
 use super::{Context, Effect, Halt, Observation, Phase, RecoveryTimes, Wake};
 
 pub(super) struct Loading {
     pub(super) membership: Membership,
+    redo: Redo,
     began: Duration,
     has_rolled_back: bool,
     /// Known only when time is next given.
@@ -23,6 +25,7 @@ pub(super) struct Loading {
 
 pub(super) struct Replaying {
     pub(super) membership: Membership,
+    redo: Redo,
     last: Epoch,
     /// The transactions that the last epoch left to the next.
     carried: u64,
@@ -37,15 +40,16 @@ impl Loading {
         preloads: &mut Preloads,
     ) -> Result<Self, Halt> {
         let view = cx.history.view().expect("a view called").clone();
-        let ends = check_replayable(cx)?;
+        check_replayable(cx)?;
+        cx.release_trails();
         cx.effects.push_back(Effect::ClaimStore { cluster: cx.history.log().cluster() });
-        // The shards are opened now, so that they are read while the partitions load.
-        let membership = Membership::join(cx, view.clone(), cx.history.base(), &ends);
+        let mut membership = Membership::join(cx, view.clone());
         holdings.join(cx, &membership, preloads);
         let from = cx.history.checkpoint().cloned();
         cx.effects.push_back(Effect::OpenSnapshots { view, me: membership.me, from });
+        let redo = Redo::begin(cx, &mut membership);
         let (began, partitions) = (cx.now.elapsed, holdings.lacking());
-        Ok(Self { membership, began, has_rolled_back: false, rolled_back: None, partitions })
+        Ok(Self { membership, redo, began, has_rolled_back: false, rolled_back: None, partitions })
     }
 
     pub(super) fn advance(
@@ -54,11 +58,20 @@ impl Loading {
         holdings: &mut Holdings,
     ) -> Result<(Phase, Wake), Halt> {
         let now = cx.now.elapsed;
+        // Agreeing opens the shards. They are read while the partitions roll back and load.
+        let queued = cx.effects.len();
+        if !self.redo.agree(cx, &mut self.membership) && holdings.lacking() > 0 {
+            return Ok((Phase::Loading(self), None));
+        }
+        if cx.effects.len() > queued {
+            return Ok((Phase::Loading(self), Some(now)));
+        }
         if !std::mem::replace(&mut self.has_rolled_back, true) {
             holdings.roll_back(cx);
             return Ok((Phase::Loading(self), Some(now)));
         }
         let rolled_back = *self.rolled_back.get_or_insert(now);
+        self.redo.apply(cx);
         if holdings.lacking() > 0 {
             return Ok((Phase::Loading(self), None));
         }
@@ -71,18 +84,17 @@ impl Loading {
             rollback: rolled_back - self.began,
             load: now - rolled_back,
             loaded_partitions: self.partitions,
-            replay: Duration::ZERO,
-            replayed_epochs: last - self.membership.epoch(),
+            ..RecoveryTimes::default()
         };
-        let replaying =
-            Replaying { membership: self.membership, last, carried: 0, began: now, times };
+        let Self { membership, redo, .. } = *self;
+        let replaying = Replaying { membership, redo, last, carried: 0, began: now, times };
         Ok((Phase::Replaying(Box::new(replaying)), Some(now)))
     }
 }
 
 /// Checks, before any is replayed, that the cuts after the checkpoint are for this worker to
-/// replay. Returns where the shards ended at the checkpoint.
-fn check_replayable(cx: &Context) -> Result<Vec<u64>, Halt> {
+/// replay.
+fn check_replayable(cx: &Context) -> Result<(), Halt> {
     let (base, shards) = (cx.history.base(), cx.identity.shards);
     let start = match cx.history.counted(base) {
         Some(counted) => counted.cut().ends.clone(),
@@ -100,7 +112,7 @@ fn check_replayable(cx: &Context) -> Result<Vec<u64>, Halt> {
         }
         ends = &cut.ends;
     }
-    Ok(start)
+    Ok(())
 }
 
 /// Whether the operator has accepted whatever a replay of `epoch` gives.
@@ -116,10 +128,19 @@ fn other_version(cx: &Context, epoch: Epoch) -> Halt {
 impl Replaying {
     pub(super) fn advance(mut self: Box<Self>, cx: &mut Context) -> Result<(Phase, Wake), Halt> {
         let now = cx.now.elapsed;
+        if !self.redo.agree(cx, &mut self.membership) {
+            return Ok((Phase::Replaying(self), None));
+        }
+        if self.redo.apply(cx) {
+            return Ok((Phase::Replaying(self), Some(now)));
+        }
         if self.membership.epoch() == self.last {
             self.times.replay = now - self.began;
+            self.times.redone_epochs = self.redo.epochs;
+            self.times.replayed_epochs = self.last - cx.history.base() - self.redo.epochs;
             cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
-            let running = Running::new(cx, self.membership, self.carried, self.times.replay);
+            let (replay, spared) = (self.times.replay, self.redo.spared);
+            let running = Running::new(cx, self.membership, self.carried, replay, spared);
             return Ok((Phase::Running(Box::new(running)), Some(now)));
         }
         let progressed = if self.membership.is_between_epochs() {

@@ -59,12 +59,13 @@ impl Running {
         membership: Membership,
         carried: u64,
         replay: Duration,
+        spared: Duration,
     ) -> Self {
         Meter::restart(cx);
         let has_trials = cx.history.log().rulings().has_trials();
         let is_at_risk = replay > if has_trials { LONG_REPLAY } else { VERY_LONG_REPLAY };
         let mut cadence = Cadence::default();
-        cadence.note_time(replay);
+        cadence.note_time(replay + spared);
         Self {
             scribe: (membership.me == 0).then(|| Scribe::new(cx)),
             membership,
@@ -104,7 +105,7 @@ impl Running {
     }
 
     /// Lets out the results of the epochs whose cuts have been read. Says whether there were any.
-    fn confirm(&mut self, cx: &mut Context) -> Result<bool, Halt> {
+    pub(super) fn confirm(&mut self, cx: &mut Context) -> Result<bool, Halt> {
         let before = self.unconfirmed.len();
         while let Some(counted) =
             self.unconfirmed.front().and_then(|(oldest, _)| cx.history.counted(oldest.epoch()))
@@ -218,8 +219,11 @@ impl Running {
             }
         }
         // The empty epochs that a full cluster needs for its checkpoint must not keep it full.
-        if !self.anyone_full || self.carried > 0 {
-            self.cadence.note_time((now - self.last_start).min(LONGEST_EPOCH));
+        let has_worked = !self.anyone_full || self.carried > 0;
+        let work = (now - self.last_start).min(LONGEST_EPOCH) * u32::from(has_worked);
+        self.cadence.note_time(work);
+        if self.cadence.has_taken_any() {
+            self.membership.leave_trail(cx, &report, work);
         }
         let changes = agenda.checkpoint.then(|| {
             self.cadence.taken(epoch, now);

@@ -19,7 +19,7 @@ pub struct Settings {
     pub read_ahead_bytes: usize,
     /// How far execution may run ahead of the control log.
     pub unconfirmed_epochs: usize,
-    /// The time between checkpoints while there are changes. It is about what a recovery replays.
+    /// The time between checkpoints while there are changes. It is about what a recovery redoes.
     pub checkpoint_gap: Duration,
     /// The same without changes, so that the empty cuts can be trimmed.
     pub idle_checkpoint_gap: Duration,
@@ -34,6 +34,8 @@ pub struct Settings {
     /// Nor while the epochs since the last checkpoint took longer than this together, since a
     /// recovery would take about as long.
     pub unsaved_time: Duration,
+    /// The most that is kept of one worker's writes since the checkpoint. Each worker keeps two.
+    pub trail_bytes: usize,
     pub retention: Retention,
     /// How often the logs and the store are cleaned, each time up to the newest checkpoint of the
     /// time before.
@@ -68,6 +70,7 @@ impl Default for Settings {
             news_delay: Duration::from_millis(20),
             unsaved_bytes: 1 << 30,
             unsaved_time: Duration::from_secs(20),
+            trail_bytes: 32 << 20,
             retention: Retention::default(),
             retire_gap: Duration::from_secs(2),
             compaction_rate: f64::INFINITY,

@@ -150,6 +150,7 @@ impl Driver {
                 rollback = ?times.rollback,
                 load = ?times.load,
                 partitions = times.loaded_partitions,
+                redone = times.redone_epochs,
                 replay = ?times.replay,
                 epochs = times.replayed_epochs,
                 "recovered"

@@ -150,6 +150,9 @@ impl Driver {
             }
             Effect::Observe(Observation::Recovered(times)) => {
                 world.trace(format_args!("{node:?}: {times:?}"));
+                if times.redone_epochs > 0 {
+                    world.count("recoveries with a redo");
+                }
                 if times.replayed_epochs > 0 {
                     world.count("recoveries with a replay");
                 }

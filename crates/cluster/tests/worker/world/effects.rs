@@ -74,7 +74,11 @@ impl World {
             }
             Effect::Observe(Observation::Recovered(times)) => {
                 let (view, epochs) = (times.view, times.replayed_epochs);
-                self.say(name, format!("runs in view {view}, having replayed {epochs}"));
+                let redone = match times.redone_epochs {
+                    0 => String::new(),
+                    epochs => format!("redone {epochs} and "),
+                };
+                self.say(name, format!("runs in view {view}, having {redone}replayed {epochs}"));
             }
             Effect::Recall(_) => unreachable!("no reply is evicted here"),
             Effect::PauseShard { .. }

@@ -1,6 +1,7 @@
 //! One partition: its contents, and the way back to a checkpoint.
 
 mod entries;
+mod redo;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use crate::row::{LargeFields, Row};
 use crate::{Absent, Changes, Epoch, PartitionId};
 
 /// Few enough to stay in the processor's cache.
-const UNDONE_AT_ONCE: usize = 256;
+const WRITTEN_AT_ONCE: usize = 256;
 
 /// What is needed to return to the state at one checkpoint, from the state at the next.
 struct Undo {
@@ -235,7 +236,7 @@ impl Partition {
         }));
         // What the writes appended comes off first. Otherwise it would leave gaps to close.
         for is_restoring in [false, true] {
-            for batch in rows.rchunks(UNDONE_AT_ONCE) {
+            for batch in rows.rchunks(WRITTEN_AT_ONCE) {
                 entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())));
                 for (key, small, large) in batch.iter().rev() {
                     if is_restoring {

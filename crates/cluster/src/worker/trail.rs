@@ -1,0 +1,114 @@
+//! What the epochs since the checkpoint wrote, kept in memory so that a recovery need not run them.
+//!
+//! A worker notes each epoch's writes as a *leg* of its *trail*. In the next epoch's first step it
+//! sends that leg to its *keeper*, who so has a copy of the trail when its author dies.
+//!
+//! - A leg is made before its epoch's cut counts. It is used only if the cut that counted is of the
+//!   same view, which attempted that epoch once.
+//! - No answer depends on a trail. Where one is lost or has a gap, the epochs are replayed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::{Epoch, WorkerIndex, Writes};
+use serde::{Deserialize, Serialize};
+
+use super::history::History;
+use crate::{Checkpoint, View, ViewNumber};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Leg {
+    pub(super) epoch: Epoch,
+    pub(super) writes: Writes,
+    /// The epoch carried nothing over, so its writes are all that it left behind.
+    pub(super) is_clean: bool,
+    /// About how long a replay of it would take.
+    pub(super) took: Duration,
+}
+
+impl Leg {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + self.writes.bytes()
+    }
+
+    /// Puts a leg, or the lack of one, in front of an engine's parcel.
+    pub(super) fn enclose(leg: Option<&Self>, parcel: &mut Bytes) {
+        let mut both = Vec::with_capacity(leg.map_or(1, Self::bytes) + parcel.len());
+        postcard::to_io(&leg, &mut both).expect("a vector takes any write");
+        both.extend_from_slice(parcel);
+        *parcel = both.into();
+    }
+
+    pub(super) fn extract(parcel: &mut Bytes) -> Option<Self> {
+        let (leg, rest) = postcard::take_from_bytes(parcel).expect("bytes from another worker");
+        *parcel = parcel.slice_ref(rest);
+        leg
+    }
+}
+
+/// Half way round the view, which is on another machine unless one has most of the workers.
+pub(super) fn keeper(view: &View, author: WorkerIndex) -> WorkerIndex {
+    (author + view.placement.workers / 2) % view.placement.workers
+}
+
+/// The worker whose trail `keeper` keeps.
+pub(super) fn ward(view: &View, keeper: WorkerIndex) -> WorkerIndex {
+    (keeper + view.placement.workers.div_ceil(2)) % view.placement.workers
+}
+
+/// A trail's author, by its place in a view.
+pub(super) type Author = (ViewNumber, WorkerIndex);
+
+/// This worker's own trail and its ward's, from the checkpoint's view and from the present one.
+pub(super) struct Trails {
+    by_author: BTreeMap<Author, Trail>,
+    most_bytes: usize,
+}
+
+#[derive(Default)]
+struct Trail {
+    /// In order.
+    legs: VecDeque<Leg>,
+    bytes: usize,
+}
+
+impl Trails {
+    pub(super) fn new(most_bytes: usize) -> Self {
+        Self { by_author: BTreeMap::new(), most_bytes }
+    }
+
+    /// A leg that does not fit leaves a gap, until a checkpoint has passed it.
+    pub(super) fn extend(&mut self, author: Author, leg: Leg) {
+        let trail = self.by_author.entry(author).or_default();
+        if trail.bytes + leg.bytes() <= self.most_bytes {
+            trail.bytes += leg.bytes();
+            trail.legs.push_back(leg);
+        }
+    }
+
+    pub(super) fn newest(&self, author: Author) -> Option<&Leg> {
+        self.by_author.get(&author)?.legs.back()
+    }
+
+    /// Forgets all that cannot lead on from this checkpoint, or from a later one of its view.
+    pub(super) fn release(&mut self, checkpoint: Option<&Checkpoint>) {
+        let Some(checkpoint) = checkpoint else { return self.by_author.clear() };
+        self.by_author.retain(|(view, _), _| *view == checkpoint.view.number);
+        for trail in self.by_author.values_mut() {
+            while let Some(leg) = trail.legs.pop_front_if(|leg| leg.epoch <= checkpoint.epoch) {
+                trail.bytes -= leg.bytes();
+            }
+        }
+    }
+
+    /// The legs that lead from the newest checkpoint, through epochs that counted, to a clean one.
+    pub(super) fn usable(&self, author: Author, history: &History) -> Vec<&Leg> {
+        let counts = |epoch| history.counted(epoch).is_some_and(|it| it.cut().view == author.0);
+        let all = self.by_author.get(&author).into_iter().flat_map(|trail| &trail.legs);
+        let unbroken = all.zip(history.base() + 1..).take_while(|(leg, epoch)| leg.epoch == *epoch);
+        let mut legs = Vec::from_iter(unbroken.map(|(leg, _)| leg));
+        while legs.pop_if(|leg| !leg.is_clean || !counts(leg.epoch)).is_some() {}
+        legs
+    }
+}

@@ -1,0 +1,57 @@
+//! Repeating writes that an engine has made before.
+//!
+//! They are made like any others, so a rollback can take them back and the next checkpoint has them.
+
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Partition, WRITTEN_AT_ONCE};
+use crate::FieldId;
+use crate::key::EntityKey;
+use crate::kind::{ENTITY, FIELD, REPLY, SUMMARY};
+use crate::large::Large;
+use crate::post::read_all;
+use crate::state::entities;
+use crate::state::ids::{self, shorten};
+
+impl Partition {
+    pub(crate) fn copy_recent_changes(&mut self, out: &mut Vec<u8>) {
+        self.changes.copy_recent(out);
+    }
+
+    pub(crate) fn redo(&mut self, parts: &[&[u8]]) {
+        self.carried.clear();
+        let (mut rows, mut replies) = (Vec::new(), Vec::new());
+        for entry in parts.iter().flat_map(|part| read_all::<(&[u8], Option<&[u8]>)>(part)) {
+            match entry {
+                ([ENTITY, key @ ..], small) => rows.push((EntityKey::from_bytes(key), None, small)),
+                ([FIELD, key @ .., a, b, c, d], large) => {
+                    let field = FieldId(u32::from_le_bytes([*a, *b, *c, *d]));
+                    rows.push((EntityKey::from_bytes(key), Some(field), large));
+                }
+                ([REPLY, id @ ..], Some(reply)) => replies.push((xxh3_64(id), id, reply)),
+                ([SUMMARY, ..], _) => {}
+                _ => unreachable!("an epoch writes nothing else"),
+            }
+        }
+        for batch in rows.chunks(WRITTEN_AT_ONCE) {
+            entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())));
+            batch.iter().for_each(|(key, field, value)| self.rewrite(key, *field, *value));
+        }
+        for batch in replies.chunks(WRITTEN_AT_ONCE) {
+            ids::warm(batch.iter().map(|(hash, ..)| (&self.ids, shorten(*hash))));
+            batch.iter().for_each(|(hash, id, reply)| self.record_reply(*hash, id, reply));
+        }
+    }
+
+    /// Replaces one large field, or else all the small ones.
+    fn rewrite(&mut self, key: &EntityKey, large: Option<FieldId>, value: Option<&[u8]>) {
+        let old = self.read(key);
+        let mut new = old.clone();
+        match large {
+            Some(field) => new.set_large(field, value.map(|value| Large::Here(value.into()))),
+            None => new.small = SmallVec::from_slice(value.unwrap_or_default()),
+        }
+        self.write(key, &old, &new);
+    }
+}
