@@ -80,6 +80,18 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/holdings.rs", "cx.engine.roll_back(base);", "")],
     },
     Mutant {
+        bug: "a leg is redone though another view's attempt at its epoch counted",
+        edits: &[("cluster/src/worker/trail.rs", "it.cut().view == author.0", "true")],
+    },
+    Mutant {
+        bug: "a redo ends on an epoch that carried calls",
+        edits: &[("cluster/src/worker/trail.rs", "!leg.is_clean || ", "")],
+    },
+    Mutant {
+        bug: "a redo goes past the shortest trail",
+        edits: &[("cluster/src/worker/redo.rs", "*epoch <= reach", "true")],
+    },
+    Mutant {
         bug: "clean-up deletes the output of a running compaction",
         edits: &[("snapshot/src/clean.rs", " && !manifest.jobs_open.contains(&job)", "")],
     },

@@ -95,6 +95,7 @@ scenarios! {
     dead_worker
     evicted_first_worker
     failure_during_recovery
+    trails
     planned_move
     stalled_store
     too_much_to_replay
