@@ -6,7 +6,7 @@ use epochwright_local::Manifest;
 use epochwright_local::Role::{self, Coordinator, Gateway, Log, Store, Support, Worker};
 
 use crate::harm::Action::{self, Delay, Freeze, Kill, Throttle};
-use crate::harm::Direction::{self, Both, Incoming, Outgoing};
+use crate::harm::Direction::{self, Both, Callers, Incoming, Outgoing};
 use crate::harm::Disk::{Empty, Old, Own};
 use crate::harm::Harm;
 
@@ -84,6 +84,7 @@ pub(crate) const CATALOGUE: &[Fault] = &[
     fault("old-disk-log", Resumes(5), 10, |c| c.one(Log, Kill(Old))),
     fault("old-disk-log-no-witness", PromisesOnly, 15, |c| forget_unwitnessed(c.all(Log))),
     fault("cut-log", Resumes(5), 10, |c| c.isolate(Log, Both)),
+    fault("cut-log-inbound", Resumes(5), 10, |c| c.isolate(Log, Callers)),
     fault("no-log-majority", PromisesOnly, 10, |c| vec![harm(Kill(Own), c.some(Log, 2))]),
 
     fault("kill-store", Unnoticed, 10, |c| c.one(Store, Kill(Own))),

@@ -31,6 +31,9 @@ pub struct ChaosArgs {
     /// For how long to draw faults at random
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration, conflicts_with = "faults")]
     duration: Duration,
+    /// Never draw these faults; a seed from before one was added then draws what it did
+    #[arg(long, value_name = "FAULT", value_delimiter = ',', value_parser = fault_parser(), hide_possible_values = true, conflicts_with = "faults")]
+    except: Vec<&'static Fault>,
     /// Decides the faults and the calls [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -129,7 +132,9 @@ impl ChaosArgs {
         };
         let traffic = Traffic { workloads, rate: self.rate, fans: self.fans, seed };
         if self.faults.is_empty() {
-            return storm::run(testbed, &traffic, self.duration, evidence);
+            let is_wanted = |fault: &&Fault| self.except.iter().all(|it| it.name != fault.name);
+            let faults = Vec::from_iter(CATALOGUE.iter().filter(is_wanted));
+            return storm::run(testbed, &traffic, &faults, self.duration, evidence);
         }
         let mut trials = Vec::new();
         for fault in &self.faults {

@@ -39,6 +39,8 @@ pub(crate) enum Direction {
     Both,
     Outgoing,
     Incoming,
+    /// Only what is sent to the ports on which it listens, so its own connections work.
+    Callers,
 }
 
 impl Harm {
@@ -123,6 +125,7 @@ impl fmt::Display for Harm {
                     Direction::Both => "<->",
                     Direction::Outgoing => "->",
                     Direction::Incoming => "<-",
+                    Direction::Callers => "<- connections opened by",
                 };
                 write!(f, "cut {nodes} {arrow} {}", list(peers))
             }

@@ -25,6 +25,14 @@ const MTU: u16 = 9000;
 const NAMESPACE_PREFIX: &str = "epochwright-";
 /// The routing table that leads into the delay line.
 const DETOUR: u32 = 100;
+/// Where a new namespace begins to pick the ports of outgoing connections. Nodes listen below it.
+const FIRST_PICKED_PORT: u16 = 32768;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Ports {
+    All,
+    Listening,
+}
 
 pub(crate) struct Network {
     nodes: Vec<String>,
@@ -81,15 +89,19 @@ impl Network {
         Ok(options)
     }
 
-    /// Silently drops the packets from the first to the second of each pair, and no others.
-    pub(crate) fn drop_only(&self, pairs: &BTreeSet<(&str, &str)>) -> anyhow::Result<()> {
+    /// Silently drops the packets from the first node to those ports of the second, and no others.
+    pub(crate) fn drop_only(&self, paths: &BTreeSet<(&str, &str, Ports)>) -> anyhow::Result<()> {
         let mut script = "add table ip chaos
              add chain ip chaos cuts { type filter hook forward priority 0; }
              flush chain ip chaos cuts\n"
             .to_owned();
-        for (from, to) in pairs {
+        for (from, to, ports) in paths {
             let (from, to) = (self.address(from), self.address(to));
-            writeln!(script, "add rule ip chaos cuts ip saddr {from} ip daddr {to} drop")?;
+            write!(script, "add rule ip chaos cuts ip saddr {from} ip daddr {to}")?;
+            if *ports == Ports::Listening {
+                write!(script, " th dport lt {FIRST_PICKED_PORT}")?;
+            }
+            writeln!(script, " drop")?;
         }
         feed("nft", &["--file", "-"], &script)
     }

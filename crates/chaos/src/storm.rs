@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
-use crate::catalogue::CATALOGUE;
+use crate::catalogue::Fault;
 use crate::harm::{Damage, Harm};
 use crate::load::{Load, Traffic};
 use crate::promises::Evidence;
@@ -20,6 +20,7 @@ const TIMELINE: Duration = Duration::from_secs(1);
 pub(crate) fn run(
     testbed: &mut Testbed,
     traffic: &Traffic,
+    faults: &[&Fault],
     duration: Duration,
     evidence: &mut Evidence,
 ) -> anyhow::Result<Value> {
@@ -28,7 +29,7 @@ pub(crate) fn run(
     let (mut dice, start) = (SmallRng::seed_from_u64(traffic.seed), Instant::now());
     let mut rounds = Vec::new();
     while start.elapsed() < duration {
-        let harms = draw(testbed, &mut dice);
+        let harms = draw(testbed, faults, &mut dice);
         // A long fault outlasts timeouts and trims, and lets TCP back off.
         let longest = if dice.random_ratio(1, 8) { 25_000 } else { 6_000 };
         let hold = Duration::from_millis(dice.random_range(200..longest));
@@ -60,12 +61,12 @@ pub(crate) fn run(
 }
 
 /// One to three faults, of which the later ones fall into the recovery from the earlier.
-fn draw(testbed: &Testbed, dice: &mut SmallRng) -> Vec<Harm> {
+fn draw(testbed: &Testbed, faults: &[&Fault], dice: &mut SmallRng) -> Vec<Harm> {
     let mut harms: Vec<Harm> = Vec::new();
     let mut after = Duration::ZERO;
     let mut attempts = dice.random_range(1..=3);
     while attempts > 0 || harms.is_empty() {
-        let fault = CATALOGUE.choose(dice).expect("there are faults");
+        let fault = faults.choose(dice).expect("there are faults");
         let turn = dice.random::<u16>().into();
         let Some(more) = fault.harms(testbed.manifest(), turn) else { continue };
         if fault.needs_network() && !testbed.has_network() {

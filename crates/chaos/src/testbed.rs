@@ -11,7 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::harm::{Action, Direction, Disk, Harm};
-use crate::network::Network;
+use crate::network::{Network, Ports};
 use crate::observer::Observer;
 use crate::throttle::Throttle;
 
@@ -180,15 +180,20 @@ impl Testbed {
     }
 
     fn apply_cuts(&self) -> anyhow::Result<()> {
-        let mut pairs = BTreeSet::new();
+        let mut paths = BTreeSet::new();
         for cut in &self.cuts {
             let Action::Cut { peers, loses } = &cut.action else { continue };
             for (node, peer) in cut.nodes.iter().flat_map(|n| peers.iter().map(move |p| (n, p))) {
-                pairs.extend((*loses != Direction::Incoming).then_some((&**node, &**peer)));
-                pairs.extend((*loses != Direction::Outgoing).then_some((&**peer, &**node)));
+                let (out, back) = ((&**node, &**peer, Ports::All), (&**peer, &**node, Ports::All));
+                match loses {
+                    Direction::Both => paths.extend([out, back]),
+                    Direction::Outgoing => paths.extend([out]),
+                    Direction::Incoming => paths.extend([back]),
+                    Direction::Callers => paths.extend([(&**peer, &**node, Ports::Listening)]),
+                }
             }
         }
-        self.network()?.drop_only(&pairs)
+        self.network()?.drop_only(&paths)
     }
 
     fn network(&self) -> anyhow::Result<&Network> {

@@ -51,8 +51,7 @@ pub(super) struct Broker {
 
 impl Broker {
     pub(super) fn reach(node_id: usize, peer: &Peer) -> anyhow::Result<Broker> {
-        let socket = TcpStream::connect_timeout(&peer.resolve()?, TIMEOUT)?;
-        socket.set_read_timeout(Some(TIMEOUT))?;
+        let socket = connect(peer)?;
         let metadata = call(&socket, 12, MetadataRequest::default().with_topics(None))?;
         let mut partitions = Vec::new();
         for topic in metadata.topics {
@@ -66,6 +65,10 @@ impl Broker {
         }
         let alive = metadata.brokers.iter().map(|broker| broker.node_id.0 as usize).collect();
         Ok(Broker { node_id, alive, partitions, socket })
+    }
+
+    pub(super) fn sees_lead(&self, node: usize) -> bool {
+        self.partitions.iter().any(|partition| partition.leader == Some(node))
     }
 
     pub(super) fn leaderless(&self) -> impl Iterator<Item = &Partition> {
@@ -155,11 +158,17 @@ impl Broker {
     }
 }
 
-fn succeeded(error_code: i16) -> anyhow::Result<()> {
+pub(super) fn connect(address: &Peer) -> std::io::Result<TcpStream> {
+    let socket = TcpStream::connect_timeout(&address.resolve()?, TIMEOUT)?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
+    Ok(socket)
+}
+
+pub(super) fn succeeded(error_code: i16) -> anyhow::Result<()> {
     error_code.err().map_or(Ok(()), |error| Err(error.into()))
 }
 
-fn call<R: Request>(
+pub(super) fn call<R: Request>(
     mut socket: &TcpStream,
     version: i16,
     request: R,

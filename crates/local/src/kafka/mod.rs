@@ -1,7 +1,7 @@
 //! One node of a three-node Kafka cluster: broker and controller in one JVM.
 //!
 //! The launcher installs Kafka, waits for its peers if its disk may be out of date (`admission`),
-//! formats its folder if that is empty, and becomes the JVM.
+//! formats its folder if that is empty, and becomes the JVM. It leaves a `lookout` beside it.
 //!
 //! Invariants:
 //! - An empty node founds a cluster only together with both others. Otherwise it is formatted as a
@@ -15,8 +15,10 @@
 
 mod admission;
 mod broker;
+mod controller;
 mod install;
 mod lone_controller;
+mod lookout;
 mod peer;
 mod registration;
 mod replicas;
@@ -37,6 +39,7 @@ use crate::tools::Tools;
 use admission::Admission;
 pub use install::{Installation, install};
 use lone_controller::LoneController;
+pub use lookout::LookoutArgs;
 pub use peer::Peer;
 use replicas::Replicas;
 
@@ -77,7 +80,9 @@ pub struct KafkaArgs {
 
 /// Prepares the node's folder and replaces this process with Kafka.
 pub fn run(args: KafkaArgs) -> anyhow::Result<Infallible> {
-    Err(prepare(&args)?.exec()).context("cannot start Java")
+    let mut java = prepare(&args)?;
+    lookout::post(args.node_id, &args.peers, &args.dir).context("cannot start the lookout")?;
+    Err(java.exec()).context("cannot start Java")
 }
 
 /// Prepares the node's folder, which may have to wait for its peers, and returns Kafka's command.

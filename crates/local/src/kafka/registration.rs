@@ -50,7 +50,11 @@ pub(super) fn recall(dir: &Path, home: &Home) -> io::Result<Option<u64>> {
     if home.disk.trust != Trust::Intact {
         return fs::remove_file(file).map(|()| None);
     }
-    let notes = fs::read_to_string(file)?;
+    last(dir)
+}
+
+pub(super) fn last(dir: &Path) -> io::Result<Option<u64>> {
+    let notes = fs::read_to_string(file(dir))?;
     Ok(notes.split_whitespace().next_back().and_then(|epoch| epoch.parse().ok()))
 }
 

@@ -39,3 +39,11 @@ fn a_worker_that_no_gateway_reaches_still_answers() {
         assert_eq!((&trial["load"]["refused"], &trial["views"]), (&0.into(), &0.into()));
     }
 }
+
+/// Each node in turn, since only one that leads a partition matters. The cut lasts until commits
+/// have resumed, or the promise is broken.
+#[test]
+#[ignore = "slow: Kafka and Ceph, and three faults with load before and after"]
+fn a_kafka_node_that_nobody_can_reach_gives_up_its_partitions() {
+    chaos("--replicated --fault cut-log-inbound --repeat 3 --hold 1s");
+}

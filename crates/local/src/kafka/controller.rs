@@ -1,0 +1,65 @@
+//! What a node would tell Kafka's controllers if it knew that it should give way, said on its behalf.
+//!
+//! Each message only does at once what a timeout would do, so a mistaken one costs time and no record.
+
+use std::net::TcpStream;
+
+use anyhow::Context;
+use kafka_protocol::messages::end_quorum_epoch_request::{PartitionData, TopicData};
+use kafka_protocol::messages::end_quorum_epoch_response::PartitionData as Term;
+use kafka_protocol::messages::{
+    BrokerHeartbeatRequest, BrokerId, EndQuorumEpochRequest, TopicName,
+};
+
+use super::Peer;
+use super::broker::{call, connect, succeeded};
+
+/// A resignation from this term is refused, with the present term and its leader.
+const PAST_TERM: i32 = -1;
+
+pub(super) struct Controller(TcpStream);
+
+impl Controller {
+    pub(super) fn reach(peer: &Peer) -> anyhow::Result<Self> {
+        Ok(Self(connect(&peer.controller())?))
+    }
+
+    /// Ends a broker's session, so that replicas that hold everything take over its partitions. If it
+    /// is alive, its next heartbeat makes it a follower. Only the active controller can do this.
+    pub(super) fn fence(&self, node: usize, registration: u64) -> anyhow::Result<()> {
+        let request = BrokerHeartbeatRequest::default()
+            .with_broker_id(BrokerId(node as i32))
+            .with_broker_epoch(registration as i64)
+            .with_current_metadata_offset(registration as i64)
+            .with_want_fence(true);
+        succeeded(call(&self.0, 0, request)?.error_code)
+    }
+
+    /// Whether this controller takes `node` for the active one.
+    pub(super) fn follows(&self, node: usize) -> bool {
+        self.resign(node, PAST_TERM, &[]).is_ok_and(|present| present.leader_id == node as i32)
+    }
+
+    /// Has this controller stop waiting for `node`, if it takes that for the active one. The
+    /// `successors` then stand for election one after another.
+    pub(super) fn depose(&self, node: usize, successors: &[usize]) -> anyhow::Result<()> {
+        let present = self.resign(node, PAST_TERM, &[])?;
+        if present.leader_id == node as i32 {
+            succeeded(self.resign(node, present.leader_epoch, successors)?.error_code)?;
+        }
+        Ok(())
+    }
+
+    fn resign(&self, node: usize, term: i32, successors: &[usize]) -> anyhow::Result<Term> {
+        let log = PartitionData::default()
+            .with_leader_id(BrokerId(node as i32))
+            .with_leader_epoch(term)
+            .with_preferred_successors(successors.iter().map(|&node| node as i32).collect());
+        let topic = TopicData::default()
+            .with_topic_name(TopicName("__cluster_metadata".into()))
+            .with_partitions(vec![log]);
+        let request = EndQuorumEpochRequest::default().with_topics(vec![topic]);
+        let topics = call(&self.0, 0, request)?.topics;
+        topics.into_iter().flat_map(|topic| topic.partitions).next().context("no answer")
+    }
+}
