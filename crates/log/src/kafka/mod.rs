@@ -16,6 +16,8 @@ mod brokers;
 mod disposable;
 mod reader;
 mod settings;
+#[cfg(test)]
+mod tests;
 mod topics;
 
 use std::collections::BTreeMap;

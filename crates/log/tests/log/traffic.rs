@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwright_log::{Log, LogAddress, Offset, Record, Stream, connect};
+use epochwright_log::{Log, LogAddress, LogError, Offset, Record, Stream, connect};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
@@ -12,6 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::conformance::{numbered, read};
+
+const PATIENCE: Duration = Duration::from_secs(90);
 
 /// What one stream's writer and reader have been told.
 #[derive(Default)]
@@ -47,7 +49,7 @@ impl Traffic {
         for (stream, history) in &self.histories {
             while !history.lock().has_progressed_since(start) {
                 assert!(self.tasks.try_join_next().is_none(), "a writer or a reader failed");
-                assert!(start.elapsed() < Duration::from_secs(90), "{stream} is stuck");
+                assert!(start.elapsed() < PATIENCE, "{stream} is stuck");
                 sleep(Duration::from_millis(10)).await;
             }
         }
@@ -81,8 +83,7 @@ impl Traffic {
         let log = connect(address).await.unwrap();
         for (stream, history) in self.histories {
             let History { acknowledged, seen } = std::mem::take(&mut *history.lock());
-            let stored =
-                read(&*log, stream, 0, log.bounds(stream).await.unwrap().end as usize).await;
+            let stored = read(&*log, stream, 0, end_of(&*log, stream).await as usize).await;
             for &(_, _, number, offset) in &acknowledged {
                 let found = stored.get(offset as usize).map(|record| &record.bytes);
                 assert_eq!(found, Some(&numbered(number)), "{stream} lost offset {offset}");
@@ -100,6 +101,17 @@ impl History {
     fn has_progressed_since(&self, start: Instant) -> bool {
         let first_new = self.acknowledged.partition_point(|ack| ack.0 < start);
         self.acknowledged.get(first_new).is_some_and(|ack| ack.3 < self.seen.len() as u64)
+    }
+}
+
+/// The log may be unavailable for a while, as at any other time, but may give no other error.
+async fn end_of(log: &dyn Log, stream: Stream) -> Offset {
+    let start = Instant::now();
+    loop {
+        match log.bounds(stream).await {
+            Err(LogError::Unavailable(_)) if start.elapsed() < PATIENCE => {}
+            bounds => return bounds.unwrap().end,
+        }
     }
 }
 

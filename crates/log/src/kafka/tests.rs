@@ -1,0 +1,53 @@
+//! Clients that an outage leaves stuck, against librdkafka's own stand-in for a cluster.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use futures::StreamExt;
+use rdkafka::mocking::MockCluster;
+use tokio::time::{sleep, timeout};
+
+use super::disposable::Disposable;
+use super::{Admin, Appender, Brokers, Place, reader};
+use crate::{PATIENCE, Stream};
+
+/// A client forgets the brokers that the cluster no longer lists. If the rest then go down, and only
+/// a forgotten one returns, the client waits for ever.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: waits for each client to be given up"]
+async fn clients_that_are_stuck_after_all_brokers_were_down_are_replaced() {
+    let cluster = MockCluster::new(2).unwrap();
+    cluster.create_topic("control", 1, 2).unwrap();
+    cluster.partition_leader("control", 0, Some(1)).unwrap();
+    let brokers = Brokers::new(&[cluster.bootstrap_servers()], None).unwrap();
+    let place = Place { brokers: brokers.clone(), topic: "control".into(), partition: 0 };
+    let (appender, admin) = (Appender::new(place.clone()), Arc::new(Admin::new(brokers, None)));
+    let mut records = reader::start(place.clone(), admin.clone(), Stream::Control, 0);
+    let mut pass = async |record: &'static str| {
+        while appender.append(record.into()).await.is_err() {}
+        while records.next().await.unwrap().unwrap().bytes != record {}
+    };
+
+    pass("before").await;
+    admin.bounds(&place, PATIENCE).unwrap();
+    cluster.broker_down(2).unwrap();
+    sleep(Duration::from_secs(2)).await;
+    cluster.broker_down(1).unwrap();
+    sleep(Duration::from_secs(1)).await;
+    cluster.partition_leader("control", 0, Some(2)).unwrap();
+    cluster.broker_up(2).unwrap();
+    timeout(Duration::from_secs(60), pass("after")).await.expect("a client stayed stuck");
+}
+
+#[test]
+fn nobody_waits_for_a_client_that_never_closes() {
+    struct Stuck(mpsc::Receiver<()>);
+    impl Drop for Stuck {
+        fn drop(&mut self) {
+            self.0.recv_timeout(Duration::from_secs(60)).ok();
+        }
+    }
+    let (release, released) = mpsc::channel();
+    drop(Disposable::new(Stuck(released)));
+    release.send(()).expect("it is still closing");
+}
