@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -24,11 +24,9 @@ use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, Prod
 use rdkafka::{ClientContext, Message};
 
 use super::Place;
+use super::search::{self, Search};
 use super::settings::{self, Diagnostics};
 use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, PATIENCE};
-
-/// How often a producer's health is checked. Outcomes are passed on as soon as they arrive.
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 type Outcome = Result<Offset, LogError>;
 type Slot = Mutex<Option<Arc<BaseProducer<Deliveries>>>>;
@@ -74,6 +72,7 @@ impl Appender {
             place: self.place.clone(),
             producer: OnceLock::new(),
             queue: Mutex::default(),
+            search: Search::default(),
         };
         let producer: Arc<BaseProducer<_>> = Arc::new(config.create_with_context(deliveries)?);
         producer.context().producer.get_or_init(|| Arc::downgrade(&producer));
@@ -90,7 +89,9 @@ impl Appender {
 /// Passes on a producer's outcomes until it must be retired, or is no longer needed.
 fn tend(producer: &BaseProducer<Deliveries>, slot: &Weak<Slot>) {
     let reason = loop {
-        producer.poll(CHECK_INTERVAL);
+        // Outcomes are passed on as soon as they arrive.
+        producer.poll(search::INTERVAL);
+        producer.context().search.advance(producer.client(), &producer.context().place.topic);
         if let Some((_, reason)) = producer.client().fatal_error() {
             break reason;
         }
@@ -157,6 +158,7 @@ struct Deliveries {
     /// The one whose deliveries these are.
     producer: OnceLock<Weak<BaseProducer<Deliveries>>>,
     queue: Mutex<Queue>,
+    search: Search,
 }
 
 impl ClientContext for Deliveries {
@@ -165,6 +167,7 @@ impl ClientContext for Deliveries {
     }
 
     fn error(&self, error: KafkaError, reason: &str) {
+        self.search.note(&error);
         Diagnostics.error(error, reason);
     }
 }

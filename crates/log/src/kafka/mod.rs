@@ -15,6 +15,7 @@ mod appender;
 mod brokers;
 mod disposable;
 mod reader;
+mod search;
 mod settings;
 #[cfg(test)]
 mod tests;

@@ -16,6 +16,7 @@ use rdkafka::{Message, TopicPartitionList};
 use super::Place;
 use super::admin::Admin;
 use super::disposable::Disposable;
+use super::search::{self, Search};
 use super::settings::{self, Diagnostics, REQUEST_TIMEOUT, RETRY_PAUSE};
 use crate::feed::{BATCH_BYTES, Feed};
 use crate::{LogError, Offset, Record, Stream};
@@ -63,9 +64,11 @@ fn follow(place: &Place, admin: &Admin, feed: &mut Feed) -> Result<(), LogError>
         Disposable::new(consumer.map_err(LogError::unavailable)?);
     settings::hurry(consumer.client(), &place.topic);
     assign(&consumer, place, feed.next())?;
-    let mut silence = Silence::begin();
+    let (mut silence, search) = (Silence::begin(), Search::default());
     while !feed.is_abandoned() {
-        let (records, error) = gather(&consumer, feed)?;
+        let is_searching = search.advance(consumer.client(), &place.topic);
+        let wait = if is_searching { search::INTERVAL } else { IDLE_WAIT };
+        let (records, error) = gather(&consumer, feed, wait)?;
         if records.is_empty() {
             silence.check(place, admin, feed.next())?;
         } else {
@@ -85,7 +88,8 @@ fn follow(place: &Place, admin: &Admin, feed: &mut Feed) -> Result<(), LogError>
                 return Err(LogError::unavailable(error));
             }
             // librdkafka retries all others by itself.
-            _ => {}
+            Some(error) => search.note(&error),
+            None => {}
         }
     }
     Ok(())
@@ -121,10 +125,11 @@ impl Silence {
 fn gather(
     consumer: &BaseConsumer<Diagnostics>,
     feed: &Feed,
+    wait: Duration,
 ) -> Result<(Vec<Record>, Option<KafkaError>), LogError> {
     let (mut records, mut size) = (Vec::new(), 0);
     while size < BATCH_BYTES && records.len() < MAX_BATCH_RECORDS {
-        match consumer.poll(if records.is_empty() { IDLE_WAIT } else { Duration::ZERO }) {
+        match consumer.poll(if records.is_empty() { wait } else { Duration::ZERO }) {
             Some(Ok(message)) if (message.offset() as Offset) < feed.next() => {
                 feed.recognise(message.offset() as Offset, message.payload().unwrap_or_default())?;
                 break;
