@@ -75,11 +75,14 @@ log would need a rollback or a way to travel in the cut. The estimate did not pa
 While testing this, a test of old disks hung: Kafka was healthy and being written, and one reader read
 nothing. It did so in two of twelve more runs, and a third failed on the test's own client. With
 librdkafka's tracing on, the stuck consumers fell silent while starting over from their bootstrap
-addresses, which they do when every broker seems down. We did not find the lock, and it has no test of
-its own. In a worker this would have stopped commits, though never given a wrong answer.
+addresses, which they do when every broker seems down. We did not find the lock, and cannot make it
+happen at will. In a worker this would have stopped commits, though never given a wrong answer.
 
 Our first fix, replacing a consumer that is behind and fetches nothing, was in those twelve runs and did
 nothing: as far as we can tell, closing a stuck client hangs too. Now clients do not start over, each kind
 is replaced when it makes no progress, and nothing waits for one to close. In twelve more runs, on as
 busy a machine but without the tracing, no client stuck. One failed all the same: the overloaded machine
-stalled Kafka for 5 s during the final reading, and the test takes `Unavailable` there for a failure.
+stalled Kafka for 5 s during the final reading, and the test took `Unavailable` there for a failure. It now asks again.
+
+The replacing has a test of its own, which sticks clients in another way: they have forgotten the only broker
+that returns. It fails if either the reader or the client that it asks is not replaced.

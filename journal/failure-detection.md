@@ -84,6 +84,32 @@ Probes now have their own client and go twice a second, and it took 2.9 s. That 
 at 250,000 calls a second, on a machine so busy that the cluster was behind before the fault. Storing
 through a peer would avoid the replay, and was not built.
 
+## Evictions that do not help
+
+On a machine with a load average near 250, [a long run of chaos](chaos.md) went from six workers to one in
+half a minute. Each was evicted as slow, or as cut from the log or the store, and each was healthy. The rule
+"a symptom counts while some other worker is free of it" assumes that symptoms stay put. On a starved
+machine they wander, and at any moment somebody is free. Each eviction then restarts the recovery.
+
+Views that lead to no cut already came more slowly, for other reasons. Using that count here was not built:
+later in the same run four more healthy workers went, up to 95 s apart, and an ordinary recovery that meets a
+real second fault would have paid for it. Nor was learning from how long symptoms last, since a real cut that
+heals after 8 s would teach 8 s.
+
+What tells starvation from a fault is that *several* workers have had a symptom and lost it again. So each
+other worker that has lately done so, by an eviction or by itself, doubles the grace, up to 12 s. That leaves
+18 of the promised 30 for the recovery. Ten seconds of cuts with no symptom clear the count. A worker's own
+false alarms do not count for it, or a throttled one whose symptom flickers would never go.
+
+| in simulated time, symptoms that go from worker to worker | views before | after |
+|---|--:|--:|
+| 5 s each, for 90 s of one recovery, on seven workers | 6, which left one worker | at most 2 |
+| 6 s each, for 144 s, after three false alarms | 47 | 0 |
+
+Every earlier test of a single fault passes with its times unchanged. The price is that a real fault on a
+machine that has just been starved takes up to 12 s to find. Silence between workers still takes 900 ms: the
+logs showed no healthy worker evicted for that.
+
 ## The first tenth of a second
 
 Of the 75 to 120 ms from a kill to the new view, about 50 were the coordinator's own: it looked every

@@ -51,7 +51,8 @@ The longest wait of any append, when the node that is also the active controller
 
 A trace of one kill: 1.2 s to elect a controller, 1.0 s until it fences the broker, and up to 0.5 s
 until a client next asks for metadata. Shorter timers would risk failovers on a machine that is
-merely busy. With four test clusters running at once, pauses were 1.4 to 4.5 s.
+merely busy. With four test clusters running at once, pauses were 1.4 to 4.5 s. A kill is now
+[noticed without a timer](lookouts.md).
 
 ## Load
 

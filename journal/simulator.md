@@ -45,6 +45,12 @@ A later run of 100,000, with up to six bad calls in a seed, failed three. All we
 5. **Each death of the last member cost 3 s more**, waiting for workers as if everything had been
    restarted. A spare that was there before the death now takes over after one.
 
+The bound on unsaved time was at first never reached here. Drawn from 5 ms up, it failed 15 of the first 243 seeds.
+
+6. **A full cluster could stay full for ever.** The empty epochs that carry a checkpoint counted as unsaved
+   time. Where they took longer than the bound, each checkpoint ended with the next one overdue. With the
+   real bound that needs a store that takes over 20 s for every checkpoint. They no longer count.
+
 ## Would it find a bug?
 
 `cargo xtask mutants` plants each of these in a copy of the sources, and runs seeds from 0.
