@@ -166,7 +166,6 @@ fn encode(
 ) -> Result<(Bytes, Vec<(usize, Segment)>), Error> {
     let entry_bytes = batch.iter().map(Slice::bytes).sum::<u64>() as usize;
     let mut object = SegmentWriter::new(name, settings, entry_bytes);
-    let mut segments = Vec::new();
     for slice in batch {
         slice.merge(|(key, value)| {
             if value.is_some() || !bottom[slice.stack] {
@@ -174,9 +173,10 @@ fn encode(
             }
             Ok(())
         })?;
-        segments.extend(object.end_segment().map(|segment| (slice.stack, segment)));
+        object.end_segment(slice.stack);
     }
-    Ok((object.finish().into(), segments))
+    let (object, segments) = object.finish();
+    Ok((object.into(), segments))
 }
 
 /// Drops the tasks whose survey finds too little garbage. It reads only indexes.

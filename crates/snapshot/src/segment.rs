@@ -1,11 +1,14 @@
 //! A segment: entries of one kind of one partition, sorted by key, at one place in one object.
 //!
 //! ```text
-//! segment = block of entries, ..., block of hashes (for replies only), block with the index
+//! segment = block of entries, ..., block with the index
 //! entry   = key, value or a mark that the key was deleted      (postcard)
 //! index   = for each block: first key, last key, length        (postcard)
 //! hashes  = for each entry: five bytes of its request ID's hash
 //! ```
+//!
+//! A segment of replies also has a block of hashes. Those of one object lie together, behind all
+//! its segments, because a load wants them without the replies.
 //!
 //! Any sequence of blocks can be read without the index. Blocks of entries are [packed](packing).
 
@@ -28,8 +31,9 @@ pub(crate) struct Segment {
     pub object: ObjectName,
     pub offset: u64,
     pub block_bytes: u64,
-    pub hash_bytes: u64,
     pub index_bytes: u64,
+    pub hash_offset: u64,
+    pub hash_bytes: u64,
     /// Its keys all come after those of the segment before it in the stack. Segments so joined are
     /// one *run*: what a merge makes when its output is too big for one object.
     pub continues: bool,
@@ -42,13 +46,19 @@ impl Segment {
 
     /// Whether it has blocks and an index, and ends within `object_bytes`.
     pub(crate) fn lies_within(&self, object_bytes: u64) -> bool {
-        let parts = [self.block_bytes, self.hash_bytes, self.index_bytes];
-        let end = parts.into_iter().try_fold(self.offset, u64::checked_add);
-        self.block_bytes > 0 && self.index_bytes > 0 && end.is_some_and(|end| end <= object_bytes)
+        let fits = |parts: &[u64]| {
+            parts.iter().try_fold(object_bytes, |left, part| left.checked_sub(*part)).is_some()
+        };
+        self.block_bytes > 0
+            && self.index_bytes > 0
+            && fits(&[self.offset, self.block_bytes, self.index_bytes])
+            && fits(&[self.hash_offset, self.hash_bytes])
     }
 
+    /// Its blocks of entries and its index.
     pub(crate) fn whole(&self) -> Extent {
-        Extent { object: self.object, offset: self.offset, bytes: self.bytes() }
+        let bytes = self.block_bytes + self.index_bytes;
+        Extent { object: self.object, offset: self.offset, bytes }
     }
 
     pub(crate) fn blocks(&self) -> Extent {
@@ -56,11 +66,11 @@ impl Segment {
     }
 
     pub(crate) fn hashes(&self) -> Extent {
-        Extent { offset: self.blocks().end(), bytes: self.hash_bytes, ..self.whole() }
+        Extent { offset: self.hash_offset, bytes: self.hash_bytes, ..self.whole() }
     }
 
     pub(crate) fn index(&self) -> Extent {
-        Extent { offset: self.hashes().end(), bytes: self.index_bytes, ..self.whole() }
+        Extent { offset: self.blocks().end(), bytes: self.index_bytes, ..self.whole() }
     }
 
     /// Decodes the bytes at [`hashes`](Self::hashes).
@@ -99,8 +109,8 @@ pub(crate) struct IndexedBlock<'a> {
     pub bytes: u64,
 }
 
-/// Lays segments end to end, to make one object.
-pub(crate) struct SegmentWriter {
+/// Lays segments end to end, to make one object. `L` is how the caller labels them.
+pub(crate) struct SegmentWriter<L> {
     framing: Framing,
     block_bytes: u64,
     bytes: Vec<u8>,
@@ -112,9 +122,10 @@ pub(crate) struct SegmentWriter {
     last_key: Vec<u8>,
     hashes: Vec<IdHash>,
     index: Vec<(ByteBuf, ByteBuf, u64)>,
+    ended: Vec<(L, Segment, Vec<IdHash>)>,
 }
 
-impl SegmentWriter {
+impl<L> SegmentWriter<L> {
     pub(crate) fn new(object: ObjectName, settings: &Settings, entry_bytes: usize) -> Self {
         Self {
             framing: Framing::new(object),
@@ -127,6 +138,7 @@ impl SegmentWriter {
             last_key: Vec::new(),
             hashes: Vec::new(),
             index: Vec::new(),
+            ended: Vec::new(),
         }
     }
 
@@ -151,20 +163,14 @@ impl SegmentWriter {
     }
 
     /// Ends the segment that the entries since the last call make, if there were any.
-    pub(crate) fn end_segment(&mut self) -> Option<Segment> {
+    pub(crate) fn end_segment(&mut self, label: L) {
         if self.bytes.len() == self.segment_start {
-            return None;
+            return;
         }
         if self.bytes.len() > self.block_start {
             self.end_block();
         }
         let block_bytes = (self.bytes.len() - self.segment_start) as u64;
-        let mut hash_bytes = 0;
-        if !self.hashes.is_empty() {
-            Framing::begin(&mut self.bytes);
-            self.bytes.extend(self.hashes.drain(..).flatten());
-            hash_bytes = self.seal_block();
-        }
         Framing::begin(&mut self.bytes);
         postcard::to_io(&self.index, &mut self.bytes).expect("a vector takes any write");
         let index_bytes = self.seal_block();
@@ -173,19 +179,33 @@ impl SegmentWriter {
         self.segment_start = self.bytes.len();
         self.index.clear();
         self.last_key.clear();
-        Some(Segment {
-            object: self.framing.object,
+        let object = self.framing.object;
+        let (hash_offset, hash_bytes, continues) = Default::default();
+        let segment = Segment {
+            object,
             offset,
             block_bytes,
-            hash_bytes,
             index_bytes,
-            continues: false,
-        })
+            hash_offset,
+            hash_bytes,
+            continues,
+        };
+        self.ended.push((label, segment, std::mem::take(&mut self.hashes)));
     }
 
-    pub(crate) fn finish(self) -> Vec<u8> {
+    pub(crate) fn finish(mut self) -> (Vec<u8>, Vec<(L, Segment)>) {
         assert_eq!(self.bytes.len(), self.segment_start, "the last segment was ended");
-        self.bytes
+        let mut segments = Vec::with_capacity(self.ended.len());
+        for (label, mut segment, hashes) in std::mem::take(&mut self.ended) {
+            if !hashes.is_empty() {
+                segment.hash_offset = self.bytes.len() as u64;
+                Framing::begin(&mut self.bytes);
+                self.bytes.extend_from_slice(hashes.as_flattened());
+                segment.hash_bytes = self.seal_block();
+            }
+            segments.push((label, segment));
+        }
+        (self.bytes, segments)
     }
 
     fn end_block(&mut self) {

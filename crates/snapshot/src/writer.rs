@@ -96,15 +96,14 @@ impl Writer {
         let name = self.name(Origin::Checkpoint { epoch });
         let entry_bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
         let mut object = SegmentWriter::new(name, &self.snapshots.settings, entry_bytes);
-        let mut segments = Vec::new();
         for ((kind, partition), entries) in by_stack(changes) {
             entries.into_iter().for_each(|entry| object.push(entry));
-            segments.extend(object.end_segment().map(|s| (StackId { partition, kind }, s)));
+            object.end_segment(StackId { partition, kind });
         }
+        let (mut object, segments) = object.finish();
 
         let mut manifest = self.state.lock().manifest.clone();
         manifest.push(&segments);
-        let mut object = object.finish();
         manifest.append_to(name, &mut object);
         Staged { writer: self, epoch, object: object.into(), segments }
     }

@@ -28,6 +28,8 @@ pub enum Effect {
         shard: u16,
         from: u64,
     },
+    /// Advice: these shards may be read within seconds, from these offsets or later ones.
+    ExpectShards(Vec<(u16, u64)>),
     PauseShard {
         shard: u16,
         paused: bool,

@@ -33,16 +33,20 @@ fn reader(shard: u16, shards: usize, workers: usize) -> WorkerIndex {
     (workers - 1 - usize::from(shard) * workers / shards) as WorkerIndex
 }
 
+/// Those of the shards, with their offsets, that `me` reads in `view`.
+pub(super) fn shards_of(view: &View, me: WorkerIndex, offsets: &[u64]) -> Vec<(u16, u64)> {
+    let all = (0..).zip(offsets.iter().copied());
+    all.filter(|(shard, _)| reader(*shard, offsets.len(), view.members.len()) == me).collect()
+}
+
 impl Intake {
     /// Starts reading at `from`, which has an offset for every shard.
     pub(super) fn open(cx: &mut Context, view: &View, me: WorkerIndex, from: &[u64]) -> Self {
         let mut shards = Vec::new();
-        for (shard, &first) in (0..).zip(from) {
-            if reader(shard, from.len(), view.members.len()) == me {
-                cx.effects.push_back(Effect::ReadShard { view: view.number, shard, from: first });
-                let batches = VecDeque::new();
-                shards.push(Shard { number: shard, first, batches, bytes: 0, paused: false });
-            }
+        for (shard, first) in shards_of(view, me, from) {
+            cx.effects.push_back(Effect::ReadShard { view: view.number, shard, from: first });
+            let batches = VecDeque::new();
+            shards.push(Shard { number: shard, first, batches, bytes: 0, paused: false });
         }
         Self { shards, workers: view.members.len(), epoch_size: EpochSize::default() }
     }

@@ -5,7 +5,7 @@
 //!
 //! 1. A coordinator logs an [`Intent`]. The old view runs on, and puts off cleaning the store.
 //! 2. Future owners `preload` their partitions, and follow each later checkpoint.
-//! 3. When all have said so, the coordinator marks the intent ready.
+//! 3. When all have said so, the coordinator marks the intent ready. Members-to-be open their shards.
 //! 4. Worker 0 takes checkpoints in quick succession. Right behind the cut that announces a young
 //!    one, it appends the view.
 //!
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use epochwright_engine::PartitionId;
 
-use super::Context;
+use super::{Context, Effect, intake};
 use crate::{Intent, View};
 
 /// Preloads are dear, so they outlast a coordinator's hesitation.
@@ -46,6 +46,12 @@ impl Prospect {
         let same = cx.prospect.take().filter(|known| known.fingerprint == fingerprint);
         let ready_since = same.and_then(|known| known.ready_since).or(intent.ready.then_some(now));
         let view = intent.view;
+        if let Some(me) = view.index_of(me).filter(|_| intent.ready)
+            && let Some(base) = cx.history.counted(cx.history.base())
+        {
+            let shards = intake::shards_of(&view, me, &base.cut().ends);
+            cx.effects.push_back(Effect::ExpectShards(shards));
+        }
         cx.prospect = Some(Self { view, fingerprint, gains, last_read: now, ready_since });
     }
 

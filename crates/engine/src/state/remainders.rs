@@ -58,10 +58,27 @@ impl std::ops::IndexMut<usize> for Remainders {
     }
 }
 
+/// Up to this many are sorted by comparing every pair, which takes no branch.
+const FEW: usize = 64;
+
+fn sort_few(all: &mut [Remainder]) {
+    // Their places make them all different, and the result fits a signed vector's lane.
+    let mut keys = [0; FEW];
+    let keys = &mut keys[..all.len()];
+    (0..keys.len()).for_each(|at| keys[at] = (value(&all[at]) << FEW.ilog2() | at as u32) as i32);
+    for &key in &*keys {
+        let rank: u32 = keys.iter().map(|other| u32::from(*other < key)).sum();
+        let [a, b, c, _] = (key >> FEW.ilog2()).to_le_bytes();
+        all[rank as usize] = [a, b, c];
+    }
+}
+
 /// Sorts by counting, a byte at a time, and leaves the lowest byte to the rare ties.
 pub(super) fn sort(all: &mut [Remainder]) {
-    let counted: &[usize] = if all.len() > 32 { &[1, 2] } else { &[] };
-    for &byte in counted {
+    if all.len() <= FEW {
+        return sort_few(all);
+    }
+    for byte in [1, 2] {
         let mut starts = [0u32; 257];
         all.iter().for_each(|remainder| starts[usize::from(remainder[byte]) + 1] += 1);
         (1..starts.len()).for_each(|digit| starts[digit] += starts[digit - 1]);

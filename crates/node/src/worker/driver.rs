@@ -92,6 +92,7 @@ impl Driver {
             Effect::OpenControl => self.logs.open_control(),
             Effect::Append { view, attempt, record } => self.logs.append(view, attempt, record),
             Effect::ReadShard { view, shard, from } => self.logs.read_shard(view, shard, from),
+            Effect::ExpectShards(shards) => self.logs.expect_shards(shards),
             Effect::PauseShard { shard, paused } => self.logs.pause_shard(shard, paused),
             Effect::ClaimStore { cluster } => self.storage.claim(cluster),
             Effect::OpenSnapshots { view, me, from } => self.storage.open(view, me, from),

@@ -9,9 +9,11 @@ use epochwright_cluster::ViewNumber;
 use epochwright_cluster::worker::{Event, Settings};
 use epochwright_log::{Log, LogError, Record, Stream};
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::early::EarlyReader;
 use super::inbox::{Inbox, Task};
 
 /// Streams are trimmed one by one over this time. They fill at the same rate, and a disk that is
@@ -25,13 +27,15 @@ pub(super) struct Logs {
     control: Option<Task>,
     /// Each reader, and whether it is paused.
     shards: BTreeMap<u16, (Task, watch::Sender<bool>)>,
+    early: BTreeMap<u16, EarlyReader>,
     trim: Option<Task>,
 }
 
 impl Logs {
     pub(super) fn new(log: Arc<dyn Log>, inbox: Inbox, settings: &Settings) -> Self {
         let retry_pause = settings.retry_pause;
-        Self { log, inbox, retry_pause, control: None, shards: BTreeMap::new(), trim: None }
+        let (control, shards, early, trim) = Default::default();
+        Self { log, inbox, retry_pause, control, shards, early, trim }
     }
 
     pub(super) fn open_control(&mut self) {
@@ -56,10 +60,18 @@ impl Logs {
         });
     }
 
+    pub(super) fn expect_shards(&mut self, shards: Vec<(u16, u64)>) {
+        let _runtime = self.inbox.runtime().enter();
+        let open = |shard, from| EarlyReader::keep(self.log.read(Stream::Shard(shard), from));
+        self.early = shards.into_iter().map(|(shard, from)| (shard, open(shard, from))).collect();
+    }
+
     pub(super) fn read_shard(&mut self, view: ViewNumber, shard: u16, from: u64) {
         let (log, (pause, mut paused)) = (Arc::clone(&self.log), watch::channel(false));
+        let early = self.early.remove(&shard).map(|early| early.skip_to(from));
         let reader = self.inbox.spawn(|inbox| async move {
-            let mut records = log.read(Stream::Shard(shard), from);
+            let early = OptionFuture::from(early).await.flatten();
+            let mut records = early.unwrap_or_else(|| log.read(Stream::Shard(shard), from));
             while paused.wait_for(|paused| !paused).await.is_ok() {
                 match records.next().await.expect("a reader ends only after an error") {
                     Ok(Record { offset, bytes }) => {

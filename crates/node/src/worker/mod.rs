@@ -10,6 +10,7 @@ mod args;
 mod bulletin;
 mod detour;
 mod driver;
+mod early;
 mod frames;
 mod gateways;
 mod guard;

@@ -82,6 +82,7 @@ impl World {
             }
             Effect::Recall(_) => unreachable!("no reply is evicted here"),
             Effect::PauseShard { .. }
+            | Effect::ExpectShards(_)
             | Effect::CancelLoads
             | Effect::ClaimStore { .. }
             | Effect::CancelPreload
