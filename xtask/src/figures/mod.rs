@@ -15,6 +15,7 @@ use crate::chart::{Axis, Chart};
 
 const TRANSFER: &str = "transfer --zipf 0.99 --tight-funds";
 const BYSTANDERS: &str = "transfer --rate 20k";
+const VICTIM: &str = "worker-1";
 const P99_LIMIT_MS: f64 = 100.0;
 /// What a search raises or lowers the rate by.
 const RUNG: f64 = 1.2;
@@ -61,6 +62,8 @@ struct Order {
 enum Part {
     /// The sale at 250,000 calls a second
     Sale,
+    /// The same, with a worker that is killed half way through, and that `up` starts again
+    SaleWithKill,
     /// The highest rate with a p99 of 100 ms and no refusal, as are the next six
     AllBuy,
     ManyPromoters,
@@ -117,6 +120,7 @@ impl Figures {
         let given = order.rates.first().copied();
         let (workload, target) = match order.part {
             Part::Sale => ("sale", 250_000),
+            Part::SaleWithKill => return self.sale_with_kill(&fresh()?, given.unwrap_or(250_000)),
             Part::AllBuy => ("all-buy", 400_000),
             Part::ManyPromoters => ("all-buy --promoters 1000", 400_000),
             Part::Transfer => (TRANSFER, 250_000),
@@ -156,6 +160,15 @@ impl Figures {
             rate = next;
         }
         println!("gave up at {rate}; start from another rate with --from");
+        Ok(())
+    }
+
+    fn sale_with_kill(&self, rig: &Rig, rate: u64) -> anyhow::Result<()> {
+        let run = rig.bench_and_kill(&format!("sale --rate {rate}"), self.seconds, Some(VICTIM))?;
+        let slow = run.each_second("p99_ms").enumerate().filter(|(_, p99)| *p99 > P99_LIMIT_MS);
+        let slow = String::from_iter(slow.map(|(second, p99)| format!(" {second}: {p99:.0} ms;")));
+        println!("sale-with-kill {run}");
+        println!("longest gap {:.0} ms; seconds with a slow p99:{slow}", run.longest_gap_ms());
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use epochwright_local::{Cluster, Role};
 use serde_json::Value;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 const PROGRAM: &str = "target/release/larkspur";
 const SAMPLE_GAP: Duration = Duration::from_millis(500);
@@ -55,19 +55,34 @@ impl Rig {
     }
 
     pub(super) fn bench(&self, arguments: &str, seconds: u32) -> anyhow::Result<Run> {
-        let (mut json, mut complaints) = (tempfile::tempfile()?, tempfile::tempfile()?);
+        self.bench_and_kill(arguments, seconds, None)
+    }
+
+    /// Kills `victim` about half way through the load. The usage is then that of the time before.
+    pub(super) fn bench_and_kill(
+        &self,
+        arguments: &str,
+        seconds: u32,
+        victim: Option<&str>,
+    ) -> anyhow::Result<Run> {
+        let (mut json, progress) = (tempfile::tempfile()?, NamedTempFile::new()?);
         let mut command = self.command(arguments, seconds);
-        let mut load =
-            Load(command.stdout(json.try_clone()?).stderr(complaints.try_clone()?).spawn()?);
+        let mut load = Load(command.stdout(json.try_clone()?).stderr(progress.reopen()?).spawn()?);
         let mut samples = Vec::new();
         while load.0.try_wait()?.is_none() {
             samples.push(self.sample()?);
             sleep(SAMPLE_GAP);
+            if let Some(victim) = victim
+                && seconds_of_load(&fs::read_to_string(&progress)?) >= Some(seconds / 2)
+            {
+                self.cluster.kill(victim)?;
+                break;
+            }
         }
         ensure!(
             load.0.wait()?.success(),
             "`bench {arguments}` failed:\n{}",
-            reread(&mut complaints)?
+            fs::read_to_string(&progress)?
         );
         let json = reread(&mut json)?;
         File::options()
@@ -139,6 +154,10 @@ impl Run {
         number(&self.report["committed"]["p99_ms"])
     }
 
+    pub(super) fn longest_gap_ms(&self) -> f64 {
+        number(&self.report["committed"]["longest_gap_ms"])
+    }
+
     pub(super) fn retried(&self) -> u64 {
         (number(&self.report["refused"]) + number(&self.report["lost"])) as u64
     }
@@ -204,6 +223,11 @@ impl fmt::Display for Usage {
         write!(f, " gateways {gateways:.2}/{:.1}", self.peak_gigabytes(Role::Gateway))?;
         write!(f, " log {log:.2} store {store:.2}")
     }
+}
+
+/// From the last line such as `Calling, 12 s: ...`.
+fn seconds_of_load(progress: &str) -> Option<u32> {
+    progress.rsplit_once("Calling, ")?.1.split_once(" s:")?.0.parse().ok()
 }
 
 fn number(value: &Value) -> f64 {
