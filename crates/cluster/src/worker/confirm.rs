@@ -1,5 +1,7 @@
 //! The fence. An epoch's replies and snapshot can be had only in exchange for its counted cut.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use epochwright_engine::{Changes, Epoch, GatewayId, PartitionId};
 
@@ -11,7 +13,13 @@ pub(super) struct Unconfirmed {
     epoch: Epoch,
     digest: u64,
     replies: Vec<(GatewayId, Bytes)>,
-    changes: Option<Vec<(PartitionId, Changes)>>,
+    checkpoint: Option<Taken>,
+}
+
+/// This worker's part of a checkpoint.
+pub(super) struct Taken {
+    pub(super) changes: Vec<(PartitionId, Changes)>,
+    pub(super) leeway: Duration,
 }
 
 /// The replies of a confirmed epoch.
@@ -20,7 +28,7 @@ pub struct Replies(Vec<(GatewayId, Bytes)>);
 /// This worker's part of a checkpoint at a confirmed epoch.
 pub struct Snapshot {
     epoch: Epoch,
-    changes: Vec<(PartitionId, Changes)>,
+    taken: Taken,
 }
 
 impl Unconfirmed {
@@ -28,9 +36,9 @@ impl Unconfirmed {
         epoch: Epoch,
         digest: u64,
         replies: Vec<(GatewayId, Bytes)>,
-        changes: Option<Vec<(PartitionId, Changes)>>,
+        checkpoint: Option<Taken>,
     ) -> Self {
-        Self { epoch, digest, replies, changes }
+        Self { epoch, digest, replies, checkpoint }
     }
 
     pub(super) fn epoch(&self) -> Epoch {
@@ -41,14 +49,14 @@ impl Unconfirmed {
         self,
         counted: &Counted,
     ) -> Result<impl Iterator<Item = Effect> + use<>, Halt> {
-        let Self { epoch, digest, replies, changes } = self;
+        let Self { epoch, digest, replies, checkpoint } = self;
         let cut = counted.cut();
         assert_eq!(cut.epoch, epoch);
         if cut.digest != digest {
             return Err(Halt::Diverged { epoch, last: epoch, logged: cut.digest, found: digest });
         }
         let replies = (!replies.is_empty()).then_some(Effect::Reply(Replies(replies)));
-        let snapshot = changes.map(|changes| Effect::Save(Snapshot { epoch, changes }));
+        let snapshot = checkpoint.map(|taken| Effect::Save(Snapshot { epoch, taken }));
         Ok(replies.into_iter().chain(snapshot))
     }
 }
@@ -67,7 +75,12 @@ impl Snapshot {
         self.epoch
     }
 
+    /// For how long storing it can be put off, before calls are refused for want of it.
+    pub fn leeway(&self) -> Duration {
+        self.taken.leeway
+    }
+
     pub fn into_changes(self) -> Vec<(PartitionId, Changes)> {
-        self.changes
+        self.taken.changes
     }
 }

@@ -12,7 +12,7 @@ use epochwright_engine::{Epoch, EpochReport, Opening};
 
 use super::agenda::Agenda;
 use super::cadence::Cadence;
-use super::confirm::Unconfirmed;
+use super::confirm::{Taken, Unconfirmed};
 use super::membership::{Membership, Turn};
 use super::meter::Meter;
 use super::prospect::Prospect;
@@ -225,14 +225,16 @@ impl Running {
         if self.cadence.has_taken_any() {
             self.membership.leave_trail(cx, &report, work);
         }
-        let changes = agenda.checkpoint.then(|| {
+        let checkpoint = agenda.checkpoint.then(|| {
             self.cadence.taken(epoch, now);
-            cx.engine.checkpoint(epoch)
+            let left = cx.settings.unsaved_time.saturating_sub(self.cadence.unsaved_time());
+            let leeway = if agenda.full { Duration::ZERO } else { left };
+            Taken { changes: cx.engine.checkpoint(epoch), leeway }
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
         self.streaming = agenda.ends.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.cadence.pressed = agenda.full;
-        let outcome = Unconfirmed::new(epoch, report.digest, report.replies, changes);
+        let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);
         self.unconfirmed.push_back((outcome, now));
         let recalls = cx.engine.take_recalls();
         if !recalls.is_empty() {

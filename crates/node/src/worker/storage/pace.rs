@@ -66,10 +66,11 @@ impl Pace {
     }
 
     /// After a stall of the store, the next checkpoint holds all that ran meanwhile. Its turns then
-    /// include the encoding, and are spread over a part of the time that it covers.
-    pub(super) fn before_encoding(&self, bytes: usize) -> Duration {
+    /// include the encoding, and are spread over a part of the time that it covers. That is for
+    /// the sake of calls, so it must not bring their refusal nearer, or prolong it.
+    pub(super) fn before_encoding(&self, bytes: usize, leeway: Duration) -> Duration {
         let covered = self.recent.lock().0.elapsed();
-        let turns = (covered / LATE_TURNS_PART).saturating_sub(TURNS);
+        let turns = (covered.min(leeway) / LATE_TURNS_PART).saturating_sub(TURNS);
         let turn = Duration::from_secs_f64(bytes as f64 / TURN_BYTES);
         turn.min(turns / u32::from(self.workers)) * u32::from(self.me)
     }
@@ -133,6 +134,14 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_checkpoint_takes_turns_only_within_its_leeway() {
+        let last = Pace::new(7, 8, f64::INFINITY);
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        let wait = |leeway| last.before_encoding(1 << 30, Duration::from_secs(leeway)).as_secs();
+        assert_eq!([20, 6, 0].map(wait), [4, 1, 0]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn merges_that_are_due_together_never_begin_together() {

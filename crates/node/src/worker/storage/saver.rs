@@ -54,9 +54,9 @@ impl Saver {
                 snapshot = queued.recv() => {
                     let Some(snapshot) = snapshot else { return Ok(()) };
                     let (epoch, began) = (snapshot.epoch(), Instant::now());
-                    let changes = snapshot.into_changes();
+                    let (leeway, changes) = (snapshot.leeway(), snapshot.into_changes());
                     let bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
-                    sleep(self.pace.before_encoding(bytes)).await;
+                    sleep(self.pace.before_encoding(bytes, leeway)).await;
                     let staged = writer.stage(epoch, changes).await;
                     sleep(self.pace.before_checkpoint(staged.bytes())).await;
                     let sent = Instant::now();
