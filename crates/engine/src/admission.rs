@@ -15,7 +15,7 @@ use crate::engine::Context;
 use crate::post::{Post, sorted};
 use crate::recall::Recalls;
 use crate::request::{CheckedCall, split};
-use crate::state::{State, Work};
+use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::transaction::{Handle, Identity, Order, PackedTransaction, Route};
 use crate::waiter::{Answers, Fingerprint, MOST_WAITERS, Waiter};
 use crate::{Answer, Batch, Epoch, GatewayId, Request, RequestHash};
@@ -26,6 +26,7 @@ type Slot = u32;
 #[derive(Serialize, Deserialize)]
 struct Arrival<'a> {
     slot: Slot,
+    #[serde(with = "serde_bytes")]
     gateway: [u8; 8],
     #[serde(with = "serde_bytes")]
     request: &'a [u8],
@@ -125,11 +126,12 @@ impl Requests {
         for carried in context.state.partitions_mut().flat_map(|held| held.carried.drain(..)) {
             requests.push(xxh3_64(carried.id()), carried);
         }
-        // In a loop of its own, so that the cache misses overlap.
-        let hashes = Vec::from_iter(arrivals.iter().map(|a| xxh3_64(split(a.request).1)));
-        context.state.warm_ids(hashes.iter().copied());
-        for (arrival, hash) in arrivals.iter().zip(hashes) {
-            requests.take(arrival, hash, &mut door, context);
+        for some in arrivals.chunks(WARMED_AT_ONCE) {
+            let hashes = Vec::from_iter(some.iter().map(|a| xxh3_64(split(a.request).1)));
+            context.state.warm_ids(hashes.iter().copied());
+            for (arrival, hash) in some.iter().zip(hashes) {
+                requests.take(arrival, hash, &mut door, context);
+            }
         }
         requests
     }
@@ -218,9 +220,12 @@ impl Requests {
         fates.sort_by_key(|(index, _)| *index);
         assert!(fates.iter().map(|(index, _)| *index).eq(0..self.admitted.len() as u32));
 
-        state.warm_replies(self.admitted.iter().map(|(hash, _)| *hash));
-        let mut reply = Vec::new();
-        for ((hash, mut admitted), (_, fate)) in self.admitted.into_iter().zip(fates) {
+        let (mut reply, mut rest) = (Vec::new(), self.admitted.into_iter());
+        for (index, fate) in fates {
+            if (index as usize).is_multiple_of(WARMED_AT_ONCE) {
+                state.warm_replies(rest.as_slice().iter().take(WARMED_AT_ONCE).map(|it| it.0));
+            }
+            let (hash, mut admitted) = rest.next().expect("each fate has its call");
             state.charge(hash, Work::Request);
             let partition = state.partition_mut(hash);
             match fate {

@@ -71,12 +71,15 @@ pub(crate) fn close<'a>(
             Err(fate) => tally.shed += u64::from(matches!(fate, Fate::Shed)),
         }
     }
-    state.warm(&Vec::from_iter(entities.clone().map(|(key, ..)| key.hash())));
-    let digest =
-        entities.map(|(key, old, new)| state.write(key, old, new)).fold(0, u64::wrapping_add);
     if heard.offers < state.placement.workers {
-        announce(epoch, digest, borrowed(endings), post);
+        announce(epoch, digest(entities.clone()), borrowed(endings), post);
     }
+    state.write(entities);
+}
+
+/// These entities' share of the epoch's digest.
+pub(crate) fn digest<'a>(entities: impl Iterator<Item = (&'a EntityKey, &'a Row, &'a Row)>) -> u64 {
+    entities.map(|(key, old, new)| new.digest(old, key.hash())).fold(0, u64::wrapping_add)
 }
 
 /// Sends the fates home, and the exceptions to worker 0.

@@ -111,6 +111,11 @@ impl<V> KeyMap<V> {
         self.index.find(hash, |&at| is_it(&self.entries[at as usize])).map(|&at| at as usize)
     }
 
+    /// Wrong now and then, either way.
+    pub(crate) fn may_have(&self, hash: u64) -> bool {
+        self.index.find(hash, |_| true).is_some()
+    }
+
     pub(crate) fn get(&self, key: &EntityKey) -> Option<&V> {
         self.find(key).map(|at| &self[at])
     }

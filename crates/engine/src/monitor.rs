@@ -3,13 +3,27 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteArray;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Function, FunctionId, WorkerIndex};
 
 /// A request ID, hashed: small enough for a signal handler to pass on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RequestHash(#[serde(with = "postcard::fixint::le")] pub u64);
+#[serde(from = "ByteArray<8>", into = "ByteArray<8>")]
+pub struct RequestHash(pub u64);
+
+impl From<ByteArray<8>> for RequestHash {
+    fn from(bytes: ByteArray<8>) -> Self {
+        Self(u64::from_le_bytes(bytes.into_array()))
+    }
+}
+
+impl From<RequestHash> for ByteArray<8> {
+    fn from(hash: RequestHash) -> Self {
+        Self::new(hash.0.to_le_bytes())
+    }
+}
 
 impl RequestHash {
     pub fn of(id: &str) -> Self {

@@ -51,7 +51,7 @@ pub(crate) fn sorted<'a, M: Deserialize<'a>, K: Ord>(
 ) -> Vec<M> {
     let mut all = Vec::with_capacity(likely_messages(parcels));
     parcels.iter().for_each(|parcel| all.extend(read_all::<M>(parcel)));
-    all.sort_by_cached_key(key);
+    all.sort_by_key(key);
     all
 }
 

@@ -9,13 +9,12 @@ use bytes::Bytes;
 use super::attempt::{Attempt, Correction, Status};
 use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
 use super::{Copies, Forecast, MOST_TOUCHES_IN_VAIN, Message, Queue, copies, wire};
-use crate::closing::Ending;
+use crate::closing::{Ending, digest};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::post::{likely_messages, messages, sorted};
 use crate::run::{Footprint, Verdict};
-use crate::state::State;
-use crate::state::Work;
+use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::transaction::{Handle, Order, PackedTransaction, Route, Transaction};
 
 /// How many entities a transaction touches, as a guess at how much room to reserve.
@@ -50,10 +49,23 @@ pub(super) struct Repair {
     copies: Copies,
 }
 
+/// A visit from another worker, or with none, its retraction.
+struct Delivery<'a> {
+    key: &'a [u8],
+    hash: u64,
+    order: Order,
+    visit: Option<PackedVisit<'a>>,
+}
+
+impl<'a> Delivery<'a> {
+    fn new(key: &'a [u8], order: Order, visit: Option<PackedVisit<'a>>) -> Self {
+        Self { key, hash: EntityKey::hash_of(key), order, visit }
+    }
+}
+
 impl Repair {
     pub(super) fn new(parcels: &[Bytes], state: &State) -> Self {
         let arrivals = sorted(parcels, |packed: &PackedTransaction| packed.identity.order);
-        state.warm(&Vec::from_iter(arrivals.iter().map(|packed| EntityKey::hash_of(packed.root))));
         let mut repair = Self {
             attempts: Vec::with_capacity(arrivals.len()),
             timelines: Timelines::with_capacity(arrivals.len() * USUAL_VISITS),
@@ -74,6 +86,11 @@ impl Repair {
             if packed.route == Route::Ordinary && packed.suspect {
                 repair.obstacle.get_or_insert(packed.identity.order);
             }
+        }
+        for some in repair.attempts.chunks(WARMED_AT_ONCE) {
+            let roots = some.iter().map(|attempt| &attempt.transaction.root);
+            state.warm(roots.clone().map(EntityKey::hash));
+            roots.for_each(|root| _ = repair.timelines.open(root.hash(), root.bytes(), state));
         }
         repair
     }
@@ -127,9 +144,7 @@ impl Repair {
     /// What [`settle`](Self::settle) would give with nothing unsettled, if all would finish.
     pub(super) fn forecast(&self) -> Option<Forecast<'_>> {
         let outcomes = self.attempts.iter().map(Attempt::finished).collect::<Option<_>>()?;
-        let shares =
-            self.timelines.rows(Order::MAX).map(|(key, old, new)| new.digest(old, key.hash()));
-        Some(Forecast { outcomes, digest: shares.fold(0, u64::wrapping_add) })
+        Some(Forecast { outcomes, digest: digest(self.timelines.rows(Order::MAX)) })
     }
 
     /// Ends repair. Returns this worker's timelines, and its transactions that have not settled,
@@ -167,11 +182,9 @@ impl Repair {
         for (from, message) in messages(parcels) {
             match message {
                 Message::Visit(key, visit) => {
-                    visits.push((visit.visitor.order, EntityKey::hash_of(key), key, Some(visit)))
+                    visits.push(Delivery::new(key, visit.visitor.order, Some(visit)))
                 }
-                Message::Retract(key, order) => {
-                    visits.push((order, EntityKey::hash_of(key), key, None))
-                }
+                Message::Retract(key, order) => visits.push(Delivery::new(key, order, None)),
                 Message::Correction(key, index, row) => {
                     let correction = Correction { row: row.unpack(), unanswered: true };
                     self.attempts[index as usize]
@@ -196,21 +209,25 @@ impl Repair {
                 }
             }
         }
-        let mut hashes = Vec::from_iter(visits.iter().map(|(_, hash, ..)| *hash));
-        hashes.dedup();
-        context.state.warm(&hashes);
-        self.timelines.reserve(hashes.len(), visits.len());
+        self.file(&visits, context.state);
+    }
+
+    fn file(&mut self, visits: &[Delivery], state: &State) {
+        self.timelines.reserve(visits.chunk_by(|a, b| a.hash == b.hash).count(), visits.len());
         // A transaction may have run twice in one step, so ties stay as they were sent.
-        let mut sorted = Vec::from_iter((0..).zip(&visits).map(|(at, (order, ..))| (*order, at)));
-        sorted.sort_unstable();
-        for (order, at) in sorted {
-            let (_, hash, key, visit) = &visits[at];
-            let timeline = self.timelines.open(*hash, key, context.state);
-            match visit {
-                Some(PackedVisit { visitor, trace }) => {
-                    self.timelines.put(timeline, *visitor, trace, None)
+        let mut sorted = Vec::from_iter(visits.iter().map(|visit| (visit.order, visit)));
+        sorted.sort_by_key(|(order, _)| *order);
+        for some in sorted.chunks(WARMED_AT_ONCE) {
+            let hashes = some.iter().map(|(_, visit)| visit.hash);
+            state.warm(hashes.filter(|hash| !self.timelines.may_have(*hash)));
+            for (order, Delivery { hash, key, visit, .. }) in some {
+                let timeline = self.timelines.open(*hash, key, state);
+                match visit {
+                    Some(PackedVisit { visitor, trace }) => {
+                        self.timelines.put(timeline, *visitor, trace, None)
+                    }
+                    None => self.timelines.retract(timeline, *order),
                 }
-                None => self.timelines.retract(timeline, order),
             }
         }
     }

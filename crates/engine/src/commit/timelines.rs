@@ -107,6 +107,11 @@ impl Timelines {
         TimelineId(at as u32)
     }
 
+    /// A guess at whether the entity with this hash has one, which reads none of them.
+    pub(super) fn may_have(&self, hash: u64) -> bool {
+        self.timelines.may_have(hash)
+    }
+
     /// The entity as the epoch found it.
     pub(super) fn base(&self, timeline: TimelineId) -> &Row {
         &self.timelines[timeline.index()].base

@@ -72,6 +72,11 @@ impl Entities {
         first
     }
 
+    /// Reads the memory where an entity would go that is new, or has changed in size.
+    pub(super) fn touch_end(&self, hash: u64) -> u8 {
+        self.shelf(hash).records().touch_end()
+    }
+
     /// Removes an entity if that leaves no gap, as it will not for the one that moved last.
     pub(super) fn remove_if_last(&mut self, key: &EntityKey) {
         if self.shelf(key.hash()).ends_with(key.hash(), key.bytes()) {

@@ -28,6 +28,10 @@ use crate::key::EntityKey;
 use crate::row::Row;
 use crate::{PartitionId, Placement, WorkerIndex};
 
+/// How many entities or IDs to warm before using them. The cache would hold far more, but each lies
+/// on pages of its own, and the processor remembers the addresses of only a thousand or two.
+pub(crate) const WARMED_AT_ONCE: usize = 64;
+
 /// One worker's place in a view, and the partitions that it holds.
 pub(crate) struct State {
     pub(crate) me: WorkerIndex,
@@ -89,8 +93,8 @@ impl State {
     }
 
     /// Pulls the entities with these hashes into the processor's cache.
-    pub(crate) fn warm(&self, hashes: &[u64]) {
-        entities::warm(hashes.iter().map(|&hash| (&self.partition(hash).entities, hash)));
+    pub(crate) fn warm(&self, hashes: impl Iterator<Item = u64>) {
+        entities::warm(hashes.map(|hash| (&self.partition(hash).entities, hash)));
     }
 
     /// The same for what says whether these request IDs are new.
@@ -106,13 +110,23 @@ impl State {
         }));
     }
 
-    /// Writes an entity if it has changed, and returns its share of the epoch's digest.
-    pub(crate) fn write(&mut self, key: &EntityKey, old: &Row, new: &Row) -> u64 {
-        if !new.differs_from(old) {
-            return 0;
+    /// Takes entities as they were and as they are, and writes those that have changed.
+    pub(crate) fn write<'a>(
+        &mut self,
+        entities: impl Iterator<Item = (&'a EntityKey, &'a Row, &'a Row)>,
+    ) {
+        let mut changed = entities.filter(|(_, old, new)| new.differs_from(old)).peekable();
+        let mut some = Vec::with_capacity(WARMED_AT_ONCE);
+        while changed.peek().is_some() {
+            some.extend(changed.by_ref().take(WARMED_AT_ONCE));
+            self.warm(some.iter().map(|(key, ..)| key.hash()));
+            black_box(some.iter().fold(0, |any, (key, ..)| {
+                any ^ self.partition(key.hash()).entities.touch_end(key.hash())
+            }));
+            for (key, old, new) in some.drain(..) {
+                self.partition_mut(key.hash()).write(key, old, new);
+            }
         }
-        self.partition_mut(key.hash()).write(key, old, new);
-        new.digest(old, key.hash())
     }
 
     pub(crate) fn reply_bytes(&self) -> usize {

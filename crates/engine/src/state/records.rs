@@ -77,6 +77,12 @@ impl Records {
         place
     }
 
+    /// Reads the memory that the next record will take.
+    pub(super) fn touch_end(&self) -> u8 {
+        let at = self.end % CHUNK_BYTES;
+        self.chunks.last().map_or(0, |chunk| chunk[at] ^ chunk[(at + 64) % CHUNK_BYTES])
+    }
+
     pub(super) fn get(&self, place: Place) -> Record<'_> {
         Record::decode(self.bytes(place)).expect("a record's place")
     }

@@ -10,6 +10,7 @@ use serde_bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::entries::field_key;
+use super::WARMED_AT_ONCE;
 use super::entities::{self, Entities};
 use super::ids::{self, IdHash, Ids, shorten};
 use super::replies::{Mark, Replies};
@@ -19,9 +20,6 @@ use crate::kind::{CARRIED, FIELD, REPLY};
 use crate::post::{append, read_all};
 use crate::row::{LargeFields, Row};
 use crate::{Absent, Changes, Epoch, PartitionId};
-
-/// Few enough to stay in the processor's cache.
-const WRITTEN_AT_ONCE: usize = 256;
 
 /// What is needed to return to the state at one checkpoint, from the state at the next.
 struct Undo {
@@ -222,8 +220,10 @@ impl Partition {
         self.undo_writes(&undone);
         let undo = undone.swap_remove(0);
         let hashes = self.replies.truncate(undo.replies);
-        ids::warm(hashes.iter().map(|hash| (&self.ids, shorten(*hash))));
-        hashes.into_iter().rev().for_each(|hash| self.ids.remove(shorten(hash)));
+        for some in hashes.rchunks(WARMED_AT_ONCE) {
+            ids::warm(some.iter().map(|hash| (&self.ids, shorten(*hash))));
+            some.iter().rev().for_each(|hash| self.ids.remove(shorten(*hash)));
+        }
         self.carried = undo.carried;
         self.begin_undo(undo.epoch);
     }
@@ -236,7 +236,7 @@ impl Partition {
         }));
         // What the writes appended comes off first. Otherwise it would leave gaps to close.
         for is_restoring in [false, true] {
-            for batch in rows.rchunks(WRITTEN_AT_ONCE) {
+            for batch in rows.rchunks(WARMED_AT_ONCE) {
                 entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())));
                 for (key, small, large) in batch.iter().rev() {
                     if is_restoring {

@@ -5,14 +5,14 @@
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Partition, WRITTEN_AT_ONCE};
+use super::Partition;
 use crate::FieldId;
 use crate::key::EntityKey;
 use crate::kind::{ENTITY, FIELD, REPLY, SUMMARY};
 use crate::large::Large;
 use crate::post::read_all;
-use crate::state::entities;
 use crate::state::ids::{self, shorten};
+use crate::state::{WARMED_AT_ONCE, entities};
 
 impl Partition {
     pub(crate) fn copy_recent_changes(&mut self, out: &mut Vec<u8>) {
@@ -34,11 +34,11 @@ impl Partition {
                 _ => unreachable!("an epoch writes nothing else"),
             }
         }
-        for batch in rows.chunks(WRITTEN_AT_ONCE) {
+        for batch in rows.chunks(WARMED_AT_ONCE) {
             entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())));
             batch.iter().for_each(|(key, field, value)| self.rewrite(key, *field, *value));
         }
-        for batch in replies.chunks(WRITTEN_AT_ONCE) {
+        for batch in replies.chunks(WARMED_AT_ONCE) {
             ids::warm(batch.iter().map(|(hash, ..)| (&self.ids, shorten(*hash))));
             batch.iter().for_each(|(hash, id, reply)| self.record_reply(*hash, id, reply));
         }
