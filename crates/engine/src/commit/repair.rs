@@ -97,7 +97,7 @@ impl Repair {
 
     pub(super) fn step(&mut self, parcels: &[Bytes], stage: Stage, context: &mut Context) {
         self.timelines.postpone_crowds(stage == Stage::Postponing);
-        let deliveries = self.receive(parcels, context);
+        self.receive(parcels, context);
         for index in std::mem::take(&mut self.waiting) {
             let mut needs = self.attempts[index as usize].footprint.needs();
             if stage == Stage::Draining || needs.all(|(key, need)| self.copies.has(&key, need)) {
@@ -107,7 +107,19 @@ impl Repair {
                 self.waiting.push(index);
             }
         }
-        self.work_through(&deliveries, stage, context);
+        context.runner.start_clock();
+        loop {
+            let next = self.to_run.first();
+            let order = next.map_or(Order::MAX, |index| self.order(index));
+            match (self.timelines.next_stale(order), next) {
+                (Some(visit), _) => self.check(visit, stage, context),
+                (None, Some(index)) => {
+                    self.to_run.pop();
+                    self.run(index, stage, context);
+                }
+                (None, None) => break,
+            }
+        }
 
         self.waiting.sort_unstable();
         self.waiting.dedup();
@@ -165,8 +177,7 @@ impl Repair {
         (self.timelines, withdrawn)
     }
 
-    /// Acts on every message but the visits and retractions, which it returns.
-    fn receive<'a>(&mut self, parcels: &'a [Bytes], context: &mut Context) -> Vec<Delivery<'a>> {
+    fn receive(&mut self, parcels: &[Bytes], context: &mut Context) {
         let mut visits = Vec::with_capacity(likely_messages(parcels));
         for (from, message) in messages(parcels) {
             match message {
@@ -198,46 +209,25 @@ impl Repair {
                 }
             }
         }
-        self.timelines.reserve(visits.chunk_by(|a, b| a.hash == b.hash).count(), visits.len());
-        visits
+        self.file(&visits, context.state);
     }
 
-    /// Files each delivery only when its turn has come, so that it is checked while still in the cache.
-    fn work_through(&mut self, deliveries: &[Delivery], stage: Stage, context: &mut Context) {
+    fn file(&mut self, visits: &[Delivery], state: &State) {
+        self.timelines.reserve(visits.chunk_by(|a, b| a.hash == b.hash).count(), visits.len());
         // A transaction may have run twice in one step, so ties stay as they were sent.
-        let mut sorted = Vec::from_iter(deliveries.iter().map(|it| (it.order, it)));
+        let mut sorted = Vec::from_iter(visits.iter().map(|visit| (visit.order, visit)));
         sorted.sort_by_key(|(order, _)| *order);
         for some in sorted.chunks(WARMED_AT_ONCE) {
-            let hashes = some.iter().map(|(_, delivery)| delivery.hash);
-            context.state.warm(hashes.filter(|hash| !self.timelines.may_have(*hash)));
-            context.runner.start_clock();
+            let hashes = some.iter().map(|(_, visit)| visit.hash);
+            state.warm(hashes.filter(|hash| !self.timelines.may_have(*hash)));
             for (order, Delivery { hash, key, visit, .. }) in some {
-                self.work_before(*order, stage, context);
-                let timeline = self.timelines.open(*hash, key, context.state);
+                let timeline = self.timelines.open(*hash, key, state);
                 match visit {
                     Some(PackedVisit { visitor, trace }) => {
                         self.timelines.put(timeline, *visitor, trace, None)
                     }
                     None => self.timelines.retract(timeline, *order),
                 }
-            }
-        }
-        context.runner.start_clock();
-        self.work_before(Order::MAX, stage, context);
-    }
-
-    /// Makes the checks and the runs that are due, in order, up to `end`.
-    fn work_before(&mut self, end: Order, stage: Stage, context: &mut Context) {
-        loop {
-            let next = self.to_run.first().filter(|&index| self.order(index) < end);
-            let order = next.map_or(end, |index| self.order(index));
-            match (self.timelines.next_stale(order), next) {
-                (Some(visit), _) => self.check(visit, stage, context),
-                (None, Some(index)) => {
-                    self.to_run.pop();
-                    self.run(index, stage, context);
-                }
-                (None, None) => return,
             }
         }
     }
