@@ -2,14 +2,17 @@
 //!
 //! An epoch's steps cost the same however little they carry, so where they are slow it must carry
 //! more, or the network alone would cap the rate. The measure is the *quickest* step of an epoch,
-//! which is nearly all waiting. The whole epoch's time would not do: it grows with the input.
+//! which is mostly waiting. The whole epoch's time would not do: it grows with the input.
 //!
-//! Steps are slow in an overloaded cluster too. There a larger epoch works off a backlog sooner.
+//! So does the little work in that step. It is taken off, or a backlog would make epochs larger, and
+//! so their steps slower, and so the epochs larger still.
 
 use std::time::Duration;
 
 /// Up to this time for a step, an epoch takes [`Settings::epoch_bytes`](super::Settings).
 const QUICK_STEP: Duration = Duration::from_micros(750);
+/// The work in an epoch's quickest step is at most about this part of the whole.
+const WORK_DIVISOR: u32 = 24;
 const MOST_STRETCH: f64 = 8.0;
 /// Conflicts, and the work of a hot entity's owner, grow with the whole epoch however many share it.
 const MOST_STRETCHED_BYTES: usize = 8 << 20;
@@ -21,7 +24,8 @@ pub(super) struct EpochSize {
     step_began: Duration,
     /// In the running epoch.
     quickest: Option<Duration>,
-    /// The mean of that in recent epochs.
+    whole: Duration,
+    /// What the quickest step has lately waited.
     usual: Duration,
 }
 
@@ -32,11 +36,14 @@ impl EpochSize {
 
     pub(super) fn step_ends(&mut self, now: Duration) {
         let took = now - self.step_began;
+        self.whole += took;
         self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
     }
 
     pub(super) fn epoch_ends(&mut self) {
-        self.usual = (self.usual * 3 + self.quickest.take().unwrap_or_default()) / 4;
+        let work = std::mem::take(&mut self.whole) / WORK_DIVISOR;
+        let waited = self.quickest.take().unwrap_or_default().saturating_sub(work);
+        self.usual = (self.usual * 3 + waited) / 4;
     }
 
     pub(super) fn stretch(&self, bytes: usize) -> usize {
@@ -65,7 +72,8 @@ mod tests {
     #[test]
     fn slow_steps_stretch_an_epoch_and_long_work_does_not() {
         assert_eq!(after_epochs_of(&[50_000, 200, 50_000]), 100);
-        assert_eq!(after_epochs_of(&[50_000, 3_001, 4_000]), 400);
+        assert_eq!(after_epochs_of(&[50_000, 3_000, 20_000]), 100);
+        assert_eq!(after_epochs_of(&[8_000, 4_001, 12_000]), 400);
         assert_eq!(after_epochs_of(&[1_000_000]), 800);
     }
 
