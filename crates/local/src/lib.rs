@@ -16,6 +16,7 @@
 
 pub mod ceph;
 mod cluster;
+mod daemon;
 mod disk;
 mod folder;
 mod interrupt;
@@ -38,6 +39,7 @@ pub mod up;
 mod workforce;
 
 pub use cluster::Cluster;
+pub use daemon::{Daemon, Spawned};
 pub use interrupt::Interrupt;
 pub use manifest::{Manifest, Process, Role};
 pub use ports::Lease;

@@ -153,3 +153,36 @@ fn a_store_is_moved_with_one_disk_old_and_one_behind() -> anyhow::Result<()> {
     store.await_caught_up()?;
     client.write_and_check("after the move")
 }
+
+/// The copies bear the times at which they were made, and the good disks' come first. The good OSD is
+/// then frozen as it starts, which leaves the other two to themselves.
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn a_move_drops_the_file_times_and_the_good_replica_is_late() -> anyhow::Result<()> {
+    let mut store = TestStore::start()?;
+    let mut client = Client::new(&store)?;
+    client.write_and_check("at first")?;
+    ["osd-1", "mon-1"].into_iter().try_for_each(|node| store.kill(node))?;
+    client.write_and_check("with a dead replica")?;
+    ["osd-0", "mon-0"].into_iter().try_for_each(|node| store.back_up(node))?;
+    client.write_and_check("after the backup")?;
+    ["osd-0", "mon-0", "osd-2", "mon-2"].into_iter().try_for_each(|node| store.kill(node))?;
+    ["osd-1", "mon-1", "osd-2", "mon-2"].into_iter().try_for_each(|node| store.back_up(node))?;
+    for node in ["osd-2", "mon-2", "osd-0", "mon-0", "osd-1", "mon-1"] {
+        store.restore(node)?;
+        store.drop_file_times(node)?;
+    }
+    store.revive()?;
+    let start = Instant::now();
+    while store.freeze("osd-2").is_err() {
+        ensure!(start.elapsed() < PATIENCE, "the good replica did not start");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    store.await_answering(2)?;
+    // Time for the two that lack the objects to agree that there are none, if they were going to.
+    std::thread::sleep(Duration::from_secs(12));
+    store.thaw("osd-2")?;
+    store.await_caught_up()?;
+    store.kill("osd-2")?;
+    client.write_and_check("after the move, without the good replica")
+}

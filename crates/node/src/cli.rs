@@ -48,8 +48,6 @@ enum Command {
     Coordinator(crate::coordinator::Args),
     /// Run one node of a three-node Kafka cluster
     Kafka(epochwright_local::kafka::KafkaArgs),
-    #[command(hide = true)]
-    KafkaLookout(epochwright_local::kafka::LookoutArgs),
     /// Send load to a Larkspur cluster, time it and check every reply
     Bench(Box<epochwright_bench::BenchArgs>),
     /// Harm a throwaway Larkspur cluster under load, and check each promise
@@ -118,7 +116,6 @@ fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()
         Command::Worker(args) => crate::worker::run(args, application),
         Command::Coordinator(args) => crate::coordinator::run(args),
         Command::Kafka(args) => match epochwright_local::kafka::run(args)? {},
-        Command::KafkaLookout(args) => match args.run()? {},
         Command::Bench(args) => args.run(),
         Command::Chaos(args) => args.run(),
         Command::Ask(question) => question.run(),

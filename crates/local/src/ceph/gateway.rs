@@ -38,7 +38,7 @@ pub(super) fn prepare(
     first: bool,
 ) -> anyhow::Result<Command> {
     while toolbox.recall::<bool>(FURNISHED)?.is_none() {
-        if first && toolbox.all_replicas().is_some() {
+        if first && toolbox.has_all_replicas() {
             create_user(toolbox)?;
             create_bucket(toolbox, listen)?;
             toolbox.remember(FURNISHED, &true)?;

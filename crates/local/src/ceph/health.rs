@@ -8,8 +8,12 @@ use super::toolbox::Toolbox;
 const LEADS: &str = "Started/Primary/Active/Clean";
 const FOLLOWS: &str = "Started/ReplicaActive/RepNotRecovering";
 
-/// Whether all the replicas are up, and each has every object.
+/// Whether all the replicas are up, each has every object, and one can be spared.
 pub(crate) fn all_caught_up(toolbox: &Toolbox) -> bool {
+    all_complete(toolbox) && toolbox.has_all_replicas()
+}
+
+pub(super) fn all_complete(toolbox: &Toolbox) -> bool {
     complete(toolbox).is_some_and(|replicas| replicas.len() >= REPLICAS)
 }
 

@@ -13,18 +13,18 @@
 //! Left out: authentication between the daemons, secret keys, and Ceph's manager. This is a store
 //! for tests and benchmarks on a network that you trust.
 
+mod comparison;
 mod gateway;
 mod health;
 mod install;
 mod monitor;
 mod osd;
+mod paxos;
 mod test_store;
 mod toolbox;
 
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 
 use anyhow::Context;
 use epochwright_link::Insecure;
@@ -36,6 +36,7 @@ pub(crate) use osd::PORTS as OSD_PORTS;
 pub use test_store::TestStore;
 pub(crate) use toolbox::Toolbox;
 
+use crate::daemon::Daemon;
 use crate::disk::Home;
 use crate::tools::Tools;
 
@@ -99,15 +100,17 @@ impl CephNode {
     }
 
     /// Gets the folder ready, waiting for the other nodes as needed, and returns the daemon to run.
-    fn prepare(&self) -> anyhow::Result<Command> {
+    fn prepare(&self) -> anyhow::Result<Daemon> {
         let site = self.site();
         site.insecure.permit(&site.listen.to_string(), "use an S3 service that has secret keys")?;
         let home = Home::inspect(&std::path::absolute(&site.dir)?)?;
         let toolbox = Toolbox::open(&site.tools.dir, &site.dir, &site.monitors)?;
         match self {
-            Self::Mon(_) => monitor::prepare(&toolbox, home, site),
-            Self::Osd { name, gib, .. } => osd::prepare(&toolbox, home, site.listen, name, *gib),
-            Self::Gateway { first, .. } => gateway::prepare(&toolbox, site.listen, *first),
+            Self::Mon(_) => monitor::prepare(&toolbox, home, site).map(Daemon::new),
+            Self::Osd { name, gib, .. } => osd::prepare(toolbox, home, site.listen, name, *gib),
+            Self::Gateway { first, .. } => {
+                gateway::prepare(&toolbox, site.listen, *first).map(Daemon::new)
+            }
         }
     }
 }

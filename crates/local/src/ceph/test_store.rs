@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use tempfile::TempDir;
 
 use super::toolbox::output;
 use super::{CephNode, DEFAULT_GIB, REPLICAS, Site, Toolbox, health, osd};
+use crate::daemon::Spawned;
 use crate::ports::{Lease, Ports};
 use crate::readiness::{Check, wait_until};
 use crate::tools::{self, Tools};
@@ -42,7 +43,7 @@ struct Node {
 enum State {
     Dead,
     Preparing,
-    Running(Child),
+    Running(Spawned),
 }
 
 impl TestStore {
@@ -102,7 +103,7 @@ impl TestStore {
     }
 
     pub fn kill(&mut self, name: &str) -> anyhow::Result<()> {
-        Ok(self.node(name)?.kill()?)
+        self.node(name).map(Node::kill)
     }
 
     pub fn freeze(&mut self, name: &str) -> anyhow::Result<()> {
@@ -115,7 +116,12 @@ impl TestStore {
 
     /// Starts every node that is dead. Returns at once, because they may have to wait for others.
     pub fn revive(&mut self) -> anyhow::Result<()> {
-        for node in self.nodes.iter().filter(|node| matches!(*node.state(), State::Dead)) {
+        self.revive_only(|_| true)
+    }
+
+    fn revive_only(&mut self, is_chosen: impl Fn(&str) -> bool) -> anyhow::Result<()> {
+        let chosen = self.nodes.iter().filter(|node| is_chosen(&node.name));
+        for node in chosen.filter(|node| matches!(*node.state(), State::Dead)) {
             let mut log = File::options().create(true).append(true).open(self.log_file(node))?;
             let (spec, state) = (node.spec.clone(), node.state.clone());
             *node.state() = State::Preparing;
@@ -123,10 +129,7 @@ impl TestStore {
                 let daemon = spec.prepare();
                 let mut state = state.lock().unwrap_or_else(PoisonError::into_inner);
                 if matches!(*state, State::Preparing) {
-                    let spawn = |mut daemon: Command| {
-                        Ok(daemon.stdout(log.try_clone()?).stderr(log.try_clone()?).spawn()?)
-                    };
-                    match daemon.and_then(spawn) {
+                    match daemon.and_then(|daemon| Ok(daemon.spawn(&log)?)) {
                         Ok(daemon) => *state = State::Running(daemon),
                         Err(error) => _ = writeln!(log, "{error:#}"),
                     }
@@ -153,6 +156,12 @@ impl TestStore {
         let mut copy = Command::new("cp");
         output(copy.args(["-a", "--sparse=always"]).arg(dir.with_extension("old")).arg(dir))?;
         Ok(())
+    }
+
+    /// Dates a dead node's files now, as a careless copy would.
+    pub fn drop_file_times(&mut self, name: &str) -> anyhow::Result<()> {
+        let mut find = Command::new("find");
+        output(find.arg(self.data_dir(name)?).args(["-exec", "touch", "-h", "{}", "+"])).map(drop)
     }
 
     /// Waits until each of the three replicas has every object.
@@ -200,18 +209,14 @@ impl Node {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn kill(&mut self) -> std::io::Result<()> {
-        if let State::Running(mut daemon) = std::mem::replace(&mut *self.state(), State::Dead) {
-            daemon.kill()?;
-            daemon.wait()?;
-        }
-        Ok(())
+    fn kill(&mut self) {
+        *self.state() = State::Dead;
     }
 }
 
 impl Drop for Node {
     fn drop(&mut self) {
-        let _ = self.kill();
+        self.kill();
     }
 }
 
@@ -254,6 +259,33 @@ mod tests {
         ensure!(store.toolbox.recall("agreed")? == Some("first".to_owned()));
         let all_vote = || store.toolbox.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
         ensure!(wait_until(PATIENCE, all_vote), "the old monitor did not return");
+        Ok(())
+    }
+
+    /// The old monitor's copy is laid over its newer files, of which some then follow a gap.
+    #[test]
+    #[ignore = "slow: starts Ceph"]
+    fn monitors_are_moved_without_their_file_times() -> anyhow::Result<()> {
+        let mut store = TestStore::start()?;
+        store.kill("mon-1")?;
+        store.back_up("mon-0")?;
+        store.toolbox.remember("agreed", &"first")?;
+        // Each start begins a new file.
+        store.kill("mon-0")?;
+        store.revive_only(|node| node == "mon-0")?;
+        store.toolbox.remember("later", &"second")?;
+        ["mon-0", "mon-2"].into_iter().try_for_each(|node| store.kill(node))?;
+        let mixed = store.data_dir("mon-0")?;
+        output(Command::new("cp").arg("-a").arg(mixed.with_extension("old").join(".")).arg(mixed))?;
+        ["mon-2", "mon-1", "mon-0"].into_iter().try_for_each(|node| store.drop_file_times(node))?;
+        store.revive()?;
+        let all_vote = || store.toolbox.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
+        ensure!(wait_until(PATIENCE, all_vote), "a monitor did not return");
+        for monitor in ["mon-2", "mon-1"] {
+            ensure!(store.toolbox.recall("agreed")? == Some("first".to_owned()), "a value is lost");
+            store.kill(monitor)?;
+            store.revive_only(|node| node != monitor)?;
+        }
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tracing::info;
 use uuid::Uuid;
 
-use super::REPLICAS;
+use super::{REPLICAS, comparison};
 
 /// How long one request to the monitors may take before it is sent again.
 const REQUEST_SECONDS: &str = "10";
@@ -33,6 +33,8 @@ pub(super) struct OsdMap {
 
 #[derive(Deserialize)]
 struct Pool {
+    pool_name: String,
+    min_size: usize,
     pg_num: usize,
 }
 
@@ -45,6 +47,11 @@ struct Osd {
 impl OsdMap {
     pub(super) fn up(&self) -> Vec<u32> {
         self.osds.iter().filter(|osd| osd.up == 1).map(|osd| osd.osd).collect()
+    }
+
+    /// Each pool's name, and how many replicas it needs to serve.
+    pub(super) fn pools(&self) -> impl Iterator<Item = (&str, usize)> {
+        self.pools.iter().map(|pool| (pool.pool_name.as_str(), pool.min_size))
     }
 
     pub(super) fn placement_groups(&self) -> usize {
@@ -131,9 +138,9 @@ impl Toolbox {
         Ok(())
     }
 
-    /// The ids of the OSDs, if all the replicas are up.
-    pub(crate) fn all_replicas(&self) -> Option<Vec<u32>> {
-        Some(self.osd_map()?.up()).filter(|up| up.len() >= REPLICAS)
+    /// Whether all the replicas are up, and one of them can be spared.
+    pub(crate) fn has_all_replicas(&self) -> bool {
+        self.osd_map().is_some_and(|map| map.up().len() >= REPLICAS && !comparison::is_on(&map))
     }
 
     pub(super) fn osd_map(&self) -> Option<OsdMap> {

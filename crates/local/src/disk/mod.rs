@@ -6,16 +6,13 @@
 //! disk neither votes nor answers until it has one of these [`Grounds`]:
 //!
 //! - The other two replicas hold everything. Then whatever it forgot does not matter.
-//! - Another disk is waiting too, and is a lesser one. After a reboot or a move no disk can prove
-//!   anything, and this lets all but the least start; that one follows on the first grounds.
+//! - Another disk waits too, as after a reboot or a move. Then what all three hold is compared before
+//!   two of them confirm anything. Whatever was confirmed is still on one of them, so none has to be
+//!   found out as the one that forgot, and no clock is asked. Each daemon has its own way:
+//!   Kafka copies the best of each log, the monitors hold back the one with the least, and the OSDs
+//!   serve nothing until all three have met.
 //!
-//! The second is safe while at most one disk has forgotten anything. If that is the least, it is
-//! held back. If not, the least stopped being written before the old copy was taken, so all that
-//! the copy lacks is on the third disk, which is the only one that it can make a majority with.
-//!
-//! Left out: two disks that have both forgotten. A disk that was emptied or copied counts as the
-//! one, if another was only rebooted. Disks alike in that are ordered by when they were last
-//! written, which needs clocks that agree to within the age of the old copy.
+//! Left out: two disks that have both forgotten.
 
 mod roll_call;
 mod seal;
@@ -23,10 +20,9 @@ mod seal;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
 pub(crate) use roll_call::RollCall;
@@ -36,7 +32,7 @@ const VOUCHED: &str = "vouched";
 
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trust {
     Empty,
     /// Its files were put there by something other than the replica.
@@ -46,42 +42,36 @@ pub(crate) enum Trust {
     Intact,
 }
 
-/// What waiting replicas tell each other. The order is from the least to the greatest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Disk {
-    pub(crate) trust: Trust,
-    pub(crate) last_written: SystemTime,
-    /// Random, and new at each start.
-    pub(crate) name: u128,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Grounds {
     OthersHoldEverything,
-    NotTheLeast,
+    AllThreeCompare,
+    /// That is the one disk that may have forgotten anything.
+    AnotherIsEmpty,
     Vouched,
 }
 
 /// A node's folder. The daemon's own files are in `data`, which appears whole or not at all.
 pub(crate) struct Home {
-    dir: PathBuf,
-    pub(crate) disk: Disk,
+    pub(crate) dir: PathBuf,
+    pub(crate) trust: Trust,
 }
 
 impl Home {
     /// Must come before anything is added to `dir`, which would hide that it was moved.
     pub(crate) fn inspect(dir: &Path) -> anyhow::Result<Home> {
         let (dir, data) = (dir.to_owned(), dir.join("data"));
-        let look = || -> io::Result<Disk> {
-            let trust = seal::examine(&data)?;
-            let mut last_written = SystemTime::UNIX_EPOCH;
-            for (_, file) in files(&data)? {
-                last_written = last_written.max(file.modified()?);
-            }
-            Ok(Disk { trust, last_written, name: rand::random() })
-        };
-        let disk = look().with_context(|| format!("cannot inspect {}", data.display()))?;
-        Ok(Home { dir, disk })
+        let trust =
+            seal::examine(&data).with_context(|| format!("cannot inspect {}", data.display()))?;
+        if trust == Trust::Empty && data.try_exists()? {
+            fs::remove_dir(data)?;
+        }
+        Ok(Home { dir, trust })
+    }
+
+    /// Where things are built that then move into `data`.
+    pub(crate) fn draft(&self) -> PathBuf {
+        self.dir.join("draft")
     }
 
     pub(crate) fn data(&self) -> PathBuf {
@@ -97,7 +87,7 @@ impl Home {
         mut decide: impl FnMut() -> anyhow::Result<Grounds>,
         discard: impl FnOnce(PathBuf) -> io::Result<()>,
     ) -> anyhow::Result<()> {
-        let doubt = match self.disk.trust {
+        let doubt = match self.trust {
             Trust::Intact => return Ok(()),
             Trust::Rebooted => "was last used before a reboot or a new mount",
             Trust::Copied => "is a copy",
@@ -105,7 +95,7 @@ impl Home {
         };
         let (dir, mut reported) = (self.dir.display(), Instant::now());
         let grounds = loop {
-            if self.disk.trust != Trust::Empty && fs::remove_file(self.dir.join(VOUCHED)).is_ok() {
+            if self.trust != Trust::Empty && fs::remove_file(self.dir.join(VOUCHED)).is_ok() {
                 break Grounds::Vouched;
             }
             match decide() {
@@ -118,32 +108,14 @@ impl Home {
             }
         };
         info!(?grounds, "{dir} {doubt}, but may start");
-        match (self.disk.trust, grounds) {
-            (Trust::Copied, Grounds::OthersHoldEverything) => discard(self.data())?,
-            (Trust::Empty, _) if self.data().try_exists()? => fs::remove_dir_all(self.data())?,
-            _ => {}
+        if (self.trust, grounds) == (Trust::Copied, Grounds::OthersHoldEverything) {
+            discard(self.data())?;
         }
         Ok(())
     }
 
     /// Records that the disk was admitted. Call it last, when `data` is ready for the daemon.
     pub(crate) fn seal(&self) -> anyhow::Result<()> {
-        if self.disk.trust == Trust::Intact { Ok(()) } else { seal::apply(&self.data()) }
+        if self.trust == Trust::Intact { Ok(()) } else { seal::apply(&self.data()) }
     }
-}
-
-/// Every file under `dir`, which need not exist.
-fn files(dir: &Path) -> io::Result<Vec<(PathBuf, fs::Metadata)>> {
-    let mut found = Vec::new();
-    if dir.try_exists()? {
-        for entry in fs::read_dir(dir)? {
-            let entry = entry?;
-            if entry.file_type()?.is_dir() {
-                found.extend(files(&entry.path())?);
-            } else {
-                found.push((entry.path(), entry.metadata()?));
-            }
-        }
-    }
-    Ok(found)
 }

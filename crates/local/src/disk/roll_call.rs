@@ -2,32 +2,33 @@
 
 use std::collections::BTreeMap;
 use std::net::{ToSocketAddrs, UdpSocket};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use super::Disk;
+use crate::daemon::Lifetime;
 
 const INTERVAL: Duration = Duration::from_millis(50);
 
 /// An announcement says nothing about its sender after this long.
 const FRESH: Duration = Duration::from_millis(500);
 
-pub(crate) struct RollCall<'a> {
+pub(crate) struct RollCall<'a, Disk> {
     others: &'a [usize],
     socket: &'a UdpSocket,
     heard: BTreeMap<usize, (Instant, Disk)>,
 }
 
-impl RollCall<'_> {
+impl<Disk: Copy + Serialize + DeserializeOwned> RollCall<'_, Disk> {
     /// Announces `disk` as that of `nodes[me]` for as long as `work` runs.
     pub(crate) fn hold<T>(
         nodes: &[impl ToString],
         me: usize,
         disk: Disk,
-        work: impl FnOnce(&mut RollCall) -> anyhow::Result<T>,
+        work: impl FnOnce(&mut RollCall<Disk>) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let nodes: Vec<_> = nodes.iter().map(ToString::to_string).collect();
         let others: Vec<_> = (0..nodes.len()).filter(|&node| node != me).collect();
@@ -35,20 +36,15 @@ impl RollCall<'_> {
             .with_context(|| format!("cannot listen on {}", nodes[me]))?;
         socket.set_nonblocking(true)?;
         let announcement = serde_json::to_vec(&(me, disk))?;
-        let over = AtomicBool::new(false);
-        thread::scope(|scope| {
-            scope.spawn(|| {
-                while !over.load(Ordering::Relaxed) {
-                    let names = others.iter().flat_map(|&node| nodes[node].to_socket_addrs());
-                    names.flatten().for_each(|peer| _ = socket.send_to(&announcement, peer));
-                    thread::sleep(INTERVAL);
-                }
-            });
-            let heard = BTreeMap::new();
-            let outcome = work(&mut RollCall { others: &others, socket: &socket, heard });
-            over.store(true, Ordering::Relaxed);
-            outcome
-        })
+        let announce = |lifetime: &Lifetime| {
+            while lifetime.lasts() {
+                let names = others.iter().flat_map(|&node| nodes[node].to_socket_addrs());
+                names.flatten().for_each(|peer| _ = socket.send_to(&announcement, peer));
+                thread::sleep(INTERVAL);
+            }
+        };
+        let mut roll_call = RollCall { others: &others, socket: &socket, heard: BTreeMap::new() };
+        Lifetime::during(announce, || work(&mut roll_call))
     }
 
     /// Listens for a moment, and returns the disks of the other nodes that are waiting.

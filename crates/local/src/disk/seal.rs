@@ -10,13 +10,13 @@
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use nix::sys::stat::{major, minor};
 use serde::{Deserialize, Serialize};
 
-use super::{Trust, files};
+use super::Trust;
 use crate::folder::{read_json, write_json};
 
 const SEAL: &str = "seal.json";
@@ -80,6 +80,20 @@ fn was_handled(data: &Path, since: SystemTime) -> io::Result<bool> {
         }
     }
     Ok(false)
+}
+
+/// Every file under `dir`.
+fn files(dir: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            found.extend(files(&entry.path())?);
+        } else {
+            found.push((entry.path(), entry.metadata()?));
+        }
+    }
+    Ok(found)
 }
 
 fn changed(file: &Metadata) -> SystemTime {

@@ -1,15 +1,9 @@
 //! When a node whose disk proves nothing may start: [`crate::disk`]'s rule, in Kafka's terms.
 //!
-//! The controllers compare their logs when they vote. Partitions are not so careful: once all
-//! in-sync replicas have crashed, Kafka hands one to its last known leader without a look at its
-//! disk, and the others cut their logs to match. So before a broker starts, it has each leaderless
-//! partition given to a longer replica.
-//!
-//! - All are empty: they found a cluster.
-//! - Both peers wait, with lesser disks: this one has forgotten nothing that was confirmed.
-//! - One does: the third needs this node's vote before it can be given anything. So the controller
-//!   runs alone until the third leads every partition of which it has more.
-//! - Neither does: the node starts once both peers vote, and are in sync for every partition.
+//! - All three are empty: they found a cluster.
+//! - Both peers vote, and are in sync for every partition: the node starts, and Kafka refills it.
+//! - That will not come about, because another node waits too or a partition waits for this one:
+//!   the node starts once it has mended its disk from all three.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -17,15 +11,12 @@ use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tracing::info;
 
 use super::KafkaArgs;
 use super::broker::{Broker, Partition};
-use super::lone_controller::LoneController;
-use super::replicas::{Replicas, segments};
-use crate::disk::{Disk, Grounds, Home, RollCall, Trust};
-
-const CONTROLLERS_LOG: &str = "__cluster_metadata-0";
+use super::log::CONTROLLERS;
+use super::mending::Disks;
+use crate::disk::{Grounds, Home, RollCall, Trust};
 
 /// How an empty node is formatted.
 #[derive(Serialize, Deserialize)]
@@ -35,50 +26,52 @@ pub(super) enum Admission {
     Join,
 }
 
+/// What a waiting node announces: if it is empty, a random name for its new disk.
+type NewDisk = Option<u128>;
+
+/// Returns once the node may start. Its `data` is then there, by a call of `format` if need be.
 pub(super) fn wait(
     args: &KafkaArgs,
     home: &Home,
-    replicas: &Replicas,
-    roll_call: &mut RollCall,
-    mut controller: LoneController,
-) -> anyhow::Result<Admission> {
-    let (me, disk, mut admission) = (args.node_id, home.disk, Admission::Join);
-    let decide = || {
-        let mut waiting = roll_call.listen();
-        let lesser = |node: &usize| waiting.get(node).is_some_and(|other| *other < disk);
-        let greater: Vec<_> = args.others().filter(|node| !lesser(node)).collect();
-        let reach = |node: usize| {
-            ensure!(!waiting.contains_key(&node), "start all three nodes");
-            Broker::reach(node, &args.peers[node])
-                .with_context(|| format!("node {node} does not serve; start all three nodes"))
+    format: impl Fn(Admission) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (me, disk) = (args.node_id, (home.trust == Trust::Empty).then(rand::random));
+    let provide = |admission| if home.data().try_exists()? { Ok(()) } else { format(admission) };
+    // Announcements go on during the format, for a founder that has yet to hear this one.
+    RollCall::hold(&args.peers, me, disk, |roll_call| {
+        let (mut admission, mut is_needed) = (Admission::Join, false);
+        let decide = || {
+            let mut waiting = roll_call.listen();
+            is_needed |= !waiting.is_empty();
+            if waiting.is_empty() {
+                match leave_all_to_the_others(args, &mut is_needed) {
+                    Ok(()) => return Ok(Grounds::OthersHoldEverything),
+                    Err(reason) if !is_needed => return Err(reason),
+                    Err(_) => {}
+                }
+            }
+            waiting.insert(me, disk);
+            if let Some(founder) = found(&waiting).filter(|_| !home.data().exists()) {
+                admission = founder;
+            } else {
+                let disks = Disks::survey(args)?;
+                provide(Admission::Join)?;
+                disks.mend(&home.data(), &home.draft())?;
+            }
+            Ok(Grounds::AllThreeCompare)
         };
-        match greater[..] {
-            _ if disk.trust == Trust::Empty && !waiting.is_empty() => {
-                waiting.insert(me, disk);
-                admission = found(&waiting).context("start all three nodes")?;
-            }
-            [first, second] => {
-                controller.stop();
-                leave_all_to([reach(first)?, reach(second)?], me)?;
-                return Ok(Grounds::OthersHoldEverything);
-            }
-            [third] => {
-                controller.keep_running()?;
-                give_way_to(&reach(third)?, me, replicas)?;
-            }
-            _ => {}
-        }
-        Ok(Grounds::NotTheLeast)
-    };
-    home.admit(decide, discard)?;
-    Ok(admission)
+        home.admit(decide, discard)?;
+        provide(admission)
+    })
 }
 
 /// Keeps the node's vote if it can, since a cluster can spare no other node until a new one has its
 /// own. A log of one segment can only have been torn, which Kafka repairs; more may have a gap.
 fn discard(data: PathBuf) -> io::Result<()> {
-    let (identity, controllers_log) = (data.join("meta.properties"), data.join(CONTROLLERS_LOG));
-    if !identity.exists() || !segments(&controllers_log).is_ok_and(|found| found.len() == 1) {
+    let (identity, controllers_log) = (data.join("meta.properties"), data.join(CONTROLLERS));
+    let files = fs::read_dir(&controllers_log).into_iter().flatten().flatten();
+    let segments = files.filter(|file| file.path().extension().is_some_and(|end| end == "log"));
+    if !identity.exists() || segments.count() != 1 {
         return fs::remove_dir_all(data);
     }
     for entry in fs::read_dir(data)? {
@@ -91,47 +84,26 @@ fn discard(data: PathBuf) -> io::Result<()> {
     Ok(())
 }
 
-fn found(disks: &BTreeMap<usize, Disk>) -> Option<Admission> {
+fn found(disks: &BTreeMap<usize, NewDisk>) -> Option<Admission> {
     // 128 bits in base64, of which the last digit holds only two. A new disk never inherits a vote.
-    let directory_id = |disk: &Disk| format!("{:021x}A", disk.name >> 44 | 1 << 83);
-    let all_empty = disks.len() == 3 && disks.values().all(|disk| disk.trust == Trust::Empty);
-    all_empty.then(|| Admission::Found(disks.values().map(directory_id).collect()))
+    let directory_id = |name: &u128| format!("{:021x}A", name >> 44 | 1 << 83);
+    let directories: Vec<_> = disks.values().flatten().map(directory_id).collect();
+    (directories.len() == 3).then_some(Admission::Found(directories))
 }
 
 /// Succeeds once both peers hold every record, the controllers' included.
-fn leave_all_to([first, second]: [Broker; 2], me: usize) -> anyhow::Result<()> {
-    let peers = BTreeSet::from([first.node_id, second.node_id]);
-    ensure!(first.alive == peers && second.alive == peers, "the others have yet to take over");
-    for partition in first.leaderless() {
-        let first_covers = first.log_end(partition)?.covers(second.log_end(partition)?);
-        let (longer, shorter) = if first_covers { (&first, &second) } else { (&second, &first) };
-        elect(longer, partition, [shorter.node_id, me])?;
-    }
+fn leave_all_to_the_others(args: &KafkaArgs, is_needed: &mut bool) -> anyhow::Result<()> {
+    let peers: BTreeSet<_> = args.others().collect();
+    let reach = |&node: &usize| {
+        let broker = Broker::reach(&args.peers[node])
+            .with_context(|| format!("node {node} does not serve; start all three nodes"))?;
+        ensure!(broker.alive == peers, "the others have yet to take over");
+        Ok(broker)
+    };
+    let first = &peers.iter().map(reach).collect::<anyhow::Result<Vec<_>>>()?[0];
+    *is_needed |= first.partitions.iter().any(|partition| partition.leader.is_none());
     let is_whole = |partition: &Partition| partition.in_sync == peers;
     ensure!(first.partitions.iter().all(is_whole), "another node is catching up");
     ensure!(first.voters()?.is_superset(&peers), "another node has yet to get its vote");
     Ok(())
-}
-
-/// Succeeds once this node can be given no partition of which `peer` has more.
-fn give_way_to(peer: &Broker, me: usize, replicas: &Replicas) -> anyhow::Result<()> {
-    let pair = BTreeSet::from([peer.node_id, me]);
-    ensure!(peer.voters()?.is_superset(&pair), "the controllers are catching up");
-    ensure!(peer.alive == [peer.node_id].into(), "node {} has yet to take over", peer.node_id);
-    let (held_back, mut elected) = (3 - me - peer.node_id, false);
-    for partition in peer.leaderless() {
-        let theirs = peer.log_end(partition)?;
-        if replicas.end(&partition.topic, partition.index).is_none_or(|ours| theirs.covers(ours)) {
-            elect(peer, partition, [me, held_back])?;
-            elected = true;
-        }
-    }
-    ensure!(!elected, "a partition is being handed over");
-    Ok(())
-}
-
-fn elect(leader: &Broker, partition: &Partition, [next, last]: [usize; 2]) -> anyhow::Result<()> {
-    let (topic, index) = (partition.topic.as_str(), partition.index);
-    info!(topic, index, leader = leader.node_id, "electing the longer replica");
-    leader.elect(partition, [leader.node_id, next, last])
 }

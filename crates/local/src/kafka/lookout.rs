@@ -14,24 +14,20 @@
 //! Left out: a broker that is slow, or that only its clients cannot reach.
 
 use std::convert::Infallible;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::net::{TcpStream, UdpSocket};
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::Mutex;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use nix::sys::prctl::set_pdeathsig;
-use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
 use super::broker::Broker;
 use super::controller::Controller;
 use super::{Peer, registration};
-use crate::Program;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// The kernel accepts a connection, so this is enough however busy the broker is.
@@ -41,14 +37,6 @@ const GRACE: Duration = Duration::from_secs(1);
 /// After this long, Kafka's own timeouts have had their turn.
 const FENCING_PATIENCE: Duration = Duration::from_secs(3);
 const FENCING_PAUSE: Duration = Duration::from_millis(20);
-
-#[derive(clap::Args)]
-pub struct LookoutArgs {
-    #[arg(long)]
-    node_id: usize,
-    #[arg(long, value_delimiter = ',')]
-    peers: Vec<Peer>,
-}
 
 /// "Can you reach me?" The answer is a `bool`.
 #[derive(Serialize, Deserialize)]
@@ -70,25 +58,7 @@ struct Lookout<'a> {
     sightings: [Mutex<Sighting>; 3],
 }
 
-/// Starts a lookout that ends with this process, whatever that becomes.
-#[allow(unsafe_code)]
-pub(super) fn post(node_id: usize, peers: &[Peer], dir: &Path) -> io::Result<()> {
-    let peers = Vec::from_iter(peers.iter().map(Peer::to_string)).join(",");
-    let mut command = Program::own()?.command();
-    command.args(["kafka-lookout", "--node-id", &node_id.to_string(), "--peers", &peers]);
-    // SAFETY: between fork and exec this makes one system call, and allocates nothing.
-    unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
-    command.current_dir(dir).spawn().map(drop)
-}
-
-impl LookoutArgs {
-    /// Runs in the node's folder.
-    pub fn run(&self) -> anyhow::Result<Infallible> {
-        keep(self.node_id, &self.peers, Path::new("."))
-    }
-}
-
-fn keep(me: usize, peers: &[Peer], dir: &Path) -> anyhow::Result<Infallible> {
+pub(super) fn keep(me: usize, peers: &[Peer], dir: &Path) -> anyhow::Result<Infallible> {
     let address = peers[me].controller();
     let answering = UdpSocket::bind(address.to_string())
         .with_context(|| format!("the lookout cannot listen on {address}"))?;
@@ -147,7 +117,7 @@ impl Lookout<'_> {
     fn ask(&self, socket: &UdpSocket, dir: &Path) -> ! {
         let mut unreached_since = None;
         loop {
-            let registration = registration::last(dir).unwrap_or_default();
+            let registration = registration::last(dir);
             let answers = self.poll(socket, &Question { node: self.me, registration });
             if answers.is_empty() || answers.contains(&true) {
                 unreached_since = None;
@@ -176,7 +146,7 @@ impl Lookout<'_> {
     }
 
     fn leads(&self) -> bool {
-        let reach = |node: usize| Broker::reach(node, &self.peers[node]).ok();
+        let reach = |node: usize| Broker::reach(&self.peers[node]).ok();
         self.all_but(self.me).filter_map(reach).any(|peer| peer.sees_lead(self.me))
     }
 

@@ -1,13 +1,14 @@
 //! One node of a three-node Kafka cluster: broker and controller in one JVM.
 //!
 //! The launcher installs Kafka, waits for its peers if its disk may be out of date (`admission`),
-//! formats its folder if that is empty, and becomes the JVM. It leaves a `lookout` beside it.
+//! formats its folder if that is empty, and becomes the JVM. It leaves a process beside it, as its
+//! `lookout` and `lender`.
 //!
 //! Invariants:
 //! - An empty node founds a cluster only together with both others. Otherwise it is formatted as a
 //!   stranger, and Kafka makes it a voter, in place of its old self, once it has caught up.
-//! - A node that may have forgotten a record makes no majority with one that lacks it, and is not
-//!   there when Kafka looks for a leader of last resort.
+//! - A node that may have forgotten a record starts only once both others hold it, or once it has
+//!   it again (`mending`). So Kafka may elect whom it likes, and the launcher orders no election.
 //! - A node that has forgotten nothing stays eligible to lead through a crash (`registration`).
 //!
 //! Left out: changing the nodes' number or addresses. TLS and authentication on the listeners that
@@ -17,31 +18,31 @@ mod admission;
 mod broker;
 mod controller;
 mod install;
-mod lone_controller;
+mod leadership;
+mod lender;
+mod log;
 mod lookout;
+mod mending;
 mod peer;
 mod registration;
-mod replicas;
 
 use std::convert::Infallible;
 use std::fs::{self, File};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::{Context, bail, ensure};
 use epochwright_link::Insecure;
-use tracing::info;
+use tracing::{info, warn};
 
-use crate::disk::{Home, RollCall, Trust};
+use crate::daemon::{Daemon, Lifetime};
+use crate::disk::{Home, Trust};
 use crate::folder::{read_json, write_json};
 use crate::tools::Tools;
 use admission::Admission;
 pub use install::{Installation, install};
-use lone_controller::LoneController;
-pub use lookout::LookoutArgs;
+use lender::Lender;
+pub(crate) use peer::PORTS;
 pub use peer::Peer;
-use replicas::Replicas;
 
 /// Sixteen bytes in base64. It is fixed because a node that lost its disk must still know it.
 const CLUSTER_ID: &str = "epochwright-kafka-logA";
@@ -66,7 +67,7 @@ pub struct KafkaArgs {
     /// This node's place in --peers, from 0
     #[arg(long)]
     pub node_id: usize,
-    /// Every node's address for clients; each also uses the port after it
+    /// Every node's address for clients; each also uses the two ports after it
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
     pub peers: Vec<Peer>,
     /// A file of broker settings that override ours, such as one more listener with TLS
@@ -80,13 +81,16 @@ pub struct KafkaArgs {
 
 /// Prepares the node's folder and replaces this process with Kafka.
 pub fn run(args: KafkaArgs) -> anyhow::Result<Infallible> {
-    let mut java = prepare(&args)?;
-    lookout::post(args.node_id, &args.peers, &args.dir).context("cannot start the lookout")?;
-    Err(java.exec()).context("cannot start Java")
+    let mut node = prepare(&args)?;
+    node.accompany(move |_| {
+        let Err(error) = lookout::keep(args.node_id, &args.peers, &args.dir);
+        warn!("{error:#}");
+    });
+    Err(node.exec()).context("cannot start Java")
 }
 
-/// Prepares the node's folder, which may have to wait for its peers, and returns Kafka's command.
-pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Command> {
+/// Prepares the node's folder, which may have to wait for its peers, and returns its Kafka.
+pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Daemon> {
     ensure!(args.peers.len() == 3, "--peers must list three nodes");
     ensure!(args.node_id < 3, "--node-id must be 0, 1 or 2: the node's place in --peers");
     args.insecure.permit(&args.me().to_string(), "use a Kafka that has TLS and SASL")?;
@@ -101,53 +105,42 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Command> {
         bail!("Kafka's controllers cannot move: {} needs them at {peers}", dir.display());
     }
 
-    let (mut home, draft) = (Home::inspect(&dir)?, dir.join("draft"));
-    let registered = registration::recall(&dir, &home)?;
-    let (logging, properties) = (dir.join("log4j2.properties"), args.write_properties(&dir)?);
-    fs::write(&logging, include_str!("log4j2.properties"))?;
-    let node = || {
-        let mut java = kafka.java();
-        java.args(JVM_OPTIONS).arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
-        java.arg(format!("-Dregistrations={}", registration::file(&dir).display()));
-        java.arg("kafka.Kafka").arg(&properties);
-        java
-    };
-
-    if home.disk.trust == Trust::Empty
-        && let Some(founder @ Admission::Found(_)) = read_json(&draft.join(ADMISSION))?
+    let home = Home::inspect(&dir)?;
+    let lender = Lender::open(args.me(), home.data())?;
+    let format = |admission| format(args, &kafka, &home, admission);
+    if home.trust == Trust::Empty
+        && let Some(founder @ Admission::Found(_)) = read_json(&home.draft().join(ADMISSION))?
     {
         // The peers count on this founder, so it carries on where it was interrupted.
-        format(args, &kafka, &dir, founder)?;
-    } else if home.disk.trust != Trust::Intact {
-        let replicas = Replicas::read(&home.data())?;
-        // Unlike the times of files, those of records survive any way of copying.
-        home.disk.last_written = replicas.last_written();
-        // Announcements go on during the format, for a founder that has yet to hear this one.
-        RollCall::hold(&args.peers, args.node_id, home.disk, |roll_call| {
-            let controller = LoneController::new(node(), args.me(), &dir);
-            let admission = admission::wait(args, &home, &replicas, roll_call, controller)?;
-            if home.data().exists() { Ok(()) } else { format(args, &kafka, &dir, admission) }
-        })?;
+        format(founder)?;
+    } else if home.trust != Trust::Intact {
+        Lifetime::during(|wait| lender.serve(wait), || admission::wait(args, &home, format))?;
     }
-    if draft.try_exists()? {
-        fs::remove_dir_all(draft)?;
+    if home.draft().try_exists()? {
+        fs::remove_dir_all(home.draft())?;
     }
+    let (logging, properties) = (dir.join("log4j2.properties"), args.write_properties(&dir)?);
+    fs::write(&logging, include_str!("log4j2.properties"))?;
     home.seal()?;
-    let mut java = node();
-    if let Some(epoch) = registered {
-        registration::resume(&mut java, &home, epoch)?;
-    }
-    Ok(java)
+
+    let mut java = kafka.java();
+    java.args(JVM_OPTIONS).arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
+    java.arg(format!("-Dregistrations={}", registration::file(&dir).display()));
+    java.arg("kafka.Kafka").arg(properties);
+    let mut node = Daemon::new(java);
+    node.accompany(move |lifetime| lender.serve(lifetime));
+    registration::resume(&mut node, &dir, &home.data())?;
+    Ok(node)
 }
 
-/// Creates `dir/data`, whole or not at all.
+/// Creates the node's `data`, whole or not at all.
 fn format(
     args: &KafkaArgs,
     kafka: &Installation,
-    dir: &Path,
+    home: &Home,
     admission: Admission,
 ) -> anyhow::Result<()> {
-    let draft = dir.join("draft");
+    let (dir, draft) = (&home.dir, home.draft());
     fs::create_dir_all(&draft)?;
     write_json(&draft.join(ADMISSION), &admission)?;
     write_json(&dir.join("peers.json"), &args.controllers())?;
@@ -174,7 +167,7 @@ fn format(
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "cannot format {}: {complaint}", dir.display());
     sync_tree(&draft.join("data"))?;
-    fs::rename(draft.join("data"), dir.join("data"))?;
+    fs::rename(draft.join("data"), home.data())?;
     Ok(File::open(dir)?.sync_all()?)
 }
 
@@ -188,7 +181,7 @@ fn sync_tree(path: &Path) -> std::io::Result<()> {
 /// Whether, as `peer` tells it, all three nodes have their votes. One with a new disk may hold
 /// every partition a second or so before it does, and until then no other disk can be spared.
 pub fn all_vote(peer: &Peer) -> bool {
-    broker::Broker::reach(0, peer)
+    broker::Broker::reach(peer)
         .and_then(|broker| broker.voters())
         .is_ok_and(|voters| voters.len() == 3)
 }

@@ -7,7 +7,10 @@ use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 
-/// Where a node serves clients. Its controller has the next port.
+/// For clients, for the controller, and for lending the disk.
+pub(crate) const PORTS: u16 = 3;
+
+/// Where a node serves clients. Its other ports follow.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
     host: String,
@@ -17,6 +20,10 @@ pub struct Peer {
 impl Peer {
     pub(super) fn controller(&self) -> Peer {
         Peer { host: self.host.clone(), port: self.port + 1 }
+    }
+
+    pub(super) fn lender(&self) -> Peer {
+        Peer { host: self.host.clone(), port: self.port + 2 }
     }
 
     pub(super) fn resolve(&self) -> io::Result<SocketAddr> {
@@ -30,7 +37,7 @@ impl FromStr for Peer {
     fn from_str(text: &str) -> anyhow::Result<Peer> {
         let (host, port) = text.rsplit_once(':').context("write HOST:PORT")?;
         let port = port.parse()?;
-        ensure!(port < u16::MAX, "the controller needs the port after {port}");
+        ensure!(u16::checked_add(port, PORTS - 1).is_some(), "a node needs two ports after {port}");
         Ok(Peer { host: host.to_owned(), port })
     }
 }

@@ -12,19 +12,16 @@ use crate::readiness::Check;
 use crate::replicas::kafka_caught_up;
 use crate::{ceph, kafka};
 
-/// One for clients, and the next for the controller.
-const KAFKA_PORTS: u16 = 2;
-
 impl Planner<'_> {
     pub(super) fn choose_quorum_ports(&mut self) -> anyhow::Result<QuorumPorts> {
         let mut three = |width| -> anyhow::Result<_> {
             Ok([self.ports.take(width)?, self.ports.take(width)?, self.ports.take(width)?])
         };
-        Ok(QuorumPorts { kafka: three(KAFKA_PORTS)?, monitors: three(1)? })
+        Ok(QuorumPorts { kafka: three(kafka::PORTS)?, monitors: three(1)? })
     }
 
     pub(super) fn reserve_quorum_ports(&mut self, ports: QuorumPorts) -> anyhow::Result<()> {
-        let kafka = ports.kafka.into_iter().flat_map(|first| first..first + KAFKA_PORTS);
+        let kafka = ports.kafka.into_iter().flat_map(|first| first..first + kafka::PORTS);
         let (first, last) = (ports.kafka[0], ports.monitors[2]);
         for port in kafka.chain(ports.monitors) {
             ensure!(
@@ -92,7 +89,7 @@ impl Planner<'_> {
         }
         let toolbox = ceph::Toolbox::open(tools.as_ref(), self.dir, &monitors)?;
         self.replica_checks
-            .push(Check::new("all three store replicas", move || toolbox.all_replicas().is_some()));
+            .push(Check::new("all three store replicas", move || toolbox.has_all_replicas()));
         ceph::store_address(&gateways, self.dir)
     }
 

@@ -1,11 +1,13 @@
 //! The log on Kafka: conformance, and appends and reads while its nodes fail.
 
+use std::fs;
 use std::time::{Duration, Instant};
 
 use epochwright_log::connect;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::producer::{FutureProducer, FutureRecord};
 use tokio::time::sleep;
 
 use crate::conformance;
@@ -220,6 +222,122 @@ async fn a_cluster_is_moved_with_one_disk_old_and_one_behind() {
     }
     ALL.into_iter().for_each(|node| cluster.launch(node));
     check_that_nothing_was_forgotten(&cluster, traffic).await;
+}
+
+/// Appends to the topic `dated`, through `node`, as a client whose clock says `milliseconds`.
+async fn append_dated(cluster: &KafkaCluster, node: usize, milliseconds: i64) {
+    let mut producer = ClientConfig::new();
+    producer.set("bootstrap.servers", cluster.broker(node)).set("socket.timeout.ms", "1000");
+    let producer: FutureProducer = producer.create().unwrap();
+    let record = FutureRecord::<(), _>::to("dated").payload("tick").timestamp(milliseconds);
+    producer.send(record, Duration::ZERO).await.unwrap();
+}
+
+/// The one good disk seems to have been written to long before the others.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_cluster_is_moved_after_the_clock_jumped_back() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let dated = NewTopic::new("dated", 1, TopicReplication::Fixed(3))
+        .set("message.timestamp.after.max.ms", "9000000000000");
+    cluster.admin().create_topics([&dated], &AdminOptions::new()).await.unwrap().remove(0).unwrap();
+    append_dated(&cluster, 0, 9_000_000_000_000).await;
+
+    let old = cluster.await_health().await;
+    let (stale, good) = ((old + 1) % 3, (old + 2) % 3);
+    cluster.kill(&[stale]);
+    traffic.await_progress().await;
+    cluster.back_up(old);
+    append_dated(&cluster, good, 1).await;
+    traffic.await_progress().await;
+    cluster.kill(&ALL);
+    cluster.restore(old);
+    cluster.move_all();
+    ALL.into_iter().for_each(|node| cluster.launch(node));
+    cluster.await_health().await;
+    traffic.check(&cluster.address("test")).await;
+}
+
+/// The only replica with everything is frozen from its start, so that the shorter ones must win.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn after_a_move_any_replica_may_win_the_elections() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let [_, _, good] = leave_one_good_disk(&cluster, &mut traffic).await;
+    cluster.move_all();
+    ALL.into_iter().for_each(|node| cluster.launch(node));
+    cluster.await_running(good).await;
+    cluster.signal(good, SIGSTOP);
+    traffic.await_progress().await;
+    cluster.signal(good, SIGCONT);
+    check_that_nothing_was_forgotten(&cluster, traffic).await;
+}
+
+/// The dead tail is the longer branch, and only the controllers' log tells that it is dead.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_dead_tail_and_an_empty_disk_are_mended() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let deposed = cluster.await_health().await;
+    let (emptied, good) = ((deposed + 1) % 3, (deposed + 2) % 3);
+    cluster.kill(&[emptied, good]);
+    let mut hasty = ClientConfig::new();
+    hasty.set("bootstrap.servers", cluster.broker(deposed)).set("acks", "1");
+    let hasty: FutureProducer = hasty.set("batch.num.messages", "10000").create().unwrap();
+    let record = || FutureRecord::<(), _>::to("test-control").payload("never confirmed");
+    let tail: Vec<_> = (0..10_000).map(|_| hasty.send_result(record()).unwrap()).collect();
+    for append in tail {
+        append.await.unwrap().unwrap();
+    }
+    cluster.kill(&[deposed]);
+    [emptied, good].into_iter().for_each(|node| cluster.launch(node));
+    traffic.await_progress().await;
+
+    cluster.kill(&ALL);
+    cluster.wipe(emptied);
+    cluster.back_up(deposed);
+    cluster.restore(deposed);
+    // No node knows how far its log is confirmed, as in the first seconds after an election.
+    let _ = fs::remove_file(cluster.folder(good).join("data/replication-offset-checkpoint"));
+    ALL.into_iter().for_each(|node| cluster.launch(node));
+    cluster.await_health().await;
+    traffic.check(&cluster.address("test")).await;
+}
+
+/// In some round the one that runs on takes one of the two for the controllers' leader.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn each_pair_in_turn_is_moved_while_the_third_runs() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    for pair in [[0, 1], [1, 2], [2, 0]] {
+        cluster.back_up(pair[0]);
+        traffic.await_progress().await;
+        cluster.kill(&pair);
+        cluster.back_up(pair[1]);
+        pair.into_iter().for_each(|node| cluster.restore(node));
+        pair.into_iter().for_each(|node| cluster.launch(node));
+        traffic.await_progress().await;
+        cluster.await_health().await;
+    }
+    traffic.check(&cluster.address("test")).await;
+}
+
+/// Having forgotten their registrations, the other two lose their right to lead.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn an_empty_node_that_alone_may_lead_is_mended_first() {
+    let (cluster, mut traffic) = cluster_under_traffic().await;
+    let leader = cluster.await_health().await;
+    cluster.kill(&[(leader + 1) % 3]);
+    traffic.await_progress().await;
+    cluster.kill(&ALL);
+    for node in ALL {
+        fs::remove_file(cluster.folder(node).join("registrations.txt")).unwrap();
+    }
+    cluster.wipe(leader);
+    ALL.into_iter().for_each(|node| cluster.launch(node));
+    cluster.await_health().await;
+    traffic.check(&cluster.address("test")).await;
 }
 
 /// With nobody to tell it otherwise, it takes itself for the leader, of a log that is too short.

@@ -4,11 +4,12 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::net::TcpStream;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use epochwright_local::Spawned;
 use epochwright_local::kafka::{self, KafkaArgs};
 use epochwright_local::tools::{self, Tools};
 use epochwright_log::{LogAddress, connect};
@@ -45,7 +46,7 @@ pub(crate) struct KafkaCluster {
 enum Node {
     Down,
     Launching,
-    Running(Child),
+    Running(Spawned),
 }
 
 impl KafkaCluster {
@@ -100,11 +101,10 @@ impl KafkaCluster {
             KafkaArgs { dir, node_id, peers, properties, tools, insecure: Default::default() };
         *node.lock() = Node::Launching;
         std::thread::spawn(move || {
-            let mut java = kafka::prepare(&args).unwrap();
-            java.stdout(output.try_clone().unwrap()).stderr(output);
+            let java = kafka::prepare(&args).unwrap();
             let mut node = node.lock();
             if matches!(*node, Node::Launching) {
-                *node = Node::Running(java.spawn().unwrap());
+                *node = Node::Running(java.spawn(&output).unwrap());
             }
         });
     }
@@ -121,12 +121,7 @@ impl KafkaCluster {
 
     pub(crate) fn kill(&self, nodes: &[usize]) {
         nodes.iter().for_each(|&node| self.signal(node, Signal::SIGKILL));
-        for &node in nodes {
-            let was = std::mem::replace(&mut *self.nodes[node].lock(), Node::Down);
-            if let Node::Running(mut java) = was {
-                java.wait().unwrap();
-            }
-        }
+        nodes.iter().for_each(|&node| *self.nodes[node].lock() = Node::Down);
     }
 
     pub(crate) fn wipe(&self, node: usize) {
@@ -153,6 +148,24 @@ impl KafkaCluster {
     pub(crate) fn restore(&self, node: usize) {
         self.wipe(node);
         fs::rename(self.folder(node).with_extension("old"), self.folder(node)).unwrap();
+    }
+
+    /// Leaves each node dead, with a copy of its folder.
+    pub(crate) fn move_all(&self) {
+        self.kill(&ALL);
+        for node in ALL {
+            self.back_up(node);
+            self.restore(node);
+        }
+    }
+
+    /// Waits until a node's launcher has let Kafka start.
+    pub(crate) async fn await_running(&self, node: usize) {
+        let start = Instant::now();
+        while !self.is_running(node) {
+            assert!(start.elapsed() < PATIENCE, "node {node} was not let in");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
 
     /// Waits until all three nodes hold every partition and vote, and returns the control stream's leader.

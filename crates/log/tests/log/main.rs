@@ -8,7 +8,7 @@ mod kafka_cluster;
 mod kafka_security;
 mod traffic;
 
-/// An address whose port, and the next, stay free across a restart: the host is ours alone.
+/// An address whose port, and the next two, stay free across a restart: the host is ours alone.
 fn free_address() -> String {
     let [a, b] = rand::random::<[u8; 2]>();
     std::net::TcpListener::bind(format!("127.{a}.{b}.2:0"))

@@ -1,0 +1,183 @@
+//! Lets the other nodes read this one's disk, while it waits and while Kafka runs.
+//!
+//! Kafka's own protocol would not do: a broker answers nothing until a majority of the controllers
+//! is up, and the one who asks is kept from making that majority.
+//!
+//! Invariant: a survey shows every confirmed record that the disk held when it was asked for, or
+//! fails. Files that change meanwhile can only make it fail.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use nix::poll::{PollFd, PollFlags, poll};
+use serde::{Deserialize, Serialize};
+
+use super::Peer;
+use super::leadership::Leadership;
+use super::log::{CONTROLLERS, Log, Part, is_part};
+use crate::daemon::Lifetime;
+use crate::folder::read_json;
+use crate::readiness::wait_until;
+
+/// How long either side may be silent.
+const TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_MILLISECONDS: u8 = 100;
+const MAX_REQUEST_BYTES: u64 = 1024;
+
+/// Where a controller notes its epoch and its vote, beside its log.
+pub(super) const VOTE: &str = "quorum-state";
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Survey,
+    File { log: String, file: String, size: u64 },
+}
+
+/// What a disk holds. Logs go by the names of their folders: `TOPIC-PARTITION`.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Survey {
+    pub(super) logs: BTreeMap<String, Log>,
+    pub(super) last_led: BTreeMap<String, i32>,
+    pub(super) election: Option<Election>,
+}
+
+/// The latest that a controller has heard of, as it notes it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct Election {
+    pub(super) leader_epoch: i32,
+    pub(super) leader_id: i32,
+}
+
+pub(super) struct Lender {
+    listener: TcpListener,
+    data: PathBuf,
+}
+
+impl Lender {
+    pub(super) fn open(me: &Peer, data: PathBuf) -> anyhow::Result<Lender> {
+        let address = me.lender().resolve()?;
+        // The last one may outlive its node by a moment.
+        wait_until(TIMEOUT, || TcpListener::bind(address).is_ok());
+        let listener =
+            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        listener.set_nonblocking(true)?;
+        Ok(Lender { listener, data })
+    }
+
+    /// With a thread for each node that may ask.
+    pub(super) fn serve(&self, lifetime: &Lifetime) {
+        let serve = || {
+            while lifetime.lasts() {
+                if let Ok((socket, _)) = self.listener.accept() {
+                    // The one who asked will notice, and ask again.
+                    let _ = self.answer(&socket);
+                }
+                let caller = PollFd::new(self.listener.as_fd(), PollFlags::POLLIN);
+                let _ = poll(&mut [caller], POLL_MILLISECONDS);
+            }
+        };
+        thread::scope(|scope| (0..3).for_each(|_| _ = scope.spawn(serve)));
+    }
+
+    fn answer(&self, mut socket: &TcpStream) -> anyhow::Result<()> {
+        limit_silence(socket)?;
+        let mut request = String::new();
+        BufReader::new(socket.take(MAX_REQUEST_BYTES)).read_line(&mut request)?;
+        match serde_json::from_str(&request)? {
+            Request::Survey => {
+                // A large disk takes long to read. Spaces show progress, and JSON ignores them.
+                let survey = Survey::take(&self.data, || socket.write_all(b" "));
+                let survey = survey.map_err(|error| format!("{error:#}"));
+                socket.write_all(&serde_json::to_vec(&survey)?)?;
+            }
+            Request::File { log, file, size } => {
+                ensure!(is_log(&log) && is_part(&file), "that is not for lending");
+                io::copy(&mut File::open(self.data.join(log).join(file))?.take(size), &mut socket)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Survey {
+    fn take(data: &Path, mut progress: impl FnMut() -> io::Result<()>) -> anyhow::Result<Survey> {
+        let (mut survey, mut leadership) = (Survey::default(), Leadership::default());
+        if !data.try_exists()? {
+            return Ok(survey);
+        }
+        let high_watermarks = high_watermarks(data);
+        for entry in fs::read_dir(data)?.collect::<Result<Vec<_>, _>>()? {
+            let (folder, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
+            if !is_log(&name) {
+                continue;
+            }
+            let inode = folder.metadata()?.ino();
+            let confirmed = high_watermarks.get(&name).copied().unwrap_or(0);
+            let log = Log::read(&folder, confirmed, |file, bytes| {
+                progress()?;
+                if name == CONTROLLERS { leadership.learn(file, bytes) } else { Ok(()) }
+            });
+            ensure!(folder.metadata()?.ino() == inode, "{name} was just replaced");
+            let log = log.with_context(|| format!("cannot read {}", folder.display()))?;
+            survey.logs.insert(name, log);
+        }
+        survey.last_led = leadership.last_led();
+        survey.election = read_json(&data.join(CONTROLLERS).join(VOTE))?;
+        Ok(survey)
+    }
+}
+
+/// Kafka notes them every few seconds. Without them there is only less proof.
+fn high_watermarks(data: &Path) -> BTreeMap<String, i64> {
+    let notes = fs::read_to_string(data.join("replication-offset-checkpoint")).unwrap_or_default();
+    let entry = |line: &str| {
+        let (partition, offset) = line.rsplit_once(' ')?;
+        Some((partition.replace(' ', "-"), offset.parse().ok()?))
+    };
+    notes.lines().filter_map(entry).collect()
+}
+
+fn is_log(name: &str) -> bool {
+    let index = name.rsplit_once('-').map(|(_, index)| index.parse::<u32>());
+    !name.contains('/') && index.is_some_and(|index| index.is_ok())
+}
+
+pub(super) fn survey(peer: &Peer) -> anyhow::Result<Survey> {
+    let survey: Result<Survey, String> = serde_json::from_slice(&ask(peer, &Request::Survey)?)?;
+    let survey = survey.map_err(|error| anyhow!(error))?;
+    let is_sound = |(name, log): (&String, &Log)| {
+        is_log(name) && log.parts.iter().all(|part| is_part(&part.file))
+    };
+    ensure!(survey.logs.iter().all(is_sound), "it names files that are no part of a log");
+    Ok(survey)
+}
+
+pub(super) fn borrow(peer: &Peer, log: &str, part: &Part) -> anyhow::Result<Vec<u8>> {
+    let (file, size) = (part.file.clone(), part.size as u64);
+    let bytes = ask(peer, &Request::File { log: log.to_owned(), file: file.clone(), size })?;
+    ensure!(Part::new(file, &bytes) == *part, "{} has changed at {peer}", part.file);
+    Ok(bytes)
+}
+
+fn ask(peer: &Peer, request: &Request) -> anyhow::Result<Vec<u8>> {
+    let mut socket = TcpStream::connect_timeout(&peer.lender().resolve()?, TIMEOUT)?;
+    limit_silence(&socket)?;
+    socket.write_all((serde_json::to_string(request)? + "\n").as_bytes())?;
+    let mut answer = Vec::new();
+    socket.read_to_end(&mut answer)?;
+    Ok(answer)
+}
+
+fn limit_silence(socket: &TcpStream) -> io::Result<()> {
+    socket.set_read_timeout(Some(TIMEOUT))?;
+    socket.set_write_timeout(Some(TIMEOUT))
+}

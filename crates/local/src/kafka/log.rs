@@ -1,0 +1,279 @@
+//! One replica of one log, read from Kafka's files, and which of three holds all that was confirmed.
+//!
+//! Of two replicas that agree wherever they overlap, that is the longer. If they fork, the branch
+//! with the later leader epoch usually wins, but not always: a still later leader can revive the
+//! other, and Kafka confirms its records without writing anything that says so. A branch is
+//! therefore given up only on proof:
+//!
+//! - the other is confirmed beyond the fork; or
+//! - the other has reached the last epoch in which anybody led, so nobody can have revived this one.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use bytes::Buf;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The controllers' own log, which says who leads the others.
+pub(super) const CONTROLLERS: &str = "__cluster_metadata-0";
+
+const EPOCHS: &str = "leader-epoch-checkpoint";
+const TOPIC_ID: &str = "partition.metadata";
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Log {
+    /// Each leader epoch that has records here, with the offset of its first.
+    runs: Vec<(i32, i64)>,
+    end: i64,
+    /// Of the last record, or a later one in which this replica led.
+    pub(super) epoch: i32,
+    /// Every record before this offset is known to be confirmed.
+    confirmed: i64,
+    /// All that Kafka needs to rebuild the replica.
+    pub(super) parts: Vec<Part>,
+}
+
+/// The first bytes of a file.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Part {
+    pub(super) file: String,
+    pub(super) size: usize,
+    hash: u64,
+}
+
+/// A record batch that is whole.
+pub(super) struct Batch<'a> {
+    pub(super) bytes: &'a [u8],
+    first: i64,
+    end: i64,
+    epoch: i32,
+}
+
+impl Log {
+    /// Reads up to the first tear or gap, which a copy may have. `each` sees what is kept of
+    /// every file, in order, and the controllers' snapshots first.
+    pub(super) fn read(
+        folder: &Path,
+        high_watermark: i64,
+        mut each: impl FnMut(&str, &[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Log> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(folder)? {
+            files.extend(entry?.file_name().into_string().ok().filter(|file| is_part(file)));
+        }
+        files.sort_by_cached_key(|file| (snapshot_end(file).is_none(), file.clone()));
+        let (mut log, mut first) = (Log::default(), None);
+        for file in files {
+            let mut bytes = fs::read(folder.join(&file))?;
+            if let Some(base) = file.strip_suffix(".log") {
+                let base = base.parse()?;
+                if first.is_some() && base != log.end {
+                    continue;
+                }
+                first.get_or_insert(base);
+                bytes.truncate(log.extend(base, &bytes));
+            } else if file == EPOCHS {
+                log.note_epochs(&String::from_utf8_lossy(&bytes));
+            }
+            each(&file, &bytes)?;
+            log.parts.push(Part::new(file, &bytes));
+        }
+        // Only what was confirmed is ever trimmed.
+        log.confirmed = high_watermark.clamp(first.unwrap_or(0), log.end);
+        Ok(log)
+    }
+
+    /// Returns how many of the segment's bytes continue the log.
+    fn extend(&mut self, base: i64, segment: &[u8]) -> usize {
+        self.end = base;
+        let mut size = 0;
+        for batch in batches(segment) {
+            if batch.first != self.end {
+                break;
+            }
+            if self.runs.is_empty() || batch.epoch != self.epoch {
+                self.runs.push((batch.epoch, batch.first));
+            }
+            (self.end, self.epoch) = (batch.end, batch.epoch);
+            size += batch.bytes.len();
+        }
+        size
+    }
+
+    /// Kafka's own list adds the epochs that left no record: trimmed ones, or one that just began.
+    fn note_epochs(&mut self, list: &str) {
+        for (epoch, start) in list.lines().filter_map(|line| line.split_once(' ')) {
+            if let (Ok(epoch), Ok(start)) = (epoch.parse(), start.parse::<i64>())
+                && (start == self.end || start < self.end && self.runs.is_empty())
+            {
+                self.epoch = self.epoch.max(epoch);
+            }
+        }
+    }
+
+    /// The order of the controllers' logs. Their leaders confirm nothing without a record of their
+    /// own, so the greatest holds everything.
+    pub(super) fn progress(&self) -> (i32, i64) {
+        let snapshots = self.parts.iter().filter_map(|part| snapshot_end(&part.file));
+        snapshots.fold((self.epoch, self.end), Ord::max)
+    }
+
+    /// Which of a partition's replicas holds every confirmed record that any of them holds: the last
+    /// of those that do. Nobody has led the partition in an epoch after `last_led`.
+    pub(super) fn best(replicas: &[&Log], last_led: i32) -> anyhow::Result<usize> {
+        let ids = replicas.iter().flat_map(|log| &log.parts).filter(|part| part.file == TOPIC_ID);
+        let ids: Vec<_> = ids.filter(|id| id.size > 0).collect();
+        ensure!(ids.iter().all(|id| *id == ids[0]), "the disks have different topics of that name");
+
+        let refutes = |one: &Log, other: &Log| {
+            let leads_last = one.epoch >= last_led && one.epoch > other.epoch;
+            one.fork(other).is_some_and(|fork| one.confirmed > fork || leads_last)
+        };
+        let stands = |log: &Log| !replicas.iter().any(|other| refutes(other, log));
+        let standing = || replicas.iter().enumerate().filter(|(_, log)| stands(log));
+        standing()
+            .max_by_key(|(_, log)| (log.end, log.epoch))
+            .filter(|(_, longest)| standing().all(|(_, log)| longest.fork(log).is_none()))
+            .map(|(index, _)| index)
+            .context("its replicas differ, and nothing proves which records were confirmed")
+    }
+
+    /// The first offset at which the two are known to differ.
+    fn fork(&self, other: &Log) -> Option<i64> {
+        let differs = |offset: &i64| match (self.epoch_at(*offset), other.epoch_at(*offset)) {
+            (Some(ours), Some(theirs)) => ours != theirs,
+            // One that was trimmed to nothing still knows that no earlier epoch continues it.
+            (None, Some(theirs)) => self.is_empty_at(*offset) && theirs < self.epoch,
+            (Some(ours), None) => other.is_empty_at(*offset) && ours < other.epoch,
+            (None, None) => false,
+        };
+        let changes = self.runs.iter().chain(&other.runs).map(|&(_, first)| first);
+        changes.chain([self.end, other.end]).filter(differs).min()
+    }
+
+    fn epoch_at(&self, offset: i64) -> Option<i32> {
+        let run = self.runs.iter().rfind(|&&(_, first)| first <= offset && offset < self.end);
+        run.map(|&(epoch, _)| epoch)
+    }
+
+    fn is_empty_at(&self, offset: i64) -> bool {
+        self.runs.is_empty() && offset == self.end
+    }
+}
+
+impl Part {
+    pub(super) fn new(file: String, bytes: &[u8]) -> Part {
+        Part { file, size: bytes.len(), hash: xxh3_64(bytes) }
+    }
+}
+
+/// Kafka makes the indexes anew if they are missing.
+pub(super) fn is_part(file: &str) -> bool {
+    let is_numbered = file.starts_with(|first: char| first.is_ascii_digit()) && !file.contains('/');
+    is_numbered && [".log", ".snapshot", ".checkpoint"].iter().any(|end| file.ends_with(end))
+        || [EPOCHS, TOPIC_ID].contains(&file)
+}
+
+/// The epoch and the offset up to which `file`, if it is a snapshot of the controllers' log, sums it up.
+pub(super) fn snapshot_end(file: &str) -> Option<(i32, i64)> {
+    let (offset, epoch) = file.strip_suffix(".checkpoint")?.split_once('-')?;
+    Some((epoch.parse().ok()?, offset.parse().ok()?))
+}
+
+/// The batches of a file, up to one that is torn.
+pub(super) fn batches(mut rest: &[u8]) -> impl Iterator<Item = Batch<'_>> {
+    std::iter::from_fn(move || {
+        let mut fields = rest;
+        let (first, size) = (fields.try_get_i64().ok()?, fields.try_get_u32().ok()? as usize);
+        let (bytes, mut fields) = (rest.get(..8 + 4 + size)?, fields.get(..size)?);
+        let (epoch, _magic) = (fields.try_get_i32().ok()?, fields.try_get_u8().ok()?);
+        if fields.try_get_u32().ok()? != crc_fast::crc32_iscsi(fields) {
+            return None;
+        }
+        let (_attributes, last) = (fields.try_get_i16().ok()?, fields.try_get_i32().ok()?);
+        rest = &rest[bytes.len()..];
+        Some(Batch { bytes, first, end: first + i64::from(last) + 1, epoch })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::BufMut;
+
+    use super::*;
+
+    /// A segment with a record for each digit, which is its epoch.
+    fn segment(base: i64, epochs: &str) -> Vec<u8> {
+        let mut segment = Vec::new();
+        for (offset, epoch) in (base..).zip(epochs.bytes()) {
+            let checked = [0; 40];
+            segment.put_i64(offset);
+            segment.put_i32(4 + 1 + 4 + 40);
+            segment.put_i32((epoch - b'0').into());
+            segment.put_u8(2);
+            segment.put_u32(crc_fast::crc32_iscsi(&checked));
+            segment.put_slice(&checked);
+        }
+        segment
+    }
+
+    fn read(segments: &[(i64, Vec<u8>)], epochs: &str, high_watermark: i64) -> Log {
+        let folder = tempfile::tempdir().unwrap();
+        for (base, bytes) in segments {
+            fs::write(folder.path().join(format!("{base:020}.log")), bytes).unwrap();
+        }
+        fs::write(folder.path().join(EPOCHS), format!("0\n1\n{epochs}\n")).unwrap();
+        Log::read(folder.path(), high_watermark, |_, _| Ok(())).unwrap()
+    }
+
+    fn log(epochs: &str) -> Log {
+        read(&[(0, segment(0, epochs))], "", 0)
+    }
+
+    fn best(replicas: [&Log; 3], last_led: i32) -> Option<usize> {
+        Log::best(&replicas, last_led).ok()
+    }
+
+    #[test]
+    fn a_log_ends_at_a_tear_or_a_gap() {
+        let mut rotten = segment(43, "4");
+        *rotten.last_mut().unwrap() = 1;
+        for tail in [&[][..], &segment(43, "4")[..60], &[0; 200], &rotten] {
+            let torn = [&segment(40, "114"), tail].concat();
+            let log = read(&[(40, torn), (44, segment(44, "55"))], "5 44", 46);
+            assert_eq!((log.progress(), log.confirmed), ((4, 43), 43));
+            assert_eq!(log.parts.iter().filter(|part| part.file.ends_with(".log")).count(), 1);
+            assert_eq!(log.parts[0].size, segment(40, "114").len());
+        }
+    }
+
+    #[test]
+    fn without_a_fork_the_longest_is_best() {
+        assert_eq!(best([&log("1"), &log("1122"), &log("")], 9), Some(1));
+        let trimmed = read(&[(7, segment(7, "33"))], "", 0);
+        assert_eq!(best([&trimmed, &log("1122"), &log("1")], 9), Some(0));
+    }
+
+    #[test]
+    fn a_dead_tail_loses_however_long_it_is() {
+        let dead = log("11111");
+        assert_eq!(best([&dead, &log("112"), &log("1")], 2), Some(1));
+        let confirmed = read(&[(0, segment(0, "112"))], "", 3);
+        assert_eq!(best([&dead, &confirmed, &log("1")], 9), Some(1));
+        let trimmed = read(&[(3, Vec::new())], "2 3", 0);
+        assert_eq!(best([&dead, &trimmed, &log("1")], 2), Some(1));
+    }
+
+    /// The leader of epoch 3 had the record from epoch 1, and confirmed it.
+    #[test]
+    fn a_later_epoch_proves_nothing_if_someone_led_after_it() {
+        let (follower, overruled) = (log("11"), log("12"));
+        let leader = read(&[(0, segment(0, "11"))], "3 2", 0);
+        assert_eq!(best([&follower, &overruled, &leader], 3), Some(2));
+        for rolled_back in [log(""), log("1"), log("11"), log("12")] {
+            assert_eq!(best([&follower, &overruled, &rolled_back], 3), None);
+        }
+    }
+}
