@@ -107,7 +107,7 @@ impl<'a> Disks<'a> {
 
 fn undecided(log: &str) -> String {
     format!(
-        "cannot choose among the replicas of {log}; if no disk was rolled back, \
-         create the file `vouched` in the folder of each node that waits"
+        "cannot choose among the replicas of {log}; empty the folder that was rolled back, if any, \
+         and create the file `vouched` in each other that waits"
     )
 }
