@@ -20,6 +20,7 @@ mod install;
 mod monitor;
 mod osd;
 mod paxos;
+mod roster;
 mod test_store;
 mod toolbox;
 

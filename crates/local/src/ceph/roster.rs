@@ -1,0 +1,123 @@
+//! When an OSD whose disk proves nothing may start: [`crate::disk`]'s rule, in Ceph's terms.
+//!
+//! The monitors keep each replica's OSD id, and what it is doing.
+//!
+//! - The others are complete: it starts. An empty disk or a copy returns as a new OSD, which makes
+//!   no majority, so one complete peer is enough for those.
+//! - Another waits with an empty disk: that is the one that forgot, so this one starts.
+//! - Another waits too: they start under a [`comparison`], and end it once all three are complete.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::toolbox::Toolbox;
+use super::{REPLICAS, comparison, health};
+use crate::daemon::Lifetime;
+use crate::disk::{Grounds, Home, Trust};
+
+/// What the monitors' keys for replicas begin with.
+const REPLICA: &str = "replica/";
+
+const ASK_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Stage {
+    WaitingEmpty,
+    Waiting,
+    /// It runs, and is to end the comparison that it started under.
+    Comparing,
+    /// It may end that at any moment, so until it has, nobody can rely on another.
+    Concluding,
+    Running,
+}
+
+/// One replica's place on the roster.
+pub(super) struct Entry<'a> {
+    toolbox: &'a Toolbox,
+    key: String,
+}
+
+impl<'a> Entry<'a> {
+    pub(super) fn new(toolbox: &'a Toolbox, name: &str) -> Self {
+        Self { toolbox, key: format!("{REPLICA}{name}") }
+    }
+
+    pub(super) fn read(&self) -> anyhow::Result<Option<(u32, Stage)>> {
+        self.toolbox.recall(&self.key)
+    }
+
+    pub(super) fn write(&self, id: u32, stage: Stage) -> anyhow::Result<()> {
+        self.toolbox.remember(&self.key, &(id, stage))
+    }
+
+    /// Waits until the disk may start, and returns the stage at which it does.
+    pub(super) fn admit(&self, id: u32, home: &Home) -> anyhow::Result<Stage> {
+        if home.trust != Trust::Intact {
+            self.toolbox.ask(&["osd", "down", &id.to_string()]);
+            let is_empty = home.trust == Trust::Empty;
+            self.write(id, if is_empty { Stage::WaitingEmpty } else { Stage::Waiting })?;
+            home.admit(|| self.decide(home.trust), fs::remove_dir_all)?;
+        }
+        Ok(if self.is_comparing().unwrap_or(true) { Stage::Comparing } else { Stage::Running })
+    }
+
+    /// An error is the reason to wait.
+    fn decide(&self, trust: Trust) -> anyhow::Result<Grounds> {
+        std::thread::sleep(ASK_EVERY);
+        let toolbox = self.toolbox;
+        let mut others = toolbox.recall_all::<(u32, Stage)>(REPLICA)?;
+        others.remove(&self.key);
+        let at = |stage| others.values().filter(|(_, theirs)| *theirs == stage).count();
+        if trust != Trust::Empty {
+            if at(Stage::WaitingEmpty) > 0 {
+                return Ok(Grounds::AnotherIsEmpty);
+            }
+            let (waiting, is_on) = (at(Stage::Waiting), self.is_comparing()?);
+            if waiting > 0 || is_on {
+                ensure!(at(Stage::Concluding) == 0, "an earlier comparison has yet to end");
+                // Until all three are there it waits here, where an operator can vouch for it.
+                let is_ready = is_on || waiting == REPLICAS - 1 || health::answering(toolbox) > 0;
+                ensure!(is_ready, "start all three replicas");
+                comparison::begin(toolbox)?;
+                return Ok(Grounds::AllThreeCompare);
+            }
+        }
+        let complete = health::complete(toolbox);
+        let complete = complete.context("the others lack objects; start all three replicas")?;
+        // Under a comparison, one that calls itself complete may be the one that forgot.
+        let needed = match (trust, self.is_comparing()?) {
+            (Trust::Empty | Trust::Copied, false) => 1,
+            (Trust::Empty, true) | (_, false) => REPLICAS - 1,
+            (_, true) => REPLICAS,
+        };
+        ensure!(complete.len() >= needed, "start all three replicas");
+        Ok(Grounds::OthersHoldEverything)
+    }
+
+    fn is_comparing(&self) -> anyhow::Result<bool> {
+        Ok(comparison::is_on(&self.toolbox.osd_map().context("the monitors are away")?))
+    }
+
+    /// Ends the comparison once all three replicas have met.
+    pub(super) fn conclude(&self, id: u32, lifetime: &Lifetime) {
+        let enter = |stage| {
+            ensure!(lifetime.lasts(), "the replica has stopped");
+            self.write(id, stage)
+        };
+        let attempt = || {
+            ensure!(health::answering(self.toolbox) >= REPLICAS, "a replica is away");
+            enter(Stage::Concluding)?;
+            if !health::all_complete(self.toolbox) {
+                return enter(Stage::Comparing).and(Err(anyhow!("a replica is catching up")));
+            }
+            comparison::end(self.toolbox)?;
+            enter(Stage::Running)
+        };
+        while lifetime.lasts() && attempt().is_err() {
+            std::thread::sleep(ASK_EVERY);
+        }
+    }
+}
