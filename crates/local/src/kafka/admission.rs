@@ -12,10 +12,10 @@ use std::{fs, io};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::KafkaArgs;
 use super::broker::{Broker, Partition};
 use super::log::CONTROLLERS;
-use super::mending::Disks;
+use super::mending::mend;
+use super::{IDENTITY, KafkaArgs, directory_id};
 use crate::disk::{Grounds, Home, RollCall, Trust};
 
 /// How an empty node is formatted.
@@ -33,10 +33,9 @@ type NewDisk = Option<u128>;
 pub(super) fn wait(
     args: &KafkaArgs,
     home: &Home,
-    format: impl Fn(Admission) -> anyhow::Result<()>,
+    format: impl FnOnce(Admission) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let (me, disk) = (args.node_id, (home.trust == Trust::Empty).then(rand::random));
-    let provide = |admission| if home.data().try_exists()? { Ok(()) } else { format(admission) };
     // Announcements go on during the format, for a founder that has yet to hear this one.
     RollCall::hold(&args.peers, me, disk, |roll_call| {
         let (mut admission, mut is_needed) = (Admission::Join, false);
@@ -51,24 +50,21 @@ pub(super) fn wait(
                 }
             }
             waiting.insert(me, disk);
-            if let Some(founder) = found(&waiting).filter(|_| !home.data().exists()) {
-                admission = founder;
-            } else {
-                let disks = Disks::survey(args)?;
-                provide(Admission::Join)?;
-                disks.mend(&home.data(), &home.draft())?;
+            match found(&waiting) {
+                Some(founder) => admission = founder,
+                None => mend(args, home)?,
             }
             Ok(Grounds::AllThreeCompare)
         };
         home.admit(decide, discard)?;
-        provide(admission)
+        if home.data().try_exists()? { Ok(()) } else { format(admission) }
     })
 }
 
 /// Keeps the node's vote if it can, since a cluster can spare no other node until a new one has its
 /// own. A log of one segment can only have been torn, which Kafka repairs; more may have a gap.
 fn discard(data: PathBuf) -> io::Result<()> {
-    let (identity, controllers_log) = (data.join("meta.properties"), data.join(CONTROLLERS));
+    let (identity, controllers_log) = (data.join(IDENTITY), data.join(CONTROLLERS));
     let files = fs::read_dir(&controllers_log).into_iter().flatten().flatten();
     let segments = files.filter(|file| file.path().extension().is_some_and(|end| end == "log"));
     if !identity.exists() || segments.count() != 1 {
@@ -85,9 +81,7 @@ fn discard(data: PathBuf) -> io::Result<()> {
 }
 
 fn found(disks: &BTreeMap<usize, NewDisk>) -> Option<Admission> {
-    // 128 bits in base64, of which the last digit holds only two. A new disk never inherits a vote.
-    let directory_id = |name: &u128| format!("{:021x}A", name >> 44 | 1 << 83);
-    let directories: Vec<_> = disks.values().flatten().map(directory_id).collect();
+    let directories: Vec<_> = disks.values().flatten().copied().map(directory_id).collect();
     (directories.len() == 3).then_some(Admission::Found(directories))
 }
 

@@ -1,12 +1,15 @@
-//! The last epoch in which each partition had a leader, according to the controllers' log.
+//! What the controllers' log says of the last epoch in which each partition had a leader, and of
+//! whose disks vote.
 //!
-//! Only the start of three kinds of record is read. Check them when changing Kafka's version.
+//! The starts of three kinds of record are read by hand. Check them when changing Kafka's version.
 
 use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use bytes::{Buf, Bytes};
-use kafka_protocol::records::RecordBatchDecoder;
+use kafka_protocol::messages::VotersRecord;
+use kafka_protocol::protocol::Decodable;
+use kafka_protocol::records::{Record, RecordBatchDecoder};
 
 use super::log::{batches, snapshot_end};
 
@@ -14,11 +17,16 @@ const TOPIC: u32 = 2;
 const PARTITION: u32 = 3;
 const PARTITION_CHANGE: u32 = 5;
 
+/// The key of the control record that lists the voters.
+const VOTERS: [u8; 4] = [0, 0, 0, 6];
+
 /// The tag of a change's new leader, which is negative for none.
 const LEADER: u32 = 1;
 
 #[derive(Default)]
 pub(super) struct Leadership {
+    /// Each node's directory ID.
+    pub(super) voters: BTreeMap<usize, u128>,
     topics: BTreeMap<u128, String>,
     /// By topic and index.
     partitions: BTreeMap<(u128, i32), Epochs>,
@@ -42,7 +50,7 @@ impl Leadership {
             for record in RecordBatchDecoder::decode(&mut { batch.bytes })?.records {
                 if snapshot.is_some() || record.offset >= self.next {
                     self.next = snapshot.unwrap_or(record.offset + 1);
-                    record.value.filter(|_| !record.control).map_or(Ok(()), |it| self.apply(it))?;
+                    self.apply(record)?;
                 }
             }
         }
@@ -61,8 +69,19 @@ impl Leadership {
         found
     }
 
-    fn apply(&mut self, mut record: Bytes) -> anyhow::Result<()> {
-        let record = &mut record;
+    fn apply(&mut self, record: Record) -> anyhow::Result<()> {
+        let value = &mut record.value.unwrap_or_default();
+        if !record.control {
+            self.apply_metadata(value)?;
+        } else if record.key.is_some_and(|key| *key == VOTERS) {
+            let voters = VotersRecord::decode(value, 0)?.voters.into_iter();
+            let voters = voters.map(|it| (it.voter_id.0 as usize, it.voter_directory_id.as_u128()));
+            self.voters = voters.collect();
+        }
+        Ok(())
+    }
+
+    fn apply_metadata(&mut self, record: &mut Bytes) -> anyhow::Result<()> {
         let (_frame, kind, _version) = (varint(record)?, varint(record)?, varint(record)?);
         match kind {
             TOPIC => {

@@ -46,6 +46,7 @@ enum Request {
 pub(super) struct Survey {
     pub(super) logs: BTreeMap<String, Log>,
     pub(super) last_led: BTreeMap<String, i32>,
+    pub(super) voters: BTreeMap<usize, u128>,
     pub(super) election: Option<Election>,
 }
 
@@ -130,7 +131,7 @@ impl Survey {
             let log = log.with_context(|| format!("cannot read {}", folder.display()))?;
             survey.logs.insert(name, log);
         }
-        survey.last_led = leadership.last_led();
+        (survey.last_led, survey.voters) = (leadership.last_led(), leadership.voters);
         survey.election = read_json(&data.join(CONTROLLERS).join(VOTE))?;
         Ok(survey)
     }

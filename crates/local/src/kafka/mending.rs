@@ -9,8 +9,6 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::Write;
-use std::path::Path;
 
 use anyhow::{Context, ensure};
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
@@ -19,95 +17,94 @@ use tracing::info;
 
 use super::lender::{self, Election, Survey, VOTE};
 use super::log::{CONTROLLERS, Log};
-use super::{KafkaArgs, Peer};
+use super::{CLUSTER_ID, IDENTITY, KafkaArgs, Peer, directory_id, move_into, sync_tree};
+use crate::disk::Home;
 
-/// No disk has this directory ID.
-const NOBODY: &str = "nobody-has-this-disk-A";
-
-pub(super) struct Disks<'a> {
-    me: usize,
-    /// This node's is the last, so that it wins a tie.
-    all: Vec<(&'a Peer, Survey)>,
+struct Disk<'a> {
+    peer: &'a Peer,
+    survey: Survey,
 }
 
-impl<'a> Disks<'a> {
-    pub(super) fn survey(args: &'a KafkaArgs) -> anyhow::Result<Self> {
-        let mut disks = Vec::new();
-        for node in args.others().chain([args.node_id]) {
-            let survey = lender::survey(&args.peers[node]).with_context(|| {
-                format!("start all three nodes; the disk of node {node} cannot be read")
-            })?;
-            disks.push((&args.peers[node], survey));
+pub(super) fn mend(args: &KafkaArgs, home: &Home) -> anyhow::Result<()> {
+    let disks = survey(args)?;
+    let names: BTreeSet<_> = disks.iter().flat_map(|disk| disk.survey.logs.keys()).collect();
+    let sources = names.iter().map(|name| best(&disks, name)).collect::<Result<Vec<_>, _>>()?;
+
+    let (draft, is_new) = (home.draft(), !home.data().try_exists()?);
+    if draft.try_exists()? {
+        fs::remove_dir_all(&draft)?;
+    }
+    let data = if is_new { draft.join("data") } else { home.data() };
+    for (name, source) in names.into_iter().zip(sources) {
+        let (old, new) = (data.join(name), draft.join(name));
+        fs::create_dir_all(&new)?;
+        for part in &source.survey.logs[name].parts {
+            fs::write(new.join(&part.file), lender::borrow(source.peer, name, part)?)?;
         }
-        let used = disks.iter().filter(|(_, survey)| survey.logs.contains_key(CONTROLLERS));
-        ensure!(used.count() >= 2, "two disks are empty; put one of them back");
-        Ok(Disks { me: args.node_id, all: disks })
-    }
-
-    /// Replaces every log in `data`, building each in `draft`.
-    pub(super) fn mend(&self, data: &Path, draft: &Path) -> anyhow::Result<()> {
-        let names: BTreeSet<_> = self.all.iter().flat_map(|(_, disk)| disk.logs.keys()).collect();
-        let choose = |name: &'_ String| self.best(name).with_context(|| undecided(name));
-        let sources = names.iter().map(|name| choose(name)).collect::<Result<Vec<_>, _>>()?;
-        for (name, (peer, log)) in names.into_iter().zip(sources) {
-            let (old, new) = (data.join(name), draft.join(name));
-            if new.try_exists()? {
-                fs::remove_dir_all(&new)?;
-            }
-            fs::create_dir_all(&new)?;
-            for part in &log.parts {
-                let mut file = File::create(new.join(&part.file))?;
-                file.write_all(&lender::borrow(peer, name, part)?)?;
-                file.sync_all()?;
-            }
-            if name == CONTROLLERS {
-                self.abstain(&new, log)?;
-            }
-            File::open(&new)?.sync_all()?;
-            fs::create_dir_all(&old)?;
-            renameat2(AT_FDCWD, &new, AT_FDCWD, &old, RenameFlags::RENAME_EXCHANGE)?;
-            File::open(data)?.sync_all()?;
-            fs::remove_dir_all(new)?;
-            info!("took {name} from {peer}");
+        if name == CONTROLLERS {
+            fs::write(new.join(VOTE), abstention(&disks, args.node_id))?;
         }
-        Ok(())
+        sync_tree(&new)?;
+        fs::create_dir_all(&old)?;
+        renameat2(AT_FDCWD, &new, AT_FDCWD, &old, RenameFlags::RENAME_EXCHANGE)?;
+        File::open(&data)?.sync_all()?;
+        fs::remove_dir_all(new)?;
+        info!("took {name} from {}", source.peer);
     }
 
-    fn best(&self, name: &str) -> anyhow::Result<(&Peer, &Log)> {
-        let holders =
-            self.all.iter().filter_map(|(peer, disk)| Some((*peer, disk.logs.get(name)?)));
-        let (peers, logs): (Vec<_>, Vec<_>) = holders.unzip();
-        let best = if name == CONTROLLERS {
-            (0..logs.len()).max_by_key(|&index| logs[index].progress()).context("nobody has it")?
-        } else {
-            let last_led = self.all.iter().filter_map(|(_, disk)| disk.last_led.get(name)).max();
-            Log::best(&logs, last_led.copied().unwrap_or(i32::MAX))?
-        };
-        Ok((peers[best], logs[best]))
-    }
-
-    /// The controller may have forgotten a vote. It gives none in any election that has begun.
-    fn abstain(&self, folder: &Path, log: &Log) -> anyhow::Result<()> {
-        // One that is told that it leads, and does not know so, stops. So that epoch is ended.
-        let latest = |it: Election| it.leader_epoch + i32::from(it.leader_id == self.me as i32);
-        let elections = self.all.iter().filter_map(|(_, disk)| disk.election);
-        let epoch = elections.map(latest).fold(log.progress().0, Ord::max);
-        let vote = json!({
-            "data_version": 1,
-            "leaderEpoch": epoch,
-            "leaderId": -1,
-            "votedId": self.all.len(),
-            "votedDirectoryId": NOBODY,
-        });
-        // Kafka reads one line.
-        fs::write(folder.join(VOTE), vote.to_string())?;
-        Ok(File::open(folder.join(VOTE))?.sync_all()?)
-    }
+    // It has all that the node's last disk had, so it takes that one's vote and partitions.
+    let (me, voters) = (args.node_id, &best(&disks, CONTROLLERS)?.survey.voters);
+    let directory = directory_id(voters.get(&me).copied().unwrap_or_else(rand::random));
+    let identity =
+        format!("version=1\ncluster.id={CLUSTER_ID}\nnode.id={me}\ndirectory.id={directory}\n");
+    fs::write(draft.join(IDENTITY), identity)?;
+    move_into(&draft.join(IDENTITY), &data)?;
+    if is_new { move_into(&data, &home.dir) } else { Ok(()) }
 }
 
-fn undecided(log: &str) -> String {
-    format!(
-        "cannot choose among the replicas of {log}; empty the folder that was rolled back, if any, \
-         and create the file `vouched` in each other that waits"
-    )
+/// This node's comes last, so that it wins a tie.
+fn survey(args: &KafkaArgs) -> anyhow::Result<Vec<Disk<'_>>> {
+    let mut disks = Vec::new();
+    for node in args.others().chain([args.node_id]) {
+        let peer = &args.peers[node];
+        let survey = lender::survey(peer)
+            .with_context(|| format!("start all three nodes; node {node} shows no disk"))?;
+        disks.push(Disk { peer, survey });
+    }
+    let used = disks.iter().filter(|disk| disk.survey.logs.contains_key(CONTROLLERS));
+    ensure!(used.count() >= 2, "two disks are empty; put one of them back");
+    Ok(disks)
+}
+
+fn best<'a>(disks: &'a [Disk<'a>], name: &str) -> anyhow::Result<&'a Disk<'a>> {
+    let holders = disks.iter().filter_map(|disk| Some((disk, disk.survey.logs.get(name)?)));
+    if name == CONTROLLERS {
+        return Ok(holders.max_by_key(|(_, log)| log.progress()).context("no disk has it")?.0);
+    }
+    let last_led = disks.iter().filter_map(|disk| disk.survey.last_led.get(name)).max();
+    let (holders, logs): (Vec<_>, Vec<_>) = holders.unzip();
+    let best = Log::best(&logs, last_led.copied().unwrap_or(i32::MAX)).with_context(|| {
+        format!(
+            "cannot mend {name}; empty the folder that was rolled back, if any, \
+             and create the file `vouched` in each other that waits"
+        )
+    })?;
+    Ok(holders[best])
+}
+
+/// The controller may have forgotten a vote, so it gives none in any election that has begun. Its
+/// note says that it voted for a node that does not exist.
+fn abstention(disks: &[Disk], me: usize) -> String {
+    // One that is told that it leads, and does not know so, stops. So its own epoch is ended.
+    let latest = |it: Election| it.leader_epoch + i32::from(it.leader_id == me as i32);
+    let heard = disks.iter().filter_map(|disk| disk.survey.election).map(latest);
+    let logs = disks.iter().filter_map(|disk| disk.survey.logs.get(CONTROLLERS));
+    let vote = json!({
+        "data_version": 1,
+        "leaderEpoch": heard.chain(logs.map(|log| log.progress().0)).max(),
+        "leaderId": -1,
+        "votedId": disks.len(),
+        "votedDirectoryId": directory_id(rand::random()),
+    });
+    vote.to_string()
 }

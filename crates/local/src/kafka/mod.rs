@@ -5,8 +5,8 @@
 //! `lookout` and `lender`.
 //!
 //! Invariants:
-//! - An empty node founds a cluster only together with both others. Otherwise it is formatted as a
-//!   stranger, and Kafka makes it a voter, in place of its old self, once it has caught up.
+//! - An empty node founds a cluster only together with both others. Otherwise it is mended, or
+//!   formatted as a stranger, whom Kafka makes a voter in place of its old self once it has caught up.
 //! - A node that may have forgotten a record starts only once both others hold it, or once it has
 //!   it again (`mending`). So Kafka may elect whom it likes, and the launcher orders no election.
 //! - A node that has forgotten nothing stays eligible to lead through a crash (`registration`).
@@ -31,6 +31,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use epochwright_link::Insecure;
 use tracing::{info, warn};
 
@@ -47,6 +48,7 @@ pub use peer::Peer;
 /// Sixteen bytes in base64. It is fixed because a node that lost its disk must still know it.
 const CLUSTER_ID: &str = "epochwright-kafka-logA";
 
+const IDENTITY: &str = "meta.properties";
 const ADMISSION: &str = "admission.json";
 
 const JVM_OPTIONS: [&str; 7] = [
@@ -101,7 +103,7 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Daemon> {
     lock.try_lock().with_context(|| format!("another node is using {}", dir.display()))?;
 
     let founded_with: Option<String> = read_json(&dir.join("peers.json"))?;
-    if let Some(peers) = founded_with.filter(|peers| *peers != args.controllers()) {
+    if let Some(peers) = founded_with.as_ref().filter(|&peers| *peers != args.controllers()) {
         bail!("Kafka's controllers cannot move: {} needs them at {peers}", dir.display());
     }
 
@@ -118,6 +120,9 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Daemon> {
     }
     if home.draft().try_exists()? {
         fs::remove_dir_all(home.draft())?;
+    }
+    if founded_with.is_none() {
+        write_json(&dir.join("peers.json"), &args.controllers())?;
     }
     let (logging, properties) = (dir.join("log4j2.properties"), args.write_properties(&dir)?);
     fs::write(&logging, include_str!("log4j2.properties"))?;
@@ -143,7 +148,6 @@ fn format(
     let (dir, draft) = (&home.dir, home.draft());
     fs::create_dir_all(&draft)?;
     write_json(&draft.join(ADMISSION), &admission)?;
-    write_json(&dir.join("peers.json"), &args.controllers())?;
     if draft.join("data").try_exists()? {
         fs::remove_dir_all(draft.join("data"))?;
     }
@@ -166,9 +170,18 @@ fn format(
     let output = tool.output().context("cannot start Java")?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "cannot format {}: {complaint}", dir.display());
-    sync_tree(&draft.join("data"))?;
-    fs::rename(draft.join("data"), home.data())?;
-    Ok(File::open(dir)?.sync_all()?)
+    move_into(&draft.join("data"), dir)
+}
+
+fn directory_id(bits: u128) -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(bits.to_be_bytes())
+}
+
+/// Durably, and under the same name.
+fn move_into(path: &Path, folder: &Path) -> anyhow::Result<()> {
+    sync_tree(path)?;
+    fs::rename(path, folder.join(path.file_name().context("it has no name")?))?;
+    Ok(File::open(folder)?.sync_all()?)
 }
 
 fn sync_tree(path: &Path) -> std::io::Result<()> {
