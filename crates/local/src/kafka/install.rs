@@ -1,8 +1,10 @@
 //! Fetches Kafka's jars with Maven, and Java and Maven themselves where they are missing.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::{fs, io};
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::tools::{self, program, run};
 
@@ -21,6 +23,14 @@ impl Installation {
         let mut java = Command::new(&self.java);
         java.arg("-cp").arg(self.home.join("libs/*")).stdin(Stdio::null());
         java
+    }
+
+    /// Changes when Java or the jars are replaced or moved.
+    pub(super) fn fingerprint(&self) -> io::Result<u64> {
+        let identify = |path: &Path| Ok((path.canonicalize()?, path.metadata()?.modified()?));
+        let both: io::Result<Vec<_>> =
+            [&*self.java, &self.home].into_iter().map(identify).collect();
+        Ok(xxh3_64(format!("{:?}", both?).as_bytes()))
     }
 }
 

@@ -16,6 +16,7 @@
 
 mod admission;
 mod broker;
+mod classes;
 mod controller;
 mod install;
 mod leadership;
@@ -51,12 +52,13 @@ const CLUSTER_ID: &str = "epochwright-kafka-logA";
 const IDENTITY: &str = "meta.properties";
 const ADMISSION: &str = "admission.json";
 
+const COLLECTOR: &str = "-XX:+UseZGC";
 const JVM_OPTIONS: [&str; 7] = [
     "-Xms512m",
     "-Xmx1g",
     "-XX:SoftMaxHeapSize=512m",
     "-XX:+AlwaysPreTouch",
-    "-XX:+UseZGC",
+    COLLECTOR,
     "-XX:-UsePerfData",
     "-XX:+ExitOnOutOfMemoryError",
 ];
@@ -84,6 +86,10 @@ pub struct KafkaArgs {
 /// Prepares the node's folder and replaces this process with Kafka.
 pub fn run(args: KafkaArgs) -> anyhow::Result<Infallible> {
     let mut node = prepare(&args)?;
+    let archivist = args.clone();
+    node.accompany(move |_| {
+        classes::archive(&archivist).unwrap_or_else(|error| warn!("{error:#}"))
+    });
     node.accompany(move |_| {
         let Err(error) = lookout::keep(args.node_id, &args.peers, &args.dir);
         warn!("{error:#}");
@@ -131,7 +137,7 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Daemon> {
     let mut java = kafka.java();
     java.args(JVM_OPTIONS).arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
     java.arg(format!("-Dregistrations={}", registration::file(&dir).display()));
-    java.arg("kafka.Kafka").arg(properties);
+    java.arg(classes::option(args, &kafka, &dir)?).arg("kafka.Kafka").arg(properties);
     let mut node = Daemon::new(java);
     node.accompany(move |lifetime| lender.serve(lifetime));
     registration::resume(&mut node, &dir, &home.data())?;
