@@ -2,8 +2,8 @@
 
 A node must come back from the same command line whatever became of its folder, and one replica's
 disk may be lost on top of any number of crashes. Kafka and Ceph both take a replica's word for what
-it has confirmed, so our launchers have to decide whether it may speak. All times were taken on a
-machine shared with builds and other clusters, at a load average of 70 to 100 on 32 cores.
+it has confirmed, so our launchers have to decide whether it may speak. Unless a VM is named, times
+were taken on a machine shared with builds and other clusters.
 
 ## New cluster, or new disk?
 
@@ -62,28 +62,67 @@ placement group clean. The counts of records and of starts are gone.
 
 ## When no disk can prove anything
 
-After a reboot or a move all three wait. They compare when each was last written, and all but the
-earliest start. If the old disk is the earliest, it is held back. If it is not, the one held back stopped
-before the copy was taken, so whatever the copy lacks is on the third, its only possible partner. This
-needs no knowledge of anyone's format, and so serves for all three daemons.
+After a reboot or a move all three wait, and any one of them may be old.
 
-Ceph and Kafka's controllers then compare their logs. Kafka's partitions do not, so the later of the two
-starts whole, and the earlier runs only its controller until the other leads wherever it has more.
-Without that step, `a_cluster_is_moved_with_one_disk_old_and_one_behind` lost records in two runs of three.
+**First: order them by time** (up to 55116e5). All but the one written to earliest started. If that is the old
+disk, it is held back; if not, it stopped before the copy was taken. This needs no knowledge of anyone's
+format, but it needs clocks. And Kafka's partitions do not compare logs, so the launchers also ran a
+controller without its broker and ordered unclean elections, which cannot name their winner. We knew of
+both holes, and then wrote tests for them:
 
-**A wrong guess.** We first let an emptied or copied OSD return as soon as one peer was complete, which
-keeps the store alive with one good replica. But a peer that started on a comparison may be the old one,
-and Ceph calls it complete. The monitors now note that there is such a doubt until two have met.
+| against those launchers | what the test saw |
+|---|---|
+| Kafka is moved after a clock jumped back | on all nine streams, a record that had been read was replaced |
+| the OSDs are moved without their file times | a confirmed object was 404 |
+| so are the monitors, and one is a mixture of two ages | a monitor died of an assertion, and no majority formed |
+| Kafka is moved, and its longest replica is frozen | nothing for 90 s |
+
+The last only stalls. To lose records the longer broker must be fenced within the milliseconds of an
+election, while its controller still votes, and we did not stage that.
+
+**Ordering by content instead** fails for Kafka and for the OSDs. They keep many logs, so each of two
+honest disks may be the only one with some record, and each of the three may have an unconfirmed tail.
+Then no disk is the least.
+
+**Now nobody is found out.** Whatever was confirmed is still on one of three disks, so all three are
+compared before any two confirm anything.
+
+- **Kafka.** Each waiting launcher reads all three disks, and replaces every one of its logs with the best.
+  After that no disk lacks anything, so it does not matter whom Kafka elects. The elections and the lone
+  controller are gone. The third node may be running, and a broker without a majority answers nothing, so
+  a small process beside each JVM lends out its files.
+- **OSDs.** Ceph compares logs well; it only settles for two too soon. So the launchers raise `min_size` to 3,
+  start all three, and lower it when all are complete. Starting them in one map epoch, by `noup`, would
+  leave a hole if the good one died while they compared.
+- **Monitors.** They have one log, so here the least is held back, by its last Paxos version.
+
+It is more code, by about 600 lines without the tests. We had hoped for less.
+
+Two mistakes, both found by running it. A mended controller forgot that it had been the leader, was told
+so by the node that still ran, and stopped; its own epoch is now ended. And an emptied node that was
+mended under a new directory ID could not be elected, since its partitions named the old one, and Kafka
+never tries again. It now takes the old ID, and so has its vote from the start.
+
+### The longer log is not enough
+
+Replicas fork when a leader dies with records that nobody fetched. The branch with the later epoch
+nearly always wins. But a third leader can revive the older branch, and Kafka then confirms those records
+without writing one of its own. If that leader's disk is the old one, the three logs look exactly as they
+would had the newer branch been confirmed. So a branch is given up only on proof: the other's high
+watermark is past the fork, or the other has reached the last epoch in which anybody led.
+
+The first alone would be simpler, but Kafka notes watermarks only every 5 s, and a power cut that takes
+one machine after another leaves just such a fork. The second means reading three kinds of record in the
+controllers' log. Without either proof the nodes wait for an operator. No run has got there.
 
 **Keep a copy, or discard it?** A copy of a running node, or one laid over newer files, may be no state
 that a crash could leave, such as a log with a gap. So a copy that nobody needs is deleted and refilled.
-Kafka's keeps its controller's log, because a new disk has no vote for a while. A disk that was only
-rebooted is kept whole.
+Kafka's keeps its controller's log, because a new disk has no vote for a while. In a comparison, a Kafka log
+counts up to its first gap or bad checksum, and a monitor with a gap counts as empty.
 
-**A comparison that compared nothing.** We took the epoch in a broker's answer to `ListOffsets` for that of
-its last record. It is the partition's current one. So two running brokers were compared by offset alone,
-and a running one always beat the files of a waiting one. No test had caught it; we saw it in Kafka's
-bytecode. The epoch now comes from `Fetch`, which tells even on a follower where an epoch ends.
+**A wrong guess.** We first let an emptied or copied OSD return as soon as one peer was complete, which
+keeps the store alive with one good replica. But a peer that started under a comparison may be the old one,
+and Ceph calls it complete. While one is on, it takes two.
 
 ## Two intact disks, and no leader
 
@@ -91,19 +130,23 @@ Kill all three Kafka nodes and restart two: nothing committed until the third wa
 replicas that hold every acknowledged record, but strikes off one that returns from a crash, which may
 have lost its page cache. Only the dead node was left on the list.
 
-The obvious cure is a process beside each JVM that elects the longer of two replicas. We did not build it.
+The obvious cure is a process beside each JVM that elects the longer of two replicas. We did not build that.
 An election cannot name its winner, so if the longer one is fenced at that moment, the shorter wins. And
 "longer" is unsafe without care, since Kafka commits an old leader's records without writing one of its own.
 
 But the seal already proves what Kafka doubts. A broker stays on the list if it names its previous
-registration, which it reads from the mark of a clean shutdown. So the launcher supplies that mark for an
-intact disk, and Kafka holds an ordinary, clean election. The same mark would also make it skip the repair
+registration, which it reads from the mark of a clean shutdown. So the launcher supplies that mark,
+and Kafka holds an ordinary, clean election. The same mark would also make it skip the repair
 of its logs. Ours is therefore a named pipe that is gone once it has been read. That leans on the order
 of two steps inside Kafka, so the test tears the logs' tails.
 
 In `all_nodes_crash_and_two_go_on_without_the_leader`, appends paused for 10.5 s, and for 12.3 s when one
 of the two was behind; 2 s of each are the test's own. Without the mark they had not resumed after 90 s.
 In a whole cluster, with each node absent in turn, calls committed 6.4, 6.4 and 9.8 s after the restart.
+
+Most of that is the JVM. With an archive of Kafka's classes, three nodes on an eight-core VM restarted in
+3.6 and 3.9 s, against 5.6 and 5.3 s, on 5 to 6 s of processor time each instead of 9. Making it takes 12 s, so
+the first node that serves does so in the background, and the first start does not wait for it.
 
 ## The readers' own check
 
@@ -123,26 +166,28 @@ are replaced by ones that have seen nothing.
 
 ## What it costs, and what is left
 
-| `up --replicated`, one run each | until ready |
-|---|---|
-| the same folder again | 11.5 s |
-| after a reboot, simulated by changing the seals | 12.9 s |
-| the folder copied with `cp -r` | 19.3 s |
-| a reboot, and one Kafka node, OSD and monitor wiped | 31.1 s |
+No case that we know of loses a confirmed write while one disk at most has forgotten anything, and that
+disk can show it. These are the ends of that:
+
+- **A rollback that the seal cannot see** is believed: a virtual machine restored with its memory, a file
+  system that rolls back while mounted, or one such as Btrfs that is rolled back and mounted again without
+  a reboot. So is an operator who vouches for an old disk. Either can lose data if the only other replica
+  that has it is away, or, in Kafka, by being elected.
+- **Damage is not forgetting.** An intact disk is taken at its word, so Kafka no longer doubts one whose
+  files rotted while it was down. A monitor that was mixed from two ages goes unnoticed if all versions
+  before the gap have since been trimmed.
+- This protects only nodes started by our launchers. A user's own Kafka and Ceph have the same weakness.
+
+And these cost time:
 
 - A rebooted replica cannot stand in for a dead one: with one of each, nothing is served until the dead
   one is back, if only with an empty disk. An operator can [vouch](../docs/deploying.md#replacing-a-replicas-disk) for it.
   That is also the way out if a Kafka node reboots in the seconds before another's new disk has its vote.
-- Two Kafka nodes go on without the third after a crash of all only if their disks are intact. If they were
-  rebooted or vouched for, a partition that the third led last waits for it.
-- For such disks the launchers do order elections, with the two risks named above.
-- An intact disk is taken at its word, so Kafka no longer doubts one whose files rotted while it was down.
-- The pipe's writer stays in the process table as a zombie until the JVM ends.
-- Among disks that all lack a proof, the order rests on clocks: the times in Kafka's records, and those
-  of Ceph's files. A move that drops file times, with one disk old and another behind, can still lose data.
-- The seal does not see a virtual machine restored with its memory, or a file system that rolls back
-  while mounted. Real reboots and device snapshots were not tested.
-- This protects only nodes started by our launchers. A user's own Kafka and Ceph have the same weakness.
+- A broker's note of its registration is not synced. If a power cut takes it, a partition that the third
+  node led last waits for that node.
+- Mending copies all of a node's logs, even from itself. They hold a few seconds of calls, unless the
+  store was away; we have not timed it with gigabytes.
+- The store stalls if an OSD fails before the comparison has ended.
 - One failure is unexplained. At a load average over 160, `all_nodes_crash_and_the_leader_returns_empty`
   ran out of patience, though Kafka's own records show the node in sync and voting for the last 35 s. It
   passed nine more runs, and now says which of its questions failed.
