@@ -7,6 +7,8 @@
 //!
 //! - the other is confirmed beyond the fork; or
 //! - the other has reached the last epoch in which anybody led, so nobody can have revived this one.
+//!
+//! Left out: compacted topics, whose gaps are taken for damage.
 
 use std::fs;
 use std::path::Path;
@@ -31,6 +33,8 @@ pub(super) struct Log {
     pub(super) epoch: i32,
     /// Every record before this offset is known to be confirmed.
     confirmed: i64,
+    /// Segments were left out that follow a gap.
+    is_cut_short: bool,
     /// All that Kafka needs to rebuild the replica.
     pub(super) parts: Vec<Part>,
 }
@@ -65,20 +69,31 @@ impl Log {
         }
         files.sort_by_cached_key(|file| (snapshot_end(file).is_none(), file.clone()));
         let (mut log, mut first) = (Log::default(), None);
+        let epochs = read_epochs(folder);
         for file in files {
             let mut bytes = fs::read(folder.join(&file))?;
             if let Some(base) = file.strip_suffix(".log") {
                 let base = base.parse()?;
                 if first.is_some() && base != log.end {
-                    continue;
+                    if epochs.first().is_none_or(|&(_, trimmed_to)| trimmed_to < base) {
+                        log.is_cut_short = true;
+                        continue;
+                    }
+                    // This copy was laid over an older one, whose segments had since been trimmed.
+                    log.parts.retain(|part| !part.file.ends_with(".log"));
+                    (log.runs, first) = (Vec::new(), None);
                 }
                 first.get_or_insert(base);
                 bytes.truncate(log.extend(base, &bytes));
-            } else if file == EPOCHS {
-                log.note_epochs(&String::from_utf8_lossy(&bytes));
             }
             each(&file, &bytes)?;
             log.parts.push(Part::new(file, &bytes));
+        }
+        // Kafka's own list adds the epochs that left no record: trimmed ones, or one that just began.
+        for (epoch, start) in epochs {
+            if start == log.end || start < log.end && log.runs.is_empty() {
+                log.epoch = log.epoch.max(epoch);
+            }
         }
         // Only what was confirmed is ever trimmed.
         log.confirmed = high_watermark.clamp(first.unwrap_or(0), log.end);
@@ -102,17 +117,6 @@ impl Log {
         size
     }
 
-    /// Kafka's own list adds the epochs that left no record: trimmed ones, or one that just began.
-    fn note_epochs(&mut self, list: &str) {
-        for (epoch, start) in list.lines().filter_map(|line| line.split_once(' ')) {
-            if let (Ok(epoch), Ok(start)) = (epoch.parse(), start.parse::<i64>())
-                && (start == self.end || start < self.end && self.runs.is_empty())
-            {
-                self.epoch = self.epoch.max(epoch);
-            }
-        }
-    }
-
     /// The order of the controllers' logs. Their leaders confirm nothing without a record of their
     /// own, so the greatest holds everything.
     pub(super) fn progress(&self) -> (i32, i64) {
@@ -126,6 +130,9 @@ impl Log {
         let ids = replicas.iter().flat_map(|log| &log.parts).filter(|part| part.file == TOPIC_ID);
         let ids: Vec<_> = ids.filter(|id| id.size > 0).collect();
         ensure!(ids.iter().all(|id| *id == ids[0]), "the disks have different topics of that name");
+
+        let cut_short = replicas.iter().filter(|log| log.is_cut_short).count();
+        ensure!(cut_short < 2, "it has gaps on {cut_short} disks");
 
         let refutes = |one: &Log, other: &Log| {
             let leads_last = one.epoch >= last_led && one.epoch > other.epoch;
@@ -167,6 +174,15 @@ impl Part {
     pub(super) fn new(file: String, bytes: &[u8]) -> Part {
         Part { file, size: bytes.len(), hash: xxh3_64(bytes) }
     }
+}
+
+/// Each with its first offset. That of the first is as far as the log has been trimmed.
+fn read_epochs(folder: &Path) -> Vec<(i32, i64)> {
+    let entry = |line: &str| {
+        let (epoch, start) = line.split_once(' ')?;
+        Some((epoch.parse().ok()?, start.parse().ok()?))
+    };
+    fs::read_to_string(folder.join(EPOCHS)).unwrap_or_default().lines().filter_map(entry).collect()
 }
 
 /// Kafka makes the indexes anew if they are missing.
@@ -242,11 +258,21 @@ mod tests {
         *rotten.last_mut().unwrap() = 1;
         for tail in [&[][..], &segment(43, "4")[..60], &[0; 200], &rotten] {
             let torn = [&segment(40, "114"), tail].concat();
-            let log = read(&[(40, torn), (44, segment(44, "55"))], "5 44", 46);
+            let log = read(&[(40, torn), (44, segment(44, "55"))], "1 40\n5 44", 46);
             assert_eq!((log.progress(), log.confirmed), ((4, 43), 43));
             assert_eq!(log.parts.iter().filter(|part| part.file.ends_with(".log")).count(), 1);
             assert_eq!(log.parts[0].size, segment(40, "114").len());
         }
+    }
+
+    #[test]
+    fn of_two_copies_in_one_folder_the_upper_counts() {
+        let segments = [(0, segment(0, "11")), (7, segment(7, "23"))];
+        let (newer, older) = (read(&segments, "2 7\n3 8", 0), read(&segments, "1 0", 0));
+        assert_eq!((newer.progress(), newer.confirmed, newer.parts.len()), ((3, 9), 7, 2));
+        assert_eq!(older.progress(), (1, 2));
+        assert_eq!(best([&older, &newer, &newer], 3), Some(2));
+        assert_eq!(best([&older, &older, &log("1")], 3), None);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use epochwright_log::connect;
+use epochwright_log::{Stream, connect};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
@@ -302,6 +302,29 @@ async fn a_dead_tail_and_an_empty_disk_are_mended() {
     ALL.into_iter().for_each(|node| cluster.launch(node));
     cluster.await_health().await;
     traffic.check(&cluster.address("test")).await;
+}
+
+/// Every disk then has a segment that was long trimmed, and a gap after it.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow: starts Kafka"]
+async fn a_cluster_is_copied_over_an_earlier_copy_of_itself() {
+    let cluster = KafkaCluster::start().await;
+    let address = cluster.address("test");
+    cluster.await_health().await;
+    ALL.into_iter().for_each(|node| cluster.back_up(node));
+    conformance::a_trim_frees_disk(&address, &cluster.folder(0)).await;
+    let bounds = async || connect(&address).await.unwrap().bounds(Stream::Shard(0)).await.unwrap();
+    let before = bounds().await;
+    cluster.kill(&ALL);
+    for node in ALL {
+        cluster.refresh_backup(node);
+        cluster.restore(node);
+    }
+    ALL.into_iter().for_each(|node| cluster.launch(node));
+    cluster.await_health().await;
+    assert_eq!(bounds().await.end, before.end);
+    let log = connect(&address).await.unwrap();
+    conformance::read(&*log, Stream::Shard(0), before.start, 1).await;
 }
 
 /// In some round the one that runs on takes one of the two for the controllers' leader.

@@ -150,6 +150,13 @@ impl KafkaCluster {
         fs::rename(self.folder(node).with_extension("old"), self.folder(node)).unwrap();
     }
 
+    /// Copies a dead node's folder over its backup, and deletes nothing there.
+    pub(crate) fn refresh_backup(&self, node: usize) {
+        let (folder, mut copy) = (self.folder(node), Command::new("cp"));
+        let copy = copy.arg("-af").arg(folder.join(".")).arg(folder.with_extension("old")).status();
+        assert!(copy.unwrap().success());
+    }
+
     /// Leaves each node dead, with a copy of its folder.
     pub(crate) fn move_all(&self) {
         self.kill(&ALL);
