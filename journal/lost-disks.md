@@ -98,10 +98,15 @@ compared before any two confirm anything.
 
 It is more code, by about 600 lines without the tests. We had hoped for less.
 
-Two mistakes, both found by running it. A mended controller forgot that it had been the leader, was told
+Two mistakes were found by running it. A mended controller forgot that it had been the leader, was told
 so by the node that still ran, and stopped; its own epoch is now ended. And an emptied node that was
 mended under a new directory ID could not be elected, since its partitions named the old one, and Kafka
 never tries again. It now takes the old ID, and so has its vote from the start.
+
+A third we saw by reading, and it was the worst. A log counted up to its first gap, which is right for an old
+copy laid over newer files. But a cluster copied over an earlier copy of itself has long-trimmed segments
+and then a gap on all three disks, and mending would have kept only those. Kafka's list of epochs tells how
+far the upper copy was trimmed, so that now decides; and with gaps on two disks, nothing is mended.
 
 ### The longer log is not enough
 
@@ -118,7 +123,7 @@ controllers' log. Without either proof the nodes wait for an operator. No run ha
 **Keep a copy, or discard it?** A copy of a running node, or one laid over newer files, may be no state
 that a crash could leave, such as a log with a gap. So a copy that nobody needs is deleted and refilled.
 Kafka's keeps its controller's log, because a new disk has no vote for a while. In a comparison, a Kafka log
-counts up to its first gap or bad checksum, and a monitor with a gap counts as empty.
+counts up to a gap or a bad checksum, and a monitor with a gap counts as empty.
 
 **A wrong guess.** We first let an emptied or copied OSD return as soon as one peer was complete, which
 keeps the store alive with one good replica. But a peer that started under a comparison may be the old one,
@@ -166,6 +171,23 @@ are replaced by ones that have seen nothing.
 
 ## What it costs, and what is left
 
+| `up --replicated` on an eight-core VM, until ready; two runs each | ordered by time | compared |
+|---|---|---|
+| the same folder again | 11.6, 12.0 s | 11.9, 11.7 s |
+| after a reboot, simulated by changing the seals | 12.8, 13.5 s | 13.0, 13.3 s |
+| the folder copied with `cp -r` | 16.6, 18.9 s | 12.9, 17.8 s |
+| a reboot, and one Kafka node, OSD and monitor wiped | 17.4, 16.3 s | 18.4, 16.6 s |
+
+Kafka serves after about half of that; the rest is Ceph. On the same VM we then did by hand what the tests
+only simulate, under load, and afterwards sent every committed call again. No reply differed.
+
+- Three power cuts that dropped unsynced writes: two with a replica behind, and one after which a replica
+  was wiped. Ready after 13.3, 13.5 and 17.4 s; 481,860 replies.
+- Each replica on an ext4 device of its own, and each device in turn rolled back to a snapshot while
+  another replica was behind. Ready after 18.4, 17.6 and 18.0 s; 92,610 replies.
+
+Both gave real new mounts. A real new boot ID remains untried.
+
 No case that we know of loses a confirmed write while one disk at most has forgotten anything, and that
 disk can show it. These are the ends of that:
 
@@ -188,6 +210,7 @@ And these cost time:
 - Mending copies all of a node's logs, even from itself. They hold a few seconds of calls, unless the
   store was away; we have not timed it with gigabytes.
 - The store stalls if an OSD fails before the comparison has ended.
+- With two clusters on the eight cores, at a load average near 70, a move took 41 s, of which 26 were the JVMs'.
 - One failure is unexplained. At a load average over 160, `all_nodes_crash_and_the_leader_returns_empty`
   ran out of patience, though Kafka's own records show the node in sync and voting for the last 35 s. It
   passed nine more runs, and now says which of its questions failed.
