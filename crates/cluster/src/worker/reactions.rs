@@ -106,6 +106,7 @@ impl Worker {
             Entry::Announcement(checkpoint) => {
                 self.preloads.announced(cx);
                 cx.release_trails();
+                Prospect::announced(cx);
                 if matches!(self.phase, Phase::Running(_)) {
                     self.holdings.release(cx, checkpoint);
                 }
