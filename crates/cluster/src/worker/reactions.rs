@@ -106,7 +106,6 @@ impl Worker {
             Entry::Announcement(checkpoint) => {
                 self.preloads.announced(cx);
                 cx.release_trails();
-                Prospect::announced(cx);
                 if matches!(self.phase, Phase::Running(_)) {
                     self.holdings.release(cx, checkpoint);
                 }

@@ -94,15 +94,13 @@ impl Redo {
 /// The trails that `me` supplies, unless some trail has nobody to supply it.
 fn supplied_by(cx: &Context, view: &View, me: WorkerIndex) -> Option<Vec<Author>> {
     let old = &cx.history.checkpoint()?.view;
-    let supplied = (0..).zip(suppliers(old, view)?).filter(|(_, supplier)| *supplier == me);
-    Some(supplied.map(|(author, _)| (old.number, author)).collect())
-}
-
-/// For each member of `old`, who in `new` supplies its trail.
-pub(super) fn suppliers(old: &View, new: &View) -> Option<Vec<WorkerIndex>> {
-    let place = |worker: WorkerIndex| new.index_of(&old.members[usize::from(worker)]);
-    let supplier = |author| place(author).or_else(|| place(keeper(old, author)));
-    (0..old.placement.workers).map(supplier).collect()
+    let place = |worker: WorkerIndex| view.index_of(&old.members[usize::from(worker)]);
+    let mut authors = Vec::new();
+    for author in 0..old.placement.workers {
+        let supplier = place(author).or_else(|| place(keeper(old, author)))?;
+        authors.extend((supplier == me).then_some((old.number, author)));
+    }
+    Some(authors)
 }
 
 /// One for each member.

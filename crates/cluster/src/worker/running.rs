@@ -98,7 +98,7 @@ impl Running {
             return Ok(Some(cx.now.elapsed));
         }
         let now = cx.now.elapsed;
-        self.cadence.hurried = cx.prospect.as_ref().is_some_and(|it| it.is_hurried(now))
+        self.cadence.hurried = cx.prospect.as_ref().is_some_and(|it| it.ready_for(now).is_some())
             || (cx.is_held() && !self.cadence.is_settled());
         let retry = self.scribe.as_mut().and_then(|scribe| scribe.advance(cx));
         Ok([retry, self.execute(cx)?].into_iter().flatten().min())
@@ -214,9 +214,7 @@ impl Running {
         if let Some(scribe) = &mut self.scribe {
             let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: view.clone() });
             scribe.append(cx, epoch, agenda, &report, checkpoint, self.resting);
-            if let Some(next) =
-                completed.and_then(|_| Prospect::due_behind(cx, self.cadence.span(now)))
-            {
+            if let Some(next) = completed.and_then(|_| Prospect::due(cx, self.cadence.span(now))) {
                 scribe.append_view(cx, next);
             }
         }

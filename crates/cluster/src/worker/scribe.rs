@@ -12,7 +12,6 @@ use epochwright_engine::{Epoch, EpochReport, Stamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::agenda::Agenda;
-use super::prospect::Prospect;
 use super::{Context, Effect, Horizon, Wake};
 use crate::{Checkpoint, ControlRecord, Cut, Intent, View, ViewNumber};
 
@@ -93,7 +92,7 @@ impl Scribe {
         self.unconfirmed.push_back((epoch, record));
     }
 
-    /// If this fails, the view falls due again.
+    /// If this fails, the next announcement is the next chance.
     pub(super) fn append_view(&self, cx: &mut Context, next: View) {
         if self.retry_at.is_none() {
             cx.effects.push_back(self.effect(&ControlRecord::View(next).encode().into()));
@@ -115,9 +114,7 @@ impl Scribe {
             cx.effects.extend(self.unconfirmed.iter().map(|(_, record)| self.effect(record)));
         }
         self.retire(cx);
-        let (next, ask_at) = Prospect::due(cx);
-        next.into_iter().for_each(|next| self.append_view(cx, next));
-        self.retry_at.into_iter().chain(ask_at).min()
+        self.retry_at
     }
 
     /// Needs no timer of its own, since even an idle cluster has epochs.

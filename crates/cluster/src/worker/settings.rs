@@ -25,9 +25,7 @@ pub struct Settings {
     pub idle_checkpoint_gap: Duration,
     /// The same just before a planned change of view.
     pub handover_gap: Duration,
-    /// That change comes this long after the announcement, so that preloads have followed it.
-    pub handover_lead: Duration,
-    /// If it has to replay, it waits instead until the last checkpoint but one is this recent.
+    /// That change waits for a moment at which the last checkpoint but one is this recent.
     pub handover_span: Duration,
     /// How long news of a stored snapshot waits for an epoch to carry it, before it starts one.
     pub news_delay: Duration,
@@ -68,7 +66,6 @@ impl Default for Settings {
             checkpoint_gap: Duration::from_millis(500),
             idle_checkpoint_gap: Duration::from_secs(30),
             handover_gap: Duration::from_millis(25),
-            handover_lead: Duration::from_millis(80),
             handover_span: Duration::from_millis(70),
             news_delay: Duration::from_millis(20),
             unsaved_bytes: 1 << 30,

@@ -97,7 +97,6 @@ scenarios! {
     failure_during_recovery
     trails
     planned_move
-    planned_redo
     stalled_store
     too_much_to_replay
     trimming
