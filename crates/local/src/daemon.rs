@@ -55,7 +55,8 @@ impl Daemon {
                     let threads = start(self.chores, &Lifetime::default());
                     threads.into_iter().for_each(|thread| _ = thread.join());
                 }
-                std::process::exit(0)
+                // SAFETY: always. It skips exit handlers, which an interpreter around us may have set.
+                unsafe { nix::libc::_exit(0) }
             }
         }
     }
