@@ -82,7 +82,7 @@ Commits go on until it is evicted, but no checkpoint completes, so all of that t
 Detection took 5.4 s, with slack because probes queued behind reads that one frozen replica could hold.
 Probes now have their own client and go twice a second, and it took 2.9 s. That replay still took 4.7 s
 at 250,000 calls a second, on a machine so busy that the cluster was behind before the fault. Storing
-through a peer would avoid the replay, and was not built.
+through a peer would avoid the replay, and was not built. [Trails](trails.md) later did.
 
 ## Evictions that do not help
 

@@ -22,6 +22,7 @@ Only the first and the last were built.
   ordinary one, so no crash is a new case.
 
 If epochs at peak are so long that "an epoch or two" matters, holding input is the next thing to try.
+[Trails](trails.md#the-workers-return) later removed that replay.
 
 ## What a move costs
 

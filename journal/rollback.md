@@ -1,7 +1,8 @@
 # Rollback and replay
 
 When a worker dies, its partitions exist only as of the last checkpoint, and everyone else's are
-further on. A transaction spans partitions, so the lost ones cannot be replayed alone.
+further on. A transaction spans partitions, so the lost ones cannot be replayed alone. Most of the
+replay described here has since given way to [trails](trails.md), and remains for when those are lost.
 
 ## The options
 

@@ -1,7 +1,7 @@
 //! What one worker's partitions are made of at one checkpoint.
 //!
 //! ```text
-//! checkpoint object = segment, ..., block with the manifest, footer
+//! checkpoint object = segment, ..., block of hashes, ..., block with the manifest, footer
 //! footer            = that block's length: u32, format: u8, "EWSN"
 //! ```
 //!

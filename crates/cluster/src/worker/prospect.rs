@@ -1,7 +1,7 @@
 //! A planned change of view, as a worker sees it.
 //!
 //! It ends in the same recovery as any other change. What makes it short is that there is little to
-//! load and little to replay:
+//! load and little to redo:
 //!
 //! 1. A coordinator logs an [`Intent`]. The old view runs on, and puts off cleaning the store.
 //! 2. Future owners `preload` their partitions, and follow each later checkpoint.
@@ -9,7 +9,7 @@
 //! 4. Worker 0 takes checkpoints in quick succession. Right behind the cut that announces a young
 //!    one, it appends the view.
 //!
-//! So the pause is one small delta, and a replay of about the time that it takes to store one. A
+//! So the pause is one small delta, and a redo of about the time that it takes to store one. A
 //! failure at any point brings its own view, and the intent is forgotten.
 
 use std::time::Duration;
