@@ -64,6 +64,9 @@ Nothing was refused, and at most one epoch was replayed. Killing the worker that
 worse. These p99s have three kills in 28 s. `cargo xtask figures --seconds 36 sale-with-kill` has one,
 and gave 86 ms, with a longest gap of 112.
 
+With no compiler running, a run of 40 s with a kill at 36 s had a p99 of 50 ms. Loading took 96 ms, the
+slowest calls 160, and those at the return 64.
+
 **Late kills on a crowded machine still miss.** Two runs of 60 s, beside release builds, had a kill at
 52 s. The first was before the changes below. Loading took 196 and 135 ms, and the survivors then barely
 outran the load: slow for 2.8 and 1.85 s, and a p99 of 339 and 196 ms. The pause is now nearly all
