@@ -6,7 +6,7 @@ Two faults of one Kafka node cost more than they should.
   stopped. [An independent check](promise-check.md) found that. Kafka judges a broker by the heartbeats it sends.
 - **A killed node paused commits for 2.1 s at peak**, and 386,000 calls got `retry`. An earlier trial had taken 1.0 s.
 
-## It was no regression
+## No sign of a regression
 
 We suspected the client's settings and the holding of appends, which had both changed between the two trials.
 But each was one trial, and they need not have killed the same kind of node. Killing all three in turn gave
