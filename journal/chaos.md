@@ -74,7 +74,7 @@ committed again 0.1 s after the store was back.
 
 ## What it found
 
-No wrong answer, and one promise broken in two runs.
+No wrong answer, and one promise broken in two runs. Both seeds passed after a fix.
 
 | random faults | rounds | requests checked | longest wait for a commit |
 |---|---|---|---|
@@ -83,14 +83,19 @@ No wrong answer, and one promise broken in two runs.
 | 30 minutes, Kafka and Ceph, 2k | 130 | 7.4 million | **42 s**, twice |
 | the same seed, after the fix below (9497126) | 129 | 7.4 million | 24 s, after a kill of everything |
 | 30 minutes, 8 workers, 4k, on a starved machine (af61f3f, seed 2155366831) | 83 | 13.9 million | **58 s** |
+| the same seed, alone on 8 cores (3ccdeb0) | 88 | 14.0 million | 18.6 s, after a kill of everything |
 
-**The last run broke the promise of 30 s, and that is not fixed.** Other clusters and compilers, some at a
+**The run on the starved machine broke the promise of 30 s.** Other clusters and compilers, some at a
 higher priority, took the load average to between 190 and 285 on 32 cores. In those minutes Kafka's
-controller needed up to 11 s for one event, and loading a few partitions took 14 to 23 s. The report does
-not say when the longest wait fell, so blaming the machine is likely, not proved. But the logs also show a
+controller needed up to 11 s for one event, and loading a few partitions took 14 to 23 s. The report did
+not yet say when the longest wait fell, so blaming the machine is likely, not proved. But the logs also show a
 fault of ours: in half a minute the coordinators evicted five healthy workers, one after another, as slow or
-cut from the log or the store, and each view had more to load. Evictions for those reasons should
-back off while views make no progress.
+cut from the log or the store, and each view had more to load. Such evictions
+[now back off](failure-detection.md#evictions-that-do-not-help).
+
+The repeat had a virtual machine to itself, but one of 8 cores, which the cluster alone kept at a load average
+of 25 to 50. Its second longest wait was 8.7 s. The catalogue has grown since the first run, so the seed draws
+the same faults only with `--except cut-log-inbound`.
 
 **After eight lost disks, Ceph stopped noticing dead replicas.** In the 27th and 30th minutes a worker
 and a store replica failed together, and the survivors waited for the store until the replica was

@@ -106,9 +106,21 @@ false alarms do not count for it, or a throttled one whose symptom flickers woul
 | 5 s each, for 90 s of one recovery, on seven workers | 6, which left one worker | at most 2 |
 | 6 s each, for 144 s, after three false alarms | 47 | 0 |
 
-Every earlier test of a single fault passes with its times unchanged. The price is that a real fault on a
-machine that has just been starved takes up to 12 s to find. Silence between workers still takes 900 ms: the
-logs showed no healthy worker evicted for that.
+Then we starved real processes: Kafka, Ceph and eight workers on 8 cores, of which two workers were killed. Two
+hundred ordinary spinning processes evicted nobody, before or after. Fourteen at the highest priority, for 70 s, did:
+
+| two runs of each, alternated | healthy workers evicted | longest wait for a commit |
+|---|---|---|
+| before (6065e3a) | 9, and 1 | 71 s, and 71 s |
+| after (3ccdeb0) | 1, and 1 | 19.5 s, and **71 s** |
+
+In each second run the log itself took no append until the spinning ended: even the eviction was stored only
+then. So the cascade is gone, but a machine can still be too starved for Kafka, or for our one-second timeouts
+on it. We did not find out which.
+
+Single faults are found as soon as before. In three trials each, a worker went 2.2 to 2.3 s after a cut from the
+log, 2.6 to 3.0 s after one from the store, and 3.6 to 4.0 s after it was throttled or delayed. The price is that a
+real fault on a machine that has just been starved takes up to 12 s to find. Silence between workers still takes 900 ms.
 
 ## The first tenth of a second
 
