@@ -111,11 +111,11 @@ hundred ordinary spinning processes evicted nobody, before or after. Fourteen at
 
 | two runs of each, alternated | healthy workers evicted | longest wait for a commit |
 |---|---|---|
-| before (6065e3a) | 9, and 1 | 71 s, and 71 s |
+| before (6065e3a) | 9, and none | 71 s, and 71 s |
 | after (3ccdeb0) | 1, and 1 | 19.5 s, and **71 s** |
 
-In each second run the log itself took no append until the spinning ended: even the eviction was stored only
-then. So the cascade is gone, but a machine can still be too starved for Kafka, or for our one-second timeouts
+In each second run the log itself took no append until the spinning ended: the coordinators' proposals were lost, or
+stored only then. So the cascade did not recur, but a machine can still be too starved for Kafka, or for our one-second timeouts
 on it. We did not find out which.
 
 Single faults are found as soon as before. In three trials each, a worker went 2.2 to 2.3 s after a cut from the

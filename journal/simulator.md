@@ -25,6 +25,7 @@ faults, 48,213 views, 103,808 recoveries with a replay and 214,779 compactions, 
 With moves, upgrades, bad calls and evicted replies added, and after the fixes below (af61f3f), **100,000 seeds
 all pass**: 1.2 million faults, 580,000 views, 1.2 million recoveries with a replay and 29 million commits.
 At 5bb44d5 `cargo xtask mutants` had 24 planted bugs. The simulator found 23, and a test of the store the other.
+At b87431d, with starvation among the faults, it was 26 and one.
 
 ## What it found
 
