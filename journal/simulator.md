@@ -52,6 +52,12 @@ The bound on unsaved time was at first never reached here. Drawn from 5 ms up, i
    time. Where they took longer than the bound, each checkpoint ended with the next one overdue. With the
    real bound that needs a store that takes over 20 s for every checkpoint. They no longer count.
 
+Two of the next 20,000 seeds were late.
+
+7. **One call took 26 s, and another 45.** We first blamed the new bound, but they were as late without it. It was
+   the third finding again, for a call that is not on trial: its limits double after 256 epochs, and these epochs
+   took 100 ms. A call now also earns a round for every 16 epochs. Both seeds then passed, with the other 19,998.
+
 ## Would it find a bug?
 
 `cargo xtask mutants` plants each of these in a copy of the sources, and runs seeds from 0.

@@ -27,6 +27,8 @@ const TIME_LIMIT: Duration = Duration::from_millis(5);
 /// The limits double each time that the oldest transaction has been carried this often, so that it
 /// finishes in the end even if its entities keep changing between epochs.
 const PATIENCE_EPOCHS: u32 = 256;
+/// Where epochs are slow that takes too long, so it also gets one more round for this many of them.
+const EPOCHS_FOR_A_ROUND: u32 = 16;
 /// More than this many unfinished transactions are shed, the youngest first.
 const MOST_CARRIED: usize = 4096;
 /// A transaction that has lacked something in this many runs is probably in a loop.
@@ -140,13 +142,15 @@ impl Serial {
     }
 
     fn is_last_round(&self, context: &Context) -> bool {
-        let patience = 1 << (self.queue[0].transaction.identity.age() / PATIENCE_EPOCHS).min(20);
+        let age = self.queue[0].transaction.identity.age();
+        let patience = 1 << (age / PATIENCE_EPOCHS).min(20);
+        let earned = (LEAST_ROUNDS + age / EPOCHS_FOR_A_ROUND).min(MOST_ROUNDS);
         let (round, elapsed) = (self.steps / 2, context.runner.monitor.elapsed() - self.began);
         // A call on trial may not guess, so each round finds it only one more entity.
         let has_time =
             elapsed <= TIME_LIMIT * patience || self.queue.iter().any(|q| q.transaction.suspect);
-        !context.directions.is_replay()
-            && round >= if has_time { MOST_ROUNDS } else { LEAST_ROUNDS } * patience
+        let rounds = if has_time { MOST_ROUNDS } else { LEAST_ROUNDS } * patience;
+        !context.directions.is_replay() && round >= rounds.max(earned)
     }
 
     fn round(&mut self, is_last: bool, entities: &mut KeyMap<Settled>, context: &mut Context) {
