@@ -97,6 +97,11 @@ The repeat had a virtual machine to itself, but one of 8 cores, which the cluste
 of 25 to 50. Its second longest wait was 8.7 s. The catalogue has grown since the first run, so the seed draws
 the same faults only with `--except cut-log-inbound`.
 
+A run of 25 minutes that drew the new fault too (a9fedf3: 108 rounds, longest wait 16.5 s) reported commits in one
+of ten outages of the log. That was `chaos`'s own mistake. One node was dead and nobody could reach a second, which
+it took for two lost. But the second still fetches and stores records, so there was a majority. Such a round now
+neither must commit nor must not. That run was not repeated.
+
 **After eight lost disks, Ceph stopped noticing dead replicas.** In the 27th and 30th minutes a worker
 and a store replica failed together, and the survivors waited for the store until the replica was
 started again. The other replicas had reported it dead within 5 s, and the monitors ignored them. A

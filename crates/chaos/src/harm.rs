@@ -48,6 +48,11 @@ impl Harm {
         matches!(self.action, Action::Kill(Disk::Empty | Disk::Old))
     }
 
+    /// A replica that nobody can reach still fetches and stores records, and so helps make a majority.
+    fn leaves_a_follower(&self) -> bool {
+        matches!(self.action, Action::Cut { loses: Direction::Callers, .. })
+    }
+
     pub(crate) fn needs_network(&self) -> bool {
         matches!(self.action, Action::Delay | Action::Cut { .. })
     }
@@ -69,14 +74,15 @@ impl<'a> Damage<'a> {
         let can_move_partitions = self.spared(Role::Worker) > 0
             && self.spared(Role::Coordinator) > 0
             && self.hit(Role::Store) + self.hit(Role::Support) <= 1;
-        !self.stops_the_log()
+        self.spared(Role::Log) > self.hit(Role::Log)
             && self.spared(Role::Gateway) > 0
             && (self.hit(Role::Worker) == 0 || can_move_partitions)
     }
 
     /// Whether the log has no majority, so that nothing may commit.
     pub(crate) fn stops_the_log(&self) -> bool {
-        self.spared(Role::Log) <= self.hit(Role::Log)
+        let gone = self.count(Role::Log, |harm| !harm.leaves_a_follower());
+        2 * gone >= self.manifest.with_role(Role::Log).count()
     }
 
     pub(crate) fn touches_replicas(&self) -> bool {
