@@ -55,7 +55,7 @@ About 200 ms of that is the killed JVM's exit, before its port refuses. A machin
 nothing, and takes as long as a frozen node.
 
 Under `cut-log-inbound` at 2,000 calls a second, commits resumed after 2.0 and 1.9 s, and did not pause for the
-third node. The independent check's lane for this fault passes. With lookouts that never act on it,
+third node. The independent check's case for this fault passes. With lookouts that never act on it,
 `a_kafka_node_that_nobody_can_reach_gives_up_its_partitions` would fail: its command waited until the cut was healed, 31 s.
 
 ## What is left

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use epochwright_engine::kind::FIELD;
 use epochwright_engine::testing::{Dice, Oracle, OwnedCall, RandomApplication};
 use epochwright_engine::{
-    Answer, Application, Batch, BatchWriter, EpochReport, GatewayId, Input, Lockstep, Monitor,
-    Partition, Placement, Reply, Request, RequestHash, Ruling, Stamp, Unmonitored,
+    Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId, Input,
+    Lockstep, Monitor, Partition, Placement, Reply, Request, RequestHash, Ruling, Stamp,
+    Unmonitored, Writes,
 };
 
 const PARTITIONS: u32 = 32;
@@ -148,33 +150,55 @@ fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
     }
 }
 
+/// What the store would hold, by partition.
+#[derive(Clone, PartialEq)]
+struct Store(Vec<BTreeMap<Vec<u8>, Vec<u8>>>);
+
+impl Store {
+    fn new() -> Self {
+        Self(vec![BTreeMap::new(); PARTITIONS as usize])
+    }
+
+    fn checkpoint(&mut self, cluster: &mut Lockstep, epoch: Epoch) {
+        for (id, changes) in cluster.engines.iter_mut().flat_map(|e| e.checkpoint(epoch)) {
+            for (key, value) in changes.iter() {
+                match value {
+                    Some(value) => self.0[id as usize].insert(key.to_vec(), value.to_vec()),
+                    None => self.0[id as usize].remove(key),
+                };
+            }
+        }
+    }
+
+    /// Gives a cluster of two the entries whose keys are `wanted`.
+    fn load(&self, mut cluster: Lockstep, wanted: fn(&[u8]) -> bool) -> Lockstep {
+        for (id, entries) in (0..).zip(&self.0) {
+            let mut partition = Partition::empty(id);
+            for (key, value) in entries.iter().filter(|(key, _)| wanted(key)) {
+                partition.restore(key, value).unwrap();
+            }
+            cluster.engines[id as usize % 2].install(partition);
+        }
+        cluster
+    }
+}
+
 #[test]
 fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
     for seed in 2000..2100 {
         let history = record(seed, 3);
         let mut survivors = cluster(&history.application, 3, seed);
-        let mut snapshots = vec![BTreeMap::new(); PARTITIONS as usize];
+        let (mut announced, mut unannounced) = (Store::new(), Store::new());
         for (epoch, (input, _)) in (1..).zip(&history.epochs[..5]) {
             survivors.run(input);
-            let checkpoints = survivors.engines.iter_mut().flat_map(|e| e.checkpoint(epoch));
-            for (id, changes) in checkpoints.collect::<Vec<_>>().iter().filter(|_| epoch <= 3) {
-                let entries = changes.iter().map(|(k, v)| (k.to_vec(), v.map(<[u8]>::to_vec)));
-                snapshots[*id as usize].extend(entries);
-            }
+            let store = if epoch <= 3 { &mut announced } else { &mut unannounced };
+            store.checkpoint(&mut survivors, epoch);
         }
         for engine in &mut survivors.engines {
             engine.release(2);
             engine.roll_back(3);
         }
-
-        let mut newcomers = cluster(&history.application, 2, seed);
-        for (id, snapshot) in (0..).zip(&snapshots) {
-            let mut partition = Partition::empty(id);
-            for (key, value) in snapshot.iter().filter_map(|(k, v)| Some((k, v.as_ref()?))) {
-                partition.restore(key, value).unwrap();
-            }
-            newcomers.engines[id as usize % 2].install(partition);
-        }
+        let newcomers = announced.load(cluster(&history.application, 2, seed), |_| true);
 
         for mut cluster in [survivors, newcomers] {
             cluster.epoch = 3;
@@ -184,4 +208,49 @@ fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
             assert_eq!(cluster.fingerprint(), history.fingerprint, "seed {seed}");
         }
     }
+}
+
+/// No digest checks a redo, so this does: on survivors, and on heirs that lack the large values.
+#[test]
+fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
+    const BASE: Epoch = 2;
+    let mut absent = 0;
+    for seed in 3000..3200 {
+        let history = record(seed, 3);
+        let (before, after) = history.epochs.split_at(BASE as usize);
+        let (mut authors, mut base) = (cluster(&history.application, 3, seed), Store::new());
+        before.iter().for_each(|(input, _)| _ = authors.run(input));
+        base.checkpoint(&mut authors, BASE);
+        let base_fingerprint = authors.fingerprint();
+
+        // Checkpoints that were never announced fall between the legs.
+        let (mut legs, mut expected) = (Vec::new(), base.clone());
+        let last = history.epochs.len() as Epoch;
+        for (epoch, (input, _)) in (BASE + 1..).zip(after) {
+            authors.run(input);
+            legs.extend(authors.engines.iter_mut().map(Engine::take_writes));
+            if epoch % 2 == 0 || epoch == last {
+                expected.checkpoint(&mut authors, epoch);
+            }
+        }
+        authors.engines.iter_mut().for_each(|engine| engine.roll_back(BASE));
+        let mut heirs = base.load(cluster(&history.application, 2, seed), |key| key[0] != FIELD);
+        absent += heirs.engines.iter_mut().map(|engine| engine.absent().count()).sum::<usize>();
+
+        for mut cluster in [authors, heirs] {
+            for engine in &mut cluster.engines {
+                for id in Vec::from_iter(engine.partitions().map(Partition::id)) {
+                    let parts = legs.iter().flat_map(Writes::by_partition).filter(|it| it.0 == id);
+                    engine.redo(id, &Vec::from_iter(parts.map(|(_, part)| part)));
+                }
+            }
+            assert_eq!(cluster.fingerprint(), history.fingerprint, "seed {seed}");
+            let mut stored = base.clone();
+            stored.checkpoint(&mut cluster, last);
+            assert!(stored == expected, "seed {seed}: the checkpoints differ");
+            cluster.engines.iter_mut().for_each(|engine| engine.roll_back(BASE));
+            assert_eq!(cluster.fingerprint(), base_fingerprint, "seed {seed}");
+        }
+    }
+    assert!(absent > 100, "only {absent} large values were absent");
 }

@@ -1,4 +1,9 @@
 //! A program that a launcher has prepared, and the chores that go on beside it.
+//!
+//! The launcher becomes the program, so that a node's process ID is the daemon's own. The chores run
+//! in a forked *companion*, which the kernel kills when the daemon ends.
+//!
+//! Left out: restarting a companion that dies alone. Its chores resume with the node's next start.
 
 use std::fs::File;
 use std::io;
@@ -38,15 +43,16 @@ impl Daemon {
         self.chores.push(Box::new(chore));
     }
 
-    /// Becomes the daemon, and leaves the chores to a process that dies with it. Returns only if
-    /// that fails. The caller must have no other thread.
+    /// Becomes the daemon, and leaves the chores to its companion. Returns only if that fails.
+    /// No other thread may be running Rust code.
     #[allow(unsafe_code)]
     pub(crate) fn exec(mut self) -> io::Error {
         let daemon = getpid();
         if self.chores.is_empty() {
             return self.command.exec();
         }
-        // SAFETY: a launcher's threads are scoped, so by now none is left to hold a lock.
+        // SAFETY: a launcher's threads are scoped, so by now none is left to hold a lock. Those that
+        // a Python application began on import hold none of ours, and the child runs no Python.
         match unsafe { fork() } {
             Err(error) => error.into(),
             Ok(side) if side.is_parent() => self.command.exec(),

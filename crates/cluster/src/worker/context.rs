@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use epochwright_engine::Engine;
+use epochwright_engine::{Engine, Epoch};
 
 use super::history::History;
 use super::meter::Meter;
@@ -53,6 +53,12 @@ impl Context {
 
     pub(super) fn release_trails(&mut self) {
         self.trails.release(self.history.checkpoint());
+    }
+
+    /// Where each shard ended after `epoch`, unless its cut has been trimmed.
+    pub(super) fn ends_after(&self, epoch: Epoch) -> Option<Vec<u64>> {
+        let logged = self.history.counted(epoch).map(|counted| counted.cut().ends.clone());
+        logged.or_else(|| (epoch == 0).then(|| vec![0; self.identity.shards.into()]))
     }
 
     pub(super) fn is_held(&self) -> bool {

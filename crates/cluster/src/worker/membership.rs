@@ -66,8 +66,7 @@ impl Membership {
 
     /// Opens the shards where `epoch` left them, to begin with the next.
     pub(super) fn start_after(&mut self, cx: &mut Context, epoch: Epoch) {
-        let ends = cx.history.counted(epoch).map(|counted| counted.cut().ends.clone());
-        let ends = ends.unwrap_or_else(|| vec![0; cx.identity.shards.into()]);
+        let ends = cx.ends_after(epoch).expect("cuts are kept from the checkpoint on");
         (self.epoch, self.intake) = (epoch, Intake::open(cx, &self.view, self.me, &ends));
     }
 

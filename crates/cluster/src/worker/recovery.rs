@@ -92,14 +92,11 @@ impl Loading {
     }
 }
 
-/// Checks, before any is replayed, that the cuts after the checkpoint are for this worker to
-/// replay.
+/// Checks, before any is replayed, that the cuts after the checkpoint are this worker's to replay.
 fn check_replayable(cx: &Context) -> Result<(), Halt> {
     let (base, shards) = (cx.history.base(), cx.identity.shards);
-    let start = match cx.history.counted(base) {
-        Some(counted) => counted.cut().ends.clone(),
-        None if base == 0 => vec![0; shards.into()],
-        None => return Err(Halt::ControlLog(format!("the cut of checkpoint {base} was trimmed"))),
+    let Some(start) = cx.ends_after(base) else {
+        return Err(Halt::ControlLog(format!("the cut of checkpoint {base} was trimmed")));
     };
     let mut ends = &start;
     for cut in (base + 1..).map_while(|epoch| cx.history.counted(epoch)).map(|c| c.cut()) {

@@ -1,9 +1,11 @@
 //! The short way from the checkpoint towards the end of the log: writes are repeated, and not calls.
 //!
 //! Each [trail](super::trail) of the checkpoint's view has one *supplier* in the new view: its
-//! author, or else its keeper. In one step every member sends every other an offer, with the writes
-//! to that member's partitions and how far they reach. All redo up to the least reach, and replay
-//! from there. If some trail has no supplier, all can tell from the log, and leave the step out.
+//! author, or else its keeper. In one step every member sends every other a *supply*: the writes to
+//! that member's partitions, and how far they reach. All redo up to the least reach, and replay from
+//! there. If some trail has no supplier, all can tell from the log, and leave the step out.
+//!
+//! Left out: replies, which gateways ask for again, and digests. Only a replay checks those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,7 +30,7 @@ pub(super) struct Redo {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Offer<'a> {
+struct Supply<'a> {
     reach: Epoch,
     took: Duration,
     #[serde(borrow)]
@@ -41,12 +43,12 @@ impl Redo {
             membership.start_after(cx, cx.history.base());
             return Self::default();
         };
-        let offers = offers(cx, &membership.view, &authors);
-        membership.confer(cx, offers);
+        let supplies = supplies(cx, &membership.view, &authors);
+        membership.confer(cx, supplies);
         Self { is_conferring: true, ..Self::default() }
     }
 
-    /// Takes the offers once they are here, and says whether it is known where the replay starts.
+    /// Takes the supplies once they are here, and says whether it is known where the replay starts.
     pub(super) fn agree(&mut self, cx: &mut Context, membership: &mut Membership) -> bool {
         if self.is_conferring
             && let Some(parcels) = membership.conferred(cx)
@@ -60,17 +62,17 @@ impl Redo {
 
     fn accept(&mut self, base: Epoch, membership: &Membership, parcels: &[Bytes]) -> Epoch {
         let decode = |parcel| postcard::from_bytes(parcel).expect("bytes from another worker");
-        let offers: Vec<Offer> = parcels.iter().map(|parcel| decode(parcel)).collect();
-        let reach = offers.iter().map(|offer| offer.reach).min().expect("a view has members");
+        let supplies: Vec<Supply> = parcels.iter().map(|parcel| decode(parcel)).collect();
+        let reach = supplies.iter().map(|supply| supply.reach).min().expect("a view has members");
         if reach == base {
             return base;
         }
         self.epochs = reach - base;
         self.pending
             .extend(membership.view.placement.owned_by(membership.me).map(|id| (id, vec![])));
-        for (offer, parcel) in offers.into_iter().zip(parcels) {
-            self.spared = self.spared.max(offer.took);
-            for (_, id, part) in offer.writes.into_iter().filter(|(epoch, ..)| *epoch <= reach) {
+        for (supply, parcel) in supplies.into_iter().zip(parcels) {
+            self.spared = self.spared.max(supply.took);
+            for (_, id, part) in supply.writes.into_iter().filter(|(epoch, ..)| *epoch <= reach) {
                 self.pending.entry(id).or_default().push(parcel.slice_ref(part));
             }
         }
@@ -104,24 +106,24 @@ fn supplied_by(cx: &Context, view: &View, me: WorkerIndex) -> Option<Vec<Author>
 }
 
 /// One for each member.
-fn offers(cx: &Context, view: &View, authors: &[Author]) -> Vec<Bytes> {
+fn supplies(cx: &Context, view: &View, authors: &[Author]) -> Vec<Bytes> {
     let base = cx.history.base();
     // What another version wrote would not have been vetted.
     let reach = if cx.inherits() { base } else { Epoch::MAX };
-    let blank = Offer { reach, took: Duration::ZERO, writes: Vec::new() };
+    let blank = Supply { reach, took: Duration::ZERO, writes: Vec::new() };
     let trails = Vec::from_iter(authors.iter().map(|it| cx.trails.usable(*it, &cx.history)));
-    let common = trails.iter().fold(blank, |offer, legs| Offer {
-        reach: offer.reach.min(base + legs.len() as u64),
-        took: offer.took.max(legs.iter().map(|leg| leg.took).sum()),
-        ..offer
+    let common = trails.iter().fold(blank, |supply, legs| Supply {
+        reach: supply.reach.min(base + legs.len() as u64),
+        took: supply.took.max(legs.iter().map(|leg| leg.took).sum()),
+        ..supply
     });
-    let mut offers = vec![common; view.members.len()];
+    let mut supplies = vec![common; view.members.len()];
     for leg in trails.into_iter().flatten() {
         for (id, part) in leg.writes.by_partition() {
-            let offer = &mut offers[usize::from(view.placement.owners[id as usize])];
-            offer.writes.push((leg.epoch, id, serde_bytes::Bytes::new(part)));
+            let supply = &mut supplies[usize::from(view.placement.owners[id as usize])];
+            supply.writes.push((leg.epoch, id, serde_bytes::Bytes::new(part)));
         }
     }
-    let encode = |offer| postcard::to_stdvec(offer).expect("a vector takes any write").into();
-    offers.iter().map(encode).collect()
+    let encode = |supply| postcard::to_stdvec(supply).expect("a vector takes any write").into();
+    supplies.iter().map(encode).collect()
 }

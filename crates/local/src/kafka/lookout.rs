@@ -1,4 +1,4 @@
-//! A process beside each node, for two faults that Kafka finds late or never.
+//! A chore beside each node, for two faults that Kafka finds late or never.
 //!
 //! Kafka judges a broker only by the heartbeats that it sends. So each lookout keeps connecting to
 //! the other two brokers, and keeps asking their lookouts, by UDP, whether they can connect to its own.

@@ -1,7 +1,7 @@
 //! One node of a three-node Kafka cluster: broker and controller in one JVM.
 //!
 //! The launcher installs Kafka, waits for its peers if its disk may be out of date (`admission`),
-//! formats its folder if that is empty, and becomes the JVM. It leaves a process beside it, as its
+//! formats its folder if that is empty, and becomes the JVM. Its companion stays beside it, as its
 //! `lookout` and `lender`.
 //!
 //! Invariants:

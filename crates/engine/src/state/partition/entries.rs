@@ -20,18 +20,14 @@ impl Partition {
         }
         self.entities.shelve();
         match key {
-            [FIELD, key @ .., a, b, c, d] => {
-                let key = EntityKey::from_bytes(key);
+            [FIELD, rest @ ..] => {
+                let (key, field) = split_field_key(rest)?;
                 let mut row = self.entities.read(&key);
-                row.set_large(
-                    FieldId(u32::from_le_bytes([*a, *b, *c, *d])),
-                    Some(Large::Here(value.into())),
-                );
+                row.set_large(field, Some(Large::Here(value.into())));
                 self.entities.write(&key, &row, 0);
             }
-            [SUMMARY, key @ .., a, b, c, d] => {
-                let key = EntityKey::from_bytes(key);
-                let field = FieldId(u32::from_le_bytes([*a, *b, *c, *d]));
+            [SUMMARY, rest @ ..] => {
+                let (key, field) = split_field_key(rest)?;
                 let mut row = self.entities.read(&key);
                 if row.large(field).is_none() {
                     let large = Large::awaiting(Summary::decode(value)?);
@@ -53,18 +49,18 @@ impl Partition {
     /// Takes one change from a later checkpoint, once restored in full and before it is installed.
     pub fn amend(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Malformed> {
         self.entities.shelve();
-        let mut edit = |key: &[u8], change: &dyn Fn(&mut Row)| {
-            let key = EntityKey::from_bytes(key);
+        let mut edit = |key: EntityKey, change: &dyn Fn(&mut Row)| {
             let mut row = self.entities.read(&key);
             change(&mut row);
             self.entities.write(&key, &row, 0);
         };
         match (key, value) {
             ([ENTITY, key @ ..], small) => {
+                let key = EntityKey::from_bytes(key);
                 edit(key, &|row| row.small = SmallVec::from_slice(small.unwrap_or_default()));
             }
-            ([FIELD, key @ .., a, b, c, d], None) => {
-                let field = FieldId(u32::from_le_bytes([*a, *b, *c, *d]));
+            ([FIELD, rest @ ..], None) => {
+                let (key, field) = split_field_key(rest)?;
                 edit(key, &|row| row.set_large(field, None));
             }
             ([SUMMARY, ..], _) => {}
@@ -94,4 +90,10 @@ impl Partition {
 
 pub(super) fn field_key(kind: u8, key: &EntityKey, field: FieldId) -> Vec<u8> {
     [&[kind], key.bytes(), &field.0.to_le_bytes()].concat()
+}
+
+/// Takes apart what follows the kind in a [`field_key`].
+pub(super) fn split_field_key(rest: &[u8]) -> Result<(EntityKey, FieldId), Malformed> {
+    let (key, field) = rest.split_last_chunk().ok_or(Malformed("snapshot key"))?;
+    Ok((EntityKey::from_bytes(key), FieldId(u32::from_le_bytes(*field))))
 }

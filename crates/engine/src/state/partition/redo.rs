@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Partition;
+use super::entries::split_field_key;
 use crate::FieldId;
 use crate::key::EntityKey;
 use crate::kind::{ENTITY, FIELD, REPLY, SUMMARY};
@@ -25,11 +26,12 @@ impl Partition {
         for entry in parts.iter().flat_map(|part| read_all::<(&[u8], Option<&[u8]>)>(part)) {
             match entry {
                 ([ENTITY, key @ ..], small) => rows.push((EntityKey::from_bytes(key), None, small)),
-                ([FIELD, key @ .., a, b, c, d], large) => {
-                    let field = FieldId(u32::from_le_bytes([*a, *b, *c, *d]));
-                    rows.push((EntityKey::from_bytes(key), Some(field), large));
+                ([FIELD, rest @ ..], large) => {
+                    let (key, field) = split_field_key(rest).expect("a key from an engine");
+                    rows.push((key, Some(field), large));
                 }
                 ([REPLY, id @ ..], Some(reply)) => replies.push((xxh3_64(id), id, reply)),
+                // Writing the value notes its summary again.
                 ([SUMMARY, ..], _) => {}
                 _ => unreachable!("an epoch writes nothing else"),
             }
