@@ -46,7 +46,9 @@ its keeper are both gone.
 - A redo sends no replies. Gateways ask again for those that died with the worker.
 
 The simulator found a planted mistake in the first rule, in the second, and in "as far as the shortest",
-at seeds 36, 62 and 14. With none planted, 5,000 seeds pass, with 22,540 redos.
+at seeds 36, 62 and 14. With none planted, 5,000 seeds pass, with 22,540 redos. A later test in the
+engine compares a redo's state and next checkpoint with the first run's, on heirs that lack their large
+values too. It found nothing, and fails if a redo keeps carried calls or skips a large value's removal.
 
 ## Measured
 
