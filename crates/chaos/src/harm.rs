@@ -82,7 +82,7 @@ impl<'a> Damage<'a> {
     /// Whether the log has no majority, so that nothing may commit.
     pub(crate) fn stops_the_log(&self) -> bool {
         let gone = self.count(Role::Log, |harm| !harm.leaves_a_follower());
-        2 * gone >= self.manifest.with_role(Role::Log).count()
+        2 * gone >= self.manifest.with_role(Role::Log).count() || self.spared(Role::Log) == 0
     }
 
     pub(crate) fn touches_replicas(&self) -> bool {

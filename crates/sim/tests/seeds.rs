@@ -37,6 +37,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "preloads that failed",
         "prepared moves",
         "readers overtaken by a trim",
+        "recoveries with a redo",
         "recoveries with a replay",
         "replies: ID reused",
         "replies: not found",

@@ -13,7 +13,8 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::conformance::{numbered, read};
 
-const PATIENCE: Duration = Duration::from_secs(90);
+/// How long the final reading may find the log unavailable, over all streams.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// What one stream's writer and reader have been told.
 #[derive(Default)]
@@ -49,7 +50,7 @@ impl Traffic {
         for (stream, history) in &self.histories {
             while !history.lock().has_progressed_since(start) {
                 assert!(self.tasks.try_join_next().is_none(), "a writer or a reader failed");
-                assert!(start.elapsed() < PATIENCE, "{stream} is stuck");
+                assert!(start.elapsed() < Duration::from_secs(90), "{stream} is stuck");
                 sleep(Duration::from_millis(10)).await;
             }
         }
@@ -81,9 +82,11 @@ impl Traffic {
         self.await_progress().await;
         self.tasks.shutdown().await;
         let log = connect(address).await.unwrap();
+        let deadline = Instant::now() + PATIENCE;
         for (stream, history) in self.histories {
             let History { acknowledged, seen } = std::mem::take(&mut *history.lock());
-            let stored = read(&*log, stream, 0, end_of(&*log, stream).await as usize).await;
+            let end = end_of(&*log, stream, deadline).await;
+            let stored = read(&*log, stream, 0, end as usize).await;
             for &(_, _, number, offset) in &acknowledged {
                 let found = stored.get(offset as usize).map(|record| &record.bytes);
                 assert_eq!(found, Some(&numbered(number)), "{stream} lost offset {offset}");
@@ -105,11 +108,10 @@ impl History {
 }
 
 /// The log may be unavailable for a while, as at any other time, but may give no other error.
-async fn end_of(log: &dyn Log, stream: Stream) -> Offset {
-    let start = Instant::now();
+async fn end_of(log: &dyn Log, stream: Stream, deadline: Instant) -> Offset {
     loop {
         match log.bounds(stream).await {
-            Err(LogError::Unavailable(_)) if start.elapsed() < PATIENCE => {}
+            Err(LogError::Unavailable(_)) if Instant::now() < deadline => {}
             bounds => return bounds.unwrap().end,
         }
     }
