@@ -1,21 +1,26 @@
 //! A program that a launcher has prepared, and the chores that go on beside it.
 //!
 //! The launcher becomes the program, so that a node's process ID is the daemon's own. The chores run
-//! in a forked *companion*, which the kernel kills when the daemon ends.
-//!
-//! Left out: restarting a companion that dies alone. Its chores resume with the node's next start.
+//! in a forked *companion*. When either of the two ends, the kernel kills the other: a node without its
+//! chores would seem well, while its peers waited for them.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, PipeReader};
+use std::os::fd::IntoRawFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, JoinHandle};
+use std::thread;
 
+use nix::errno::Errno;
+use nix::libc::{F_SETFD, F_SETFL, F_SETOWN, O_ASYNC, SIGKILL, c_int, fcntl};
 use nix::sys::prctl::set_pdeathsig;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{SigSet, Signal};
 use nix::unistd::{fork, getpid, getppid};
+
+/// Linux's, which the bindings do not name.
+const F_SETSIG: c_int = 10;
 
 type Chore = Box<dyn FnOnce(&Lifetime) + Send>;
 
@@ -51,15 +56,26 @@ impl Daemon {
         if self.chores.is_empty() {
             return self.command.exec();
         }
+        let (reader, writer) = match io::pipe() {
+            Ok(ends) => ends,
+            Err(error) => return error,
+        };
         // SAFETY: a launcher's threads are scoped, so by now none is left to hold a lock. Those that
         // a Python application began on import hold none of ours, and the child runs no Python.
         match unsafe { fork() } {
             Err(error) => error.into(),
-            Ok(side) if side.is_parent() => self.command.exec(),
+            Ok(side) if side.is_parent() => {
+                drop(writer);
+                die_with_the_writer(reader).err().unwrap_or_else(|| self.command.exec())
+            }
             Ok(_) => {
                 if set_pdeathsig(Signal::SIGKILL).is_ok() && getppid() == daemon {
-                    let threads = start(self.chores, &Lifetime::default());
-                    threads.into_iter().for_each(|thread| _ = thread.join());
+                    // A signal to the whole group must leave the daemon time to shut down.
+                    let _ = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]).thread_block();
+                    start(self.chores, &Lifetime::default());
+                    loop {
+                        thread::park();
+                    }
                 }
                 // SAFETY: always. It skips exit handlers, which an interpreter around us may have set.
                 unsafe { nix::libc::_exit(0) }
@@ -76,12 +92,30 @@ impl Daemon {
     }
 }
 
-fn start(chores: Vec<Chore>, lifetime: &Lifetime) -> Vec<JoinHandle<()>> {
-    let start = |chore: Chore| {
+fn start(chores: Vec<Chore>, lifetime: &Lifetime) {
+    for chore in chores {
         let lifetime = lifetime.clone();
-        thread::spawn(move || chore(&lifetime))
-    };
-    chores.into_iter().map(start).collect()
+        thread::spawn(move || chore(&lifetime));
+    }
+}
+
+/// Has the kernel kill this process, whatever program it has become, once the pipe has no writer.
+#[allow(unsafe_code)]
+fn die_with_the_writer(reader: PipeReader) -> io::Result<()> {
+    let (reader, me) = (reader.into_raw_fd(), getpid().as_raw());
+    for (setting, value) in [(F_SETFD, 0), (F_SETOWN, me), (F_SETSIG, SIGKILL), (F_SETFL, O_ASYNC)]
+    {
+        // SAFETY: each of these takes an integer, and the descriptor is ours and stays open.
+        Errno::result(unsafe { fcntl(reader, setting, value) })?;
+    }
+    Ok(())
+}
+
+/// Has the kernel kill a program if the thread that starts it ends first.
+#[allow(unsafe_code)]
+pub(crate) fn tether(command: &mut Command) -> &mut Command {
+    // SAFETY: it makes one system call, which takes no lock and allocates nothing.
+    unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) }
 }
 
 impl Spawned {

@@ -14,6 +14,7 @@ use tracing::info;
 use uuid::Uuid;
 
 use super::{REPLICAS, comparison};
+use crate::daemon::tether;
 
 /// How long one request to the monitors may take before it is sent again.
 const REQUEST_SECONDS: &str = "10";
@@ -167,7 +168,7 @@ impl Toolbox {
 /// Runs a command to its end, and returns its standard output or an error with its last words.
 pub(super) fn output(command: &mut Command) -> anyhow::Result<String> {
     let program = command.get_program().display().to_string();
-    let output = command.output().with_context(|| format!("cannot run {program}"))?;
+    let output = tether(command).output().with_context(|| format!("cannot run {program}"))?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{program} failed ({}): {}", output.status, complaint.trim());
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
