@@ -58,6 +58,13 @@ Under `cut-log-inbound` at 2,000 calls a second, commits resumed after 2.0 and 1
 third node. The independent check's case for this fault passes. With lookouts that never act on it,
 `a_kafka_node_that_nobody_can_reach_gives_up_its_partitions` would fail: its command waited until the cut was healed, 31 s.
 
+## A companion that dies alone
+
+The lookout runs in a process beside the JVM, which also lends out the node's files. We first left it at
+"restart the node if that process is killed". An independent check killed it, and nothing showed until a later
+fault, which then never ended. Restarting it would take a third process, which could die too. So the JVM
+now holds a pipe whose closing kills it, and half a node is always a plain crash.
+
 ## What is left
 
 - A broker that its peers reach and its clients do not, and one with a slow disk.

@@ -142,6 +142,14 @@ impl Cluster {
         processes::kill_all(&self.node(name)?.log_file)
     }
 
+    /// Kills all of a node but its daemon, with SIGKILL.
+    pub fn kill_companion(&self, name: &str) -> anyhow::Result<()> {
+        let (daemon, all) = (self.pid(name)?, processes::writers(&self.node(name)?.log_file));
+        let others = all.into_iter().filter(|pid| *pid != daemon);
+        others.for_each(|pid| processes::signal(pid, Signal::SIGKILL));
+        Ok(())
+    }
+
     pub fn freeze(&self, name: &str) -> anyhow::Result<()> {
         self.signal(name, Signal::SIGSTOP)
     }

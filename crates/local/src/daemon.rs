@@ -151,3 +151,16 @@ impl Lifetime {
         self.0.store(true, Ordering::Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    #[test]
+    fn a_tethered_program_dies_with_whoever_started_it() {
+        let starter = thread::spawn(|| tether(Command::new("sleep").arg("30")).spawn().unwrap());
+        assert_eq!(starter.join().unwrap().wait().unwrap().signal(), Some(SIGKILL));
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::mpsc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use epochwright_bench::{Options, Phase, Report, Workload};
 use epochwright_local::{Cluster, Role};
@@ -93,5 +93,22 @@ fn on_kafka_and_ceph_and_then_through_a_crash_of_everything() {
         cluster.revive(name).unwrap();
     }
     sell_through_a_crash(&mut cluster, 5);
+    cluster.stop().unwrap();
+}
+
+#[test]
+#[ignore = "slow: runs Kafka and Ceph"]
+fn a_kafka_node_whose_companion_is_killed_crashes_and_can_come_back() {
+    let (_dir, mut cluster) = start(&["--replicated", "--workers", "2", "--no-restart"]);
+    sell(&mut cluster, |cluster| {
+        cluster.kill_companion("log-1").unwrap();
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while cluster.pid("log-1").is_ok() {
+            assert!(Instant::now() < deadline, "the daemon outlived its companion");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        cluster.revive("log-1").unwrap();
+    });
+    cluster.pid("log-1").unwrap();
     cluster.stop().unwrap();
 }
