@@ -84,6 +84,8 @@ No wrong answer, and one promise broken in two runs. Both seeds passed after a f
 | the same seed, after the fix below (9497126) | 129 | 7.4 million | 24 s, after a kill of everything |
 | 30 minutes, 8 workers, 4k, on a starved machine (af61f3f, seed 2155366831) | 83 | 13.9 million | **58 s** |
 | the same seed, alone on 8 cores (3ccdeb0) | 88 | 14.0 million | 18.6 s, after a kill of everything |
+| the same again, with trails and mending (01c6570) | 79 | 13.9 million | 18.2 s, after a kill of everything |
+| 25 minutes of every fault, otherwise the same (01c6570, seed 1) | 95 | 11.9 million | 19.2 s, after a kill of everything |
 
 **The run on the starved machine broke the promise of 30 s.** Other clusters and compilers, some at a
 higher priority, took the load average to between 190 and 285 on 32 cores. In those minutes Kafka's
@@ -100,7 +102,10 @@ the same faults only with `--except cut-log-inbound`.
 A run of 25 minutes that drew the new fault too (a9fedf3: 108 rounds, longest wait 16.5 s) reported commits in one
 of ten outages of the log. That was `chaos`'s own mistake. One node was dead and nobody could reach a second, which
 it took for two lost. But the second still fetches and stores records, so there was a majority. Such a round now
-neither must commit nor must not. That run was not repeated.
+neither must commit nor must not. Its seed was not kept, so that run cannot be repeated. The last one in the table
+stands in for it: it drew the new fault six times, once beside a frozen node, and nothing committed in its 15 outages.
+[The independent check](promise-check.md#fault-tests-that-their-authors-had-changed) also staged the case, and wiped
+the reachable node once calls had committed. Nothing was lost.
 
 **After eight lost disks, Ceph stopped noticing dead replicas.** In the 27th and 30th minutes a worker
 and a store replica failed together, and the survivors waited for the store until the replica was
