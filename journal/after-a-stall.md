@@ -38,7 +38,7 @@ calls kept the cluster from ever being idle.
 The price is that calls in a lasting overload may wait up to a second, not half of one. Offered 60,000
 a second on two cores, old and new both did about 30,000, and were normal within 2 s of the load dropping.
 
-## Long epochs in an overload are worth having
+## Long epochs in an overload
 
 An epoch takes up to eight times its usual input when steps are slow. That was meant for networks, but
 an overloaded machine has slow steps too. `all-buy` offered 700,000 a second, on 12 workers, in three
@@ -52,6 +52,12 @@ alternating runs, over three seconds of each:
 
 We expected to remove it. But an epoch is that large only behind a backlog, where a call's wait is the
 backlog divided by the rate. So it stays, though three noisy runs are thin evidence.
+
+**The evidence was too thin.** The quickest step has work in it too, so large epochs kept themselves large. After
+a kill, `sale` then fell to the rate that was offered, and one backlog never drained. Epochs of 4,400 and 9,100 calls
+later gave the same 485,000 a second on 8 workers, and epochs of 18,000 and 51,000 gave 708,000 and 723,000 on 16.
+So the stretch now follows only what a step waits (0f8a56e). Between machines that should lower it by about a quarter,
+which we have not measured.
 
 ## The size of a cut
 

@@ -64,6 +64,15 @@ the worker as well, and the cut would wait for both. That hides the shorter of t
 one slow append would then hold up every call instead of its own, and a record that never reaches the
 log would need a rollback or a way to travel in the cut. The estimate did not pay for that.
 
+## One stall in every run
+
+Each run had a second with a p99 of 150 to 225 ms, always near 5.3M calls. We took it for something that all
+workers outgrow at once, and suspected the replies' budget and the filter of IDs. But every run also had the same
+set-up, so the same count of calls was the same *time*. Sampling the disk ten times a second showed 397 MB of
+discards at that moment, and `perf` showed whose: Kafka's scheduler. It begins its tasks 30 s after its start, so it
+deleted half a minute of trimmed segments at once. With `log.initial.task.delay.ms` at 100, the worst second of
+three 60 s runs was 82 ms. Look at what the machine is doing before reasoning about the code.
+
 ## Wrong guesses
 
 - That the number of syncs was all. Going from five to one took a third off an append, not two thirds.

@@ -71,12 +71,47 @@ What we tried or weighed, and left:
 - **A step less for `sale`**, by having a broke fan's wallet tell every owner at once. Whoever was next
   for that seat must still send new visits, so would wait a whole epoch, and those calls are the tail.
 
+## A third pass: warming that was forgotten
+
+`all-buy` overloaded 8 workers at about 350,000 a second. A real worker spent 13 µs on a call, and the
+benchmark's engines 7. We traced each step of each worker, in epochs of 4,400 calls:
+
+| µs | distribute | admit | run | check | write and reply |
+|---|--:|--:|--:|--:|--:|
+| the mean worker | 249 | 472 | 2,328 | 1,692 | 1,930 |
+| the slowest | 498 | 681 | 3,383 | **4,800** | 2,761 |
+
+So the promoter was less than a third of it. And finding an entity was 11% of the profile, although every one had
+been warmed. A step warmed all its thousands of entities first, each on four pages of its own. The cache holds
+that much, but not the processor's table of addresses, and a miss there is dear in a virtual machine. That is our
+reading; this machine has no counters to prove it. Now a step warms 64 at a time, just before it uses them, and also
+the place where a new record will go (c90d29f, with two small savings in sorting and encoding).
+
+Offered 600,000 a second on the embedded log, in memory, in turns:
+
+| | committed a second | engines' µs a call |
+|---|--:|--:|
+| before | 436,000, 415,000 | 11.3, 11.5 |
+| after | 455,000, 483,000 | 9.6, 9.7 |
+
+In a later profile, of `sale`, finding an entity was about 3% of the engines' work. What else we tried, once or twice each:
+
+| | result |
+|---|---|
+| filing each visit only when it is due, so that it is checked while in the cache (6570fcd) | no change in that step. Removed |
+| the engine as one codegen unit | 4% fewer instructions, with the row above. Kept |
+| pinning each engine to a core | the same time a call, and a p99 of 93 ms against 54 |
+| spinning for 8 ms between steps, not 1 | no change, on 8 workers or 16 |
+| shorter time slices for the engines, or longer ones or `SCHED_IDLE` for the store, in turns of 2 s | nothing that stood out from the noise |
+| 16 workers | about 710,000 a second in overload. At 100,000 to 200,000 a second the p99 is a third higher than on 8 |
+
 ## What is left
 
-The promoter's owner spends about 0.47 µs on each credit, down from 0.56, and about two fifths of that is the
-function with its JSON and fields. That chain cannot be spread, since the runtime cannot know that opaque
-code commutes. All of `sale`'s critical path is now under 2 ms of an epoch, and in a real cluster 41% of
-an engine thread's samples were in the kernel, so steps matter more than this does.
+The promoter's owner spends 0.6 to 0.8 µs on each credit in a real cluster, and twice that at moments when the
+machine is busy. About 2,200 instructions of it are the function, with its JSON and fields. That chain cannot be
+spread, since the runtime cannot know that opaque code commutes. And all the others wait for it: on 16 workers it
+is two fifths of an epoch.
 
-Writing the entities comes before the cut and the replies, though neither needs it. Doing it while the
-next exchange is in flight might save half a millisecond an epoch.
+Giving its owner fewer partitions does not help much, because the others' steps still come before and after the
+chain. They would have to run the next epoch meanwhile, and take it back if a credit failed. We did not build that.
+The rest is 36,000 instructions a call, with no part over 7%.

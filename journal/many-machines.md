@@ -148,7 +148,7 @@ before it is known to be one, and that includes a call that was set aside for ki
 ### An epoch's size follows the step, up to a point
 
 The bound of 96 KiB a worker is stretched, up to eight times, by the time of the *quickest* step of
-recent epochs. The whole epoch's time would feed on itself.
+recent epochs. The whole epoch's time would feed on itself. ([So did that step's](after-a-stall.md#long-epochs-in-an-overload), a little.)
 
 The first version had no other limit, and the fault run failed: a gap of 6.9 s, and 17 s of backlog,
 after a machine with a slow network was evicted. A backlog now made epochs of several hundred thousand
