@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 
 use crate::limits;
 use crate::outcome::Refusal;
+use crate::turnstiles::Signs;
 
 /// The time over which the cluster's rate is measured.
 const WINDOW: Duration = Duration::from_secs(1);
@@ -78,6 +79,7 @@ pub(crate) struct Admission {
     pub(crate) arriving_bytes: Budget,
     /// Replies that clients have not taken yet.
     pub(crate) unread_bytes: Budget,
+    pub(crate) signs: Arc<Signs>,
     bound: AtomicUsize,
     refused: AtomicBool,
     /// A worker has lately said that it has no room for its partitions.
@@ -92,6 +94,7 @@ impl Admission {
             backlog_bytes: Budget::default(),
             arriving_bytes: Budget::default(),
             unread_bytes: Budget::default(),
+            signs: Arc::default(),
             bound: AtomicUsize::new(limits::BACKLOG_CALLS),
             refused: AtomicBool::new(false),
             cramped: AtomicBool::new(false),

@@ -108,10 +108,10 @@ impl Ledger {
         Self {
             gateway,
             application,
+            turnstiles: Turnstiles::new(admission.signs.clone()),
             admission,
             metrics,
             governor: Governor::default(),
-            turnstiles: Turnstiles::new(),
             shards: Shards::new(shards, gateway.0 as usize, now),
             pending: BTreeMap::new(),
             next_number: 0,
@@ -127,15 +127,13 @@ impl Ledger {
             { submission.calls.turnstiles().find(|at| self.turnstiles.is_crowded(*at)) }
         {
             let mut crowd = submission.split_off(turnstile, &self.admission);
-            if self.turnstiles.wait(turnstile, self.next_number, crowd.calls.len(), now) {
-                // A line must not fill the backlog that everybody shares.
-                crowd.backlog.set(0);
-                self.add(crowd, now);
-            } else {
-                crowd.refuse(&Refusal::OVERLOADED, &self.metrics);
-            }
+            self.turnstiles.wait(turnstile, self.next_number, crowd.calls.len(), now);
+            // A line must not fill the backlog that everybody shares.
+            crowd.backlog.set(0);
+            self.add(crowd, now);
         }
         if submission.calls.len() > 0 {
+            self.turnstiles.note_bystanders(now);
             let number = self.add(submission, now);
             self.release(number, now);
         }

@@ -95,10 +95,11 @@ impl Calls {
         self.entries.iter().filter(|entry| !entry.answered).map(|entry| entry.turnstile)
     }
 
-    /// Moves the calls for one turnstile out.
+    /// Moves the first calls for one turnstile out: no more than the least window has room for.
     fn extract(&mut self, turnstile: Turnstile) -> Self {
         let mut taken = Self::default();
-        for entry in self.entries.extract_if(.., |entry| entry.turnstile == turnstile) {
+        let theirs = self.entries.extract_if(.., |entry| entry.turnstile == turnstile);
+        for entry in theirs.take(limits::LEAST_WINDOW_CALLS) {
             let (start, new_start) = (entry.bounds[0], taken.text.len() as u32);
             taken.text.push_str(&self.text[start as usize..entry.bounds[3] as usize]);
             let bounds = entry.bounds.map(|at| at - start + new_start);
@@ -157,7 +158,7 @@ impl Submission {
         self.memory.set(self.calls.memory());
     }
 
-    /// Makes a submission of its own of the calls for one turnstile.
+    /// Makes a submission of its own of some calls for one turnstile.
     pub(crate) fn split_off(&mut self, turnstile: Turnstile, admission: &Admission) -> Self {
         let client = Client::new(self.client.sender.clone(), admission);
         Self::new(self.calls.extract(turnstile), client, &mut self.backlog, admission)

@@ -2,38 +2,76 @@
 //!
 //! An entity's calls run one after another, inside epochs that all calls share. So an entity may
 //! have only a *window* of calls in the cluster. The rest wait here, at its turnstile, where they
-//! delay nobody; and once that line is long, newcomers are refused.
+//! delay nobody; and once that line is full, newcomers are refused on their connections' threads.
 //!
 //! The window starts wide, and follows the delay that all calls see. It grows while that delay is
 //! acceptable, and never falls below its first width, so a busy entity gets all that it can do and
-//! is not refused for a slow log. But an entity that is *flooded*, with most of its calls refused,
-//! has nothing to lose: its window shrinks until the delay is near what it was without any line.
+//! is not refused for a slow log. In two cases it shrinks until the delay is near what it was
+//! without any line:
 //!
-//! Entities are told apart by a short hash. One in 65,536 shares the line of a crowded one.
+//! - The entity is *flooded*: most of its calls are refused, so it has nothing to lose.
+//! - Its line is long, and other calls are about. A balancer sends a flood to whichever gateway
+//!   refuses soonest, and a long line is all that the other gateways see of it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwap;
 
 use crate::limits;
 
 /// The hash of an entity.
-pub(crate) type Turnstile = u16;
+pub(crate) type Turnstile = u32;
 
-/// What a window grows or shrinks by at each adjustment.
-const STEP: f64 = 1.04;
+/// Turnstiles that share a slot count each other's calls, but each has its own line.
+const SLOTS: usize = 1 << 16;
+/// An adjustment corrects a window by this power of the error, since the delay answers late.
+const DAMPING: f64 = 0.25;
+const MOST_GROWTH: f64 = 1.02;
 /// The delay that a crowd may cause: so many times the calm delay, and a little more.
 const TOLERANCE: (f64, Duration) = (1.25, Duration::from_millis(3));
 /// A flood has more calls than this refused for each that is let through.
 const FLOOD_REFUSALS: usize = 3;
 /// Calls are let through an epoch at a time, and credit must last from one to the next.
 const MOST_CREDIT: usize = 2 * limits::LINE_CALLS;
-/// The adjustments over which the calm delay is averaged.
-const CALM_MEMORY: u32 = 64;
+/// The adjustments over which the usual delay is averaged.
+const USUAL_MEMORY: u32 = 64;
+/// The calm delay follows the usual one up so slowly that a burst just before a flood hardly counts.
+const CALM_GROWTH: f64 = 1.0005;
+const FIRST_DELAY: Duration = Duration::from_millis(20);
+
+/// What the connections' threads see of the lines.
+#[derive(Default)]
+pub(crate) struct Signs(ArcSwap<BTreeMap<Turnstile, Arc<Sign>>>);
+
+#[derive(Default)]
+struct Sign {
+    is_full: AtomicBool,
+    /// Since its line last looked.
+    refusals: AtomicUsize,
+}
+
+impl Signs {
+    /// Whether a call must be refused. If so, it is counted.
+    pub(crate) fn refuse(&self, at: Turnstile) -> bool {
+        let signs = self.0.load();
+        let full = signs.get(&at).filter(|sign| sign.is_full.load(Relaxed));
+        full.inspect(|sign| _ = sign.refusals.fetch_add(1, Relaxed)).is_some()
+    }
+
+    fn replace(&self, lines: &BTreeMap<Turnstile, Line>) {
+        self.0.store(Arc::new(lines.iter().map(|(at, line)| (*at, line.sign.clone())).collect()));
+    }
+}
 
 struct Line {
     /// Submissions, each with the number of its calls.
     waiting: VecDeque<(u64, usize)>,
     calls: usize,
+    sign: Arc<Sign>,
     window: f64,
     /// The refusals that it takes to make a flood. Each call that is let through earns some.
     credit: usize,
@@ -41,61 +79,92 @@ struct Line {
     last_used: Instant,
 }
 
-pub(crate) struct Turnstiles {
-    /// The unanswered calls that each has let through.
-    inside: Box<[u32]>,
-    lines: BTreeMap<Turnstile, Line>,
-    calm_delay: Duration,
-}
-
-impl Turnstiles {
-    pub(crate) fn new() -> Self {
-        let inside = vec![0; 1 << Turnstile::BITS].into();
-        Self { inside, lines: BTreeMap::new(), calm_delay: Duration::from_millis(20) }
-    }
-
-    pub(crate) fn enter(&mut self, turnstile: Turnstile) {
-        self.inside[usize::from(turnstile)] += 1;
-    }
-
-    pub(crate) fn leave(&mut self, turnstile: Turnstile) {
-        self.inside[usize::from(turnstile)] -= 1;
-    }
-
-    /// Whether new calls must [`wait`](Self::wait) here.
-    pub(crate) fn is_crowded(&self, turnstile: Turnstile) -> bool {
-        self.inside[usize::from(turnstile)] as usize >= limits::FIRST_WINDOW_CALLS
-            || self.lines.contains_key(&turnstile)
-    }
-
-    /// Puts a submission in line, unless that is full.
-    pub(crate) fn wait(&mut self, at: Turnstile, number: u64, calls: usize, now: Instant) -> bool {
-        let line = self.lines.entry(at).or_insert_with(|| Line {
+impl Line {
+    fn new(now: Instant) -> Self {
+        Self {
             waiting: VecDeque::new(),
             calls: 0,
+            sign: Arc::default(),
             window: limits::FIRST_WINDOW_CALLS as f64,
             credit: limits::FIRST_WINDOW_CALLS,
             flooded: None,
             last_used: now,
-        });
-        if line.calls >= limits::LINE_CALLS {
-            line.credit = line.credit.saturating_sub(calls);
-            if line.credit == 0 {
-                line.flooded = Some(now);
-            }
-            return false;
         }
+    }
+
+    fn set_calls(&mut self, calls: usize) {
+        self.calls = calls;
+        self.sign.is_full.store(calls >= limits::LINE_CALLS, Relaxed);
+    }
+
+    fn count_refusals(&mut self, now: Instant) {
+        let refusals = self.sign.refusals.swap(0, Relaxed);
+        self.credit = self.credit.saturating_sub(refusals);
+        if refusals > 0 && self.credit == 0 {
+            self.flooded = Some(now);
+        }
+    }
+}
+
+pub(crate) struct Turnstiles {
+    /// The unanswered calls that were let through, by slot.
+    inside: Box<[u32]>,
+    lines: BTreeMap<Turnstile, Line>,
+    signs: Arc<Signs>,
+    usual_delay: Duration,
+    calm_delay: Duration,
+    /// When a call last came that had no line to stand in.
+    last_bystander: Option<Instant>,
+}
+
+impl Turnstiles {
+    pub(crate) fn new(signs: Arc<Signs>) -> Self {
+        Self {
+            inside: vec![0; SLOTS].into(),
+            lines: BTreeMap::new(),
+            signs,
+            usual_delay: FIRST_DELAY,
+            calm_delay: FIRST_DELAY,
+            last_bystander: None,
+        }
+    }
+
+    pub(crate) fn enter(&mut self, turnstile: Turnstile) {
+        self.inside[slot(turnstile)] += 1;
+    }
+
+    pub(crate) fn leave(&mut self, turnstile: Turnstile) {
+        self.inside[slot(turnstile)] -= 1;
+    }
+
+    /// Whether new calls must [`wait`](Self::wait) here.
+    pub(crate) fn is_crowded(&self, turnstile: Turnstile) -> bool {
+        self.inside[slot(turnstile)] as usize >= limits::FIRST_WINDOW_CALLS
+            || self.lines.contains_key(&turnstile)
+    }
+
+    /// Says that some calls did not have to wait.
+    pub(crate) fn note_bystanders(&mut self, now: Instant) {
+        self.last_bystander = Some(now);
+    }
+
+    /// Puts a submission in line. A full one still takes calls that were let in before it filled.
+    pub(crate) fn wait(&mut self, at: Turnstile, number: u64, calls: usize, now: Instant) {
+        let is_new = !self.lines.contains_key(&at);
+        let line = self.lines.entry(at).or_insert_with(|| Line::new(now));
         line.waiting.push_back((number, calls));
-        line.calls += calls;
-        true
+        line.set_calls(line.calls + calls);
+        if is_new {
+            self.signs.replace(&self.lines);
+        }
     }
 
     /// The next submission whose turn it is. Its calls must [`enter`](Self::enter), if it has any.
     pub(crate) fn next(&mut self) -> Option<u64> {
         self.lines.iter_mut().find_map(|(turnstile, line)| {
-            let has_room = f64::from(self.inside[usize::from(*turnstile)]) < line.window;
+            let has_room = f64::from(self.inside[slot(*turnstile)]) < line.window;
             let (number, calls) = line.waiting.pop_front_if(|_| has_room)?;
-            line.calls -= calls;
+            line.set_calls(line.calls - calls);
             line.credit = MOST_CREDIT.min(line.credit + FLOOD_REFUSALS * calls);
             Some(number)
         })
@@ -105,22 +174,34 @@ impl Turnstiles {
     pub(crate) fn adjust(&mut self, delay: Duration, now: Instant) {
         if self.lines.is_empty() && !delay.is_zero() {
             // Capped, so that one outage does not pass for the usual.
-            let delay = delay.min(self.calm_delay * 3);
-            self.calm_delay = (self.calm_delay * (CALM_MEMORY - 1) + delay) / CALM_MEMORY;
+            let delay = delay.min(self.usual_delay * 3);
+            self.usual_delay = (self.usual_delay * (USUAL_MEMORY - 1) + delay) / USUAL_MEMORY;
+            self.calm_delay = self.usual_delay.min(self.calm_delay.mul_f64(CALM_GROWTH));
         }
-        let tolerated = self.calm_delay.mul_f64(TOLERANCE.0) + TOLERANCE.1;
-        self.lines.retain(|_, line| {
-            line.flooded.take_if(|at| now - *at >= limits::CONGESTION_ENDS);
-            let (least, tolerated) = match line.flooded {
-                Some(_) => (limits::LEAST_WINDOW_CALLS, tolerated),
-                None => (limits::FIRST_WINDOW_CALLS, tolerated.max(limits::ACCEPTABLE_DELAY)),
+        let near_calm = self.calm_delay.mul_f64(TOLERANCE.0) + TOLERANCE.1;
+        let is_recent = |at: Instant| now - at < limits::CONGESTION_ENDS;
+        let has_bystanders = self.last_bystander.is_some_and(is_recent);
+        for line in self.lines.values_mut() {
+            line.count_refusals(now);
+            let (least, tolerated) = if line.flooded.is_some_and(is_recent) {
+                (limits::LEAST_WINDOW_CALLS, near_calm)
+            } else if has_bystanders && line.calls >= limits::LONG_LINE_CALLS {
+                (limits::NARROW_WINDOW_CALLS, near_calm)
+            } else {
+                (limits::FIRST_WINDOW_CALLS, near_calm.max(limits::ACCEPTABLE_DELAY))
             };
             if !line.waiting.is_empty() {
                 line.last_used = now;
-                line.window *= if delay > tolerated { 1.0 / STEP } else { STEP };
+                line.window *= tolerated.div_duration_f64(delay).powf(DAMPING).min(MOST_GROWTH);
             }
             line.window = line.window.clamp(least as f64, limits::BACKLOG_CALLS as f64);
-            now - line.last_used < limits::CONGESTION_ENDS
-        });
+        }
+        if self.lines.extract_if(.., |_, line| !is_recent(line.last_used)).count() > 0 {
+            self.signs.replace(&self.lines);
+        }
     }
+}
+
+fn slot(turnstile: Turnstile) -> usize {
+    turnstile as usize % SLOTS
 }

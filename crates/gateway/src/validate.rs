@@ -15,7 +15,7 @@ use crate::canonical::{Canonicalizer, Invalid};
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::Calls;
-use crate::turnstiles::Turnstile;
+use crate::turnstiles::{Signs, Turnstile};
 
 /// The functions that clients may call.
 pub(crate) struct Catalog {
@@ -74,15 +74,16 @@ pub(crate) struct Unchecked<'a> {
 
 pub(crate) struct Validator<'a> {
     catalog: &'a Catalog,
+    signs: &'a Signs,
     canonicalizer: Canonicalizer,
 }
 
 impl<'a> Validator<'a> {
-    pub(crate) fn new(catalog: &'a Catalog) -> Self {
-        Self { catalog, canonicalizer: Canonicalizer::default() }
+    pub(crate) fn new(catalog: &'a Catalog, signs: &'a Signs) -> Self {
+        Self { catalog, signs, canonicalizer: Canonicalizer::default() }
     }
 
-    /// Adds the call to `calls` if it is good.
+    /// Adds the call to `calls` if it is good, and its entity's line has room.
     pub(crate) fn call(&mut self, call: &Unchecked<'_>, calls: &mut Calls) -> Result<(), Refusal> {
         let Unchecked { id, entity, key, function: name, arguments } = *call;
         check_id(id)?;
@@ -93,6 +94,9 @@ impl<'a> Validator<'a> {
         }
         let function = self.catalog.find(entity, name)?;
         let turnstile = xxh3_64_with_seed(key.as_bytes(), xxh3_64(entity.as_bytes())) as Turnstile;
+        if self.signs.refuse(turnstile) {
+            return Err(Refusal::OVERLOADED);
+        }
         calls.push(id, key, function, turnstile, |text| {
             let start = text.len();
             self.canonicalizer.write(arguments, text).map_err(|Invalid { problem, at }| {

@@ -165,7 +165,9 @@ impl Front {
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 
         let call = Unchecked { id, entity, key, function, arguments };
-        let reply = self.collector.ask(|calls| Validator::new(&self.catalog).call(&call, calls))?;
+        let reply = self
+            .collector
+            .ask(|calls| Validator::new(&self.catalog, &self.admission.signs).call(&call, calls))?;
         drop(body);
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
     }

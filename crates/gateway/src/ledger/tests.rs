@@ -17,6 +17,7 @@ use super::Ledger;
 use crate::admission::Admission;
 use crate::limits;
 use crate::metrics::Metrics;
+use crate::outcome::Refusal;
 use crate::submission::{Calls, Chunk, Chunks, Client, Submission};
 use crate::turnstiles::Turnstile;
 
@@ -71,10 +72,22 @@ fn submit_at(
 ) -> bool {
     let Ok(mut admitted) = ledger.admission.admit(count) else { return false };
     let mut calls = Calls::default();
-    (0..count).for_each(|_| calls.push("i", "k", FunctionId(0), turnstile(), |_| Ok(())).unwrap());
-    let client = Client::new(to.clone(), &ledger.admission);
+    let mut client = Client::new(to.clone(), &ledger.admission);
+    for _ in 0..count {
+        push(("i", turnstile()), &mut calls, &mut client, ledger);
+    }
+    client.flush();
     ledger.submit(Submission::new(calls, client, &mut admitted, &ledger.admission), now);
     true
+}
+
+/// Does what a connection's thread does with a good call.
+fn push((id, at): (&str, Turnstile), calls: &mut Calls, client: &mut Client, ledger: &Ledger) {
+    if ledger.admission.signs.refuse(at) {
+        client.write(0, &ledger.metrics, |out| Refusal::OVERLOADED.write(Some(id), out));
+    } else {
+        calls.push(id, id, FunctionId(0), at, |_| Ok(())).unwrap();
+    }
 }
 
 fn tickets(record: Vec<u8>) -> Vec<u64> {
@@ -354,12 +367,12 @@ fn a_crowd_at_one_entity_waits_and_is_refused_while_others_pass() {
     let mut ledger = ledger(now);
     for batch in 0..BATCHES {
         let mut calls = Calls::default();
-        for (id, turnstile) in [("hot", 0); CROWD].into_iter().chain([("other", 1 + batch as u16)])
-        {
-            calls.push(id, id, FunctionId(0), turnstile, |_| Ok(())).unwrap();
+        let mut client = Client::new(client.clone(), &ledger.admission);
+        for call in [("hot", 0); CROWD].into_iter().chain([("other", 1 + batch as Turnstile)]) {
+            push(call, &mut calls, &mut client, &ledger);
         }
+        client.flush();
         let mut admitted = ledger.admission.admit(CROWD + 1).unwrap();
-        let client = Client::new(client.clone(), &ledger.admission);
         ledger.submit(Submission::new(calls, client, &mut admitted, &ledger.admission), now);
     }
 
@@ -407,4 +420,28 @@ fn a_flooded_entity_leaves_the_cluster_room_and_a_busy_one_need_not() {
     };
     assert!(served(350) > 160);
     assert!(served(2000) < 140);
+}
+
+#[test]
+fn a_long_line_gives_way_once_other_calls_are_about() {
+    // So little over the capacity that it is no flood, as where another gateway has the excess.
+    let longest_of = |turnstile| {
+        let load = |time| if time < 1000 { 5 } else { 250 };
+        Run::at(turnstile, Cluster::new(200), 6000, 0..0, load)
+            .most(5000..6000, |seen| seen.backlog)
+    };
+    let one_in_fifty = || if rand::random_ratio(1, 50) { rand::random() } else { 0 };
+    assert!(longest_of(|| 0) > 2 * limits::FIRST_WINDOW_CALLS);
+    assert!(longest_of(one_in_fifty) < limits::FIRST_WINDOW_CALLS);
+}
+
+#[test]
+fn a_full_line_refuses_no_other_entity() {
+    let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut ledger = ledger(now);
+    for _ in 0..100 {
+        submit_at(|| 0, &mut ledger, 1000, &client, now);
+    }
+    let refused = (0..1 << 20).filter(|at| ledger.admission.signs.refuse(*at));
+    assert_eq!(Vec::from_iter(refused), [0]);
 }
