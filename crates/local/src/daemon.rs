@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, PipeReader};
 use std::os::fd::IntoRawFd;
 use std::os::unix::process::CommandExt;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -137,9 +138,10 @@ impl Lifetime {
         let lifetime = Lifetime::default();
         thread::scope(|scope| {
             scope.spawn(|| chore(&lifetime));
-            let outcome = work();
+            // The scope waits for the chore, also after a panic.
+            let outcome = catch_unwind(AssertUnwindSafe(work));
             lifetime.end();
-            outcome
+            outcome.unwrap_or_else(|panic| resume_unwind(panic))
         })
     }
 
