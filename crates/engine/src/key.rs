@@ -157,6 +157,10 @@ impl<V> KeyMap<V> {
         self.entries.iter_mut().map(|(_, value)| value)
     }
 
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (&EntityKey, &mut V)> {
+        self.entries.iter_mut().map(|(key, value)| (&*key, value))
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = &(EntityKey, V)> + Clone {
         self.entries.iter()
     }

@@ -14,6 +14,8 @@ use epochwright_engine::{
 };
 
 const PARTITIONS: u32 = 32;
+/// From this seed on, applications have hubs, and epochs are large enough for crowds at them.
+const CROWDED: u64 = 10_000;
 
 /// A run of one random application, with everything that was logged and answered.
 struct History {
@@ -63,7 +65,10 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
 }
 
 fn record(seed: u64, workers: u16) -> History {
-    let random = Arc::new(RandomApplication::new(seed));
+    let (random, most_calls) = match seed {
+        ..CROWDED => (Arc::new(RandomApplication::new(seed)), 60),
+        _ => (Arc::new(RandomApplication::with_hubs(seed)), 400),
+    };
     let application: Arc<dyn Application> = random.clone();
     let (mut cluster, dice) = (cluster(&application, workers, seed), &mut Dice(seed));
     let mut history = History { application, requests: vec![], epochs: vec![], fingerprint: 0 };
@@ -71,7 +76,7 @@ fn record(seed: u64, workers: u16) -> History {
     while carried > 0 || !audited {
         let first = history.requests.len();
         if cluster.epoch < 5 {
-            for _ in 0..dice.below(60) {
+            for _ in 0..dice.below(most_calls) {
                 let (id, call) = (format!("r{}", history.requests.len()), random.random_call(dice));
                 let earlier = history.requests.get(dice.below(300) as usize).cloned();
                 history.requests.push(match (dice.below(10), earlier) {
@@ -107,7 +112,7 @@ fn record(seed: u64, workers: u16) -> History {
 
 #[test]
 fn replies_are_those_of_a_serial_run_in_position_order() {
-    for seed in 0..1000 {
+    for seed in (0..1000).chain(CROWDED..CROWDED + 400) {
         let history = record(seed, 1 + seed as u16 % 8);
         let replies: BTreeMap<_, _> = (history.epochs.iter())
             .flat_map(|(_, outcome)| outcome.replies.values())
@@ -138,7 +143,7 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
 
 #[test]
 fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
-    for seed in 1000..1300 {
+    for seed in (1000..1300).chain(CROWDED + 400..CROWDED + 500) {
         let history = record(seed, [1, 3, 8][seed as usize % 3]);
         for workers in [1, 3, 8] {
             let mut cluster = cluster(&history.application, workers, seed + 1);

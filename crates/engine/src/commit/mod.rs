@@ -32,6 +32,7 @@
 mod approach;
 mod attempt;
 mod copies;
+mod crowd;
 mod queue;
 mod repair;
 mod serial;
@@ -220,12 +221,12 @@ impl Commit {
         let mut repair = Repair::new(parcels, context.state);
         let phase = match facts.approach {
             Approach::Repair => {
-                repair.step(&[], Self::stage(0, context), context);
+                repair.step(&[], 0, Self::stage(0, context), context);
                 Phase::Repair { repair, steps: 1 }
             }
             // No worker sends a visit, so each knows by itself that repair is over.
             Approach::Gather => {
-                repair.step(&[], Stage::Draining, context);
+                repair.step(&[], 0, Stage::Draining, context);
                 let (timelines, withdrawn) = repair.settle(None, context);
                 context.tally.gathered = true;
                 Phase::serial(&timelines, Order::MAX, withdrawn, context)
@@ -246,7 +247,7 @@ impl Commit {
                     context.experience.contest.note_exploring();
                 }
                 if facts.unsettled.is_some() && *steps < REPAIR_STEPS + DRAIN_STEPS {
-                    repair.step(parcels, Self::stage(*steps, context), context);
+                    repair.step(parcels, *steps, Self::stage(*steps, context), context);
                     *steps += 1;
                     return false;
                 }

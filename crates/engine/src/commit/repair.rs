@@ -7,8 +7,9 @@
 use bytes::Bytes;
 
 use super::attempt::{Attempt, Correction, Status};
+use super::crowd::Crowds;
 use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
-use super::{Copies, Forecast, MOST_TOUCHES_IN_VAIN, Message, Queue, copies, wire};
+use super::{Copies, Forecast, MOST_TOUCHES_IN_VAIN, Message, Queue, REPAIR_STEPS, copies, wire};
 use crate::closing::{Ending, digest};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
@@ -46,6 +47,7 @@ pub(super) struct Repair {
     /// By the runs that ended in a withdrawal.
     touches_in_vain: usize,
     timelines: Timelines,
+    crowds: Crowds,
     copies: Copies,
 }
 
@@ -95,7 +97,20 @@ impl Repair {
         repair
     }
 
-    pub(super) fn step(&mut self, parcels: &[Bytes], stage: Stage, context: &mut Context) {
+    /// `steps` have been taken before this one.
+    pub(super) fn step(
+        &mut self,
+        parcels: &[Bytes],
+        steps: u32,
+        stage: Stage,
+        context: &mut Context,
+    ) {
+        match steps {
+            1 => self.crowds = Crowds::form(&mut self.timelines, parcels.len()),
+            // Repair may now be cut short, and a crowd knows no row but its last.
+            REPAIR_STEPS => std::mem::take(&mut self.crowds).disperse(&mut self.timelines),
+            _ => {}
+        }
         self.timelines.postpone_crowds(stage == Stage::Postponing);
         self.receive(parcels, context);
         for index in std::mem::take(&mut self.waiting) {
@@ -117,7 +132,8 @@ impl Repair {
                     self.to_run.pop();
                     self.run(index, stage, context);
                 }
-                (None, None) => break,
+                (None, None) if self.crowds.check(stage, &mut self.timelines, context) => break,
+                (None, None) => {}
             }
         }
 
@@ -132,6 +148,7 @@ impl Repair {
             .into_iter()
             .chain(self.obstacle)
             .chain(self.timelines.first_postponed())
+            .chain(self.crowds.first_postponed(&self.timelines))
             .for_each(|order| context.post.unsettled(order));
         context.post.facts.serial = self.any_withdrawn;
     }
@@ -174,6 +191,7 @@ impl Repair {
             context.endings.push((identity, ending));
         }
         context.tally.samples = self.timelines.sample(context.runner.stamp.seed);
+        context.tally.samples.extend(self.crowds.sample(context.runner.stamp.seed));
         (self.timelines, withdrawn)
     }
 
@@ -182,9 +200,11 @@ impl Repair {
         for (from, message) in messages(parcels) {
             match message {
                 Message::Visit(key, visit) => {
-                    visits.push(Delivery::new(key, visit.visitor.order, Some(visit)))
+                    self.deliver(Delivery::new(key, visit.visitor.order, Some(visit)), &mut visits)
                 }
-                Message::Retract(key, order) => visits.push(Delivery::new(key, order, None)),
+                Message::Retract(key, order) => {
+                    self.deliver(Delivery::new(key, order, None), &mut visits)
+                }
                 Message::Correction(key, index, row) => {
                     let correction = Correction { row: row.unpack(), unanswered: true };
                     self.attempts[index as usize]
@@ -210,6 +230,14 @@ impl Repair {
             }
         }
         self.file(&visits, context.state);
+    }
+
+    #[inline]
+    fn deliver<'a>(&mut self, delivery: Delivery<'a>, to_file: &mut Vec<Delivery<'a>>) {
+        let Some(crowd) = self.crowds.find(delivery.hash, delivery.key) else {
+            return to_file.push(delivery);
+        };
+        crowd.put(delivery.order, delivery.visit, &mut self.timelines);
     }
 
     fn file(&mut self, visits: &[Delivery], state: &State) {

@@ -28,7 +28,9 @@ impl TimelineId {
 }
 
 /// So many visits make an entity crowded, unless it is the root of a transaction.
-const CROWD: u32 = 64;
+pub(super) const CROWD: u32 = 64;
+/// So many visits of its owner's own transactions foretell a crowd.
+const OWN_CROWD: u32 = 4;
 
 /// Who visits.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -67,6 +69,15 @@ struct Timeline {
     cursor: Option<VisitId>,
     visits: u32,
     is_root: bool,
+    checker: Checker,
+}
+
+/// Who checks a timeline's visits.
+enum Checker {
+    /// Each is taken off the queue when it is stale.
+    Queue,
+    /// A [`Crowd`](super::crowd::Crowd), with the row that its pass left, until anything changes.
+    Crowd(Option<Box<Row>>),
 }
 
 #[derive(Default)]
@@ -102,7 +113,9 @@ impl Timelines {
         let at = self.timelines.find_parts(hash, key).unwrap_or_else(|| {
             let key = EntityKey::from_parts(hash, key);
             let base = state.read(&key);
-            self.timelines.push(key, Timeline { base, cursor: None, visits: 0, is_root: false })
+            let checker = Checker::Queue;
+            let timeline = Timeline { base, cursor: None, visits: 0, is_root: false, checker };
+            self.timelines.push(key, timeline)
         });
         TimelineId(at as u32)
     }
@@ -131,6 +144,7 @@ impl Timelines {
         trace: &[u8],
         after: Option<&Row>,
     ) {
+        self.void_pass(timeline);
         let place = self.seek(timeline, visitor.order);
         self.timelines[timeline.index()].is_root |= trace.is_empty();
         let (trace, was_run) = (Trace::from_slice(trace), after.is_some());
@@ -153,6 +167,7 @@ impl Timelines {
     pub(super) fn remove(&mut self, id: VisitId) {
         self.leave(id, None);
         let Visit { previous, next, timeline, .. } = self.visits[id as usize];
+        self.void_pass(timeline);
         self.join(previous, next);
         self.timelines[timeline.index()].cursor = previous.or(next);
     }
@@ -173,9 +188,10 @@ impl Timelines {
             let (place, id) = self.to_check.first().filter(|(first, _)| *first < order)?;
             self.to_check.pop();
             let visit = &self.visits[id as usize];
-            let Timeline { visits, is_root, .. } = self.timelines[visit.timeline.index()];
+            let Timeline { visits, is_root, ref checker, .. } =
+                self.timelines[visit.timeline.index()];
             match &mut self.postponed {
-                _ if !visit.stale => {}
+                _ if !visit.stale || matches!(checker, Checker::Crowd(_)) => {}
                 Some(postponed) if visits >= CROWD && !is_root => postponed.push((place, id)),
                 _ => return Some(id),
             }
@@ -195,6 +211,54 @@ impl Timelines {
         self.postponed.iter().flatten().map(|(order, _)| *order).min()
     }
 
+    /// Hands the entities that look crowded over to crowds. Gives each with its visits so far.
+    pub(super) fn cede_crowded(&mut self) -> Vec<(EntityKey, TimelineId, usize)> {
+        let mut crowded = Vec::new();
+        for at in 0..self.timelines.len() {
+            let Timeline { visits, is_root, .. } = self.timelines[at];
+            if visits >= OWN_CROWD && !is_root {
+                self.timelines[at].checker = Checker::Crowd(None);
+                crowded.push((
+                    self.timelines.key(at).clone(),
+                    TimelineId(at as u32),
+                    visits as usize,
+                ));
+            }
+        }
+        crowded
+    }
+
+    /// Takes a timeline back from its crowd.
+    pub(super) fn reclaim(&mut self, timeline: TimelineId) {
+        self.timelines[timeline.index()].checker = Checker::Queue;
+        for id in Vec::from_iter(self.ids(timeline)) {
+            let visit = &self.visits[id as usize];
+            if visit.stale {
+                self.to_check.push((visit.visitor.order, id));
+            }
+        }
+    }
+
+    pub(super) fn needs_pass(&self, timeline: TimelineId) -> bool {
+        matches!(self.timelines[timeline.index()].checker, Checker::Crowd(None))
+    }
+
+    pub(super) fn passed(&mut self, timeline: TimelineId, row: Row) {
+        self.timelines[timeline.index()].checker = Checker::Crowd(Some(row.into()));
+    }
+
+    pub(super) fn void_pass(&mut self, timeline: TimelineId) {
+        if let Checker::Crowd(row) = &mut self.timelines[timeline.index()].checker {
+            *row = None;
+        }
+    }
+
+    /// In order.
+    pub(super) fn visits(&self, timeline: TimelineId) -> impl Iterator<Item = (&Visitor, &[u8])> {
+        let visits = self.ids(timeline).map(|id| &self.visits[id as usize]);
+        visits.map(|visit| (&visit.visitor, &visit.trace[..]))
+    }
+
     /// A visit, with its entity and the row that it finds.
     pub(super) fn visit(&self, id: VisitId) -> (&Visit, &EntityKey, &Row) {
         let visit = &self.visits[id as usize];
@@ -203,9 +267,8 @@ impl Timelines {
     }
 
     pub(super) fn sample(&self, seed: u64) -> Vec<Sample> {
-        let visits = self.visits.iter().skip((seed % u64::from(Sample::ONE_IN)) as usize);
-        let key = |visit: &Visit| self.timelines.key(visit.timeline.index()).clone();
-        visits.step_by(Sample::ONE_IN as usize).map(key).map(Sample).collect()
+        let key = |at: usize| self.timelines.key(self.visits[at].timeline.index()).clone();
+        Sample::among(self.visits.len(), seed).map(key).map(Sample).collect()
     }
 
     /// Each entity as the epoch found it, and as the transactions before `end` leave it.
@@ -213,7 +276,11 @@ impl Timelines {
         &self,
         end: Order,
     ) -> impl Iterator<Item = (&EntityKey, &Row, &Row)> + Clone {
-        self.timelines.iter().map(move |(key, Timeline { base, cursor, .. })| {
+        self.timelines.iter().map(move |(key, Timeline { base, cursor, checker, .. })| {
+            if let Checker::Crowd(row) = checker {
+                let row = row.as_deref().filter(|_| end == Order::MAX);
+                return (key, base, row.expect("a crowd has passed, or dispersed, by the end"));
+            }
             let last = walk(&self.visits, *cursor, end).0;
             (key, base, last.map_or(base, |last| &self.visits[last as usize].after))
         })
@@ -221,6 +288,11 @@ impl Timelines {
 
     pub(super) fn len(&self) -> usize {
         self.timelines.len()
+    }
+
+    fn ids(&self, timeline: TimelineId) -> impl Iterator<Item = VisitId> {
+        let first = walk(&self.visits, self.timelines[timeline.index()].cursor, Order::MIN).1;
+        std::iter::successors(first, |id| self.visits[*id as usize].next)
     }
 
     fn seek(&mut self, timeline: TimelineId, order: Order) -> Place {

@@ -14,8 +14,8 @@ const RATION: Duration = Duration::from_millis(6);
 const BACKLOG: Duration = Duration::from_millis(250);
 
 /// Opened by an entity's first slow turn.
-#[derive(Default)]
-struct Account {
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Account {
     spent: Duration,
     slow_turns: u32,
     free_turns: u32,
@@ -23,10 +23,13 @@ struct Account {
 }
 
 impl Account {
-    fn is_exhausted(&self) -> bool {
+    pub(crate) fn is_expensive(&self) -> bool {
         // Any turn may be slow through preemption, and those of a hot entity are the likeliest.
-        let is_expensive = self.slow_turns >= 3 && self.slow_turns * 4 > self.free_turns;
-        is_expensive && self.spent > RATION
+        self.slow_turns >= 3 && self.slow_turns * 4 > self.free_turns
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.is_expensive() && self.spent > RATION
     }
 }
 
@@ -49,6 +52,15 @@ impl Rations {
         } else if let Some(at) = self.0.find(key) {
             self.0[at].free_turns += 1;
         }
+    }
+
+    pub(crate) fn account(&self, key: &EntityKey) -> Account {
+        self.0.get(key).copied().unwrap_or_default()
+    }
+
+    /// Takes back the charges for work that was thrown away.
+    pub(crate) fn restore(&mut self, key: &EntityKey, account: Account) {
+        self.0.set(key, account);
     }
 
     pub(crate) fn is_exhausted(&self, key: &EntityKey) -> bool {

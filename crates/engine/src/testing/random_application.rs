@@ -59,6 +59,8 @@ pub struct RandomApplication {
     keys: u64,
     /// Most writes are of large values, and often of the one that is there already.
     is_bulky: bool,
+    /// Most calls between entities go to one of each type, which only an audit calls directly.
+    has_hubs: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,7 +97,12 @@ impl RandomApplication {
             bodies,
             keys: [2, 6, 30, 300][dice.below(4) as usize],
             is_bulky: dice.below(4) == 0,
+            has_hubs: false,
         }
+    }
+
+    pub fn with_hubs(seed: u64) -> Self {
+        Self { has_hubs: true, ..Self::new(seed) }
     }
 
     pub fn random_call(&self, dice: &mut Dice) -> OwnedCall {
@@ -105,7 +112,8 @@ impl RandomApplication {
 
     /// Calls that write nothing, and whose results between them depend on the whole state.
     pub fn audit(&self) -> impl Iterator<Item = OwnedCall> {
-        (0..TYPES).flat_map(move |n| (0..self.keys).map(move |key| self.call(n, key, 0)))
+        let keys = self.keys + u64::from(self.has_hubs);
+        (0..TYPES).flat_map(move |n| (0..keys).map(move |key| self.call(n, key, 0)))
     }
 
     fn call(&self, function: u64, key: u64, argument: u64) -> OwnedCall {
@@ -196,7 +204,8 @@ impl Application for RandomApplication {
                 Statement::Call { function, own_key, result_used, swallows_errors }
                     if depth > 0 =>
                 {
-                    let chosen = (value % self.keys).to_string();
+                    let to_hub = self.has_hubs && value % 5 != 0;
+                    let chosen = if to_hub { self.keys } else { value % self.keys }.to_string();
                     let key = if own_key { invocation.key } else { &chosen };
                     match call(scope, function, key, value, result_used) {
                         Ok(result) => value = mix(value, &result),
