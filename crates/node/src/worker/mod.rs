@@ -15,6 +15,7 @@ mod frames;
 mod gateways;
 mod guard;
 mod inbox;
+mod interrupts;
 mod listener;
 mod logs;
 mod memory;
@@ -137,10 +138,12 @@ async fn serve(
         guard,
     };
     let (stop, stopped) = tokio::sync::oneshot::channel();
-    std::thread::Builder::new()
-        .name("engine".into())
-        .stack_size(Engine::STACK_BYTES)
-        .spawn(move || stop.send(driver.run(poll, arrivals)))?;
+    std::thread::Builder::new().name("engine".into()).stack_size(Engine::STACK_BYTES).spawn(
+        move || {
+            interrupts::avoid();
+            stop.send(driver.run(poll, arrivals))
+        },
+    )?;
     stopped.await.context("the engine's thread panicked")?
 }
 

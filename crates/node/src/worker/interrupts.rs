@@ -1,0 +1,90 @@
+//! Keeps the engine off a processor that a device has swamped with interrupts.
+//!
+//! A disk or a network card with one queue interrupts one processor, where a thread then runs at a
+//! third of its speed. Unless the kernel was built to count that time apart, its scheduler sees
+//! nothing wrong and leaves the thread there. And one slow engine holds up all the others.
+
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use nix::sched::{sched_getaffinity, sched_setaffinity};
+use nix::unistd::{Pid, getpid, gettid};
+
+const REVIEW: Duration = Duration::from_secs(1);
+/// What is left of a processor's ticks at the next review.
+const FADING: f64 = 0.9;
+/// A swamped one has so many times the ticks of the median one, and some more.
+const SWAMPED: (f64, f64) = (4.0, 10.0);
+/// At most one in so many is avoided. A small machine has none to spare.
+const ONE_IN: usize = 16;
+
+/// A processor, and the clock ticks that it has spent on interrupts.
+type Ticks = (usize, f64);
+
+/// Steers the calling thread from now on, within the processors that its process may use.
+pub(super) fn avoid() {
+    let engine = gettid();
+    thread::spawn(move || {
+        if let Err(error) = steer(engine) {
+            tracing::debug!(%error, "the engine may run on any processor");
+        }
+    });
+}
+
+fn steer(engine: Pid) -> io::Result<()> {
+    let (mut before, mut recent, mut avoided) = (Vec::new(), Vec::new(), Vec::new());
+    loop {
+        let mut allowed = sched_getaffinity(getpid())?;
+        let mut totals = parse(&fs::read_to_string("/proc/stat")?);
+        totals.retain(|(processor, _)| allowed.is_set(*processor) == Ok(true));
+        let of = |all: &[Ticks], one| all.iter().find(|it| it.0 == one).map_or(0.0, |it| it.1);
+        let fade =
+            |&(one, total): &Ticks| (one, of(&recent, one) * FADING + total - of(&before, one));
+        recent = totals.iter().map(fade).collect();
+        before = totals;
+
+        let swamped = swamped(recent.clone());
+        if swamped != avoided {
+            swamped.iter().try_for_each(|processor| allowed.unset(*processor))?;
+            sched_setaffinity(engine, &allowed)?;
+            avoided = swamped;
+        }
+        thread::sleep(REVIEW);
+    }
+}
+
+fn parse(stat: &str) -> Vec<Ticks> {
+    let processor = |line: &str| {
+        let (number, columns) = line.strip_prefix("cpu")?.split_once(' ')?;
+        let hard_and_soft = columns.split(' ').skip(5).take(2).flat_map(str::parse::<f64>);
+        Some((number.parse().ok()?, hard_and_soft.sum()))
+    };
+    stat.lines().filter_map(processor).collect()
+}
+
+fn swamped(mut ticks: Vec<Ticks>) -> Vec<usize> {
+    ticks.sort_by(|a, b| b.1.total_cmp(&a.1));
+    let median = ticks.get(ticks.len() / 2).map_or(0.0, |(_, ticks)| *ticks);
+    let worst = ticks.iter().take(ticks.len() / ONE_IN);
+    worst.filter(|(_, ticks)| *ticks > median * SWAMPED.0 + SWAMPED.1).map(|it| it.0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn swamped_of(processors: usize, soft_ticks: fn(usize) -> u32) -> Vec<usize> {
+        let line = |n| format!("cpu{n} 9000 0 900 9000 90 1 {} 9 0 0\n", soft_ticks(n));
+        let lines = String::from_iter((0..processors).map(line));
+        swamped(parse(&format!("cpu  9 9 9 9 9 9999 9999 9 0 0\n{lines}intr 9 9\n")))
+    }
+
+    #[test]
+    fn only_a_few_that_stand_out_on_a_large_machine_are_avoided() {
+        assert_eq!(swamped_of(32, |n| if n == 7 { 500 } else { 40 }), [7]);
+        assert_eq!(swamped_of(32, |n| if n < 5 { 500 + n as u32 } else { 40 }), [4, 3]);
+        assert!(swamped_of(8, |n| if n == 7 { 500 } else { 40 }).is_empty());
+        assert!(swamped_of(32, |n| 500 + n as u32).is_empty());
+        assert!(swamped_of(32, |n| if n == 7 { 5 } else { 0 }).is_empty());
+    }
+}
