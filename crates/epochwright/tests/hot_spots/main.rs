@@ -41,6 +41,26 @@ fn credits_are_checked_once_although_others_are_taken_back() {
 }
 
 #[test]
+fn one_credit_is_taken_back_from_a_crowd_wherever_it_ran() {
+    // Some of these payers share the promoter's worker.
+    let troubles = ["pay_in_vain", "pay_if_allowed"];
+    for (in_vain, trouble) in (0..40).flat_map(|payer| troubles.map(|trouble| (payer, trouble))) {
+        let mut cluster = Cluster::new();
+        // The second epoch expects corrections, so postpones the crowd, and then has none.
+        for functions in [["pay", trouble], ["pay", "pay"]] {
+            for payer in 0..200 {
+                let function = functions[usize::from(payer == in_vain)];
+                cluster.send(payer, function, r#"{"to":"promoter"}"#);
+            }
+            cluster.epoch();
+        }
+        let total = cluster.send("promoter", "get", "{}");
+        cluster.finish();
+        cluster.committed(total, 399, 3);
+    }
+}
+
+#[test]
 fn a_truly_serial_chain_finishes_in_its_first_epoch() {
     let mut cluster = Cluster::new();
     for n in 0..2_000 {

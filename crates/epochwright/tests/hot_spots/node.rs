@@ -57,6 +57,12 @@ impl Node {
         self.entity::<Node>(&format!("guard of {}", self.key())).refuse()
     }
 
+    /// Its second run never comes to the payee.
+    pub fn pay_if_allowed(&mut self, to: &str) -> Result<()> {
+        self.entity::<Node>(&format!("guard of {}", self.key())).refuse()?;
+        self.pay(to)
+    }
+
     /// Each call needs the whole of the one before.
     pub fn entangle(&mut self, other: &str) -> Result<u64> {
         self.value = self.entity::<Node>(other).mix(self.value)?;
