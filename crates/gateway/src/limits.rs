@@ -46,7 +46,7 @@ pub(crate) const LEAST_BACKLOG_CALLS: usize = 1000;
 
 // Crowds at one entity: see `turnstiles`.
 pub(crate) const FIRST_WINDOW_CALLS: usize = 4096;
-pub(crate) const NARROW_WINDOW_CALLS: usize = 2048;
+pub(crate) const NARROW_WINDOW_CALLS: usize = 3072;
 pub(crate) const LEAST_WINDOW_CALLS: usize = 128;
 pub(crate) const ACCEPTABLE_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const LINE_CALLS: usize = 3 * BATCH_LINES;

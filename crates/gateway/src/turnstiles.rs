@@ -6,12 +6,11 @@
 //!
 //! The window starts wide, and follows the delay that all calls see. It grows while that delay is
 //! acceptable, and never falls below its first width, so a busy entity gets all that it can do and
-//! is not refused for a slow log. In two cases it shrinks until the delay is near what it was
-//! without any line:
+//! is not refused for a slow log. But an entity that is *flooded*, with most of its calls refused,
+//! has nothing to lose: its window shrinks until the delay is near what it was without any line.
 //!
-//! - The entity is *flooded*: most of its calls are refused, so it has nothing to lose.
-//! - Its line is long, and other calls are about. A balancer sends a flood to whichever gateway
-//!   refuses soonest, and a long line is all that the other gateways see of it.
+//! Clients that retry after an outage look like a flood, and a small window would keep them at it.
+//! So it becomes very small only while this gateway has *bystanders*: calls that need not wait.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -32,7 +31,7 @@ const SLOTS: usize = 1 << 16;
 const DAMPING: f64 = 0.25;
 const MOST_GROWTH: f64 = 1.02;
 /// The delay that a crowd may cause: so many times the calm delay, and a little more.
-const TOLERANCE: (f64, Duration) = (1.25, Duration::from_millis(3));
+const TOLERANCE: (f64, Duration) = (1.35, Duration::from_millis(3));
 /// A flood has more calls than this refused for each that is let through.
 const FLOOD_REFUSALS: usize = 3;
 /// Calls are let through an epoch at a time, and credit must last from one to the next.
@@ -80,12 +79,12 @@ struct Line {
 }
 
 impl Line {
-    fn new(now: Instant) -> Self {
+    fn new(window: f64, now: Instant) -> Self {
         Self {
             waiting: VecDeque::new(),
             calls: 0,
             sign: Arc::default(),
-            window: limits::FIRST_WINDOW_CALLS as f64,
+            window,
             credit: limits::FIRST_WINDOW_CALLS,
             flooded: None,
             last_used: now,
@@ -97,12 +96,17 @@ impl Line {
         self.sign.is_full.store(calls >= limits::LINE_CALLS, Relaxed);
     }
 
-    fn count_refusals(&mut self, now: Instant) {
+    fn is_flooded(&mut self, has_bystanders: bool, now: Instant) -> bool {
         let refusals = self.sign.refusals.swap(0, Relaxed);
         self.credit = self.credit.saturating_sub(refusals);
-        if refusals > 0 && self.credit == 0 {
+        self.flooded.take_if(|at| now - *at >= limits::CONGESTION_ENDS);
+        // A balancer may shift the excess to a gateway that refuses sooner, and leave only a line.
+        let goes_on =
+            self.flooded.is_some() && has_bystanders && self.calls >= limits::LONG_LINE_CALLS;
+        if goes_on || (refusals > 0 && self.credit == 0) {
             self.flooded = Some(now);
         }
+        self.flooded.is_some()
     }
 }
 
@@ -151,7 +155,8 @@ impl Turnstiles {
     /// Puts a submission in line. A full one still takes calls that were let in before it filled.
     pub(crate) fn wait(&mut self, at: Turnstile, number: u64, calls: usize, now: Instant) {
         let is_new = !self.lines.contains_key(&at);
-        let line = self.lines.entry(at).or_insert_with(|| Line::new(now));
+        let window = self.inside[slot(at)].into();
+        let line = self.lines.entry(at).or_insert_with(|| Line::new(window, now));
         line.waiting.push_back((number, calls));
         line.set_calls(line.calls + calls);
         if is_new {
@@ -182,13 +187,10 @@ impl Turnstiles {
         let is_recent = |at: Instant| now - at < limits::CONGESTION_ENDS;
         let has_bystanders = self.last_bystander.is_some_and(is_recent);
         for line in self.lines.values_mut() {
-            line.count_refusals(now);
-            let (least, tolerated) = if line.flooded.is_some_and(is_recent) {
-                (limits::LEAST_WINDOW_CALLS, near_calm)
-            } else if has_bystanders && line.calls >= limits::LONG_LINE_CALLS {
-                (limits::NARROW_WINDOW_CALLS, near_calm)
-            } else {
-                (limits::FIRST_WINDOW_CALLS, near_calm.max(limits::ACCEPTABLE_DELAY))
+            let (least, tolerated) = match line.is_flooded(has_bystanders, now) {
+                true if has_bystanders => (limits::LEAST_WINDOW_CALLS, near_calm),
+                true => (limits::NARROW_WINDOW_CALLS, near_calm),
+                false => (limits::FIRST_WINDOW_CALLS, near_calm.max(limits::ACCEPTABLE_DELAY)),
             };
             if !line.waiting.is_empty() {
                 line.last_used = now;

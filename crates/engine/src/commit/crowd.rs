@@ -4,8 +4,8 @@
 //! as much as running it. So other workers' visits are only listed here. They are run in one pass,
 //! merged with the owner's own, on one row, of which only the last state is kept.
 //!
-//! Any change means a new pass. If a visit does not stand, the crowd *disperses*: its visits are
-//! filed in the timeline after all, and repair goes on as if there had been no pass.
+//! Any change means a new pass. If a visit does not stand, or the changes keep coming, the crowd
+//! *disperses*: its visits are filed after all, and repair goes on as if there had been no pass.
 
 use std::ops::Range;
 
@@ -21,6 +21,9 @@ use crate::run::Verdict;
 use crate::state::Work;
 use crate::transaction::Order;
 
+/// Each pass starts from the first visit, where a timeline would start from the first change.
+const MOST_PASSES: u32 = 2;
+
 /// Those that have dispersed leave `None`.
 #[derive(Default)]
 pub(super) struct Crowds(KeyMap<Option<Crowd>>);
@@ -30,6 +33,7 @@ pub(super) struct Crowd {
     /// A later one replaces an earlier one of the same transaction.
     arrivals: Vec<Arrival>,
     traces: Vec<u8>,
+    passes_left: u32,
 }
 
 enum Arrival {
@@ -51,7 +55,10 @@ impl Crowds {
         let mut crowds = KeyMap::default();
         for (key, timeline, visits) in timelines.cede_crowded() {
             let arrivals = Vec::with_capacity(visits * workers);
-            crowds.push(key, Some(Crowd { timeline, arrivals, traces: Vec::new() }));
+            crowds.push(
+                key,
+                Some(Crowd { timeline, arrivals, traces: Vec::new(), passes_left: MOST_PASSES }),
+            );
         }
         Self(crowds)
     }
@@ -74,12 +81,15 @@ impl Crowds {
             if waits || !timelines.needs_pass(crowd.timeline) {
                 continue;
             }
+            // A pass may be thrown away, and must not use up the ration of the checks that follow.
             let account = context.runner.rations.account(key);
-            if let Some(row) = crowd.pass(key, timelines, context) {
+            let row = crowd.pass(key, timelines, context);
+            context.runner.rations.restore(key, account);
+            if let Some(row) = row {
                 timelines.passed(crowd.timeline, row);
             } else {
-                context.runner.rations.restore(key, account);
                 crowd.disperse(timelines);
+                context.runner.start_clock();
                 (*place, all_held) = (None, false);
             }
         }
@@ -128,9 +138,12 @@ impl Crowd {
         timelines: &Timelines,
         context: &mut Context,
     ) -> Option<Row> {
+        self.passes_left = self.passes_left.checked_sub(1)?;
         let mut row = timelines.base(self.timeline).clone();
         let by_order = |(a, _): &(&Visitor, _), (b, _): &(&Visitor, _)| a.order < b.order;
-        for (visitor, trace) in timelines.visits(self.timeline).merge_by(self.visits(), by_order) {
+        let visits = timelines.visits(self.timeline).merge_by(self.visits(), by_order);
+        context.runner.start_clock();
+        for (visitor, trace) in visits {
             if trace.is_empty() || context.runner.rations.account(key).is_expensive() {
                 return None;
             }

@@ -7,7 +7,8 @@
 //! order, and runs each again on the state that the one before left. It does not ask whether the
 //! state differs from what the transaction saw, only whether the entity would have *said* anything
 //! different. If not, the visit stands, with its new state: a thousand credits to one account pass
-//! in one local loop. If so, the transaction is sent the right state and runs again.
+//! in one local loop (see [`crowd`]). If so, the transaction is sent the right state and runs
+//! again.
 //!
 //! When a step sends nothing, every visit stands, and by induction over the order the outcome is the
 //! serial one. More generally, it is so for all transactions before the first unsettled one.

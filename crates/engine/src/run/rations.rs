@@ -13,7 +13,7 @@ const RATION: Duration = Duration::from_millis(6);
 /// How much work may wait for one entity on one worker.
 const BACKLOG: Duration = Duration::from_millis(250);
 
-/// Opened by an entity's first slow turn.
+/// Counts from an entity's first slow turn.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Account {
     spent: Duration,
@@ -49,7 +49,7 @@ impl Rations {
             let at = self.0.find_or_push(key, Account::default);
             self.0[at].spent += turn - FREE;
             self.0[at].slow_turns += 1;
-        } else if let Some(at) = self.0.find(key) {
+        } else if let Some(at) = self.0.find(key).filter(|&at| self.0[at].slow_turns > 0) {
             self.0[at].free_turns += 1;
         }
     }

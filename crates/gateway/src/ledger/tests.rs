@@ -422,17 +422,32 @@ fn a_flooded_entity_leaves_the_cluster_room_and_a_busy_one_need_not() {
     assert!(served(2000) < 140);
 }
 
+/// Nearly all calls are for one entity.
+fn with_bystanders() -> Turnstile {
+    if rand::random_ratio(1, 200) { rand::random() } else { 0 }
+}
+
 #[test]
-fn a_long_line_gives_way_once_other_calls_are_about() {
-    // So little over the capacity that it is no flood, as where another gateway has the excess.
-    let longest_of = |turnstile| {
-        let load = |time| if time < 1000 { 5 } else { 250 };
-        Run::at(turnstile, Cluster::new(200), 6000, 0..0, load)
-            .most(5000..6000, |seen| seen.backlog)
+fn a_flood_lasts_while_its_line_does_if_there_are_bystanders() {
+    // After the flood, this gateway is sent about as much as it serves.
+    let load = |time| match time {
+        ..1000 => 5,
+        1000..2000 => 2000,
+        _ => 190,
     };
-    let one_in_fifty = || if rand::random_ratio(1, 50) { rand::random() } else { 0 };
-    assert!(longest_of(|| 0) > 2 * limits::FIRST_WINDOW_CALLS);
-    assert!(longest_of(one_in_fifty) < limits::FIRST_WINDOW_CALLS);
+    let served = |turnstile| {
+        let run = Run::at(turnstile, Cluster::new(200), 9000, 0..0, load);
+        run.total(8000..9000, |seen| seen.committed) / 1000
+    };
+    assert!(served(with_bystanders) < 140);
+    assert!(served(|| 0) > 160);
+}
+
+#[test]
+fn bystanders_cost_a_busy_entity_nothing_after_a_pause() {
+    let load = |time| if time < 500 { 5 } else { 170 };
+    let run = Run::at(with_bystanders, Cluster::new(200), 8000, 1000..1150, load);
+    assert_eq!(run.retries(7000..8000), 0);
 }
 
 #[test]

@@ -24,32 +24,31 @@ type Ticks = (usize, f64);
 /// Steers the calling thread from now on, within the processors that its process may use.
 pub(super) fn avoid() {
     let engine = gettid();
-    thread::spawn(move || {
-        if let Err(error) = steer(engine) {
-            tracing::debug!(%error, "the engine may run on any processor");
-        }
-    });
+    let give_up = |error: io::Error| tracing::debug!(%error, "the engine may run on any processor");
+    let work = move || steer(engine).unwrap_or_else(give_up);
+    thread::Builder::new().name("interrupts".into()).spawn(work).map_or_else(give_up, drop);
 }
 
 fn steer(engine: Pid) -> io::Result<()> {
-    let (mut before, mut recent, mut avoided) = (Vec::new(), Vec::new(), Vec::new());
+    let read = || fs::read_to_string("/proc/stat").map(|stat| parse(&stat));
+    let (mut before, mut recent, mut avoided) = (read()?, Vec::new(), Vec::new());
     loop {
+        thread::sleep(REVIEW);
         let mut allowed = sched_getaffinity(getpid())?;
-        let mut totals = parse(&fs::read_to_string("/proc/stat")?);
-        totals.retain(|(processor, _)| allowed.is_set(*processor) == Ok(true));
+        let totals = read()?;
         let of = |all: &[Ticks], one| all.iter().find(|it| it.0 == one).map_or(0.0, |it| it.1);
         let fade =
             |&(one, total): &Ticks| (one, of(&recent, one) * FADING + total - of(&before, one));
         recent = totals.iter().map(fade).collect();
         before = totals;
 
-        let swamped = swamped(recent.clone());
+        let is_allowed = |(processor, _): &&Ticks| allowed.is_set(*processor) == Ok(true);
+        let swamped = swamped(recent.iter().filter(is_allowed).copied().collect());
         if swamped != avoided {
             swamped.iter().try_for_each(|processor| allowed.unset(*processor))?;
             sched_setaffinity(engine, &allowed)?;
             avoided = swamped;
         }
-        thread::sleep(REVIEW);
     }
 }
 
