@@ -161,7 +161,10 @@ impl Governor {
         admission.cramped.store(self.cramped_until.is_some_and(|until| now < until), Relaxed);
         let refused = admission.refused.swap(false, Relaxed) && waited > limits::SHORT_WAIT;
         self.congested_until.take_if(|until| *until <= now);
-        if waited > limits::CONGESTED_AGE || (refused && self.congested_until.is_some()) {
+        // A few calls that wait, as for a cluster that is starting, say nothing of its capacity.
+        let is_stuck = waited > limits::CONGESTED_AGE
+            && admission.backlog_calls.used() >= limits::LEAST_BACKLOG_CALLS;
+        if is_stuck || (refused && self.congested_until.is_some()) {
             self.congested_until = Some(now + limits::CONGESTION_ENDS);
         }
         let bound = if self.congested_until.is_some() {

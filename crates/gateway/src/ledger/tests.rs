@@ -258,6 +258,12 @@ fn twice_the_capacity_keeps_the_cluster_busy_and_passes_quickly() {
 }
 
 #[test]
+fn one_call_that_waited_for_the_cluster_to_start_has_nobody_refused() {
+    let load = |time| if time < 2500 { usize::from(time == 0) } else { 250 };
+    assert_eq!(Run::new(300, 4000, 0..2000, load).retries(0..4000), 0);
+}
+
+#[test]
 fn a_burst_is_not_refused() {
     let run = Run::new(300, 3000, 0..0, |time| if time < 48 { 10_000 } else { 0 });
     assert_eq!(run.total(0..3000, |seen| seen.committed), 480_000);
