@@ -115,3 +115,5 @@ is two fifths of an epoch.
 Giving its owner fewer partitions does not help much, because the others' steps still come before and after the
 chain. They would have to run the next epoch meanwhile, and take it back if a credit failed. We did not build that.
 The rest is 36,000 instructions a call, with no part over 7%.
+
+Later we [took a tenth off that step](crowds.md), and found what [the busy moments](interrupts.md) were.

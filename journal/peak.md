@@ -83,10 +83,7 @@ With a floor offered 1.2M calls a second, the p99 of unrelated transfers went fr
 not run that without the window. It costs a hash for each call, and may be what holds `floor` under
 160,000 a second. It sees only the entity that a call names, not those that the call goes on to.
 
-**It no longer holds.** With the sale tuned, transfers alone have a p99 of 24 to 30 ms, and beside 2,000,000 calls a
-second to one floor, 148 to 165. We guessed that the gateway did not take that for a flood. But nine calls in ten were
-refused, and treating every refusal as a flood gave 907 ms, in one run just after a build. The next suspect is the gateway's
-own work in refusing, which other calls may queue behind. It has not been profiled.
+With the sale tuned it no longer held, and [was reworked](floods.md).
 
 ## Single calls
 

@@ -1,0 +1,67 @@
+# A flood at one entity
+
+Calls to an entity that is offered ten times what it can do must at most double the p99 of other calls.
+[Windows at the gateway](peak.md#a-crowd-at-one-entity) once achieved that. After the sale had been tuned they
+did not: beside 2,000,000 calls a second to one floor, 20,000 transfers a second went from about 27 ms to 148, 155
+and 165. Figures here are single runs of 8 to 15 s on 8 workers; [the final ones](../docs/benchmarks.md#bad-neighbours-overload-and-light-load) are apart.
+
+## What it was
+
+We first guessed that the gateway did not take this for a flood, and made every refusal count as one. That gave
+907 ms. Then we did what we should have begun with, and printed the window, the line and the delay at each adjustment.
+There were two causes.
+
+**The dispatcher wrote the refusals.** It copied each call out of its submission and wrote its reply, a million
+times a second, and everybody's calls queued behind that. Its 10 ms sweep came up to 420 ms late. Now a full line shows a
+sign to the connections' threads, which refuse a call before they parse its arguments. The p99 fell from 227 ms to 73.
+
+**The gateways disagreed.** The generator sends to the gateway with the fewest open requests, as many balancers do. So the
+excess went to the one that refused soonest. The other saw few refusals, decided that the flood was over, and widened its
+window to 30,000 while the first was down to 128. Now a flood also lasts as long as its line is long.
+
+## The control
+
+What was left was the window's own swing, and a slow start. It moved by 4% each 10 ms, toward a median delay. Alone, the
+transfers' p99 was 26 to 36 ms.
+
+| a window shrinks by | grows by | tolerated delay | p99 beside the flood |
+|---|--:|---|--:|
+| 4% | 4% | 1.25 times calm, and 3 ms | 64 ms |
+| 4%, and the fourth root of the excess | 2% | the same | 40 ms |
+| 8%, and that root | 2% | the same | 41 ms |
+| 4%, and that root | 4% | 1.1 times calm, and 2 ms | 35 ms, with 40% fewer tickets sold |
+| the excess to the power of 0.3 | 2% | 1.25 times calm, and 3 ms | 35 ms |
+
+We kept the last idea, with the fourth root. The calm delay now follows the usual one up only slowly, so that a bulk load just
+before a flood does not pass for calm. That made it lower, so the tolerance became 1.35.
+
+Two smaller things:
+
+- A submission of 1,024 calls passed a turnstile whole. With a function of 20 µs, too quick for [a ration](rations.md), that
+  is 20 ms in everyone's epoch. Calls now wait in pieces of 128: 35 ms against 28 alone, where it was 56 against 23.
+  Functions of 200 µs and 2 ms are held by their rations, at 34 and 35 ms against 22.
+- With a hash of 16 bits, two to eight transfers in each run were refused for sharing the floor's line. It now has 32.
+
+## The design that lost
+
+At first (311ab17) any long line was narrowed while other calls were about, flooded or not, and any flooded window could fall
+to 128. A review predicted that a busy entity would then never recover from one stall, and a run beside compilers showed a trap of
+that kind: `floor` at 150,000 a second had a p50 of **10 s**, on mostly idle workers. Once calls are refused, their retries
+look like a flood, which keeps the window small, which keeps them retrying.
+
+So a long line now prolongs a flood but never starts one, and a window falls below 3,072 only at a gateway that has
+other calls to protect. We also thought of relearning the calm delay whenever a window is at its least. But each
+gateway would learn the delay that the other causes, and they would raise each other without end. Not built.
+
+## What it leaves
+
+- A flooded floor sells 130,000 to 165,000 a second beside other calls, where it can do over 200,000. If it is offered
+  something between the two after an outage, it stays narrowed until the demand falls.
+- A flood that grows slowly behind such a balancer may be noticed by only some gateways.
+- A gateway sees only the entity that a call names. A cheap serial entity behind many others is ordinary overload.
+
+## Refusals just after a start
+
+Runs on a new cluster now and then had calls refused in their first second: 69 once, and 1,040 to 15,753 at 250,000 a second. A
+single call that had waited 1.5 s for the cluster to start was enough to declare congestion, with a bound worked out from
+a rate of nothing. It now takes a backlog of 1,000. A test reproduces it, and two new clusters then refused none.
