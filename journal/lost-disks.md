@@ -118,7 +118,13 @@ watermark is past the fork, or the other has reached the last epoch in which any
 
 The first alone would be simpler, but Kafka notes watermarks only every 5 s, and a power cut that takes
 one machine after another leaves just such a fork. The second means reading three kinds of record in the
-controllers' log. Without either proof the nodes wait for an operator. No run has got there.
+controllers' log. Without either proof the nodes wait for an operator.
+
+We wrote that no run had got there, and then `an_empty_node_that_alone_may_lead_is_mended_first` did. The first node to be killed
+had three records that nobody fetched. After all had crashed, Kafka made the wiped node the leader of a new epoch, in the very
+batch that fenced it. So no disk had reached the last epoch, and the wiped node waited for good. Nothing was lost. But a leader
+that is alone in sync can confirm nothing, so such an epoch no longer counts. With that, the disks of the failed run could be mended.
+A snapshot of the controllers' log forgets that a leader was alone, so one taken before the mending can still leave it to an operator.
 
 **Keep a copy, or discard it?** A copy of a running node, or one laid over newer files, may be no state
 that a crash could leave, such as a log with a gap. So a copy that nobody needs is deleted and refilled.

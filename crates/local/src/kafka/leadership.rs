@@ -1,5 +1,8 @@
-//! What the controllers' log says of the last epoch in which each partition had a leader, and of
-//! whose disks vote.
+//! What the controllers' log says of the last epoch in which each partition was led, and of whose
+//! disks vote.
+//!
+//! A leader that is alone in sync does not count, since Kafka lets it confirm nothing. That is how a
+//! dead node is elected, in the moment before it is fenced.
 //!
 //! The starts of three kinds of record are read by hand. Check them when changing Kafka's version.
 
@@ -20,7 +23,8 @@ const PARTITION_CHANGE: u32 = 5;
 /// The key of the control record that lists the voters.
 const VOTERS: [u8; 4] = [0, 0, 0, 6];
 
-/// The tag of a change's new leader, which is negative for none.
+/// The tags of a change's replicas in sync, and of its new leader, which is negative for none.
+const IN_SYNC: u32 = 0;
 const LEADER: u32 = 1;
 
 #[derive(Default)]
@@ -36,7 +40,29 @@ pub(super) struct Leadership {
 
 struct Epochs {
     current: i32,
+    has_leader: bool,
+    in_sync: usize,
     last_led: i32,
+}
+
+impl Epochs {
+    fn change(&mut self, record: &mut Bytes) -> anyhow::Result<()> {
+        for _ in 0..varint(record)? {
+            let (tag, size) = (varint(record)?, varint(record)?);
+            let mut field = take(record, size as usize)?;
+            match tag {
+                IN_SYNC => self.in_sync = replicas(&mut field)?,
+                LEADER => {
+                    (self.current, self.has_leader) = (self.current + 1, field.try_get_i32()? >= 0)
+                }
+                _ => {}
+            }
+        }
+        if self.has_leader && self.in_sync > 1 {
+            self.last_led = self.current;
+        }
+        Ok(())
+    }
 }
 
 impl Leadership {
@@ -91,23 +117,18 @@ impl Leadership {
             PARTITION => {
                 let (index, topic) = (record.try_get_i32()?, record.try_get_u128()?);
                 // The replicas: all, those in sync, those leaving and those joining.
-                (0..4).try_for_each(|_| array(record, 4).map(drop))?;
-                let (leader, current) = (record.try_get_i32()?, record.try_get_i32()?);
-                let last_led = if leader < 0 { current - 1 } else { current };
-                self.partitions.insert((topic, index), Epochs { current, last_led });
+                let (_, in_sync) = (replicas(record)?, replicas(record)?);
+                let _ = (replicas(record)?, replicas(record)?);
+                let (has_leader, current) = (record.try_get_i32()? >= 0, record.try_get_i32()?);
+                // A snapshot does not say whether a leader has been alone all along.
+                let last_led = if has_leader { current } else { current - 1 };
+                self.partitions
+                    .insert((topic, index), Epochs { current, has_leader, in_sync, last_led });
             }
             PARTITION_CHANGE => {
                 let (index, topic) = (record.try_get_i32()?, record.try_get_u128()?);
-                for _ in 0..varint(record)? {
-                    let (tag, size) = (varint(record)?, varint(record)?);
-                    let mut field = take(record, size as usize)?;
-                    if let (LEADER, Some(epochs)) = (tag, self.partitions.get_mut(&(topic, index)))
-                    {
-                        epochs.current += 1;
-                        if field.try_get_i32()? >= 0 {
-                            epochs.last_led = epochs.current;
-                        }
-                    }
+                if let Some(epochs) = self.partitions.get_mut(&(topic, index)) {
+                    epochs.change(record)?;
                 }
             }
             _ => {}
@@ -126,7 +147,43 @@ fn array(record: &mut Bytes, item_size: usize) -> anyhow::Result<Bytes> {
     take(record, items * item_size)
 }
 
+fn replicas(record: &mut Bytes) -> anyhow::Result<usize> {
+    Ok(array(record, 4)?.len() / 4)
+}
+
 fn take(record: &mut Bytes, size: usize) -> anyhow::Result<Bytes> {
     ensure!(size <= record.len(), "a record of the controllers' log is too short");
     Ok(record.split_to(size))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each change may name the replicas in sync, and a leader.
+    fn last_led_after(changes: &[(Option<&[i32]>, Option<i32>)]) -> i32 {
+        let mut epochs = Epochs { current: 0, has_leader: true, in_sync: 3, last_led: 0 };
+        for (in_sync, leader) in changes {
+            let mut record = vec![u8::from(in_sync.is_some()) + u8::from(leader.is_some())];
+            if let Some(nodes) = in_sync {
+                record.extend([IN_SYNC as u8, 1 + 4 * nodes.len() as u8, 1 + nodes.len() as u8]);
+                record.extend(nodes.iter().flat_map(|node| node.to_be_bytes()));
+            }
+            if let Some(leader) = leader {
+                record.extend([LEADER as u8, 4].into_iter().chain(leader.to_be_bytes()));
+            }
+            epochs.change(&mut record.into()).unwrap();
+        }
+        epochs.last_led
+    }
+
+    #[test]
+    fn an_epoch_counts_once_its_leader_has_had_a_follower_in_sync() {
+        let (with_follower, alone) = ((Some(&[1, 2][..]), Some(1)), (Some(&[2][..]), Some(2)));
+        let (fenced, joined) = ((Some(&[][..]), Some(-1)), (Some(&[2, 0][..]), None));
+        assert_eq!(last_led_after(&[with_follower, alone, fenced]), 1);
+        assert_eq!(last_led_after(&[with_follower, alone, joined, fenced]), 2);
+        assert_eq!(last_led_after(&[with_follower, (Some(&[1]), None), fenced]), 1);
+        assert_eq!(last_led_after(&[with_follower, (None, Some(2))]), 2);
+    }
 }

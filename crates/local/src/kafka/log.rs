@@ -125,7 +125,7 @@ impl Log {
     }
 
     /// Which of a partition's replicas holds every confirmed record that any of them holds: the last
-    /// of those that do. Nobody has led the partition in an epoch after `last_led`.
+    /// of those that do. Nothing can have been confirmed in an epoch after `last_led`.
     pub(super) fn best(replicas: &[&Log], last_led: i32) -> anyhow::Result<usize> {
         let ids = replicas.iter().flat_map(|log| &log.parts).filter(|part| part.file == TOPIC_ID);
         let ids: Vec<_> = ids.filter(|id| id.size > 0).collect();
