@@ -4,10 +4,10 @@ The project's own checker shares its authors, and so their assumptions, with the
 written from the contract and `docs/` alone, with a client, a recorder, models and a checker of its own, in
 Go. It records what clients send and get back while nodes fail, and holds the record against each promise.
 
-**Commit `257bc40` passed the whole check**, and is the first that did: 52 clusters, 65 million requests,
-and every promise held. Each cluster ran once on it, to its end. The narrowest pass was 26.6 s of the
-promised 30, at peak, after a long outage of the store and the loss of two workers. The two commits checked
-just before it [failed](#what-the-rounds-found), in the launchers.
+**Commit `b1fe1d2` passed the whole check**: 57 clusters, 69 million requests, and every promise held. Each
+cluster ran once on it, to its end. The narrowest pass was 25.3 s of the promised 30, at peak, after a long
+outage of the store and the loss of two workers. `257bc40` was the first commit to pass;
+[earlier ones failed](#what-the-rounds-found).
 
 ## The promises
 
@@ -15,13 +15,15 @@ just before it [failed](#what-the-rounds-found), in the launchers.
 |---|---|---|
 | What committed survives; the history is serializable; aborts leave no trace | every request through a model in position order, then a read-back; at peak, while every role was killed and wiped, workers and replicas were frozen and cut off, and the cluster was rescaled | held |
 | the same, when a recovery [repeats writes](trails.md) | a worker alone, with its keeper, just before it, twice in a row, after rescaling and with the store away; checkpoints 3 s apart; fields of 2 MB, long scans, Python, and peak load | held |
+| the same, for [a crowd](crowds.md) at an entity that no client calls | 483 epochs of 1,000 to 11,000 payments into one pot, in Rust and Python: blind credits, aborts before and after them, a bounded counter, results that are used; with kills that force a redo or a replay | held |
 | Positions are distinct, and follow real time | against the times of sending and of the reply | held |
 | An ID has one effect and one reply | IDs of every age, repeated, respelled, looked up, reused and raced across gateways; old replies from the store; 4,000 single clients | held |
 | Delayed or told to retry, never wrong | each reply's shape and status; every call ends final; workers at their memory limit | held |
-| Commits resume within 30 s | the fault is held until 24 new calls commit; a node's own start counts | held: 4.2 s at most at peak and 18.8 s below it, apart from the three rows that follow |
+| In [a flood](floods.md), each line has one reply, each ID one effect at most, and other entities go on | bursts of up to 90,000 calls to a floor or a slow function, in mixed batches and singly, while workers and gateways were killed; 5 million calls abandoned, and the fate of each found out | held; no other call was refused |
+| Commits resume within 30 s | the fault is held until 24 new calls commit; a node's own start counts | held: 5.6 s at most at peak and 18.3 s below it, apart from the three rows that follow |
 | the same, with a Kafka node that [nobody can reach](lookouts.md) | each in turn: packets dropped, with and without UDP, or connections refused; its companion killed; no UDP anywhere | held: calls were committing 3 s after each cut |
-| the same, when [evictions back off](failure-detection.md#evictions-that-do-not-help) | five short cuts from the log or the store, each of another worker, then one that stays | held: 13.2 s from the last cut |
-| the same, at the bound on unsaved time | the store is down until calls are refused; then all workers, or at peak one and its keeper, are wiped | held: 9.0 s after the store's start, and **26.6 s** at peak |
+| the same, when [evictions back off](failure-detection.md#evictions-that-do-not-help) | five short cuts from the log or the store, each of another worker, then one that stays | held: 13.0 s from the last cut |
+| the same, at the bound on unsaved time | the store is down until calls are refused; then all workers, or at peak one and its keeper, are wiped | held: 13.2 s after the store's start, and **25.3 s** at peak |
 | Nothing commits without a log majority; an old disk does not vote | no final reply for 15 s beside an old disk: copied running, frozen, stopped or restarting, put back in three ways, beside a replica that is dead, frozen or behind. Workers are wiped too, so only the log and the store remember | held |
 | A cluster survives [a reboot or a move](lost-disks.md) | a new boot ID, with a replica behind, wiped or old; three more crashes while disks are compared; `mv`, `cp -r`, `cp -a`; vouching | held |
 | Bad code is contained | 12 calls that hang, in Rust and Python, with a worker killed; 300 at once; six after a long replay | held; no innocent call was set aside |
@@ -32,16 +34,20 @@ just before it [failed](#what-the-rounds-found), in the launchers.
 
 There are two applications, each in Rust and in Python: Larkspur, and one written for the purpose, with
 walks whose next key depends on the data, re-entry, late aborts, panics and one entity that most calls
-touch. Most clusters had 8 workers and were offered 300 to 12,000 calls a second, each alone on an
-eight-core VM. The five at peak had 12 workers and 250,000 calls a second, on 32 cores. The load has no
-seed. One cluster keeps eight cores busy, at load averages of 10 to 50, so the VMs' times are upper bounds.
-Runs there were allowed 400 s and not 146, so that none would skip a fault. No limit on a promise changed.
+touch.
+
+Most clusters had 8 workers and were offered 300 to 12,000 calls a second, crowds up to 20,000 and floods
+up to 100,000. They ran four at a time on one machine, with eight cores each and one disk between them, at load
+averages of 31 to 111, so their times are upper bounds. They were allowed 400 s, so that none would skip a
+fault. The five at peak had 12 workers, 250,000 calls a second and all 32 cores. The load has no seed. No
+limit on a promise changed.
 
 The check can fail. Three clusters plant errors in their records afterwards, such as a lost commit or a
 stale read, and it caught all 24. In a build that believed copied disks, both runs with an old disk beside
 one that is behind failed.
 
-The project's own checks ran once each on `01c6570`, which differs from `257bc40` only in the launchers.
+The project's own long checks ran once each on `01c6570`, which differs from `257bc40` only in the launchers. That was before the
+changes for floods and crowds.
 [Chaos](chaos.md#what-it-found) kept every promise for 30 minutes and for 25, and the
 [simulator](simulator.md) passed 100,000 seeds, with 1.2 million faults and 450,000 redos.
 
@@ -51,6 +57,12 @@ The project's own checks ran once each on `01c6570`, which differs from `257bc40
 - Damaged data, a replay that differs, calls that crash their worker, full disks, clocks and slow nodes.
 - The bound on memory while the store is down, and a machine that is starved.
 - Tokens, TLS, HTTP/2, several machines, and upgrades since `9f6cc99`.
+- The [stall that `b1fe1d2` fixes](lost-disks.md), after a fork, a crash of all three Kafka nodes and a wiped disk. No cluster
+  here stages it. The project's own test found it, in a commit on which this check had found nothing.
+- An engine's move off [a swamped processor](interrupts.md): only the clusters at peak had enough cores, and we did not look for it.
+- Which way the engine checked a crowd cannot be seen from outside; we only made the conditions.
+- A refusal does not say whether the entity or the cluster was full. So other calls were held to "never refused" only in
+  the 15 s before the first fault. At `f793262`, about 500 were refused after faults.
 - Old disks or Python at peak. Peak load lasted 75 s a run at most. The README's latencies were not checked.
 
 ## What the rounds found
@@ -69,9 +81,19 @@ with other work, at load averages of up to 340.
 | `021fcd6`, `01c6570` | not counted | SIGTERM to `up`, while it waited for Ceph's monitors, left Ceph's commands running. | fixed in `257bc40` |
 | | | A Kafka node whose companion had been killed ran on. When nobody could reach it, commits stopped. When the other two came back as copies, they waited for it for good, with no fault left. | fixed in `257bc40`: the two die together |
 | | | The guarantees said that the bound on unsaved time takes over 35 s to reach below peak. On eight cores, at 3,000 calls a second, it took 22 to 24 s. | corrected |
+| `257bc40` | 65 million | Nothing, on seven eight-core VMs, and at peak on 32 cores. | |
+| `f793262` | 71 million | Nothing, in the same setting. But calls that were told `overloaded` can still run: see below. | |
 
-The check itself was wrong twice. Clusters with the same ports and one `/tmp` collided on an OSD's socket.
+The check itself was wrong four times. Clusters with the same ports and one `/tmp` collided on an OSD's socket.
 And at `021fcd6` it crashed after one clean run, having found no call to plant an error on.
+
+The other two were at `f793262`. The first rule for floods was that a call refused as `overloaded` has no effect unless it is sent again.
+A cluster with a slow function **failed** it, with no fault in force: 50 such calls had run. A gateway appends a slow
+record twice, and [rations](rations.md) can shed one copy and run the other. The contract allows that, since `retry`
+"may still take effect", so the rule was wrong. Now every abandoned ID is sent at the end with a harmless read. If
+that commits, the call never ran. If the ID is taken, the call's reply goes through the model with the rest. A reviewer
+who did not write the new rule found it as strict. Its first attempt crashed in the check's own load, before any fault. In the second,
+774 of 1.4 million abandoned calls had run, each once, and the model matched every reply.
 
 ## Fault tests that their authors had changed
 
@@ -88,3 +110,5 @@ stricter. These were not, or needed more than reading:
 | Five transcripts were regenerated for trails | As strict: the same commands, answers, cuts and views. | |
 | The simulator starves workers, and varies two more bounds | Harsher, but nothing required that a redo occurs. | It has a floor. |
 | The catalogue grew, so `random_faults_break_no_promise` draws other faults | As strict. The old draw and the new both passed at `01c6570`. | |
+| The gateway's tests of floods, after refusals moved to the connections' threads | The same assertions. But a function of the tests now stands in for that thread, so these no longer run the code that refuses. This check's floods do. | |
+| The engine's random applications gained hubs | Stricter: the old seeds draw what they did, and 500 are new. | |
