@@ -124,6 +124,7 @@ We wrote that no run had got there, and then `an_empty_node_that_alone_may_lead_
 had three records that nobody fetched. After all had crashed, Kafka made the wiped node the leader of a new epoch, in the very
 batch that fenced it. So no disk had reached the last epoch, and the wiped node waited for good. Nothing was lost. But a leader
 that is alone in sync can confirm nothing, so such an epoch no longer counts. With that, the disks of the failed run could be mended.
+That leans on Kafka's not moving a high watermark with too few in sync, which we read in 4.4's code; check it when changing versions.
 A snapshot of the controllers' log forgets that a leader was alone, so one taken before the mending can still leave it to an operator.
 
 **Keep a copy, or discard it?** A copy of a running node, or one laid over newer files, may be no state
