@@ -57,7 +57,11 @@ gateway would learn the delay that the other causes, and they would raise each o
 
 - A flooded floor sells 130,000 to 165,000 a second beside other calls, where it can do over 200,000. If it is offered
   something between the two after an outage, it stays narrowed until the demand falls.
-- A flood that grows slowly behind such a balancer may be noticed by only some gateways.
+- Each gateway judges a flood alone. In one of five final runs, other calls had a p99 of 119 to 154 ms for the first seven
+  seconds. That is how it looked when one gateway's window stayed wide, though this run was not traced. We then tried letting a long line
+  narrow the window beside bystanders, to 3,072 and no further. In the gateway's simulated tests, an entity at 85% of its capacity
+  then never recovered from one pause of 150 ms, and had 30% of its calls refused for good. We dropped it. A gateway cannot tell those two cases apart,
+  so the gateways should share their verdict, through the control log. Not built.
 - A gateway sees only the entity that a call names. A cheap serial entity behind many others is ordinary overload.
 
 ## Refusals just after a start

@@ -49,7 +49,8 @@ one that is behind failed.
 The project's own long checks ran once each on `01c6570`, which differs from `257bc40` only in the launchers. That was before the
 changes for floods and crowds.
 [Chaos](chaos.md#what-it-found) kept every promise for 30 minutes and for 25, and the
-[simulator](simulator.md) passed 100,000 seeds, with 1.2 million faults and 450,000 redos.
+[simulator](simulator.md) passed 100,000 seeds, with 1.2 million faults and 450,000 redos. It passed them again on `f793262`,
+which differs from `b1fe1d2` only in Kafka's launcher.
 
 ### Not tested
 
