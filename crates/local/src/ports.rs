@@ -63,7 +63,7 @@ pub struct Lease {
 
 impl Lease {
     /// Below the ports that Linux picks for outgoing connections.
-    const POOL: Range<u16> = 13_000..16_000;
+    const POOL: Range<u16> = 13_000..18_000;
     const SIZE: u16 = 100;
 
     pub fn acquire() -> anyhow::Result<Self> {

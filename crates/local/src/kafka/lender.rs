@@ -66,10 +66,13 @@ pub(super) struct Lender {
 impl Lender {
     pub(super) fn open(me: &Peer, data: PathBuf) -> anyhow::Result<Lender> {
         let address = me.lender().resolve()?;
-        // The last one may outlive its node by a moment.
-        wait_until(TIMEOUT, || TcpListener::bind(address).is_ok());
-        let listener =
-            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        // The last one may outlive its node, by as long as it waits for a silent caller.
+        let mut bound = Err(io::ErrorKind::AddrInUse.into());
+        wait_until(3 * TIMEOUT, || {
+            bound = TcpListener::bind(address);
+            bound.is_ok()
+        });
+        let listener = bound.with_context(|| format!("cannot listen on {address}"))?;
         listener.set_nonblocking(true)?;
         Ok(Lender { listener, data })
     }
@@ -181,4 +184,28 @@ fn ask(peer: &Peer, request: &Request) -> anyhow::Result<Vec<u8>> {
 fn limit_silence(socket: &TcpStream) -> io::Result<()> {
     socket.set_read_timeout(Some(TIMEOUT))?;
     socket.set_write_timeout(Some(TIMEOUT))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+    use crate::daemon::tether;
+
+    /// Until a new process becomes its program, it holds every socket of the one that started it.
+    #[test]
+    fn opens_while_other_threads_start_programs() {
+        let start_programs = |lifetime: &Lifetime| {
+            while lifetime.lasts() {
+                tether(&mut Command::new("true")).status().unwrap();
+            }
+        };
+        Lifetime::during(start_programs, || {
+            for host in 0..50_000 {
+                let me = format!("127.{}.{}.3:12000", host / 256, host % 256).parse().unwrap();
+                Lender::open(&me, PathBuf::new()).unwrap();
+            }
+        });
+    }
 }
