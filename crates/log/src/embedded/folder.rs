@@ -27,18 +27,14 @@ pub(super) struct Identity {
 pub(super) struct Folder {
     path: PathBuf,
     pub(super) identity: Identity,
-    lock: File,
+    _lock: Lock,
 }
 
 impl Folder {
     /// Opens the log in `path`, or creates one with `shards` shards.
     pub(super) fn open(path: &Path, shards: u16) -> io::Result<Folder> {
         fs::create_dir_all(path)?;
-        let lock = File::open(path)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other("another log server is using this folder"),
-            TryLockError::Error(error) => error,
-        })?;
+        let _lock = Lock::take(path)?;
         let identity_path = path.join("identity");
         // The identity is written last, so a creation that was interrupted is simply done again.
         if !identity_path.try_exists()? {
@@ -54,7 +50,7 @@ impl Folder {
             let problem = format!("it has format {format}, and this version reads format {FORMAT}");
             return Err(io::Error::new(ErrorKind::InvalidData, problem));
         }
-        Ok(Folder { path: path.to_owned(), identity: load(&identity_path)?, lock })
+        Ok(Folder { path: path.to_owned(), identity: load(&identity_path)?, _lock })
     }
 
     pub(super) fn recover(&self, stream: Stream) -> io::Result<StreamFiles> {
@@ -62,10 +58,23 @@ impl Folder {
     }
 }
 
-impl Drop for Folder {
+struct Lock(File);
+
+impl Lock {
+    fn take(path: &Path) -> io::Result<Lock> {
+        let file = File::open(path)?;
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another log server is using this folder"),
+            TryLockError::Error(error) => error,
+        })?;
+        Ok(Lock(file))
+    }
+}
+
+impl Drop for Lock {
     /// Closing is not enough: a child that another thread is starting shares the file until its exec.
     fn drop(&mut self) {
-        let _ = self.lock.unlock();
+        let _ = self.0.unlock();
     }
 }
 

@@ -122,6 +122,27 @@ async fn a_folder_has_one_server() {
     assert!(refusal(&dir).await.contains("another log server"));
 }
 
+/// Until a new process becomes its program, it holds every file and socket of the one that started it.
+#[tokio::test]
+async fn a_server_starts_again_at_once_while_other_threads_start_programs() {
+    let (_stop, stopped) = tokio::sync::watch::channel(());
+    for stopped in vec![stopped; 2] {
+        tokio::task::spawn_blocking(move || {
+            while stopped.has_changed().is_ok() {
+                std::process::Command::new("true").status().unwrap();
+            }
+        });
+    }
+    let (dir, listen) = (log_with([numbered(0)]).await, free_address());
+    for _ in 0..500 {
+        Server::start(&listen, dir.path(), 1).await.unwrap().stop().await;
+    }
+    fs::write(dir.path().join("identity"), "nonsense").unwrap();
+    for _ in 0..2000 {
+        assert!(refusal(&dir).await.contains("is damaged"));
+    }
+}
+
 #[tokio::test]
 async fn a_client_does_not_follow_a_log_that_began_again() {
     let (dir, empty, listen) = (tempdir().unwrap(), tempdir().unwrap(), free_address());
