@@ -22,6 +22,8 @@ pub enum Greeting {
     Probe,
     /// The worker answers with one frame of [`Bulletin`](crate::Bulletin).
     Bulletin,
+    /// From a gateway. The worker passes each later frame on to the others who greeted it so.
+    Grapevine,
 }
 
 impl Greeting {

@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
+use crate::grapevine::Rumour;
 use crate::ledger::Ledger;
 use crate::limits;
 use crate::links::LinkEvent;
@@ -23,13 +24,14 @@ pub(crate) struct Dispatcher {
     pub(crate) log: Arc<dyn Log>,
     pub(crate) submissions: mpsc::Receiver<Submission>,
     pub(crate) links: mpsc::Receiver<LinkEvent>,
+    pub(crate) rumours: watch::Sender<Rumour>,
     pub(crate) control: watch::Receiver<ControlLog>,
     pub(crate) metrics: Arc<Metrics>,
 }
 
 impl Dispatcher {
     pub(crate) async fn run(self) {
-        let Self { mut ledger, log, mut submissions, mut links, control, metrics } = self;
+        let Self { mut ledger, log, mut submissions, mut links, rumours, control, metrics } = self;
         let mut appends = FuturesUnordered::new();
         let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
         let (mut arrivals, mut events) = (Vec::new(), Vec::new());
@@ -58,12 +60,22 @@ impl Dispatcher {
                     metrics.append_seconds.observe(began.elapsed().as_secs_f64());
                     ledger.appended(shard, outcome.ok(), Instant::now());
                 }
-                () = &mut timer => ledger.advance(control.borrow().last_cut(), Instant::now()),
+                () = &mut timer => {
+                    let now = Instant::now();
+                    ledger.advance(control.borrow().last_cut(), now);
+                    if let Some(rumour) = ledger.turnstiles.tell(now) {
+                        rumours.send_replace(rumour);
+                    }
+                }
                 // Replies go before new calls, and those that have come leave in one write.
                 1.. = links.recv_many(&mut events, limits::QUEUED_FRAMES) => {
                     let now = Instant::now();
-                    if events.iter().any(|event| matches!(event, LinkEvent::Changed)) {
-                        ledger.links_changed(now);
+                    for event in &events {
+                        match event {
+                            LinkEvent::Changed => ledger.links_changed(now),
+                            LinkEvent::Rumour(rumour) => ledger.turnstiles.hear(rumour, now),
+                            LinkEvent::Replies(_) => {}
+                        }
                     }
                     ledger.replied(events.iter().flat_map(replies), now);
                     events.clear();

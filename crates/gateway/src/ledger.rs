@@ -84,7 +84,7 @@ pub(crate) struct Ledger {
     admission: Arc<Admission>,
     metrics: Arc<Metrics>,
     governor: Governor,
-    turnstiles: Turnstiles,
+    pub(crate) turnstiles: Turnstiles,
     shards: Shards,
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
@@ -108,7 +108,7 @@ impl Ledger {
         Self {
             gateway,
             application,
-            turnstiles: Turnstiles::new(admission.signs.clone()),
+            turnstiles: Turnstiles::new(admission.signs.clone(), now),
             admission,
             metrics,
             governor: Governor::default(),
@@ -165,7 +165,7 @@ impl Ledger {
 
     /// A record to append now, and its shard. The outcome goes to [`appended`](Self::appended).
     pub(crate) fn next_record(&mut self, now: Instant) -> Option<(u16, Vec<u8>)> {
-        while let Some(number) = self.turnstiles.next() {
+        while let Some(number) = self.turnstiles.next(now) {
             self.release(number, now);
         }
         let full = self.queue.bytes >= limits::RECORD_BYTES;
@@ -288,6 +288,7 @@ impl Ledger {
             self.send_again(stalled, "append_stalled");
             let longest_wait = self.sweep(now);
             self.turnstiles.adjust(longest_wait, now);
+            self.metrics.flooded_entities.set(self.turnstiles.floods() as i64);
             self.governor.adjust(longest_wait, &self.admission, now);
         }
     }

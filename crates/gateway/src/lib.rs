@@ -29,6 +29,7 @@ mod command;
 mod console;
 mod control;
 mod dispatch;
+mod grapevine;
 mod http;
 mod ledger;
 mod limits;
@@ -112,11 +113,13 @@ async fn serve_on(
 
     let (announce, view) = watch::channel(Vec::new());
     let (report, links) = mpsc::channel(limits::QUEUED_FRAMES);
+    let (rumours, ours) = watch::channel(Default::default());
     let now = std::time::Instant::now();
     let ledger = Ledger::new(gateway, application, log.shards(), admission, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
+    tasks.spawn(grapevine::maintain(workers.clone(), view.clone(), ours, report.clone()));
     tasks.spawn(links::maintain(workers, gateway, view, report));
-    tasks.spawn(Dispatcher { ledger, log, submissions, links, control, metrics }.run());
+    tasks.spawn(Dispatcher { ledger, log, submissions, links, rumours, control, metrics }.run());
 
     // None of them ends by itself, and a gateway that lacks one must not look healthy.
     if let Some(Err(failure)) = tasks.join_next().await {

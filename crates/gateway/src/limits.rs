@@ -50,8 +50,11 @@ pub(crate) const NARROW_WINDOW_CALLS: usize = 3072;
 pub(crate) const LEAST_WINDOW_CALLS: usize = 128;
 pub(crate) const ACCEPTABLE_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const LINE_CALLS: usize = 3 * BATCH_LINES;
-pub(crate) const LONG_LINE_CALLS: usize = BATCH_LINES;
 pub(crate) const WAITING_IN_LINE: Duration = Duration::from_secs(3);
+/// The time between a gateway's rumours, with and without a line.
+pub(crate) const BUSY_RUMOURS: Duration = Duration::from_millis(50);
+pub(crate) const CALM_RUMOURS: Duration = Duration::from_secs(1);
+pub(crate) const RUMOUR_LINES: usize = 1000;
 
 // The way to the log and back.
 pub(crate) const SUBMISSION_CALLS: usize = 1024;

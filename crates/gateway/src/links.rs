@@ -19,6 +19,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
+use crate::grapevine::Rumour;
 use crate::limits;
 
 /// An epoch's replies from one worker can be large, but nothing that a worker sends is this large.
@@ -29,6 +30,7 @@ pub(crate) enum LinkEvent {
     Replies(Bytes),
     /// There is a new view or a new connection, so earlier replies may have gone astray.
     Changed,
+    Rumour(Rumour),
 }
 
 pub(crate) async fn maintain(

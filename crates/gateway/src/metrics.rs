@@ -4,7 +4,7 @@ use hyper::StatusCode;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -24,6 +24,7 @@ pub(crate) struct Metrics {
     pub(crate) appended_bytes: Counter,
     resent_calls: Labelled,
     pub(crate) failed_appends: Counter,
+    pub(crate) flooded_entities: Gauge,
     pub(crate) append_seconds: Histogram,
     pub(crate) submission_seconds: Histogram,
 }
@@ -40,6 +41,7 @@ impl Metrics {
             appended_bytes: Counter::default(),
             resent_calls: Labelled::default(),
             failed_appends: Counter::default(),
+            flooded_entities: Gauge::default(),
             append_seconds: seconds(),
             submission_seconds: seconds(),
         }
@@ -69,6 +71,8 @@ impl Metrics {
         let gateway = registry.sub_registry_with_prefix("gateway");
         gateway.register("replies", "Replies; a batch refused whole is one", self.replies.clone());
         gateway.register("resent_calls", "Calls queued again", self.resent_calls.clone());
+        let help = "Entities that are held back, since most calls to them are refused";
+        gateway.register("flooded_entities", help, self.flooded_entities.clone());
         for (name, help, counter) in [
             ("appended_calls", "Calls sent to the log, repeats included", &self.appended_calls),
             ("appended_bytes", "Bytes sent to the log", &self.appended_bytes),

@@ -10,9 +10,13 @@
 //! has nothing to lose: its window shrinks until the delay is near what it was without any line.
 //!
 //! Clients that retry after an outage look like a flood, and a small window would keep them at it.
-//! So it becomes very small only while this gateway has *bystanders*: calls that need not wait.
+//! So it becomes very small only while there are *bystanders*: calls that need not wait.
+//!
+//! A balancer may send a flood's whole excess to one gateway, while a wide window at any other
+//! would still delay everybody. So gateways pool what they count, by `grapevine`, and judge alike.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -20,6 +24,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 
+use crate::grapevine::Rumour;
 use crate::limits;
 
 /// The hash of an entity.
@@ -74,6 +79,8 @@ struct Line {
     window: f64,
     /// The refusals that it takes to make a flood. Each call that is let through earns some.
     credit: usize,
+    /// The earnings at this gateway that the others have not been told.
+    untold: isize,
     flooded: Option<Instant>,
     last_used: Instant,
 }
@@ -86,6 +93,7 @@ impl Line {
             sign: Arc::default(),
             window,
             credit: limits::FIRST_WINDOW_CALLS,
+            untold: 0,
             flooded: None,
             last_used: now,
         }
@@ -96,17 +104,18 @@ impl Line {
         self.sign.is_full.store(calls >= limits::LINE_CALLS, Relaxed);
     }
 
-    fn is_flooded(&mut self, has_bystanders: bool, now: Instant) -> bool {
-        let refusals = self.sign.refusals.swap(0, Relaxed);
-        self.credit = self.credit.saturating_sub(refusals);
-        self.flooded.take_if(|at| now - *at >= limits::CONGESTION_ENDS);
-        // A balancer may shift the excess to a gateway that refuses sooner, and leave only a line.
-        let goes_on =
-            self.flooded.is_some() && has_bystanders && self.calls >= limits::LONG_LINE_CALLS;
-        if goes_on || (refusals > 0 && self.credit == 0) {
+    /// A refusal earns -1.
+    fn earn(&mut self, credit: isize, now: Instant) {
+        self.untold += credit;
+        self.book(credit, now);
+    }
+
+    /// Takes the earnings of any gateway.
+    fn book(&mut self, credit: isize, now: Instant) {
+        self.credit = self.credit.saturating_add_signed(credit).min(MOST_CREDIT);
+        if credit < 0 && self.credit == 0 {
             self.flooded = Some(now);
         }
-        self.flooded.is_some()
     }
 }
 
@@ -117,12 +126,14 @@ pub(crate) struct Turnstiles {
     signs: Arc<Signs>,
     usual_delay: Duration,
     calm_delay: Duration,
-    /// When a call last came that had no line to stand in.
+    /// When a call last came, to any gateway, that had no line to stand in.
     last_bystander: Option<Instant>,
+    has_untold_bystanders: bool,
+    last_told: Instant,
 }
 
 impl Turnstiles {
-    pub(crate) fn new(signs: Arc<Signs>) -> Self {
+    pub(crate) fn new(signs: Arc<Signs>, now: Instant) -> Self {
         Self {
             inside: vec![0; SLOTS].into(),
             lines: BTreeMap::new(),
@@ -130,6 +141,8 @@ impl Turnstiles {
             usual_delay: FIRST_DELAY,
             calm_delay: FIRST_DELAY,
             last_bystander: None,
+            has_untold_bystanders: false,
+            last_told: now,
         }
     }
 
@@ -149,7 +162,7 @@ impl Turnstiles {
 
     /// Says that some calls did not have to wait.
     pub(crate) fn note_bystanders(&mut self, now: Instant) {
-        self.last_bystander = Some(now);
+        (self.last_bystander, self.has_untold_bystanders) = (Some(now), true);
     }
 
     /// Puts a submission in line. A full one still takes calls that were let in before it filled.
@@ -165,12 +178,12 @@ impl Turnstiles {
     }
 
     /// The next submission whose turn it is. Its calls must [`enter`](Self::enter), if it has any.
-    pub(crate) fn next(&mut self) -> Option<u64> {
+    pub(crate) fn next(&mut self, now: Instant) -> Option<u64> {
         self.lines.iter_mut().find_map(|(turnstile, line)| {
             let has_room = f64::from(self.inside[slot(*turnstile)]) < line.window;
             let (number, calls) = line.waiting.pop_front_if(|_| has_room)?;
             line.set_calls(line.calls - calls);
-            line.credit = MOST_CREDIT.min(line.credit + FLOOD_REFUSALS * calls);
+            line.earn((FLOOD_REFUSALS * calls).cast_signed(), now);
             Some(number)
         })
     }
@@ -187,7 +200,9 @@ impl Turnstiles {
         let is_recent = |at: Instant| now - at < limits::CONGESTION_ENDS;
         let has_bystanders = self.last_bystander.is_some_and(is_recent);
         for line in self.lines.values_mut() {
-            let (least, tolerated) = match line.is_flooded(has_bystanders, now) {
+            line.earn(-line.sign.refusals.swap(0, Relaxed).cast_signed(), now);
+            line.flooded = line.flooded.filter(|at| is_recent(*at));
+            let (least, tolerated) = match line.flooded.is_some() {
                 true if has_bystanders => (limits::LEAST_WINDOW_CALLS, near_calm),
                 true => (limits::NARROW_WINDOW_CALLS, near_calm),
                 false => (limits::FIRST_WINDOW_CALLS, near_calm.max(limits::ACCEPTABLE_DELAY)),
@@ -200,6 +215,34 @@ impl Turnstiles {
         }
         if self.lines.extract_if(.., |_, line| !is_recent(line.last_used)).count() > 0 {
             self.signs.replace(&self.lines);
+        }
+    }
+
+    pub(crate) fn floods(&self) -> usize {
+        self.lines.values().filter(|line| line.flooded.is_some()).count()
+    }
+
+    /// A rumour for the other gateways, if one is due.
+    pub(crate) fn tell(&mut self, now: Instant) -> Option<Rumour> {
+        let pause = if self.lines.is_empty() { limits::CALM_RUMOURS } else { limits::BUSY_RUMOURS };
+        if now - self.last_told < pause {
+            return None;
+        }
+        self.last_told = now;
+        let earnings = self.lines.iter_mut().map(|(at, line)| (*at, take(&mut line.untold)));
+        let earnings = earnings.filter(|(_, credit)| *credit != 0).take(limits::RUMOUR_LINES);
+        let has_bystanders = take(&mut self.has_untold_bystanders);
+        Some(Rumour { has_bystanders, earnings: earnings.collect() })
+    }
+
+    pub(crate) fn hear(&mut self, rumour: &Rumour, now: Instant) {
+        if rumour.has_bystanders {
+            self.last_bystander = Some(now);
+        }
+        for (at, credit) in &rumour.earnings {
+            if let Some(line) = self.lines.get_mut(at) {
+                line.book(*credit, now);
+            }
         }
     }
 }

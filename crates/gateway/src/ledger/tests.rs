@@ -1,5 +1,6 @@
 //! The ledger and admission in simulated time, in front of a cluster of known capacity.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -112,15 +113,21 @@ fn cut(ends: [u64; SHARDS as usize]) -> Cut {
     }
 }
 
+struct Record {
+    gateway: usize,
+    shard: u16,
+    tickets: Vec<u64>,
+}
+
 /// Appends take a fixed time, and an epoch's time grows with the calls that it takes.
 #[derive(Default)]
 struct Cluster {
     capacity: usize,
     empty_epoch: usize,
-    appending: VecDeque<(usize, u16, Vec<u64>)>,
-    logged: VecDeque<(u16, Vec<u64>)>,
+    appending: VecDeque<(usize, Record)>,
+    logged: VecDeque<Record>,
     log_ends: [u64; SHARDS as usize],
-    running: Vec<(u16, Vec<u64>)>,
+    running: Vec<Record>,
     epoch_ends_at: usize,
     cut: Option<Cut>,
 }
@@ -130,34 +137,38 @@ impl Cluster {
         Self { capacity, empty_epoch: EMPTY_EPOCH, ..Self::default() }
     }
 
-    fn append(&mut self, ledger: &mut Ledger, time: usize, now: Instant) {
-        while let Some((_, shard, tickets)) = self.appending.pop_front_if(|(at, ..)| *at <= time) {
-            let end = &mut self.log_ends[usize::from(shard)];
-            ledger.appended(shard, Some(*end), now);
+    fn append(&mut self, ledgers: &mut [Ledger], time: usize, now: Instant) {
+        while let Some((_, record)) = self.appending.pop_front_if(|(at, _)| *at <= time) {
+            let end = &mut self.log_ends[usize::from(record.shard)];
+            ledgers[record.gateway].appended(record.shard, Some(*end), now);
             *end += 1;
-            self.logged.push_back((shard, tickets));
+            self.logged.push_back(record);
         }
-        while let Some((shard, record)) = ledger.next_record(now) {
-            self.appending.push_back((time + APPEND, shard, tickets(record)));
+        for (gateway, ledger) in ledgers.iter_mut().enumerate() {
+            while let Some((shard, record)) = ledger.next_record(now) {
+                let record = Record { gateway, shard, tickets: tickets(record) };
+                self.appending.push_back((time + APPEND, record));
+            }
         }
     }
 
-    fn execute(&mut self, ledger: &mut Ledger, time: usize, now: Instant) {
+    fn execute(&mut self, ledgers: &mut [Ledger], time: usize, now: Instant) {
         if time < self.epoch_ends_at {
             return;
         }
         let cut = self.cut.get_or_insert_with(|| cut(Default::default()));
         cut.epoch += 1;
         let answer = Answer::Committed { position: Position { epoch: 1, rank: 0 }, result: b"0" };
-        for (shard, tickets) in self.running.drain(..) {
+        for Record { gateway, shard, tickets } in self.running.drain(..) {
             cut.ends[usize::from(shard)] += 1;
-            ledger.replied(tickets.into_iter().map(|ticket| Reply { ticket, answer }), now);
+            let replies = tickets.into_iter().map(|ticket| Reply { ticket, answer });
+            ledgers[gateway].replied(replies, now);
         }
         let mut calls = 0;
         while calls < self.capacity * LONGEST_EPOCH
             && let Some(record) = self.logged.pop_front()
         {
-            calls += record.1.len();
+            calls += record.tickets.len();
             self.running.push(record);
         }
         self.epoch_ends_at = time + self.empty_epoch + calls / self.capacity;
@@ -189,33 +200,51 @@ impl Run {
 
     fn at(
         turnstile: fn() -> Turnstile,
-        mut cluster: Cluster,
+        cluster: Cluster,
         length: usize,
         pause: Range<usize>,
         load: impl Fn(usize) -> usize,
     ) -> Self {
+        Self::through([turnstile], cluster, length, pause, |time| [load(time)])
+    }
+
+    /// With several gateways, each of which has its own turnstiles and load.
+    fn through<const GATEWAYS: usize>(
+        turnstiles: [fn() -> Turnstile; GATEWAYS],
+        mut cluster: Cluster,
+        length: usize,
+        pause: Range<usize>,
+        load: impl Fn(usize) -> [usize; GATEWAYS],
+    ) -> Self {
         let start = Instant::now();
-        let mut ledger = ledger(start);
+        let mut ledgers = turnstiles.map(|_| ledger(start));
         let mut waiting = Vec::<(usize, Chunks)>::new();
         let mut run = vec![Seen::default(); length];
         for (time, seen) in run.iter_mut().enumerate() {
             let now = start + Duration::from_millis(time as u64);
             let (sender, chunks) = mpsc::unbounded();
-            for first in (0..load(time)).step_by(1000) {
-                let count = (load(time) - first).min(1000);
-                if !submit_at(turnstile, &mut ledger, count, &sender, now) {
-                    seen.refused += count;
+            for ((ledger, turnstile), load) in ledgers.iter_mut().zip(turnstiles).zip(load(time)) {
+                for count in (0..load).step_by(1000).map(|first| (load - first).min(1000)) {
+                    if !submit_at(turnstile, ledger, count, &sender, now) {
+                        seen.refused += count;
+                    }
                 }
             }
             waiting.push((time, chunks));
 
-            cluster.append(&mut ledger, time, now);
+            cluster.append(&mut ledgers, time, now);
             if !pause.contains(&time) {
-                cluster.execute(&mut ledger, time, now);
+                cluster.execute(&mut ledgers, time, now);
             }
-            ledger.advance(cluster.cut.as_ref(), now);
+            for teller in 0..GATEWAYS {
+                ledgers[teller].advance(cluster.cut.as_ref(), now);
+                if let Some(rumour) = ledgers[teller].turnstiles.tell(now) {
+                    let others = (0..GATEWAYS).filter(|other| *other != teller);
+                    others.for_each(|other| ledgers[other].turnstiles.hear(&rumour, now));
+                }
+            }
 
-            seen.backlog = ledger.admission.backlog_calls.used();
+            seen.backlog = ledgers.iter().map(|ledger| ledger.admission.backlog_calls.used()).sum();
             waiting.retain_mut(|(sent, chunks)| {
                 while let Ok(chunk) = chunks.try_recv() {
                     let committed = chunk.lines[0].status.is_success();
@@ -430,23 +459,41 @@ fn a_flooded_entity_leaves_the_cluster_room_and_a_busy_one_need_not() {
 
 /// Nearly all calls are for one entity.
 fn with_bystanders() -> Turnstile {
-    if rand::random_ratio(1, 200) { rand::random() } else { 0 }
+    thread_local!(static CALLS: Cell<Turnstile> = const { Cell::new(0) });
+    let call = CALLS.replace(CALLS.get() + 1);
+    if call.is_multiple_of(199) { call } else { 0 }
+}
+
+/// The calls a millisecond that two gateways get served, once `load` has lasted a while.
+fn served(turnstiles: [fn() -> Turnstile; 2], load: impl Fn(usize) -> [usize; 2]) -> usize {
+    let load = |time| if time < 1000 { [5, 5] } else { load(time) };
+    let run = Run::through(turnstiles, Cluster::new(200), 7000, 0..0, load);
+    run.total(6000..7000, |seen| seen.committed) / 1000
 }
 
 #[test]
-fn a_flood_lasts_while_its_line_does_if_there_are_bystanders() {
-    // After the flood, this gateway is sent about as much as it serves.
-    let load = |time| match time {
-        ..1000 => 5,
-        1000..2000 => 2000,
-        _ => 190,
+fn a_flood_at_one_gateway_narrows_the_window_at_another() {
+    assert!(served([with_bystanders; 2], |_| [0, 300]) > 160, "that alone is no flood");
+    assert!(served([with_bystanders; 2], |_| [1700, 300]) < 140);
+}
+
+#[test]
+fn bystanders_at_one_gateway_narrow_a_flood_at_another() {
+    // So slow an entity that even a narrow window of its calls delays the others.
+    let served = |bystanders| {
+        let load = |time| if time < 1000 { [0, 1] } else { [200, bystanders] };
+        let run = Run::through([|| 0, rand::random], Cluster::new(20), 5000, 0..0, load);
+        run.total(4000..5000, |seen| seen.committed) / 1000
     };
-    let served = |turnstile| {
-        let run = Run::at(turnstile, Cluster::new(200), 9000, 0..0, load);
-        run.total(8000..9000, |seen| seen.committed) / 1000
-    };
-    assert!(served(with_bystanders) < 140);
-    assert!(served(|| 0) > 160);
+    assert!(served(1) < served(0));
+}
+
+#[test]
+fn a_flood_ends_once_the_entity_is_merely_busy_however_the_calls_are_spread() {
+    for busy in [[95, 95], [180, 10], [170, 170]] {
+        let load = |time| if time < 2500 { [1700, 300] } else { busy };
+        assert!(served([with_bystanders; 2], load) > 160, "{busy:?}");
+    }
 }
 
 #[test]

@@ -19,6 +19,7 @@ use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, SinkExt, StreamExt};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, copy_bidirectional};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
@@ -188,7 +189,12 @@ impl Cluster {
     /// Starts a view with a new worker, and waits until a gateway has dialled that.
     pub(crate) async fn replace_worker(&self) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
+        self.announce(listener.local_addr().unwrap().to_string());
+        tokio::spawn(self.clone().serve_gateways(listener));
+        self.until(|state| state.gateway.is_some()).await;
+    }
+
+    fn announce(&self, address: String) {
         let member = |name: &str, address| Member { name: name.into(), incarnation: 0, address };
         let members = vec![member("worker", address), member("idle", "127.0.0.1:1".into())];
         self.change(|state| {
@@ -199,8 +205,25 @@ impl Cluster {
             state.view = Some(view);
             state.hang_up();
         });
-        tokio::spawn(self.clone().serve_gateways(listener));
-        self.until(|state| state.gateway.is_some()).await;
+    }
+
+    /// Starts a view whose one worker answers no call, but joins two gateways' grapevines.
+    pub(crate) async fn join_two_gateways(self) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        self.announce(address);
+        let mut first = None;
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let mut frame = vec![0; socket.read_u32().await.unwrap() as usize];
+            socket.read_exact(&mut frame).await.unwrap();
+            match (Greeting::decode(&frame).unwrap(), &mut first) {
+                (Greeting::Grapevine, None) => first = Some(socket),
+                (Greeting::Grapevine, Some(first)) => {
+                    let _ = copy_bidirectional(first, &mut socket).await;
+                }
+                _ => {}
+            }
+        }
     }
 
     async fn serve_gateways(self, listener: TcpListener) {
@@ -208,7 +231,7 @@ impl Cluster {
             let codec = LengthDelimitedCodec::builder().max_frame_length(1 << 30).new_codec();
             let mut link = Framed::new(socket, codec);
             let greeting = Greeting::decode(&link.next().await.unwrap().unwrap());
-            if matches!(greeting, Ok(Greeting::Detour(..))) {
+            if matches!(greeting, Ok(Greeting::Detour(..) | Greeting::Grapevine)) {
                 continue;
             }
             assert!(matches!(greeting, Ok(Greeting::Gateway(_))));

@@ -7,3 +7,4 @@ mod calls;
 mod client;
 mod cluster;
 mod faults;
+mod floods;

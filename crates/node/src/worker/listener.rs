@@ -11,12 +11,13 @@ use tokio::time::{sleep, timeout};
 
 use super::bulletin::Noticeboard;
 use super::gateways::Gateways;
+use super::grapevine::Grapevine;
 use super::inbox::{Arrival, Inbox};
 use super::{detour, frames};
 use crate::pulse::Pulse;
 
 const GREETING_WAIT: Duration = Duration::from_secs(5);
-/// The connections that may be waiting to greet, or be detours.
+/// The connections that may be waiting to greet, or be detours or on the grapevine.
 const MOST_UNROUTED: usize = 1024;
 
 /// The parts of a worker that take connections.
@@ -25,6 +26,7 @@ pub(super) struct Handlers {
     pub(super) links: Links,
     pub(super) inbox: Inbox,
     pub(super) gateways: Gateways,
+    pub(super) grapevine: Grapevine,
     pub(super) pulse: Pulse,
     pub(super) noticeboard: Noticeboard,
 }
@@ -54,7 +56,7 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 }
 
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
-    let Handlers { links, inbox, gateways, pulse, noticeboard } = handlers;
+    let Handlers { links, inbox, gateways, grapevine, pulse, noticeboard } = handlers;
     let mut socket = links.accept(socket).await?;
     match timeout(GREETING_WAIT, frames::read_greeting(&mut socket)).await?? {
         Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_polled()?)).await,
@@ -63,6 +65,7 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
             let member = noticeboard.member(incarnation).ok_or(io::ErrorKind::NotFound)?;
             detour::pass_on(&links, &member, gateway, socket).await?;
         }
+        Greeting::Grapevine => grapevine.serve(socket).await?,
         Greeting::Probe => pulse.answer_probes(socket),
         Greeting::Bulletin => {
             let bulletin = noticeboard.read().encode();

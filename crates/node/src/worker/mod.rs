@@ -13,6 +13,7 @@ mod driver;
 mod early;
 mod frames;
 mod gateways;
+mod grapevine;
 mod guard;
 mod inbox;
 mod interrupts;
@@ -40,6 +41,7 @@ pub(crate) use self::args::WorkerArgs;
 use self::bulletin::Noticeboard;
 use self::driver::Driver;
 use self::gateways::Gateways;
+use self::grapevine::Grapevine;
 use self::guard::Guard;
 use self::listener::Handlers;
 use self::logs::Logs;
@@ -99,6 +101,7 @@ async fn serve(
         links: links.clone(),
         inbox: inbox.clone(),
         gateways: gateways.clone(),
+        grapevine: Grapevine::default(),
         pulse: pulse.clone(),
         noticeboard: noticeboard.clone(),
     };
