@@ -22,7 +22,8 @@ pub enum Greeting {
     Probe,
     /// The worker answers with one frame of [`Bulletin`](crate::Bulletin).
     Bulletin,
-    /// From a gateway. The worker passes each later frame on to the others who greeted it so.
+    /// From a gateway, whose later frames are each a [`Rumour`](crate::Rumour). The worker answers
+    /// each with an empty frame, and passes it on to the others who greeted it so.
     Grapevine,
 }
 

@@ -4,11 +4,11 @@
 
 use bytes::Bytes;
 use epochwright_cluster::worker::PeerFrame;
-use epochwright_cluster::{Bulletin, ControlLog, ControlRecord, Greeting, Heartbeat};
+use epochwright_cluster::{Bulletin, ControlLog, ControlRecord, Greeting, Heartbeat, Rumour};
 use epochwright_engine::{Batch, BatchWriter, Malformed, Reply};
 use xxhash_rust::xxh3::xxh3_64;
 
-const WIRE_KINDS: u8 = 5;
+const WIRE_KINDS: u8 = 6;
 const CONTROL_VARIANTS: u8 = 4;
 
 pub(crate) fn wire(input: &[u8]) -> bool {
@@ -17,7 +17,8 @@ pub(crate) fn wire(input: &[u8]) -> bool {
         0 => is_stable(bytes, |bytes| Ok(Greeting::decode(bytes)?.encode())),
         1 => is_stable(bytes, |bytes| Ok(Heartbeat::decode(bytes)?.encode())),
         2 => is_stable(bytes, |bytes| Ok(Bulletin::decode(bytes)?.encode())),
-        3 => is_stable(bytes, |bytes| {
+        3 => is_stable(bytes, |bytes| Ok(Rumour::decode(bytes)?.encode())),
+        4 => is_stable(bytes, |bytes| {
             let mut again = Vec::new();
             PeerFrame::decode(&Bytes::copy_from_slice(bytes))?.encode(&mut again);
             Ok(again)

@@ -4,14 +4,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
-use epochwright_cluster::ControlLog;
+use epochwright_cluster::{ControlLog, Rumour};
 use epochwright_engine::Reply;
 use epochwright_log::{Log, Stream};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
-use crate::grapevine::Rumour;
 use crate::ledger::Ledger;
 use crate::limits;
 use crate::links::LinkEvent;

@@ -6,24 +6,14 @@
 use std::io;
 
 use bytes::Bytes;
-use epochwright_cluster::{Greeting, Member};
+use epochwright_cluster::{Greeting, Member, Rumour};
 use epochwright_link::Links;
 use futures::{SinkExt, StreamExt, TryStreamExt};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::limits;
 use crate::links::{LinkEvent, dial};
-use crate::turnstiles::Turnstile;
-
-/// What one gateway has seen since its last rumour.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Rumour {
-    pub(crate) has_bystanders: bool,
-    /// The credit that each line has earned, less what it has spent.
-    pub(crate) earnings: Vec<(Turnstile, isize)>,
-}
 
 pub(crate) async fn maintain(
     workers: Links,
@@ -58,15 +48,17 @@ async fn exchange(
     let (mut to, mut from) = link.split::<Bytes>();
     let tell = async {
         while ours.changed().await.is_ok() {
-            let frame = postcard::to_stdvec(&*ours.borrow_and_update());
-            to.send(frame.expect("a vector takes any write").into()).await?;
+            let frame = ours.borrow_and_update().encode();
+            to.send(frame.into()).await?;
         }
         Ok(())
     };
     let listen = async {
-        while let Some(frame) = from.try_next().await? {
-            let rumour = postcard::from_bytes(&frame).map_err(io::Error::other)?;
-            let _ = events.send(LinkEvent::Rumour(rumour)).await;
+        while let Some(frame) = timeout(limits::SILENT_GRAPEVINE, from.try_next()).await?? {
+            if !frame.is_empty() {
+                let rumour = Rumour::decode(&frame).map_err(io::Error::other)?;
+                let _ = events.send(LinkEvent::Rumour(rumour)).await;
+            }
         }
         Err(io::ErrorKind::UnexpectedEof.into())
     };

@@ -133,7 +133,7 @@ impl Ledger {
             self.add(crowd, now);
         }
         if submission.calls.len() > 0 {
-            self.turnstiles.note_bystanders(now);
+            self.turnstiles.note_bystanders(submission.calls.entities(), now);
             let number = self.add(submission, now);
             self.release(number, now);
         }

@@ -54,6 +54,7 @@ pub(crate) const WAITING_IN_LINE: Duration = Duration::from_secs(3);
 /// The time between a gateway's rumours, with and without a line.
 pub(crate) const BUSY_RUMOURS: Duration = Duration::from_millis(50);
 pub(crate) const CALM_RUMOURS: Duration = Duration::from_secs(1);
+pub(crate) const SILENT_GRAPEVINE: Duration = Duration::from_secs(3);
 pub(crate) const RUMOUR_LINES: usize = 1000;
 
 // The way to the log and back.

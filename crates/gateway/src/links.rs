@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use epochwright_cluster::{Greeting, Member};
+use epochwright_cluster::{Greeting, Member, Rumour};
 use epochwright_engine::GatewayId;
 use epochwright_link::{Link, Links};
 use futures::{SinkExt, TryStreamExt};
@@ -19,7 +19,6 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
-use crate::grapevine::Rumour;
 use crate::limits;
 
 /// An epoch's replies from one worker can be large, but nothing that a worker sends is this large.

@@ -95,6 +95,11 @@ impl Calls {
         self.entries.iter().filter(|entry| !entry.answered).map(|entry| entry.turnstile)
     }
 
+    /// Those of the calls that are not lookups.
+    pub(crate) fn entities(&self) -> impl Iterator<Item = Turnstile> {
+        self.entries.iter().filter(|entry| entry.function.is_some()).map(|entry| entry.turnstile)
+    }
+
     /// Moves the first calls for one turnstile out: no more than the least window has room for.
     fn extract(&mut self, turnstile: Turnstile) -> Self {
         let mut taken = Self::default();

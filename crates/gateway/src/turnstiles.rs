@@ -10,7 +10,7 @@
 //! has nothing to lose: its window shrinks until the delay is near what it was without any line.
 //!
 //! Clients that retry after an outage look like a flood, and a small window would keep them at it.
-//! So it becomes very small only while there are *bystanders*: calls that need not wait.
+//! So it becomes very small only while there are *bystanders*: calls to entities without a line.
 //!
 //! A balancer may send a flood's whole excess to one gateway, while a wide window at any other
 //! would still delay everybody. So gateways pool what they count, by `grapevine`, and judge alike.
@@ -23,8 +23,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
+use epochwright_cluster::Rumour;
 
-use crate::grapevine::Rumour;
 use crate::limits;
 
 /// The hash of an entity.
@@ -123,10 +123,12 @@ pub(crate) struct Turnstiles {
     /// The unanswered calls that were let through, by slot.
     inside: Box<[u32]>,
     lines: BTreeMap<Turnstile, Line>,
+    /// When another gateway last told of a line.
+    lines_elsewhere: BTreeMap<Turnstile, Instant>,
     signs: Arc<Signs>,
     usual_delay: Duration,
     calm_delay: Duration,
-    /// When a call last came, to any gateway, that had no line to stand in.
+    /// When a call last came, to any gateway, for an entity that had no line at any.
     last_bystander: Option<Instant>,
     has_untold_bystanders: bool,
     last_told: Instant,
@@ -137,6 +139,7 @@ impl Turnstiles {
         Self {
             inside: vec![0; SLOTS].into(),
             lines: BTreeMap::new(),
+            lines_elsewhere: BTreeMap::new(),
             signs,
             usual_delay: FIRST_DELAY,
             calm_delay: FIRST_DELAY,
@@ -160,9 +163,15 @@ impl Turnstiles {
             || self.lines.contains_key(&turnstile)
     }
 
-    /// Says that some calls did not have to wait.
-    pub(crate) fn note_bystanders(&mut self, now: Instant) {
-        (self.last_bystander, self.has_untold_bystanders) = (Some(now), true);
+    /// Takes the calls that did not have to wait here.
+    pub(crate) fn note_bystanders(
+        &mut self,
+        mut calls: impl Iterator<Item = Turnstile>,
+        now: Instant,
+    ) {
+        if calls.any(|at| !self.lines_elsewhere.contains_key(&at)) {
+            (self.last_bystander, self.has_untold_bystanders) = (Some(now), true);
+        }
     }
 
     /// Puts a submission in line. A full one still takes calls that were let in before it filled.
@@ -213,6 +222,7 @@ impl Turnstiles {
             }
             line.window = line.window.clamp(least as f64, limits::BACKLOG_CALLS as f64);
         }
+        self.lines_elsewhere.retain(|_, told| is_recent(*told));
         if self.lines.extract_if(.., |_, line| !is_recent(line.last_used)).count() > 0 {
             self.signs.replace(&self.lines);
         }
@@ -230,9 +240,8 @@ impl Turnstiles {
         }
         self.last_told = now;
         let earnings = self.lines.iter_mut().map(|(at, line)| (*at, take(&mut line.untold)));
-        let earnings = earnings.filter(|(_, credit)| *credit != 0).take(limits::RUMOUR_LINES);
-        let has_bystanders = take(&mut self.has_untold_bystanders);
-        Some(Rumour { has_bystanders, earnings: earnings.collect() })
+        let earnings = earnings.take(limits::RUMOUR_LINES).collect();
+        Some(Rumour { has_bystanders: take(&mut self.has_untold_bystanders), earnings })
     }
 
     pub(crate) fn hear(&mut self, rumour: &Rumour, now: Instant) {
@@ -240,6 +249,7 @@ impl Turnstiles {
             self.last_bystander = Some(now);
         }
         for (at, credit) in &rumour.earnings {
+            self.lines_elsewhere.insert(*at, now);
             if let Some(line) = self.lines.get_mut(at) {
                 line.book(*credit, now);
             }

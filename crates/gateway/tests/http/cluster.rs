@@ -19,7 +19,6 @@ use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, SinkExt, StreamExt};
 use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, copy_bidirectional};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
@@ -194,7 +193,8 @@ impl Cluster {
         self.until(|state| state.gateway.is_some()).await;
     }
 
-    fn announce(&self, address: String) {
+    /// Starts a view with a worker at this address.
+    pub(crate) fn announce(&self, address: String) {
         let member = |name: &str, address| Member { name: name.into(), incarnation: 0, address };
         let members = vec![member("worker", address), member("idle", "127.0.0.1:1".into())];
         self.change(|state| {
@@ -205,25 +205,6 @@ impl Cluster {
             state.view = Some(view);
             state.hang_up();
         });
-    }
-
-    /// Starts a view whose one worker answers no call, but joins two gateways' grapevines.
-    pub(crate) async fn join_two_gateways(self) {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        self.announce(address);
-        let mut first = None;
-        while let Ok((mut socket, _)) = listener.accept().await {
-            let mut frame = vec![0; socket.read_u32().await.unwrap() as usize];
-            socket.read_exact(&mut frame).await.unwrap();
-            match (Greeting::decode(&frame).unwrap(), &mut first) {
-                (Greeting::Grapevine, None) => first = Some(socket),
-                (Greeting::Grapevine, Some(first)) => {
-                    let _ = copy_bidirectional(first, &mut socket).await;
-                }
-                _ => {}
-            }
-        }
     }
 
     async fn serve_gateways(self, listener: TcpListener) {

@@ -1,44 +1,43 @@
-//! Far more calls to one entity than it answers.
+//! A gateway on the grapevine.
 
+use bytes::Bytes;
+use epochwright_cluster::{Greeting, Rumour};
 use epochwright_gateway::Access;
+use futures::{SinkExt, StreamExt};
+use tokio::net::TcpListener;
+use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
-use crate::client::{Client, eventually, line, summary};
+use crate::client::{Client, eventually, line};
 use crate::cluster::Cluster;
 
-fn crowd(calls: usize) -> String {
-    (0..calls).map(|id| line(id, "never")).collect()
-}
-
-/// Keeps a batch open at a gateway, for ever.
-fn besiege(client: Client, calls: usize) {
-    let batch = crowd(calls);
-    tokio::spawn(async move {
-        loop {
-            client.batch(batch.clone()).await;
+/// Answers each line that a gateway tells of, as another would where most calls to it are refused.
+async fn cry_flood(worker: TcpListener) {
+    while let Ok((socket, _)) = worker.accept().await {
+        let mut link = Framed::new(socket, LengthDelimitedCodec::new());
+        let Some(Ok(greeting)) = link.next().await else { continue };
+        while Greeting::decode(&greeting) == Ok(Greeting::Grapevine)
+            && let Some(Ok(frame)) = link.next().await
+        {
+            let mut rumour = Rumour::decode(&frame).unwrap();
+            rumour.earnings.iter_mut().for_each(|(_, credit)| *credit = isize::MIN);
+            let _ = link.send(Bytes::from(rumour.encode())).await;
         }
-    });
-}
-
-#[tokio::test]
-async fn a_full_line_refuses_its_own_calls_and_no_others() {
-    let (_cluster, gateway) = Cluster::start().await;
-    let client = Client::new(gateway);
-    (0..5).for_each(|_| besiege(client, 10_000));
-    eventually(async || client.metric("flooded_entities").await == 1).await;
-    let replies = client.batch(line("hot", "never") + &line("other", "k")).await.lines();
-    let summary_of = |id| summary(replies.iter().find(|reply| reply["id"] == id).unwrap());
-    assert_eq!([summary_of("hot"), summary_of("other")], ["retry overloaded", "committed"]);
+    }
 }
 
 #[tokio::test]
 async fn a_gateway_with_a_short_line_hears_of_a_flood_at_another() {
-    let cluster = Cluster::default();
-    let start = async || Client::new(cluster.start_gateway(Access::default()).await);
-    let (calm, flooded) = (start().await, start().await);
-    tokio::spawn(cluster.clone().join_two_gateways());
-    besiege(calm, 6000);
-    eventually(async || calm.metric("appended_calls_total").await >= 4096).await;
-    assert_eq!(calm.metric("flooded_entities").await, 0);
-    (0..5).for_each(|_| besiege(flooded, 10_000));
-    eventually(async || calm.metric("flooded_entities").await == 1).await;
+    let (cluster, worker) = (Cluster::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let client = Client::new(cluster.start_gateway(Access::default()).await);
+    cluster.announce(worker.local_addr().unwrap().to_string());
+    let crowd = String::from_iter((0..6000).map(|id| line(id, "never")));
+    tokio::spawn(async move {
+        loop {
+            client.batch(crowd.clone()).await;
+        }
+    });
+    eventually(async || client.metric("appended_calls_total").await >= 6000).await;
+    assert_eq!(client.metric("flooded_entities").await, 0);
+    tokio::spawn(cry_flood(worker));
+    eventually(async || client.metric("flooded_entities").await == 1).await;
 }

@@ -70,7 +70,7 @@ impl Lender {
         let mut bound = Err(io::ErrorKind::AddrInUse.into());
         wait_until(3 * TIMEOUT, || {
             bound = TcpListener::bind(address);
-            bound.is_ok()
+            !bound.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
         });
         let listener = bound.with_context(|| format!("cannot listen on {address}"))?;
         listener.set_nonblocking(true)?;

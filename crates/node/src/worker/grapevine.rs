@@ -40,10 +40,8 @@ impl Grapevine {
         };
         let pass_on = async {
             loop {
-                if let Ok((teller, frame)) = told.recv().await
-                    && teller != me
-                {
-                    to.send(frame).await?;
+                if let Ok((teller, frame)) = told.recv().await {
+                    to.send(if teller == me { Bytes::new() } else { frame }).await?;
                 }
             }
         };
@@ -80,10 +78,10 @@ mod tests {
         let mut gateways = [connect(&all).await, connect(&all).await, connect(&all).await];
         for teller in 0..3 {
             gateways[usize::from(teller)].write_all(&[0, 0, 0, 1, teller]).await.unwrap();
-            for (_, other) in (0..).zip(&mut gateways).filter(|(index, _)| *index != teller) {
-                let mut frame = [0; 5];
-                other.read_exact(&mut frame).await.unwrap();
-                assert_eq!(frame, [0, 0, 0, 1, teller]);
+            for (index, gateway) in (0..).zip(&mut gateways) {
+                let mut frame = vec![0; gateway.read_u32().await.unwrap() as usize];
+                gateway.read_exact(&mut frame).await.unwrap();
+                assert_eq!(frame, if index == teller { vec![] } else { vec![teller] });
             }
         }
     }
