@@ -29,6 +29,13 @@ monitors keep their peers' addresses in their own data, so those nine ports are 
 run, even if a later one has another `--port`. Tests lease 100 ports at a time with a lock file,
 because "free now" is also true of a port whose node another test has just killed.
 
+**Closing a socket does not free its port while another thread starts a program.** The new process holds a copy of
+every descriptor until its exec. Kafka's lender waited for its port by binding and closing, and then bound again. In tests,
+where three launchers share a process and start Java, that once failed a whole run of CI. A loop of 5,000 opens beside
+a thread that starts programs failed in two runs of six. The lender now keeps the first socket that it gets. A review found
+two more of the kind in the embedded log: a lock that was closed but not unlocked when a folder was damaged, which we reproduced, and a
+port after `stop`. We had met the cause before, in that same lock, and had fixed only the one place.
+
 To cut links, a test gives nodes their own network namespaces (the hidden `--host`). Separate
 loopback addresses would not be enough: Linux sends from 127.0.0.1 whichever of them is dialled, so
 a firewall rule could not tell who is speaking. A replicated cluster in 19 namespaces started and
