@@ -39,8 +39,10 @@ const MOST_GROWTH: f64 = 1.02;
 const TOLERANCE: (f64, Duration) = (1.35, Duration::from_millis(3));
 /// A flood has more calls than this refused for each that is let through.
 const FLOOD_REFUSALS: usize = 3;
-/// Calls are let through an epoch at a time, and credit must last from one to the next.
-const MOST_CREDIT: usize = 2 * limits::LINE_CALLS;
+/// The adjustments over which credit fades. It must outlast the gaps between bursts of retries.
+const CREDIT_MEMORY: usize = 200;
+/// A line that has not moved for this long waits for the cluster, and its refusals prove nothing.
+const STANDSTILL: Duration = Duration::from_millis(200);
 /// The adjustments over which the usual delay is averaged.
 const USUAL_MEMORY: u32 = 64;
 /// The calm delay follows the usual one up so slowly that a burst just before a flood hardly counts.
@@ -82,6 +84,7 @@ struct Line {
     /// The earnings at this gateway that the others have not been told.
     untold: isize,
     flooded: Option<Instant>,
+    last_moved: Instant,
     last_used: Instant,
 }
 
@@ -95,6 +98,7 @@ impl Line {
             credit: limits::FIRST_WINDOW_CALLS,
             untold: 0,
             flooded: None,
+            last_moved: now,
             last_used: now,
         }
     }
@@ -104,7 +108,14 @@ impl Line {
         self.sign.is_full.store(calls >= limits::LINE_CALLS, Relaxed);
     }
 
-    /// A refusal earns -1.
+    fn count_refusals(&mut self, now: Instant) {
+        self.credit -= self.credit / CREDIT_MEMORY;
+        let refusals = self.sign.refusals.swap(0, Relaxed);
+        if now - self.last_moved < STANDSTILL {
+            self.earn(-refusals.cast_signed(), now);
+        }
+    }
+
     fn earn(&mut self, credit: isize, now: Instant) {
         self.untold += credit;
         self.book(credit, now);
@@ -112,7 +123,7 @@ impl Line {
 
     /// Takes the earnings of any gateway.
     fn book(&mut self, credit: isize, now: Instant) {
-        self.credit = self.credit.saturating_add_signed(credit).min(MOST_CREDIT);
+        self.credit = self.credit.saturating_add_signed(credit);
         if credit < 0 && self.credit == 0 {
             self.flooded = Some(now);
         }
@@ -192,6 +203,7 @@ impl Turnstiles {
             let has_room = f64::from(self.inside[slot(*turnstile)]) < line.window;
             let (number, calls) = line.waiting.pop_front_if(|_| has_room)?;
             line.set_calls(line.calls - calls);
+            line.last_moved = now;
             line.earn((FLOOD_REFUSALS * calls).cast_signed(), now);
             Some(number)
         })
@@ -209,7 +221,7 @@ impl Turnstiles {
         let is_recent = |at: Instant| now - at < limits::CONGESTION_ENDS;
         let has_bystanders = self.last_bystander.is_some_and(is_recent);
         for line in self.lines.values_mut() {
-            line.earn(-line.sign.refusals.swap(0, Relaxed).cast_signed(), now);
+            line.count_refusals(now);
             line.flooded = line.flooded.filter(|at| is_recent(*at));
             let (least, tolerated) = match line.flooded.is_some() {
                 true if has_bystanders => (limits::LEAST_WINDOW_CALLS, near_calm),

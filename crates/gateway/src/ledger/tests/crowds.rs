@@ -151,3 +151,17 @@ fn a_lookup_is_no_bystander() {
     ledger.submit(Submission::new(calls, client, &mut admitted, &ledger.admission), now);
     assert!(!ledger.turnstiles.tell(now + limits::CALM_RUMOURS).unwrap().has_bystanders);
 }
+
+#[test]
+fn a_pause_is_no_flood_and_nor_are_the_bursts_of_retries_after_it() {
+    let load = |time: usize| match time {
+        ..1000 => [5; 2],
+        3000.. if time % 1000 < 10 => [7000; 2],
+        _ => [85; 2],
+    };
+    let run = Run::through([with_bystanders; 2], Cluster::new(200), 7000, 1500..2500, load);
+    for second in [2600, 3600, 4600, 5600] {
+        let served = run.total(second..second + 1000, |seen| seen.committed) / 1000;
+        assert!(served > 160, "{served} from {second} ms");
+    }
+}
