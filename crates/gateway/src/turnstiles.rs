@@ -16,7 +16,7 @@
 //! would still delay everybody. So gateways pool what they count, by `grapevine`, and judge alike.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -42,6 +42,7 @@ const FLOOD_REFUSALS: usize = 3;
 /// The adjustments over which credit fades. It must outlast the gaps between bursts of retries.
 const CREDIT_MEMORY: usize = 200;
 /// A line that has not moved for this long waits for the cluster, and its refusals prove nothing.
+/// Unless that keeps happening: then it waits for its own calls.
 const STANDSTILL: Duration = Duration::from_millis(200);
 /// The adjustments over which the usual delay is averaged.
 const USUAL_MEMORY: u32 = 64;
@@ -85,6 +86,7 @@ struct Line {
     untold: isize,
     flooded: Option<Instant>,
     last_moved: Instant,
+    last_standstill: Option<Instant>,
     last_used: Instant,
 }
 
@@ -99,6 +101,7 @@ impl Line {
             untold: 0,
             flooded: None,
             last_moved: now,
+            last_standstill: None,
             last_used: now,
         }
     }
@@ -108,10 +111,19 @@ impl Line {
         self.sign.is_full.store(calls >= limits::LINE_CALLS, Relaxed);
     }
 
+    fn count_passage(&mut self, calls: usize, now: Instant) {
+        if now - replace(&mut self.last_moved, now) >= STANDSTILL {
+            self.last_standstill = Some(now);
+        }
+        self.earn((FLOOD_REFUSALS * calls).cast_signed(), now);
+    }
+
     fn count_refusals(&mut self, now: Instant) {
         self.credit -= self.credit / CREDIT_MEMORY;
         let refusals = self.sign.refusals.swap(0, Relaxed);
-        if now - self.last_moved < STANDSTILL {
+        let stood_lately =
+            self.last_standstill.is_some_and(|at| now - at < limits::CONGESTION_ENDS);
+        if now - self.last_moved < STANDSTILL || stood_lately {
             self.earn(-refusals.cast_signed(), now);
         }
     }
@@ -203,8 +215,7 @@ impl Turnstiles {
             let has_room = f64::from(self.inside[slot(*turnstile)]) < line.window;
             let (number, calls) = line.waiting.pop_front_if(|_| has_room)?;
             line.set_calls(line.calls - calls);
-            line.last_moved = now;
-            line.earn((FLOOD_REFUSALS * calls).cast_signed(), now);
+            line.count_passage(calls, now);
             Some(number)
         })
     }

@@ -165,3 +165,11 @@ fn a_pause_is_no_flood_and_nor_are_the_bursts_of_retries_after_it() {
         assert!(served > 160, "{served} from {second} ms");
     }
 }
+
+#[test]
+fn a_flood_is_noticed_though_its_own_epochs_are_as_long_as_pauses() {
+    let cluster = Cluster { empty_epoch: 600, ..Cluster::new(200) };
+    let run = Run::at(with_bystanders, cluster, 9000, 0..0, |_| 30);
+    let served = run.total(6000..9000, |seen| seen.committed);
+    assert!(served < limits::FIRST_WINDOW_CALLS, "{served}");
+}
