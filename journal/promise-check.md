@@ -4,10 +4,11 @@ The project's own checker shares its authors, and so their assumptions, with the
 written from the contract and `docs/` alone, with a client, a recorder, models and a checker of its own, in
 Go. It records what clients send and get back while nodes fail, and holds the record against each promise.
 
-**Commit `b1fe1d2` passed the whole check**: 57 clusters, 69 million requests, and every promise held. Each
-cluster ran once on it, to its end. The narrowest pass was 25.3 s of the promised 30, at peak, after a long
-outage of the store and the loss of two workers. `257bc40` was the first commit to pass;
-[earlier ones failed](#what-the-rounds-found).
+**Commit `9d3066f` passed the whole check**: 60 clusters, 74 million requests, and every promise held. The 57 of
+the round before ran once each, to their end. Of three new ones, two passed only after
+[a rule of the check was corrected](#a-flood-through-one-gateway). The narrowest pass was **29.1 s of the promised 30**,
+at peak, after a long outage of the store and the loss of two workers. It was 25.3 s at `b1fe1d2`, and we do not know
+why it grew. That is too little slack. `257bc40` was the first commit to pass; [earlier ones failed](#what-the-rounds-found).
 
 ## The promises
 
@@ -15,15 +16,16 @@ outage of the store and the loss of two workers. `257bc40` was the first commit 
 |---|---|---|
 | What committed survives; the history is serializable; aborts leave no trace | every request through a model in position order, then a read-back; at peak, while every role was killed and wiped, workers and replicas were frozen and cut off, and the cluster was rescaled | held |
 | the same, when a recovery [repeats writes](trails.md) | a worker alone, with its keeper, just before it, twice in a row, after rescaling and with the store away; checkpoints 3 s apart; fields of 2 MB, long scans, Python, and peak load | held |
-| the same, for [a crowd](crowds.md) at an entity that no client calls | 483 epochs of 1,000 to 11,000 payments into one pot, in Rust and Python: blind credits, aborts before and after them, a bounded counter, results that are used; with kills that force a redo or a replay | held |
+| the same, for [a crowd](crowds.md) at an entity that no client calls | 522 epochs of 1,000 to 9,216 payments into one pot, in Rust and Python: blind credits, aborts before and after them, a bounded counter, results that are used; with kills that force a redo or a replay | held |
 | Positions are distinct, and follow real time | against the times of sending and of the reply | held |
 | An ID has one effect and one reply | IDs of every age, repeated, respelled, looked up, reused and raced across gateways; old replies from the store; 4,000 single clients | held |
 | Delayed or told to retry, never wrong | each reply's shape and status; every call ends final; workers at their memory limit | held |
-| In [a flood](floods.md), each line has one reply, each ID one effect at most, and other entities go on | bursts of up to 90,000 calls to a floor or a slow function, in mixed batches and singly, while workers and gateways were killed; 5 million calls abandoned, and the fate of each found out | held; no other call was refused |
-| Commits resume within 30 s | the fault is held until 24 new calls commit; a node's own start counts | held: 5.6 s at most at peak and 18.3 s below it, apart from the three rows that follow |
+| In [a flood](floods.md), each line has one reply, each ID one effect at most, and other entities go on | bursts of up to 90,000 calls to a floor or a slow function, in mixed batches and singly, while workers and gateways were killed; 5 million calls abandoned, and the fate of each found out | held; no other call was refused before the first fault |
+| the same, for [a flood through one gateway](#a-flood-through-one-gateway) | the first member is killed, frozen and cut off, and each gateway is killed; 12 million calls abandoned, and the fate of each found out | held; six calls that reused a flooding call's ID shared its refusal |
+| Commits resume within 30 s | the fault is held until 24 new calls commit; a node's own start counts | held: 4.1 s at most at peak and 21.9 s below it, apart from the three rows that follow |
 | the same, with a Kafka node that [nobody can reach](lookouts.md) | each in turn: packets dropped, with and without UDP, or connections refused; its companion killed; no UDP anywhere | held: calls were committing 3 s after each cut |
 | the same, when [evictions back off](failure-detection.md#evictions-that-do-not-help) | five short cuts from the log or the store, each of another worker, then one that stays | held: 13.0 s from the last cut |
-| the same, at the bound on unsaved time | the store is down until calls are refused; then all workers, or at peak one and its keeper, are wiped | held: 13.2 s after the store's start, and **25.3 s** at peak |
+| the same, at the bound on unsaved time | the store is down until calls are refused; then all workers, or at peak one and its keeper, are wiped | held: 15.3 s after the store's start, and **29.1 s** at peak |
 | Nothing commits without a log majority; an old disk does not vote | no final reply for 15 s beside an old disk: copied running, frozen, stopped or restarting, put back in three ways, beside a replica that is dead, frozen or behind. Workers are wiped too, so only the log and the store remember | held |
 | A cluster survives [a reboot or a move](lost-disks.md) | a new boot ID, with a replica behind, wiped or old; three more crashes while disks are compared; `mv`, `cp -r`, `cp -a`; vouching | held |
 | Bad code is contained | 12 calls that hang, in Rust and Python, with a worker killed; 300 at once; six after a long replay | held; no innocent call was set aside |
@@ -37,8 +39,8 @@ walks whose next key depends on the data, re-entry, late aborts, panics and one 
 touch.
 
 Most clusters had 8 workers and were offered 300 to 12,000 calls a second, crowds up to 20,000 and floods
-up to 100,000. They ran four at a time on one machine, with eight cores each and one disk between them, at load
-averages of 31 to 111, so their times are upper bounds. They were allowed 400 s, so that none would skip a
+up to 100,000. They ran up to four at a time on one machine, with eight cores each and one disk between them, at load
+averages of 25 to 115, so their times are upper bounds. They were allowed 400 s, so that none would skip a
 fault. The five at peak had 12 workers, 250,000 calls a second and all 32 cores. The load has no seed. No
 limit on a promise changed.
 
@@ -50,7 +52,8 @@ The project's own long checks ran once each on `01c6570`, which differs from `25
 changes for floods and crowds.
 [Chaos](chaos.md#what-it-found) kept every promise for 30 minutes and for 25, and the
 [simulator](simulator.md) passed 100,000 seeds, with 1.2 million faults and 450,000 redos. It passed them again on `f793262`,
-which differs from `b1fe1d2` only in Kafka's launcher.
+which differs from `b1fe1d2` only in Kafka's launcher. Its 27 planted bugs were all found again on a commit that
+differs from `9d3066f` only in the gateway.
 
 ### Not tested
 
@@ -60,11 +63,12 @@ which differs from `b1fe1d2` only in Kafka's launcher.
 - Tokens, TLS, HTTP/2, several machines, and upgrades since `9f6cc99`.
 - The [stall that `b1fe1d2` fixes](lost-disks.md), after a fork, a crash of all three Kafka nodes and a wiped disk. No cluster
   here stages it. The project's own test found it, in a commit on which this check had found nothing.
+- A port that is still held when a log node starts again. Nodes restarted often here, but we did not stage that.
 - An engine's move off [a swamped processor](interrupts.md): only the clusters at peak had enough cores, and we did not look for it.
 - Which way the engine checked a crowd cannot be seen from outside; we only made the conditions.
 - A refusal does not say whether the entity or the cluster was full. So other calls were held to "never refused" only in
-  the 15 s before the first fault. At `f793262`, about 500 were refused after faults.
-- Old disks or Python at peak. Peak load lasted 75 s a run at most. The README's latencies were not checked.
+  the 15 s before the first fault. After faults, up to 5,658 refusals in one cluster went to other calls and lookups.
+- Old disks or Python at peak. Peak load lasted 79 s a run at most. The README's latencies were not checked.
 
 ## What the rounds found
 
@@ -84,17 +88,45 @@ with other work, at load averages of up to 340.
 | | | The guarantees said that the bound on unsaved time takes over 35 s to reach below peak. On eight cores, at 3,000 calls a second, it took 22 to 24 s. | corrected |
 | `257bc40` | 65 million | Nothing, on seven eight-core VMs, and at peak on 32 cores. | |
 | `f793262` | 71 million | Nothing, in the same setting. But calls that were told `overloaded` can still run: see below. | |
+| `b1fe1d2` | 69 million | Nothing, on one machine. | |
+| `9d3066f` | 74 million | No broken promise, on one machine. A call that reuses the ID of a running one shares its `retry`. The gauge of flooded entities misses a flood of a slow function. | both are now in the documents |
 
-The check itself was wrong four times. Clusters with the same ports and one `/tmp` collided on an OSD's socket.
+The check itself was wrong six times. Clusters with the same ports and one `/tmp` collided on an OSD's socket.
 And at `021fcd6` it crashed after one clean run, having found no call to plant an error on.
 
-The other two were at `f793262`. The first rule for floods was that a call refused as `overloaded` has no effect unless it is sent again.
+Two more were at `f793262`. The first rule for floods was that a call refused as `overloaded` has no effect unless it is sent again.
 A cluster with a slow function **failed** it, with no fault in force: 50 such calls had run. A gateway appends a slow
 record twice, and [rations](rations.md) can shed one copy and run the other. The contract allows that, since `retry`
 "may still take effect", so the rule was wrong. Now every abandoned ID is sent at the end with a harmless read. If
 that commits, the call never ran. If the ID is taken, the call's reply goes through the model with the rest. A reviewer
 who did not write the new rule found it as strict. Its first attempt crashed in the check's own load, before any fault. In the second,
 774 of 1.4 million abandoned calls had run, each once, and the model matched every reply.
+
+### A flood through one gateway
+
+The last two were at `9d3066f`, where gateways [pool their counts](floods.md#one-verdict-for-all-gateways) through the first member. A new
+cluster sends 19 bursts in 20 of a flood through one gateway, and other calls likewise through the other.
+
+Its first run **failed** the 30 s, and is not counted above. With the second gateway dead, the probes still tried it 19 times in 20:
+10,359 tries in 35 s. The live gateway committed all 509 that reached it, the first after 0.3 s. Now those clients choose evenly
+beside a dead gateway, as in every other cluster. Our first correction also evened out the flood then, and capped its retries, which go
+through the second gateway. A reviewer refused that as less strict, so the third cluster below has neither.
+
+| cluster | slowest return of commits | other calls refused before any fault | `gateway_flooded_entities` |
+|---|--:|--:|---|
+| a slow function, 50,000 a second, retries capped | 4.1 s | **2** | always 0 |
+| a function three times as quick, 80,000 a second, retries capped | 4.6 s | 0 | 1 at both gateways, with gaps of seconds; 0 at both 2.6 s after the flood |
+| the slow function, 50,000 a second | 1.8 s | **4** | 0, but for about a second |
+
+The first and third **failed** the rule that no other call is refused before a fault. All six calls had reused the ID of a
+flooding call that was under way, as the load does on purpose, and were refused with it. Each got a proper answer later. A second
+reviewer found the rule wrong, and set its replacement: a refusal is excused only if a call to the flooded entity had the
+same ID, overlapped it in time and was itself refused. We ran neither cluster again. On their saved records, the old rule still
+finds those six and the new rule nothing. The failed first run had two such refusals too, after faults.
+
+The gauge's silence fits [a known limit](floods.md#what-it-leaves): a slow function is held by its ration, and seldom fills its line.
+So only the second cluster had a pooled verdict to lose, and there the gauge had fallen to 0 just before the first member was killed.
+It rose at both gateways while that member was frozen, and while it was cut off.
 
 ## Fault tests that their authors had changed
 
@@ -113,3 +145,4 @@ stricter. These were not, or needed more than reading:
 | The catalogue grew, so `random_faults_break_no_promise` draws other faults | As strict. The old draw and the new both passed at `01c6570`. | |
 | The gateway's tests of floods, after refusals moved to the connections' threads | The same assertions. But a function of the tests now stands in for that thread, so these no longer run the code that refuses. This check's floods do. | |
 | The engine's random applications gained hubs | Stricter: the old seeds draw what they did, and 500 are new. | |
+| The gateway's tests of crowds, for pooled counts | They moved with the same assertions, and gained cases. One went with [its rule](floods.md#one-verdict-for-all-gateways), and a new one demands the opposite. | |
