@@ -8,7 +8,9 @@ Go. It records what clients send and get back while nodes fail, and holds the re
 the round before ran once each, to their end. Of three new ones, two passed only after
 [a rule of the check was corrected](#a-flood-through-one-gateway). The narrowest pass was **29.1 s of the promised 30**,
 at peak, after a long outage of the store and the loss of two workers. It was 25.3 s at `b1fe1d2`, and we do not know
-why it grew. That is too little slack. `257bc40` was the first commit to pass; [earlier ones failed](#what-the-rounds-found).
+why it grew. That is too little slack. Of the 29.1 s, 8 passed before the recovery began, while the store was starting, 18 went to the rollback and
+replay, and 3 followed. A lower bound on unsaved time would shorten the replay, but would stop commits sooner in every outage of the store. We left it.
+`257bc40` was the first commit to pass; [earlier ones failed](#what-the-rounds-found).
 
 ## The promises
 
