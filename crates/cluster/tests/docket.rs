@@ -53,7 +53,8 @@ impl Readers {
     /// Accuses a call of each function, starts a view, and returns how that begins.
     fn storm(&mut self, functions: &[u16], offence: Offence) -> Caution {
         for function in functions {
-            let (request, function) = (RequestHash(self.offset), Some(FunctionId(*function)));
+            let (request, function) =
+                (RequestHash(self.offset.into()), Some(FunctionId(*function)));
             let (worker, view) = ("a".into(), self.whole.view_number());
             let accusation =
                 Accusation { request, function, offence, on_trial: false, worker, view };

@@ -84,7 +84,10 @@ pub(crate) fn distribute(shard: u16, batches: &[Batch], state: &State, post: &mu
         let gateway = batch.gateway().0.to_le_bytes();
         for (Request { id, .. }, request) in batch.encoded() {
             let slot = slots.next().expect("at most 64 MiB of a shard in an epoch");
-            post.send(state.owner(RequestHash::of(id).0), &Arrival { slot, gateway, request });
+            post.send(
+                state.owner(RequestHash::of(id).short()),
+                &Arrival { slot, gateway, request },
+            );
         }
     }
 }
@@ -191,7 +194,7 @@ impl Requests {
         for (index, (hash, admitted)) in (0..).zip(&self.admitted) {
             let identity = Identity {
                 order: admitted.order(self.epoch),
-                request: RequestHash(*hash),
+                request: RequestHash((*hash).into()),
                 home: Handle { worker: state.me, index },
             };
             let CheckedCall { entity, key, function, arguments } = admitted.call();
@@ -204,7 +207,7 @@ impl Requests {
                 }
             };
             let key = runner.catalog.entity(function, key);
-            let (root, suspect) = (key.bytes(), directions.suspects(identity.request));
+            let (root, suspect) = (key.as_ref(), directions.suspects(identity.request));
             let packed =
                 PackedTransaction { identity, route, suspect, rank, root, function, arguments };
             post.send(state.owner(key.hash()), &packed);

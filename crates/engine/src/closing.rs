@@ -96,7 +96,7 @@ fn announce<'a>(
                 post.facts.most_epochs = post.facts.most_epochs.max(identity.age() + 1);
                 encoded.clear();
                 append(&mut encoded, &answer);
-                digest = digest.wrapping_add(xxh3_64_with_seed(&encoded, identity.request.0));
+                digest = digest.wrapping_add(xxh3_64_with_seed(&encoded, identity.request.short()));
                 Fate::Finished(&encoded)
             }
             Err(fate) => {

@@ -1,6 +1,7 @@
 //! The names of entities, and maps keyed by them.
 
 use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,6 +15,26 @@ const INLINE_BYTES: usize = 48;
 pub(crate) struct EntityKey {
     hash: u64,
     bytes: SmallVec<[u8; INLINE_BYTES]>,
+}
+
+/// An [`EntityKey`] as it travels in messages, footprints and hints. It brings its hash along,
+/// because hashing is too dear to repeat at every stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyRef<'a> {
+    #[serde(with = "serde_bytes")]
+    hash: [u8; 8],
+    #[serde(with = "serde_bytes")]
+    bytes: &'a [u8],
+}
+
+impl KeyRef<'_> {
+    pub(crate) fn hash(self) -> u64 {
+        u64::from_le_bytes(self.hash)
+    }
+
+    pub(crate) fn to_key(self) -> EntityKey {
+        EntityKey { hash: self.hash(), bytes: SmallVec::from_slice(self.bytes) }
+    }
 }
 
 impl Clone for EntityKey {
@@ -37,12 +58,13 @@ impl EntityKey {
         Self { hash: Self::hash_of(&bytes), bytes }
     }
 
+    /// Hashes a stored key. Only the state does this: everything else passes a [`KeyRef`].
     pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
-        Self::from_parts(Self::hash_of(bytes), bytes)
+        Self { hash: Self::hash_of(bytes), bytes: SmallVec::from_slice(bytes) }
     }
 
-    pub(crate) fn from_parts(hash: u64, bytes: &[u8]) -> Self {
-        Self { hash, bytes: SmallVec::from_slice(bytes) }
+    pub(crate) fn as_ref(&self) -> KeyRef<'_> {
+        KeyRef { hash: self.hash.to_le_bytes(), bytes: &self.bytes }
     }
 
     pub(crate) fn hash_of(bytes: &[u8]) -> u64 {
@@ -99,11 +121,12 @@ impl<V> KeyMap<V> {
     }
 
     pub(crate) fn find(&self, key: &EntityKey) -> Option<usize> {
-        self.find_parts(key.hash, &key.bytes)
+        self.find_ref(key.as_ref())
     }
 
     /// Saves making a key out of a message, where it is known already.
-    pub(crate) fn find_parts(&self, hash: u64, bytes: &[u8]) -> Option<usize> {
+    pub(crate) fn find_ref(&self, key: KeyRef) -> Option<usize> {
+        let (hash, bytes) = (key.hash(), key.bytes);
         let is_it = |(key, _): &(EntityKey, V)| key.hash == hash && key.bytes() == bytes;
         if self.entries.len() <= SCANNED {
             return self.entries.iter().position(is_it);

@@ -10,16 +10,16 @@ use crate::{Function, FunctionId, WorkerIndex};
 
 /// A request ID, hashed: small enough for a signal handler to pass on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(from = "ByteArray<8>", into = "ByteArray<8>")]
-pub struct RequestHash(pub u64);
+#[serde(from = "ByteArray<16>", into = "ByteArray<16>")]
+pub struct RequestHash(pub u128);
 
-impl From<ByteArray<8>> for RequestHash {
-    fn from(bytes: ByteArray<8>) -> Self {
-        Self(u64::from_le_bytes(bytes.into_array()))
+impl From<ByteArray<16>> for RequestHash {
+    fn from(bytes: ByteArray<16>) -> Self {
+        Self(u128::from_le_bytes(bytes.into_array()))
     }
 }
 
-impl From<RequestHash> for ByteArray<8> {
+impl From<RequestHash> for ByteArray<16> {
     fn from(hash: RequestHash) -> Self {
         Self::new(hash.0.to_le_bytes())
     }
@@ -27,7 +27,12 @@ impl From<RequestHash> for ByteArray<8> {
 
 impl RequestHash {
     pub fn of(id: &str) -> Self {
-        Self(xxh3_64(id.as_bytes()))
+        Self(xxh3_64(id.as_bytes()).into())
+    }
+
+    /// Enough of it to choose a partition or a place in a table, but not to tell IDs apart.
+    pub(crate) fn short(self) -> u64 {
+        self.0 as u64
     }
 }
 

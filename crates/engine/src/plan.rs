@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::closing::Ending;
-use crate::key::EntityKey;
+use crate::key::{EntityKey, KeyRef};
 use crate::post::{append, read_all};
 use crate::run::{Footprint, Need};
 use crate::transaction::{AFTER_ALL, Identity, Order, Route};
@@ -49,7 +49,7 @@ impl Hints {
     pub(crate) fn add(&mut self, footprint: &Footprint) {
         for (key, need) in footprint.uses() {
             if self.0.len() < Self::MOST_BYTES {
-                append(&mut self.0, &(serde_bytes::Bytes::new(key.bytes()), need));
+                append(&mut self.0, &(key.as_ref(), need));
             }
         }
     }
@@ -59,7 +59,7 @@ impl Hints {
     }
 
     pub(crate) fn uses(&self) -> impl Iterator<Item = (EntityKey, Need)> {
-        read_all(&self.0).map(|(key, need)| (EntityKey::from_bytes(key), need))
+        read_all(&self.0).map(|(key, need): (KeyRef, _)| (key.to_key(), need))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::key::EntityKey;
+use crate::key::{EntityKey, KeyRef};
 use crate::{FunctionId, Invocation, Json, RequestHash, WorkerIndex};
 
 /// A transaction's name within an epoch, and its priority: lower goes first. It follows from the
@@ -65,7 +65,7 @@ impl Transaction {
 
     pub(crate) fn pack(&self) -> PackedTransaction<'_> {
         let Self { identity, route, suspect, rank, function, .. } = *self;
-        let (root, arguments) = (self.root.bytes(), &self.arguments[..]);
+        let (root, arguments) = (self.root.as_ref(), &self.arguments[..]);
         PackedTransaction { identity, route, suspect, rank, root, function, arguments }
     }
 }
@@ -77,8 +77,7 @@ pub(crate) struct PackedTransaction<'a> {
     pub(crate) route: Route,
     pub(crate) suspect: bool,
     pub(crate) rank: Option<i64>,
-    #[serde(with = "serde_bytes")]
-    pub(crate) root: &'a [u8],
+    pub(crate) root: KeyRef<'a>,
     pub(crate) function: FunctionId,
     #[serde(with = "serde_bytes")]
     pub(crate) arguments: &'a [u8],
@@ -91,7 +90,7 @@ impl PackedTransaction<'_> {
             route: self.route,
             suspect: self.suspect,
             rank: self.rank,
-            root: EntityKey::from_bytes(self.root),
+            root: self.root.to_key(),
             function: self.function,
             arguments: Json::from_slice(self.arguments),
         }

@@ -2,7 +2,7 @@
 
 use super::repair::Stage;
 use super::timelines::{PackedVisit, Timelines, Visitor};
-use super::{Copies, Message, wire};
+use super::{Copies, Message};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::row::Row;
@@ -58,12 +58,12 @@ impl Attempt {
         let mut refused = None;
         let run = runner.run(&self.transaction, Manner::Optimistic, false, |key, rations| {
             let is_newcomer =
-                || !self.footprint.prints().any(|old| old.held && old.key == key.bytes());
+                || !self.footprint.prints().any(|old| old.held && old.key == key.as_ref());
             if stage != Stage::Replaying && rations.is_exhausted(key) && is_newcomer() {
                 refused = refused.or_else(|| rations.refuse(key));
                 None
             } else if state.owns(key) {
-                let timeline = timelines.open(key.hash(), key.bytes(), state);
+                let timeline = timelines.open(key.as_ref(), state);
                 Some(timelines.read(timeline, self.transaction.identity.order).clone())
             } else {
                 copies.read(key, self.corrections.get(key).map(|correction| &correction.row))
@@ -96,10 +96,10 @@ impl Attempt {
         for (key, Touch { copy, trace, .. }) in run.touches.iter() {
             let owner = state.owner(key.hash());
             if owner == state.me {
-                let timeline = timelines.open(key.hash(), key.bytes(), state);
+                let timeline = timelines.open(key.as_ref(), state);
                 timelines.put(timeline, visitor, trace, copy.as_ref().map(|copy| &copy.row));
             } else if self.must_visit(&run, key, trace, &old) {
-                post.send(owner, &Message::Visit(wire(key), PackedVisit { visitor, trace }));
+                post.send(owner, &Message::Visit(key.as_ref(), PackedVisit { visitor, trace }));
                 post.unsettled(order);
             }
         }
@@ -136,11 +136,11 @@ fn retract(
         let again = new.touches.get(key);
         if state.owns(key) {
             if again.is_none() {
-                let timeline = timelines.open(key.hash(), key.bytes(), state);
+                let timeline = timelines.open(key.as_ref(), state);
                 timelines.retract(timeline, order);
             }
         } else if !old.trace.is_empty() && again.is_none_or(|touch| touch.trace.is_empty()) {
-            post.send(state.owner(key.hash()), &Message::Retract(wire(key), order));
+            post.send(state.owner(key.hash()), &Message::Retract(key.as_ref(), order));
             post.unsettled(order);
         }
     }

@@ -1,8 +1,8 @@
 //! One worker's copies of other workers' entities.
 
-use super::{Message, wire};
+use super::Message;
 use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap};
+use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::row::{PackedRow, Row};
 use crate::run::{Need, Run};
 
@@ -39,7 +39,7 @@ impl Copies {
     pub(super) fn give_back(&self, context: &mut Context) {
         for (key, Copy { row, written, .. }) in self.0.iter() {
             if let Some(written) = written {
-                let message = Message::Return(wire(key), written.pack(row));
+                let message = Message::Return(key.as_ref(), written.pack(row));
                 context.post.send(context.state.owner(key.hash()), &message);
             }
         }
@@ -61,12 +61,12 @@ impl Copies {
         if self.0[at].asked.max(self.0[at].received) < Some(need) {
             self.0[at].asked = Some(need);
             context.post.facts.fetched = true;
-            context.post.send(context.state.owner(key.hash()), &Message::Fetch(wire(key), need));
+            context.post.send(context.state.owner(key.hash()), &Message::Fetch(key.as_ref(), need));
         }
     }
 
-    pub(super) fn receive(&mut self, key: &[u8], need: Need, row: &PackedRow) {
-        let at = self.0.find_or_push(&EntityKey::from_bytes(key), Copy::default);
+    pub(super) fn receive(&mut self, key: KeyRef, need: Need, row: &PackedRow) {
+        let at = self.0.find_or_push(&key.to_key(), Copy::default);
         if self.0[at].received < Some(need) {
             (self.0[at].row, self.0[at].received) = (row.unpack(), Some(need));
         }
@@ -79,5 +79,5 @@ pub(super) fn copy<'a>(key: &'a EntityKey, need: Need, row: &'a Row) -> Message<
         Need::Row => row.pack(row),
         Need::LargeFields => row.pack(&Row::default()),
     };
-    Message::Copy(wire(key), need, packed)
+    Message::Copy(key.as_ref(), need, packed)
 }

@@ -15,7 +15,7 @@ use super::repair::Stage;
 use super::timelines::{CROWD, PackedVisit, TimelineId, Timelines, Visitor};
 use crate::Sample;
 use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap};
+use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::row::Row;
 use crate::run::Verdict;
 use crate::state::Work;
@@ -63,8 +63,8 @@ impl Crowds {
         Self(crowds)
     }
 
-    pub(super) fn find(&mut self, hash: u64, key: &[u8]) -> Option<&mut Crowd> {
-        self.0.find_parts(hash, key).and_then(|at| self.0[at].as_mut())
+    pub(super) fn find(&mut self, key: KeyRef) -> Option<&mut Crowd> {
+        self.0.find_ref(key).and_then(|at| self.0[at].as_mut())
     }
 
     /// Makes the passes that are due. Says whether every crowd held together.

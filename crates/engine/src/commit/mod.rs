@@ -51,7 +51,7 @@ use timelines::Timelines;
 
 use crate::closing::{Ending, close, report_hints};
 use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap};
+use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::post::{Post, messages};
 use crate::row::{PackedRow, Row};
 use crate::run::{Footprint, Need, Outcome, Refusal};
@@ -84,33 +84,27 @@ const MOST_EPOCHS_FOR_STORE: u32 = 512;
 #[derive(Serialize, Deserialize)]
 enum Message<'a> {
     /// To an entity's owner. It replaces the transaction's earlier visit there.
-    Visit(#[serde(borrow)] Key<'a>, #[serde(borrow)] timelines::PackedVisit<'a>),
-    Retract(Key<'a>, Order),
+    Visit(#[serde(borrow)] KeyRef<'a>, #[serde(borrow)] timelines::PackedVisit<'a>),
+    Retract(KeyRef<'a>, Order),
     /// To a transaction whose visit does not stand: the row that it should have found.
-    Correction(Key<'a>, u32, PackedRow<'a>),
+    Correction(KeyRef<'a>, u32, PackedRow<'a>),
     /// To a transaction whose visit was turned away.
     Refused(u32, Refusal),
     /// To an entity's owner: asks for a copy of it, as the phase found it.
-    Fetch(Key<'a>, Need),
-    Copy(Key<'a>, Need, PackedRow<'a>),
+    Fetch(KeyRef<'a>, Need),
+    Copy(KeyRef<'a>, Need, PackedRow<'a>),
     /// A parcel of the closing step, sent early.
     Offer(#[serde(with = "serde_bytes")] &'a [u8]),
     /// To the serial worker.
     Withdrawn(PackedTransaction<'a>),
     /// From the serial worker: an entity as it leaves it.
-    Return(Key<'a>, PackedRow<'a>),
-}
-
-type Key<'a> = &'a serde_bytes::Bytes;
-
-fn wire(key: &EntityKey) -> Key<'_> {
-    serde_bytes::Bytes::new(key.bytes())
+    Return(KeyRef<'a>, PackedRow<'a>),
 }
 
 /// The entities whose large values these parcels ask for.
 pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = EntityKey> {
     messages(parcels).filter_map(|(_, message)| match message {
-        Message::Fetch(key, Need::LargeFields) => Some(EntityKey::from_bytes(key)),
+        Message::Fetch(key, Need::LargeFields) => Some(key.to_key()),
         _ => None,
     })
 }

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use super::attempt::{Attempt, Correction, Status};
 use super::crowd::Crowds;
 use super::timelines::{PackedVisit, Timelines, VisitId, Visitor};
-use super::{Copies, Forecast, MOST_TOUCHES_IN_VAIN, Message, Queue, REPAIR_STEPS, copies, wire};
+use super::{Copies, Forecast, MOST_TOUCHES_IN_VAIN, Message, Queue, REPAIR_STEPS, copies};
 use crate::closing::{Ending, digest};
 use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap};
+use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::post::{likely_messages, messages, sorted};
 use crate::run::{Footprint, Verdict};
 use crate::state::{State, WARMED_AT_ONCE, Work};
@@ -53,15 +53,14 @@ pub(super) struct Repair {
 
 /// A visit from another worker, or with none, its retraction.
 struct Delivery<'a> {
-    key: &'a [u8],
-    hash: u64,
+    key: KeyRef<'a>,
     order: Order,
     visit: Option<PackedVisit<'a>>,
 }
 
 impl<'a> Delivery<'a> {
-    fn new(key: &'a [u8], order: Order, visit: Option<PackedVisit<'a>>) -> Self {
-        Self { key, hash: EntityKey::hash_of(key), order, visit }
+    fn new(key: KeyRef<'a>, order: Order, visit: Option<PackedVisit<'a>>) -> Self {
+        Self { key, order, visit }
     }
 }
 
@@ -92,7 +91,7 @@ impl Repair {
         for some in repair.attempts.chunks(WARMED_AT_ONCE) {
             let roots = some.iter().map(|attempt| &attempt.transaction.root);
             state.warm(roots.clone().map(EntityKey::hash));
-            roots.for_each(|root| _ = repair.timelines.open(root.hash(), root.bytes(), state));
+            roots.for_each(|root| _ = repair.timelines.open(root.as_ref(), state));
         }
         repair
     }
@@ -207,17 +206,15 @@ impl Repair {
                 }
                 Message::Correction(key, index, row) => {
                     let correction = Correction { row: row.unpack(), unanswered: true };
-                    self.attempts[index as usize]
-                        .corrections
-                        .set(&EntityKey::from_bytes(key), correction);
+                    self.attempts[index as usize].corrections.set(&key.to_key(), correction);
                     self.enqueue(index);
                 }
                 Message::Refused(index, refusal) => {
                     self.withdraw(index, Status::Refused(refusal), context)
                 }
                 Message::Fetch(key, need) => {
-                    let key = EntityKey::from_bytes(key);
-                    let timeline = self.timelines.open(key.hash(), key.bytes(), context.state);
+                    let key = key.to_key();
+                    let timeline = self.timelines.open(key.as_ref(), context.state);
                     context
                         .post
                         .send(from, &copies::copy(&key, need, self.timelines.base(timeline)));
@@ -234,22 +231,23 @@ impl Repair {
 
     #[inline]
     fn deliver<'a>(&mut self, delivery: Delivery<'a>, to_file: &mut Vec<Delivery<'a>>) {
-        let Some(crowd) = self.crowds.find(delivery.hash, delivery.key) else {
+        let Some(crowd) = self.crowds.find(delivery.key) else {
             return to_file.push(delivery);
         };
         crowd.put(delivery.order, delivery.visit, &mut self.timelines);
     }
 
     fn file(&mut self, visits: &[Delivery], state: &State) {
-        self.timelines.reserve(visits.chunk_by(|a, b| a.hash == b.hash).count(), visits.len());
+        self.timelines
+            .reserve(visits.chunk_by(|a, b| a.key.hash() == b.key.hash()).count(), visits.len());
         // A transaction may have run twice in one step, so ties stay as they were sent.
         let mut sorted = Vec::from_iter(visits.iter().map(|visit| (visit.order, visit)));
         sorted.sort_by_key(|(order, _)| *order);
         for some in sorted.chunks(WARMED_AT_ONCE) {
-            let hashes = some.iter().map(|(_, visit)| visit.hash);
+            let hashes = some.iter().map(|(_, visit)| visit.key.hash());
             state.warm(hashes.filter(|hash| !self.timelines.may_have(*hash)));
-            for (order, Delivery { hash, key, visit, .. }) in some {
-                let timeline = self.timelines.open(*hash, key, state);
+            for (order, Delivery { key, visit, .. }) in some {
+                let timeline = self.timelines.open(*key, state);
                 match visit {
                     Some(PackedVisit { visitor, trace }) => {
                         self.timelines.put(timeline, *visitor, trace, None)
@@ -286,7 +284,7 @@ impl Repair {
                 return self.enqueue(index);
             }
             let row = before.pack(self.timelines.base(visit.timeline));
-            context.post.send(worker, &Message::Correction(wire(key), index, row));
+            context.post.send(worker, &Message::Correction(key.as_ref(), index, row));
             context.post.facts.corrected = true;
             context.post.unsettled(order);
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Copies, MOST_EPOCHS_WAITING, MOST_TOUCHES_IN_VAIN, Message, Settled, copies, wire};
+use super::{Copies, MOST_EPOCHS_WAITING, MOST_TOUCHES_IN_VAIN, Message, Settled, copies};
 use crate::closing::Ending;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
@@ -63,7 +63,7 @@ impl Serial {
         let mut fetch = |key: &EntityKey, need| {
             let owner = state.owner(key.hash());
             if owner != directions.serial_worker {
-                post.send(owner, &Message::Fetch(wire(key), need));
+                post.send(owner, &Message::Fetch(key.as_ref(), need));
             }
         };
         for footprint in std::mem::take(&mut experience.footprints) {
@@ -106,7 +106,7 @@ impl Serial {
                     });
                 }
                 Message::Fetch(key, need) => {
-                    let key = EntityKey::from_bytes(key);
+                    let key = key.to_key();
                     if self.lent.get(&key) < Some(&need) {
                         self.lent.set(&key, need);
                         let copy = copies::copy(&key, need, owned(&key, entities, context.state));
@@ -115,7 +115,7 @@ impl Serial {
                 }
                 Message::Copy(key, need, row) => self.copies.receive(key, need, &row),
                 Message::Return(key, returned) => {
-                    let row = owned(&EntityKey::from_bytes(key), entities, context.state);
+                    let row = owned(&key.to_key(), entities, context.state);
                     *row = returned.unpack().filled_from(row);
                 }
                 _ => unreachable!("not a message of the serial phase"),

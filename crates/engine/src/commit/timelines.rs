@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Queue;
-use crate::key::{EntityKey, KeyMap};
+use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::row::Row;
 use crate::run::Trace;
 use crate::state::State;
@@ -109,9 +109,9 @@ impl Timelines {
     }
 
     /// Finds or starts the timeline of the entity with this key.
-    pub(super) fn open(&mut self, hash: u64, key: &[u8], state: &State) -> TimelineId {
-        let at = self.timelines.find_parts(hash, key).unwrap_or_else(|| {
-            let key = EntityKey::from_parts(hash, key);
+    pub(super) fn open(&mut self, key: KeyRef, state: &State) -> TimelineId {
+        let at = self.timelines.find_ref(key).unwrap_or_else(|| {
+            let key = key.to_key();
             let base = state.read(&key);
             let checker = Checker::Queue;
             let timeline = Timeline { base, cursor: None, visits: 0, is_root: false, checker };

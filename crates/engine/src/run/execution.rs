@@ -101,7 +101,7 @@ impl Buffers {
     pub(super) fn footprint(&mut self, run: &Run) -> Footprint {
         self.prints.clear();
         for (key, Touch { copy, need, read_large, trace }) in run.touches.iter() {
-            let (key, held) = (key.bytes(), copy.is_some());
+            let (key, held) = (key.as_ref(), copy.is_some());
             append(
                 &mut self.prints,
                 &Print { key, held, need: *need, read_large: *read_large, trace },

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Need;
-use crate::key::{EntityKey, KeyMap};
+use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::post::read_all;
 
 /// A [`Print`] for each entity that a run came to, the root first.
@@ -14,8 +14,8 @@ pub(crate) struct Footprint(pub(super) Box<[u8]>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Print<'a> {
-    #[serde(with = "serde_bytes")]
-    pub(crate) key: &'a [u8],
+    #[serde(borrow)]
+    pub(crate) key: KeyRef<'a>,
     /// The run had a copy of it.
     pub(crate) held: bool,
     /// What the run lacked.
@@ -37,7 +37,7 @@ impl Footprint {
     pub(crate) fn by_key(&self) -> KeyMap<Print<'_>> {
         let mut prints = KeyMap::default();
         for print in self.prints() {
-            prints.push(EntityKey::from_bytes(print.key), print);
+            prints.push(print.key.to_key(), print);
         }
         prints
     }
@@ -54,6 +54,6 @@ impl Footprint {
     }
 }
 
-fn keyed((need, key): (Need, &[u8])) -> (EntityKey, Need) {
-    (EntityKey::from_bytes(key), need)
+fn keyed((need, key): (Need, KeyRef)) -> (EntityKey, Need) {
+    (key.to_key(), need)
 }

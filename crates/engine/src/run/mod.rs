@@ -203,7 +203,7 @@ pub(crate) fn invoke(
 /// The `draw`th random number that a request sees on one entity. Each entity has a sequence of its
 /// own, so that a transaction's part on it can be run again without the rest.
 pub(crate) fn random(stamp: Stamp, request: RequestHash, entity: u64, draw: u64) -> u64 {
-    let words = [request.0, entity, draw].map(u64::to_le_bytes);
+    let words = [request.short(), entity, draw].map(u64::to_le_bytes);
     xxh3_64_with_seed(words.as_flattened(), stamp.seed)
 }
 

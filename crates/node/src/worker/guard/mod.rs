@@ -51,7 +51,8 @@ pub(super) struct Limits {
 #[derive(Default)]
 #[repr(C)]
 struct Slot {
-    request: AtomicU64,
+    /// The low half, then the high one.
+    request: [AtomicU64; 2],
     /// Out of range if it is unknown.
     function: AtomicU64,
     view: AtomicU64,
@@ -62,13 +63,15 @@ struct Slot {
 impl Slot {
     fn read(&self) -> Option<(u64, Running)> {
         let run = Some(self.run.load(Relaxed)).filter(|run| *run != 0)?;
-        let request = RequestHash(self.request.load(Relaxed));
+        let [low, high] = self.request.each_ref().map(|half| u128::from(half.load(Relaxed)));
+        let request = RequestHash(high << 64 | low);
         let function = self.function.load(Relaxed).try_into().ok().map(FunctionId);
         Some((run, Running { request, function, suspect: run & 2 != 0, on_trial: run & 1 != 0 }))
     }
 
     fn enter(&self, number: u64, running: Running) {
-        self.request.store(running.request.0, Relaxed);
+        self.request[0].store(running.request.0 as u64, Relaxed);
+        self.request[1].store((running.request.0 >> 64) as u64, Relaxed);
         self.function.store(running.function.map_or(u64::MAX, |id| id.0.into()), Relaxed);
         let standing = u64::from(running.suspect) << 1 | u64::from(running.on_trial);
         self.run.store(number << 2 | standing, Relaxed);
@@ -144,6 +147,6 @@ async fn accuse(log: &dyn Log, accusation: Accusation) {
         tokio::time::sleep(RETRY_PAUSE).await;
     }
     let Accusation { request, offence, on_trial, .. } = accusation;
-    let request = format_args!("{:016x}", request.0);
+    let request = format_args!("{:016x}", request.0 as u64);
     tracing::warn!(%request, ?offence, on_trial, "accused the call that this worker was running");
 }
