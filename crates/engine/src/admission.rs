@@ -14,11 +14,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::engine::Context;
 use crate::post::{Post, sorted};
 use crate::recall::Recalls;
-use crate::request::{CheckedCall, split};
+use crate::request::{ActionKind, CheckedCall, split};
 use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::transaction::{Handle, Identity, Order, PackedTransaction, Route};
 use crate::waiter::{Answers, Fingerprint, MOST_WAITERS, Waiter};
-use crate::{Answer, Batch, Epoch, GatewayId, Request, RequestHash};
+use crate::{Action, Answer, Batch, Epoch, GatewayId, Request, RequestHash};
 
 /// A request's place in its epoch's input: its number within its shard, then the shard.
 type Slot = u32;
@@ -82,8 +82,10 @@ pub(crate) fn distribute(shard: u16, batches: &[Batch], state: &State, post: &mu
     let mut slots = (Slot::from(shard)..=Slot::MAX).step_by(256);
     for batch in batches {
         let gateway = batch.gateway().0.to_le_bytes();
-        for (Request { id, .. }, request) in batch.encoded() {
+        for (Request { id, action, .. }, request) in batch.encoded() {
             let slot = slots.next().expect("at most 64 MiB of a shard in an epoch");
+            // A check goes last, so that it finds a first attempt that is in the same epoch.
+            let slot = if matches!(action, Action::CheckId(_)) { Slot::MAX } else { slot };
             post.send(
                 state.owner(RequestHash::of(id).short()),
                 &Arrival { slot, gateway, request },
@@ -141,7 +143,7 @@ impl Requests {
 
     fn take(&mut self, arrival: &Arrival, hash: u64, door: &mut Door, context: &mut Context) {
         let Context { state, directions, tally, .. } = context;
-        let (ticket, id, call) = split(arrival.request);
+        let (ticket, id, kind, call) = split(arrival.request);
         let (slot, partition) = (arrival.slot, state.partition(hash));
         let fingerprint = call.map(|call| xxh3_64(call).to_le_bytes());
         let gateway = GatewayId(u64::from_le_bytes(arrival.gateway));
@@ -151,19 +153,19 @@ impl Requests {
             tally.duplicates += u64::from(call.is_some());
             return self.admitted[at as usize].1.waiters.push(waiter);
         }
-        let replay = directions.is_replay();
+        let (replay, runs) = (directions.is_replay(), kind == ActionKind::Run);
         let maybe_answered = partition.may_have_answered(hash);
         let maybe_old = maybe_answered && partition.old_ids() > 0
             || hash.checked_rem(door.mistake_one_in) == Some(0);
         if maybe_answered && let Some(reply) = partition.reply(hash, id) {
             tally.duplicates += u64::from(call.is_some());
             self.replies.repeat(waiter, reply);
-        } else if replay && call.map_or(maybe_old, |_| directions.drops(slot.into())) {
+        } else if replay && if runs { directions.drops(slot.into()) } else { maybe_old } {
             // A replay waits for nothing. If the gateway still wants an answer, it asks again.
         } else if !replay && maybe_old && !door.recalls.is_cleared(id) {
             tally.recalled += 1;
             door.recalls.ask(partition.id(), id, waiter, &mut self.replies);
-        } else if call.is_none() {
+        } else if !runs {
             self.replies.send(waiter, &Answer::NotFound);
         } else if !replay && door.short_of_memory {
             tally.shed += 1;
@@ -175,7 +177,7 @@ impl Requests {
             return self
                 .push(hash, Admitted { first_epoch, slot, id_length, bytes, waiters, route });
         }
-        self.dropped.extend(call.map(|_| Order::from(slot)));
+        self.dropped.extend(runs.then_some(Order::from(slot)));
     }
 
     pub(crate) fn admitted(&self) -> usize {

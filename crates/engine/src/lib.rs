@@ -60,7 +60,7 @@ pub use placement::{PartitionId, Placement, WorkerIndex};
 pub use plan::Plan;
 pub use recall::{Recall, Retention};
 pub use reply::{Answer, Position, Reply};
-pub use request::{Batch, BatchWriter, Call, GatewayId, Request};
+pub use request::{Action, Batch, BatchWriter, Call, GatewayId, Request};
 pub use run::limits;
 pub use sample::Sample;
 pub use state::{IdHash, Partition, id_hash};

@@ -26,7 +26,7 @@ pub enum Answer<'a> {
     },
     /// The ID belongs to a different call.
     IdReused,
-    /// To a lookup: there is no such request.
+    /// To a lookup, or a check of an ID: there is no such request.
     NotFound,
     /// To a lookup: it has not finished yet.
     Unfinished,

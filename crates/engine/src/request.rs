@@ -38,15 +38,43 @@ pub struct Request<'a> {
     /// The gateway's own number for this attempt, which comes back with the reply.
     pub ticket: u64,
     pub id: &'a str,
-    /// `None` asks what became of `id`, and runs nothing.
     #[serde(borrow)]
-    pub call: Option<Call<'a>>,
+    pub action: Action<'a>,
+}
+
+/// What a request asks of the owner of its ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action<'a> {
+    /// Asks what became of the ID, and runs nothing.
+    Lookup,
+    /// Runs the call, unless the ID is known.
+    Run(#[serde(borrow)] Call<'a>),
+    /// A call that the gateway's version of the application rejects, but another version may have
+    /// run. A known ID is answered as for `Run`. Any other gets `NotFound`, and stays unused.
+    CheckId(#[serde(borrow)] Call<'a>),
+}
+
+/// The variant of an encoded [`Action`].
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+pub(crate) enum ActionKind {
+    Lookup,
+    Run,
+    CheckId,
+}
+
+impl<'a> Action<'a> {
+    pub fn call(self) -> Option<Call<'a>> {
+        match self {
+            Self::Lookup => None,
+            Self::Run(call) | Self::CheckId(call) => Some(call),
+        }
+    }
 }
 
 /// The parts of an encoded [`Request`] that [`Batch::encoded`] gave. Its call stays encoded.
-pub(crate) fn split(request: &[u8]) -> (u64, &[u8], Option<&[u8]>) {
-    let ((ticket, id, is_call), call) = postcard::take_from_bytes(request).expect("a request");
-    (ticket, id, bool::then_some(is_call, call))
+pub(crate) fn split(request: &[u8]) -> (u64, &[u8], ActionKind, Option<&[u8]>) {
+    let ((ticket, id, kind), call) = postcard::take_from_bytes(request).expect("a request");
+    (ticket, id, kind, (kind != ActionKind::Lookup).then_some(call))
 }
 
 /// Builds one record of the input log.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use epochwright_engine::kind::FIELD;
 use epochwright_engine::testing::{Dice, Oracle, OwnedCall, RandomApplication};
 use epochwright_engine::{
-    Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId, Input,
+    Action, Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId, Input,
     Lockstep, Monitor, Partition, Placement, Reply, Request, RequestHash, Ruling, Stamp,
     Unmonitored, Writes,
 };
@@ -93,8 +93,8 @@ fn record(seed: u64, workers: u16) -> History {
         }
         let mut writers: Vec<_> = (0..3).map(|n| BatchWriter::new(GatewayId(n))).collect();
         for (ticket, (id, call)) in (0..).zip(&history.requests).skip(first) {
-            let call = call.as_ref().map(OwnedCall::borrow);
-            writers[dice.below(3) as usize].push(&Request { ticket, id, call });
+            let action = call.as_ref().map_or(Action::Lookup, |call| Action::Run(call.borrow()));
+            writers[dice.below(3) as usize].push(&Request { ticket, id, action });
         }
         let batches = writers.into_iter().map(|w| vec![Batch::verify(w.finish().into()).unwrap()]);
         let stamp = Stamp { time: cluster.epoch, seed: dice.roll() };
@@ -139,6 +139,38 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
             }
         }
     }
+}
+
+#[test]
+fn checking_an_id_runs_nothing_and_finds_a_first_attempt_in_the_same_epoch() {
+    let random = Arc::new(RandomApplication::new(2));
+    let calls = Vec::from_iter(random.audit());
+    let (first, other) = (calls[0].borrow(), calls[1].borrow());
+    let application: Arc<dyn Application> = random;
+    let (mut cluster, mut replayer) = (cluster(&application, 3, 2), cluster(&application, 2, 2));
+    let mut run = |requests: &[(&str, Action)]| {
+        let mut writer = BatchWriter::new(GatewayId(0));
+        for &(id, action) in requests {
+            writer.push(&Request { ticket: writer.requests() as u64, id, action });
+        }
+        let shards = vec![vec![Batch::verify(writer.finish().into()).unwrap()]];
+        let mut input = Input { shards, ..Input::default() };
+        let reports = cluster.run(&input);
+        input.replay = Some(reports[0].plan.clone());
+        assert_eq!(Outcome::of(&replayer.run(&input)), Outcome::of(&reports));
+        let answer = |reply: Vec<u8>| {
+            format!("{:?}", Reply::read_all(&reply).next().unwrap().unwrap().answer)
+        };
+        Vec::from_iter(Outcome::of(&reports).replies.into_values().map(answer))
+    };
+    let checks =
+        [("a", first), ("a", other), ("b", first)].map(|(id, call)| (id, Action::CheckId(call)));
+
+    let answers = run(&[&checks[..], &[("a", Action::Run(first))]].concat());
+    assert!(answers[3].contains("position"), "{answers:?}");
+    assert_eq!(answers[..3], [&answers[3], "IdReused", "NotFound"]);
+    assert_eq!(run(&checks), answers[..3]);
+    assert!(run(&[("b", Action::Run(other))])[0].contains("position"));
 }
 
 #[test]

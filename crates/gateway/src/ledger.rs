@@ -245,6 +245,8 @@ impl Ledger {
             return false;
         }
         let Submission { calls, client, .. } = &mut pending.submission;
+        let is_unknown = reply.answer == Answer::NotFound;
+        let rejection = is_unknown.then(|| calls.rejection(index as usize).cloned()).flatten();
         let Some((id, turnstile, tag)) = calls.answer(index as usize) else { return false };
         self.turnstiles.leave(turnstile);
         if !pending.abandoned {
@@ -254,11 +256,12 @@ impl Ledger {
                     self.unflushed.push(number);
                 }
             }
-            client.write(tag, &self.metrics, |out| match reply.answer {
-                Answer::Committed { result, .. } if !has_room(result, &self.admission) => {
+            client.write(tag, &self.metrics, |out| match (reply.answer, rejection) {
+                (_, Some(rejection)) => rejection.write(Some(id), out),
+                (Answer::Committed { result, .. }, _) if !has_room(result, &self.admission) => {
                     Refusal::OVERLOADED.write(Some(id), out)
                 }
-                answer => write_answer(id, answer, out),
+                (answer, _) => write_answer(id, answer, out),
             });
         }
         pending.unanswered -= 1;

@@ -1,7 +1,7 @@
 //! Checked calls on their way in, and reply lines on their way out.
 
 use bytes::Bytes;
-use epochwright_engine::{Call, Function, FunctionId, Request};
+use epochwright_engine::{Action, Call, Function, FunctionId, Request};
 use futures::channel::mpsc;
 use hyper::StatusCode;
 
@@ -20,13 +20,31 @@ pub(crate) struct Calls {
     /// Each call's ID, key and canonical arguments.
     text: String,
     entries: Vec<Entry>,
+    rejections: Vec<Rejection>,
+    rejection_bytes: usize,
+}
+
+/// Why this version of the application rejects a call, which stands if the call's ID is unknown.
+#[derive(Clone)]
+pub(crate) struct Rejection {
+    pub(crate) entity: String,
+    pub(crate) function: String,
+    pub(crate) refusal: Refusal,
+}
+
+/// What an entry asks for.
+#[derive(Clone, Copy)]
+enum Target {
+    Lookup,
+    Function(FunctionId),
+    /// An index into the rejections.
+    Rejected(u16),
 }
 
 /// Where one call's parts start and end in the text.
 struct Entry {
     bounds: [u32; 4],
-    /// `None` for a lookup.
-    function: Option<FunctionId>,
+    target: Target,
     turnstile: Turnstile,
     tag: Tag,
     answered: bool,
@@ -40,7 +58,8 @@ impl Entry {
 
 impl Calls {
     pub(crate) fn with_capacity(calls: usize, bytes: usize) -> Self {
-        Self { text: String::with_capacity(bytes), entries: Vec::with_capacity(calls) }
+        let (text, entries) = (String::with_capacity(bytes), Vec::with_capacity(calls));
+        Self { text, entries, ..Self::default() }
     }
 
     pub(crate) fn push_lookup(&mut self, id: &str) {
@@ -49,26 +68,50 @@ impl Calls {
         let end = self.text.len() as u32;
         // A lookup enters no entity, so any turnstile will do.
         let (bounds, turnstile) = ([start, end, end, end], rand::random());
-        self.entries.push(Entry { bounds, function: None, turnstile, tag: 0, answered: false });
+        self.entries.push(Entry {
+            bounds,
+            target: Target::Lookup,
+            turnstile,
+            tag: 0,
+            answered: false,
+        });
     }
 
-    /// Adds a call, unless `write_arguments` refuses it. That may only add to the text it is given.
+    /// Adds a call, unless `write_arguments` refuses it. That may only add to the text it is given,
+    /// and returns the function to run, or why the call may only have its ID checked.
     pub(crate) fn push(
         &mut self,
         id: &str,
         key: &str,
-        function: FunctionId,
         turnstile: Turnstile,
-        write_arguments: impl FnOnce(&mut String) -> Result<(), Refusal>,
+        write_arguments: impl FnOnce(&mut String) -> Result<Result<FunctionId, Rejection>, Refusal>,
     ) -> Result<(), Refusal> {
         let start = self.text.len();
         self.text.extend([id, key]);
         let arguments = self.text.len();
-        write_arguments(&mut self.text).inspect_err(|_| self.text.truncate(start))?;
+        let function =
+            write_arguments(&mut self.text).inspect_err(|_| self.text.truncate(start))?;
         let bounds = [start, start + id.len(), arguments, self.text.len()].map(|at| at as u32);
-        let function = Some(function);
-        self.entries.push(Entry { bounds, function, turnstile, tag: 0, answered: false });
+        let (target, turnstile) = match function {
+            Ok(function) => (Target::Function(function), turnstile),
+            // Like a lookup, it enters no entity.
+            Err(rejection) => (self.keep(rejection), rand::random()),
+        };
+        self.entries.push(Entry { bounds, target, turnstile, tag: 0, answered: false });
         Ok(())
+    }
+
+    fn keep(&mut self, rejection: Rejection) -> Target {
+        let Rejection { entity, function, refusal } = &rejection;
+        self.rejection_bytes += entity.len() + function.len() + refusal.message.len();
+        self.rejections.push(rejection);
+        Target::Rejected(self.rejections.len() as u16 - 1)
+    }
+
+    /// What to tell the client of a call whose ID turned out to be unknown.
+    pub(crate) fn rejection(&self, index: usize) -> Option<&Refusal> {
+        let Target::Rejected(at) = self.entries.get(index)?.target else { return None };
+        Some(&self.rejections[usize::from(at)].refusal)
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -76,11 +119,11 @@ impl Calls {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.len() == limits::SUBMISSION_CALLS || self.text.len() >= limits::SUBMISSION_BYTES
+        self.len() == limits::SUBMISSION_CALLS || self.text_bytes() >= limits::SUBMISSION_BYTES
     }
 
     pub(crate) fn text_bytes(&self) -> usize {
-        self.text.len()
+        self.text.len() + self.rejection_bytes
     }
 
     /// Marks a call as answered and returns its ID, turnstile and tag, the first time.
@@ -95,9 +138,10 @@ impl Calls {
         self.entries.iter().filter(|entry| !entry.answered).map(|entry| entry.turnstile)
     }
 
-    /// Those of the calls that are not lookups.
+    /// Those of the calls that may run.
     pub(crate) fn entities(&self) -> impl Iterator<Item = Turnstile> {
-        self.entries.iter().filter(|entry| entry.function.is_some()).map(|entry| entry.turnstile)
+        let runs = |entry: &&Entry| matches!(entry.target, Target::Function(_));
+        self.entries.iter().filter(runs).map(|entry| entry.turnstile)
     }
 
     /// Moves the first calls for one turnstile out: no more than the least window has room for.
@@ -108,7 +152,11 @@ impl Calls {
             let (start, new_start) = (entry.bounds[0], taken.text.len() as u32);
             taken.text.push_str(&self.text[start as usize..entry.bounds[3] as usize]);
             let bounds = entry.bounds.map(|at| at - start + new_start);
-            taken.entries.push(Entry { bounds, ..entry });
+            let target = match entry.target {
+                Target::Rejected(at) => taken.keep(self.rejections[usize::from(at)].clone()),
+                other => other,
+            };
+            taken.entries.push(Entry { bounds, target, ..entry });
         }
         taken
     }
@@ -122,17 +170,28 @@ impl Calls {
         let unanswered = (first_ticket..).zip(&self.entries).filter(|(_, entry)| !entry.answered);
         unanswered.map(|(ticket, entry)| {
             let [id, key, arguments, end] = entry.bounds.map(|at| at as usize);
-            let call = entry.function.map(|FunctionId(index)| {
-                let Function { entity, name, .. } = &functions[usize::from(index)];
+            let call = |entity, function| {
                 let (key, arguments) = (&self.text[key..arguments], &self.text[arguments..end]);
-                Call { entity, key, function: name, arguments: arguments.as_bytes() }
-            });
-            Request { ticket, id: &self.text[id..key], call }
+                Call { entity, key, function, arguments: arguments.as_bytes() }
+            };
+            let action = match entry.target {
+                Target::Lookup => Action::Lookup,
+                Target::Function(FunctionId(index)) => {
+                    let Function { entity, name, .. } = &functions[usize::from(index)];
+                    Action::Run(call(entity, name))
+                }
+                Target::Rejected(at) => {
+                    let Rejection { entity, function, .. } = &self.rejections[usize::from(at)];
+                    Action::CheckId(call(entity, function))
+                }
+            };
+            Request { ticket, id: &self.text[id..key], action }
         })
     }
 
     fn memory(&self) -> usize {
-        self.text.capacity() + self.entries.capacity() * size_of::<Entry>()
+        let rejections = self.rejection_bytes + self.rejections.capacity() * size_of::<Rejection>();
+        self.text.capacity() + self.entries.capacity() * size_of::<Entry>() + rejections
     }
 }
 
@@ -171,7 +230,7 @@ impl Submission {
 
     /// Tells the client about every call that has no answer yet.
     pub(crate) fn refuse(&mut self, refusal: &Refusal, metrics: &Metrics) {
-        let Calls { text, entries } = &self.calls;
+        let Calls { text, entries, .. } = &self.calls;
         for entry in entries.iter().filter(|entry| !entry.answered) {
             self.client.write(entry.tag, metrics, |out| refusal.write(Some(entry.id(text)), out));
         }

@@ -1,4 +1,8 @@
 //! The checks that a call must pass before it may go to the log.
+//!
+//! Size and syntax are the same in every version of the application, so a call that fails those
+//! checks is rejected at once. Functions and their parameters are not: the call's ID may belong to
+//! a call that another version ran. So that rejection waits until a worker has checked the ID.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -14,7 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::canonical::{Canonicalizer, Invalid};
 use crate::limits;
 use crate::outcome::Refusal;
-use crate::submission::Calls;
+use crate::submission::{Calls, Rejection};
 use crate::turnstiles::{Signs, Turnstile};
 
 /// The functions that clients may call.
@@ -66,6 +70,8 @@ impl Catalog {
 /// A call as its client wrote it.
 pub(crate) struct Unchecked<'a> {
     pub(crate) id: &'a str,
+    /// The client gave no ID, so this one cannot be known.
+    pub(crate) id_is_new: bool,
     pub(crate) entity: &'a str,
     pub(crate) key: &'a str,
     pub(crate) function: &'a str,
@@ -83,21 +89,21 @@ impl<'a> Validator<'a> {
         Self { catalog, signs, canonicalizer: Canonicalizer::default() }
     }
 
-    /// Adds the call to `calls` if it is good, and its entity's line has room.
+    /// Adds the call to `calls` if it is good or its ID must be checked, and its entity's line has room.
     pub(crate) fn call(&mut self, call: &Unchecked<'_>, calls: &mut Calls) -> Result<(), Refusal> {
-        let Unchecked { id, entity, key, function: name, arguments } = *call;
+        let Unchecked { id, id_is_new, entity, key, function: name, arguments } = *call;
         check_id(id)?;
         if key.is_empty() {
             return Err(Refusal::bad_request("a key must not be empty"));
         } else if key.len() > limits::KEY_BYTES {
             return Err(Refusal::too_large("a key", limits::KEY_BYTES, "bytes"));
         }
-        let function = self.catalog.find(entity, name)?;
+        let function = self.catalog.find(entity, name);
         let turnstile = xxh3_64_with_seed(key.as_bytes(), xxh3_64(entity.as_bytes())) as Turnstile;
-        if self.signs.refuse(turnstile) {
+        if function.is_ok() && self.signs.refuse(turnstile) {
             return Err(Refusal::OVERLOADED);
         }
-        calls.push(id, key, function, turnstile, |text| {
+        calls.push(id, key, turnstile, |text| {
             let start = text.len();
             self.canonicalizer.write(arguments, text).map_err(|Invalid { problem, at }| {
                 Refusal::bad_request(format!("at byte {at} of the arguments: {problem}"))
@@ -107,9 +113,19 @@ impl<'a> Validator<'a> {
                 let what = "the arguments, with their numbers written out,";
                 return Err(Refusal::too_large(what, limits::CALL_BYTES, "bytes"));
             }
-            self.catalog.application.check_arguments(function, canonical).map_err(|problem| {
-                Refusal::bad_request(format!("wrong arguments for {entity}.{name}: {problem}"))
-            })
+            let checked = function.and_then(|function| {
+                let fits = self.catalog.application.check_arguments(function, canonical);
+                fits.map(|()| function).map_err(|problem| {
+                    Refusal::bad_request(format!("wrong arguments for {entity}.{name}: {problem}"))
+                })
+            });
+            match checked {
+                Ok(function) => Ok(Ok(function)),
+                Err(refusal) if id_is_new => Err(refusal),
+                Err(refusal) => {
+                    Ok(Err(Rejection { entity: entity.into(), function: name.into(), refusal }))
+                }
+            }
         })
     }
 
@@ -119,10 +135,11 @@ impl<'a> Validator<'a> {
             return Err(Refusal::too_large("a call", limits::CALL_BYTES, "bytes"));
         }
         let Line { id, entity, key, function, args } = Line::parse(line)?;
+        let id_is_new = id.is_none();
         let id = id.map_or_else(|| make_id().into(), |Text(id)| id);
         let arguments = args.map_or("{}", RawValue::get);
         let (entity, key, function) = (&*entity.0, &*key.0, &*function.0);
-        self.call(&Unchecked { id: &id, entity, key, function, arguments }, calls)
+        self.call(&Unchecked { id: &id, id_is_new, entity, key, function, arguments }, calls)
     }
 }
 

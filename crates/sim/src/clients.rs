@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use epochwright_engine::testing::OwnedCall;
-use epochwright_engine::{Answer, BatchWriter, GatewayId, Reply, Request};
+use epochwright_engine::{Action, Answer, BatchWriter, GatewayId, Reply, Request};
 
 use crate::judge::Question;
 use crate::log::Stream;
@@ -39,7 +39,8 @@ impl World {
                 let ticket = self.judge.borrow_mut().sent(question);
                 tickets.push(ticket);
                 let call = question.call.as_ref().map(OwnedCall::borrow);
-                batch.push(&Request { ticket, id: &question.id, call });
+                let action = call.map_or(Action::Lookup, Action::Run);
+                batch.push(&Request { ticket, id: &question.id, action });
             }
             let shard = Stream::Shard(self.below(self.shape.shards.into()) as u16);
             drop(self.append(Node::Gateway(gateway), shard, batch.finish().into()));

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use epochwright_engine::testing::Dice;
 use epochwright_engine::{
-    Application, Batch, BatchWriter, Call, EpochReport, GatewayId, Input, Lockstep, Monitor,
-    Placement, Request,
+    Action, Application, Batch, BatchWriter, Call, EpochReport, GatewayId, Input, Lockstep,
+    Monitor, Placement, Request,
 };
 
 #[global_allocator]
@@ -143,8 +143,8 @@ impl Monitor for Clock {
 fn input(lines: &[Line], ids: &mut impl Iterator<Item = u64>) -> Input {
     let mut writers: Vec<_> = (0..8).map(|_| BatchWriter::new(GatewayId(0))).collect();
     for (n, ((entity, key, function, arguments), ticket)) in lines.iter().zip(ids).enumerate() {
-        let call = Some(Call { entity, key, function, arguments: arguments.as_bytes() });
-        writers[n % 8].push(&Request { ticket, id: &format!("request-{ticket}"), call });
+        let action = Action::Run(Call { entity, key, function, arguments: arguments.as_bytes() });
+        writers[n % 8].push(&Request { ticket, id: &format!("request-{ticket}"), action });
     }
     let batch = |writer: BatchWriter| vec![Batch::verify(writer.finish().into()).unwrap()];
     Input { shards: writers.into_iter().map(batch).collect(), ..Input::default() }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_engine::{
-    Application, Batch, BatchWriter, Call, Changes, GatewayId, Input, Lockstep, Partition,
+    Action, Application, Batch, BatchWriter, Call, Changes, GatewayId, Input, Lockstep, Partition,
     Placement, Request, Retention, Unmonitored,
 };
 
@@ -44,7 +44,7 @@ impl Worker {
                 let call = Call { entity, key: &key, function, arguments: arguments.as_bytes() };
                 self.calls += 1;
                 let id = &format!("request-{}", self.calls);
-                batch.push(&Request { ticket: self.calls, id, call: Some(call) });
+                batch.push(&Request { ticket: self.calls, id, action: Action::Run(call) });
             }
             let shards = vec![vec![Batch::verify(batch.finish().into()).unwrap()]];
             epochs.push(timed(|| self.cluster.run(&Input { shards, ..Input::default() })).1);

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_engine::{
-    Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Partition, Placement,
-    Request, Retention, Unmonitored, id_hash,
+    Action, Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Partition,
+    Placement, Request, Retention, Unmonitored, id_hash,
 };
 
 #[global_allocator]
@@ -29,8 +29,8 @@ fn input(epoch: u64) -> Input {
     let mut batch = BatchWriter::new(GatewayId(0));
     for ticket in epoch * CALLS_PER_EPOCH..(epoch + 1) * CALLS_PER_EPOCH {
         let key = &(ticket % 1000).to_string();
-        let call = Some(Call { entity: "wallet", key, function: "get", arguments: b"{}" });
-        batch.push(&Request { ticket, id: &format!("request-{ticket:012}"), call });
+        let action = Action::Run(Call { entity: "wallet", key, function: "get", arguments: b"{}" });
+        batch.push(&Request { ticket, id: &format!("request-{ticket:012}"), action });
     }
     Input { shards: vec![vec![Batch::verify(batch.finish().into()).unwrap()]], ..Input::default() }
 }

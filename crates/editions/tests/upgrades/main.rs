@@ -6,7 +6,7 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::rig::{OPTIONS, Rig, eventually};
+use crate::rig::{Client, OPTIONS, Rig, eventually};
 
 const COMPLAINT: &str = "`counter/ada`: its field `note` does not fit";
 
@@ -101,6 +101,33 @@ fn calls_that_waited_for_functions_that_have_changed_are_aborted() {
         let reply = rig.client.call(function, "ada", function, &json!({}));
         assert!(reply["outcome"] == "aborted" && reply.to_string().contains(code), "{reply}");
     }
+}
+
+#[test]
+fn a_known_id_gets_its_first_reply_from_any_version() {
+    let rig = Rig::start();
+    let [(_first, old), (_second, new)] = ["first", "second"].map(|it| rig.add_gateway(it));
+    let send = |client: &Client, id: &str, function| client.call(id, "ada", function, &json!({}));
+    let functions = ["retired", "hidden", "changed"];
+    let replies = functions.map(|function| {
+        assert_eq!(send(&new, function, function)["outcome"], "rejected");
+        let reply = send(&old, function, function);
+        assert_eq!(reply["outcome"], "committed", "the rejection used up the ID");
+        reply
+    });
+    let repeat = || {
+        for client in [&new, &old] {
+            assert_eq!(functions.map(|function| send(client, function, function)), replies);
+            assert_eq!(send(client, "hidden", "missing")["error"]["code"], "id_reused");
+            assert_eq!(send(client, "unused", "missing")["error"]["code"], "unknown_function");
+        }
+    };
+    repeat();
+    // The new workers have these replies only in the store.
+    rig.upgrade("second").unwrap();
+    repeat();
+    let added = send(&new, "recent", "recent");
+    assert_eq!((&added["outcome"], &added), (&json!("committed"), &send(&old, "recent", "recent")));
 }
 
 #[test]

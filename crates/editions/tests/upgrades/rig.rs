@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Lines};
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Arc;
@@ -79,6 +80,15 @@ impl Rig {
             let arguments = &self.process(name).command[1..];
             Started(Command::new(self.program(edition)).args(arguments).spawn().unwrap())
         })
+    }
+
+    /// Starts one more gateway, which `up` does not replace.
+    pub(crate) fn add_gateway(&self, edition: &str) -> (Started, Client) {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let log = self.process("worker-0").option("--log").unwrap();
+        let mut command = Command::new(self.program(edition));
+        command.args(["gateway", "--log", log, "--listen", &address]);
+        (Started(command.spawn().unwrap()), Client(format!("http://{address}")))
     }
 
     pub(crate) fn worker_logs(&self) -> String {

@@ -4,8 +4,8 @@ use std::sync::{Arc, OnceLock};
 use std::{mem, panic, thread};
 
 use epochwright_engine::{
-    Answer, Application, Batch, BatchWriter, Call, Engine, Function, FunctionId, GatewayId, Input,
-    Lockstep, Monitor, Placement, Position, Reply, Request, Stamp,
+    Action, Answer, Application, Batch, BatchWriter, Call, Engine, Function, FunctionId, GatewayId,
+    Input, Lockstep, Monitor, Placement, Position, Reply, Request, Stamp,
 };
 
 use super::{Outcome, Refusal};
@@ -44,7 +44,7 @@ impl Cluster {
         let ticket = self.replies.len();
         self.replies.push(None);
         let id = &ticket.to_string();
-        self.waiting.push(&Request { ticket: ticket as u64, id, call: Some(call) });
+        self.waiting.push(&Request { ticket: ticket as u64, id, action: Action::Run(call) });
         Ok(ticket)
     }
 

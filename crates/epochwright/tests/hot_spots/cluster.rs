@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_engine::{
-    Answer, Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Placement, Reply,
-    Request, RequestHash, Ruling,
+    Action, Answer, Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Placement,
+    Reply, Request, RequestHash, Ruling,
 };
 
 use crate::node::{CLOCK, Node, Watch};
@@ -58,8 +58,9 @@ impl Cluster {
 
     pub(crate) fn send(&mut self, key: impl ToString, function: &str, arguments: &str) -> u64 {
         let (ticket, key) = (self.tickets, &key.to_string());
-        let call = Some(Call { entity: "node", key, function, arguments: arguments.as_bytes() });
-        self.writer.push(&Request { ticket, id: &ticket.to_string(), call });
+        let action =
+            Action::Run(Call { entity: "node", key, function, arguments: arguments.as_bytes() });
+        self.writer.push(&Request { ticket, id: &ticket.to_string(), action });
         self.tickets += 1;
         ticket
     }

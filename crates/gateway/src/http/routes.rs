@@ -121,7 +121,10 @@ impl Front {
         let reply = |(status, line): Reply| whole(status, JSON, line);
         let status = || Status::of(&self.control.borrow());
         Ok(match route {
-            Route::Call(path) => reply(self.call(id()?, path, body).await?),
+            Route::Call(path) => {
+                let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
+                reply(self.call(id()?, id_is_new, path, body).await?)
+            }
             Route::Batch => Box::pin(self.batch(body)).await?,
             Route::Lookup(_) => reply(self.lookup(id()?).await?),
             Route::Status => {
@@ -150,7 +153,13 @@ impl Front {
         })
     }
 
-    async fn call(&self, id: &str, path: &str, body: &mut Incoming) -> Result<Reply, Refusal> {
+    async fn call(
+        &self,
+        id: &str,
+        id_is_new: bool,
+        path: &str,
+        body: &mut Incoming,
+    ) -> Result<Reply, Refusal> {
         let mut segments = path.split('/');
         let [Some(entity), Some(key), Some(function), None] = [(); 4].map(|()| segments.next())
         else {
@@ -164,7 +173,7 @@ impl Front {
         let body = body::receive(body, "a call", limits::CALL_BYTES, &self.admission).await?;
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 
-        let call = Unchecked { id, entity, key, function, arguments };
+        let call = Unchecked { id, id_is_new, entity, key, function, arguments };
         let reply = self
             .collector
             .ask(|calls| Validator::new(&self.catalog, &self.admission.signs).call(&call, calls))?;

@@ -65,7 +65,7 @@ async fn any_utf8_is_a_key_and_limits_are_inclusive() {
 }
 
 #[tokio::test]
-async fn bad_calls_are_rejected_and_never_reach_the_log() {
+async fn bad_calls_are_rejected_and_never_run() {
     let (cluster, gateway) = Cluster::start().await;
     let (bad, unknown) = ("400 rejected bad_request", "404 rejected unknown_function");
     let large = "413 rejected too_large";
@@ -113,6 +113,22 @@ async fn bad_calls_are_rejected_and_never_reach_the_log() {
         assert_eq!(wrong_method.headers["allow"], "POST");
     }
     assert_eq!(cluster.state().appended, 0);
+}
+
+#[tokio::test]
+async fn only_a_rejection_that_depends_on_the_id_waits_for_the_cluster() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    assert_eq!(client.call("used", "echo/k/say", "").await.summary(), "200 committed");
+    for (target, body) in [("echo/k/shout", ""), ("echo/k/say", r#"{"wrong":1}"#)] {
+        assert_eq!(client.call("used", target, body).await.summary(), "422 rejected id_reused");
+    }
+
+    cluster.change(|state| state.frozen.extend(0..crate::cluster::SHARDS));
+    assert_eq!(client.call("used", "echo/k/say", "[]").await.summary(), "400 rejected bad_request");
+    let without_id = client.send("POST", "/v1/call/ghost/k/say", &[], "").await;
+    assert_eq!(without_id.summary(), "404 rejected unknown_function");
+    assert_eq!(client.call("new", "ghost/k/say", "").await.summary(), "503 retry unavailable");
 }
 
 #[tokio::test]

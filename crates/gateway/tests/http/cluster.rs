@@ -9,8 +9,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, ControlRecord, Cut, Greeting, Member, View};
 use epochwright_engine::{
-    Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement, Position, Reply,
-    Request, Scope, Stop,
+    Action, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
+    Position, Reply, Request, Scope, Stop,
 };
 use epochwright_gateway::{Access, serve};
 use epochwright_link::Links;
@@ -66,7 +66,7 @@ pub(crate) struct State {
     pub(crate) unread: HashSet<u16>,
     /// So many of the next epochs run, and their replies are lost.
     pub(crate) mute_epochs: usize,
-    /// The attempts that reached the log.
+    /// The attempts that reached the log, but for checks of an ID.
     pub(crate) appended: usize,
     pub(crate) records: usize,
     shards: [Vec<Batch>; SHARDS as usize],
@@ -127,17 +127,17 @@ impl State {
     fn answer(&mut self, request: &Request<'_>, replies: &mut Vec<u8>) {
         let mut reply =
             |answer: Answer<'_>| Reply { ticket: request.ticket, answer }.write(replies);
-        let call = request.call.map(|call| {
+        let call = request.action.call().map(|call| {
             let arguments = str::from_utf8(call.arguments).unwrap();
             json!({"function": call.function, "key": call.key, "arguments": arguments})
         });
-        match request.call.map(|call| call.key) {
+        match request.action.call().map(|call| call.key) {
             Some("never") => return,
             Some("shed") => return reply(Answer::Shed),
             None if request.id == "running" => return reply(Answer::Unfinished),
             _ => {}
         }
-        if let Some(call) = &call {
+        if let (Some(call), Action::Run(_)) = (&call, request.action) {
             let rank = self.done.len() as i64 - 1;
             self.done.entry(request.id.into()).or_insert((call.clone(), rank));
         }
@@ -260,7 +260,8 @@ impl Log for Cluster {
         let batch = Batch::verify(record).unwrap();
         let offset = self.state().shards[usize::from(shard)].len() as Offset;
         self.change(|state| {
-            state.appended += batch.requests().count();
+            state.appended +=
+                batch.requests().filter(|it| !matches!(it.action, Action::CheckId(_))).count();
             state.records += 1;
             state.shards[usize::from(shard)].push(batch);
         });

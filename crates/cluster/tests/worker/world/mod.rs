@@ -13,8 +13,8 @@ use epochwright_cluster::{
     ControlLog, ControlRecord, Hold, Intent, Member, ViewNumber, next_view, version_hash,
 };
 use epochwright_engine::{
-    Application, BatchWriter, Call, Engine, Epoch, GatewayId, Partition, PartitionId, Request,
-    Unmonitored, WorkerIndex,
+    Action, Application, BatchWriter, Call, Engine, Epoch, GatewayId, Partition, PartitionId,
+    Request, Unmonitored, WorkerIndex,
 };
 
 const SHARDS: usize = 2;
@@ -107,7 +107,7 @@ impl World {
         let mut batch = BatchWriter::new(GatewayId(0));
         for id in ids {
             let call = Call { entity: "counter", key: "c", function: "add", arguments: b"{}" };
-            batch.push(&Request { ticket: self.ids.len() as u64, id, call: Some(call) });
+            batch.push(&Request { ticket: self.ids.len() as u64, id, action: Action::Run(call) });
             self.ids.push(id.to_string());
         }
         self.shards[shard].records.push(batch.finish().into());

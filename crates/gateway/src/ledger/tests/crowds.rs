@@ -27,7 +27,7 @@ fn a_crowd_at_one_entity_waits_and_is_refused_while_others_pass() {
         while let Some((shard, record)) = ledger.next_record(now) {
             ledger.appended(shard, Some(0), now);
             for request in Batch::verify(record.into()).unwrap().requests() {
-                assert_eq!(request.id, request.call.unwrap().key);
+                assert_eq!(request.id, request.action.call().unwrap().key);
                 others += usize::from(request.id == "other");
                 sent.push(request.ticket);
             }
@@ -129,7 +129,14 @@ fn a_connection_refuses_calls_to_a_full_line_and_no_others() {
     let mut ledger = ledger(now);
     let (catalog, admission) = (Catalog::new(ledger.application.clone()), ledger.admission.clone());
     let mut is_taken = |key| {
-        let call = Unchecked { id: "i", entity: "e", key, function: "f", arguments: "{}" };
+        let call = Unchecked {
+            id: "i",
+            id_is_new: false,
+            entity: "e",
+            key,
+            function: "f",
+            arguments: "{}",
+        };
         let (mut calls, client) = (Calls::default(), Client::new(client.clone(), &admission));
         let checked = Validator::new(&catalog, &admission.signs).call(&call, &mut calls);
         let mut admitted = admission.admit(calls.len()).unwrap();

@@ -88,7 +88,7 @@ fn push((id, at): (&str, Turnstile), calls: &mut Calls, client: &mut Client, led
     if ledger.admission.signs.refuse(at) {
         client.write(0, &ledger.metrics, |out| Refusal::OVERLOADED.write(Some(id), out));
     } else {
-        calls.push(id, id, FunctionId(0), at, |_| Ok(())).unwrap();
+        calls.push(id, id, at, |_| Ok(Ok(FunctionId(0)))).unwrap();
     }
 }
 
