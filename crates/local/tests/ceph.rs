@@ -186,3 +186,31 @@ fn a_move_drops_the_file_times_and_the_good_replica_is_late() -> anyhow::Result<
     store.kill("osd-2")?;
     client.write_and_check("after the move, without the good replica")
 }
+
+/// No disk can prove anything, as after a power cut. One is old, and another was behind.
+#[test]
+#[ignore = "slow: runs Ceph"]
+fn five_osds_return_together_and_then_one_returns_empty() -> anyhow::Result<()> {
+    let mut store = TestStore::with_osds(5)?;
+    let mut client = Client::new(&store)?;
+    store.await_answering(5)?;
+    store.await_caught_up()?;
+    store.kill("osd-1")?;
+    store.back_up("osd-0")?;
+    client.write_and_check("after the backup")?;
+    let osds = ["osd-0", "osd-1", "osd-2", "osd-3", "osd-4"];
+    let nodes = || osds.into_iter().chain(["mon-0", "mon-1", "mon-2"]);
+    nodes().try_for_each(|node| store.kill(node))?;
+    nodes().skip(1).try_for_each(|node| store.back_up(node))?;
+    nodes().try_for_each(|node| store.restore(node))?;
+    store.revive()?;
+    store.await_caught_up()?;
+
+    store.kill("osd-4")?;
+    fs::remove_dir_all(store.data_dir("osd-4")?)?;
+    client.write_and_check("after the return, without one OSD")?;
+    store.revive()?;
+    store.await_answering(5)?;
+    store.await_caught_up()?;
+    client.write_and_check("after that OSD returned empty")
+}

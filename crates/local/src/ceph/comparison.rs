@@ -1,9 +1,10 @@
-//! Has all three OSDs compare what they hold before any two of them serve.
+//! Has the three OSDs of each placement group compare what they hold before any two of them serve.
 //!
 //! Ceph gives each placement group the newest log among the OSDs that are up. It goes wrong only by
 //! settling for two, of which one forgot and the other never knew. While every pool needs three
 //! replicas, two may copy from each other, but they confirm nothing and pass over nothing: the third's
-//! log still wins when it comes.
+//! log still wins when it comes. With more than three OSDs, a fourth must not take the third's place
+//! meanwhile. So `ceph.conf` keeps groups from moving when an OSD is away or changes its host.
 //!
 //! Holding one OSD back would not do. Each group has a log of its own, so each of two OSDs may be the
 //! only one with some object.

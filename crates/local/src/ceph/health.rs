@@ -1,5 +1,7 @@
 //! Asking the OSDs what they hold. There is no manager to sum it up.
 
+use std::collections::HashMap;
+
 use serde_json::Value;
 
 use super::REPLICAS;
@@ -8,32 +10,38 @@ use super::toolbox::Toolbox;
 const LEADS: &str = "Started/Primary/Active/Clean";
 const FOLLOWS: &str = "Started/ReplicaActive/RepNotRecovering";
 
-/// Whether all the replicas are up, each has every object, and one can be spared.
+/// Whether every object has all its copies, and one of them can be spared.
 pub(crate) fn all_caught_up(toolbox: &Toolbox) -> bool {
     all_complete(toolbox) && toolbox.has_all_replicas()
 }
 
 pub(super) fn all_complete(toolbox: &Toolbox) -> bool {
-    complete(toolbox).is_some_and(|replicas| replicas.len() >= REPLICAS)
+    complete_copies(toolbox).is_some_and(|copies| copies >= REPLICAS)
 }
 
-/// The OSDs that are up, if each of them has every object.
+/// The fewest copies that any placement group has on the OSDs that are up, if every group is clean.
 ///
 /// Ceph knows who may have taken the last write of each placement group, and calls none clean
 /// without having heard from one of them.
-pub(super) fn complete(toolbox: &Toolbox) -> Option<Vec<u32>> {
+pub(super) fn complete_copies(toolbox: &Toolbox) -> Option<usize> {
     let map = toolbox.osd_map()?;
-    let mut clean = 0;
+    let mut states = Vec::new();
     for id in map.up() {
         let report = tell(toolbox, id, "dump_pgstate_history")?;
-        let groups = report["pgs"].as_array()?;
-        let count = |state| groups.iter().filter(|group| group["currently"] == state).count();
-        if count(LEADS) + count(FOLLOWS) != map.placement_groups() {
-            return None;
+        for group in report["pgs"].as_array()? {
+            states.push((group["pg"].as_str()?.to_owned(), group["currently"].clone()));
         }
-        clean += count(LEADS);
     }
-    (clean == map.placement_groups()).then(|| map.up())
+    let mut copies = HashMap::new();
+    for (group, _) in states.iter().filter(|(_, state)| state == LEADS) {
+        // With two leaders, one has yet to hear of the newest map.
+        copies.insert(group, 1).is_none().then_some(())?;
+    }
+    for (group, _) in states.iter().filter(|(_, state)| state == FOLLOWS) {
+        *copies.get_mut(group)? += 1;
+    }
+    let fewest = copies.values().copied().min().unwrap_or(map.up().len());
+    (copies.len() == map.placement_groups()).then_some(fewest)
 }
 
 /// How many replicas have started, and are not frozen.

@@ -1,7 +1,7 @@
 //! Ceph as a replicated S3 store, without root and without a system-wide install.
 //!
-//! A store has three monitors, which agree on the cluster's map, three OSDs, which each hold a
-//! copy of every object, and any number of S3 gateways. Each `ceph` subcommand prepares its folder
+//! A store has three monitors, which agree on the cluster's map, three or more OSDs, of which three
+//! hold each object, and any number of S3 gateways. Each `ceph` subcommand prepares its folder
 //! and then execs the daemon. They can be started in any order, and on different machines.
 //!
 //! Invariants:
@@ -41,6 +41,7 @@ use crate::daemon::Daemon;
 use crate::disk::Home;
 use crate::tools::Tools;
 
+/// The copies of each object, and so the fewest OSDs.
 const REPLICAS: usize = 3;
 
 /// Room for 12 GB of live data, twice over while it is compacted.

@@ -1,11 +1,12 @@
 //! When an OSD whose disk proves nothing may start: [`crate::disk`]'s rule, in Ceph's terms.
 //!
-//! The monitors keep each replica's OSD id, and what it is doing.
+//! The monitors keep the roster: each OSD's id, and what it is doing. It may be of any length, while
+//! each placement group has three copies. So *complete* is counted for each group.
 //!
 //! - The others are complete: it starts. An empty disk or a copy returns as a new OSD, which makes
 //!   no majority, so one complete peer is enough for those.
 //! - Another waits with an empty disk: that is the one that forgot, so this one starts.
-//! - Another waits too: they start under a [`comparison`], and end it once all three are complete.
+//! - Another waits too: they start under a [`comparison`], and end it once all OSDs are complete.
 
 use std::fs;
 use std::time::Duration;
@@ -78,22 +79,22 @@ impl<'a> Entry<'a> {
             let (waiting, is_on) = (at(Stage::Waiting), self.is_comparing()?);
             if waiting > 0 || is_on {
                 ensure!(at(Stage::Concluding) == 0, "an earlier comparison has yet to end");
-                // Until all three are there it waits here, where an operator can vouch for it.
-                let is_ready = is_on || waiting == REPLICAS - 1 || health::answering(toolbox) > 0;
-                ensure!(is_ready, "start all three replicas");
+                // Until all are there it waits here, where an operator can vouch for it.
+                let is_ready = is_on || waiting == others.len() || health::answering(toolbox) > 0;
+                ensure!(is_ready, "start all {} OSDs", others.len() + 1);
                 comparison::begin(toolbox)?;
                 return Ok(Grounds::AllThreeCompare);
             }
         }
-        let complete = health::complete(toolbox);
-        let complete = complete.context("the others lack objects; start all three replicas")?;
+        let copies = health::complete_copies(toolbox);
+        let copies = copies.context("the others lack objects; start every OSD")?;
         // Under a comparison, one that calls itself complete may be the one that forgot.
         let needed = match (trust, self.is_comparing()?) {
             (Trust::Empty | Trust::Copied, false) => 1,
             (Trust::Empty, true) | (_, false) => REPLICAS - 1,
             (_, true) => REPLICAS,
         };
-        ensure!(complete.len() >= needed, "start all three replicas");
+        ensure!(copies >= needed, "some objects have too few copies; start every OSD");
         Ok(Grounds::OthersHoldEverything)
     }
 
@@ -101,14 +102,15 @@ impl<'a> Entry<'a> {
         Ok(comparison::is_on(&self.toolbox.osd_map().context("the monitors are away")?))
     }
 
-    /// Ends the comparison once all three replicas have met.
+    /// Ends the comparison once every OSD on the roster has joined it.
     pub(super) fn conclude(&self, id: u32, lifetime: &Lifetime) {
         let enter = |stage| {
             ensure!(lifetime.lasts(), "the replica has stopped");
             self.write(id, stage)
         };
         let attempt = || {
-            ensure!(health::answering(self.toolbox) >= REPLICAS, "a replica is away");
+            let roster = self.toolbox.recall_all::<(u32, Stage)>(REPLICA)?;
+            ensure!(health::answering(self.toolbox) >= roster.len(), "a replica is away");
             enter(Stage::Concluding)?;
             if !health::all_complete(self.toolbox) {
                 return enter(Stage::Comparing).and(Err(anyhow!("a replica is catching up")));

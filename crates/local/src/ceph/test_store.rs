@@ -1,4 +1,4 @@
-//! A three-replica store on its own, for tests.
+//! A replicated store on its own, for tests.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(180);
 
 /// A store in a temporary folder, on free ports. Dropping it kills and deletes everything.
 ///
-/// Its nodes are `mon-N`, `osd-N` and `s3-N`, for N from 0 to 2.
+/// Its nodes are `mon-N`, `osd-N` and `s3-N`, for N from 0 to 2. There may be more OSDs.
 pub struct TestStore {
     nodes: Vec<Node>,
     gateways: Vec<SocketAddr>,
@@ -49,16 +49,22 @@ enum State {
 impl TestStore {
     /// Installs Ceph if needed, starts it, and waits until its bucket can be used.
     pub fn start() -> anyhow::Result<Self> {
+        Self::with_osds(REPLICAS)
+    }
+
+    /// The same, with each object on three of `count` OSDs.
+    pub fn with_osds(count: usize) -> anyhow::Result<Self> {
         let (dir, lease) = (tempfile::tempdir()?, Lease::acquire()?);
         let tools = Tools { dir: tools::default_dir() };
         let mut ports = Ports::from(lease.first);
-        let mut addresses = |width| -> anyhow::Result<Vec<SocketAddr>> {
-            (0..REPLICAS).map(|_| Ok((Ipv4Addr::LOCALHOST, ports.take(width)?).into())).collect()
+        let mut addresses = |count, width| -> anyhow::Result<Vec<SocketAddr>> {
+            (0..count).map(|_| Ok((Ipv4Addr::LOCALHOST, ports.take(width)?).into())).collect()
         };
-        let (monitors, osds, gateways) = (addresses(1)?, addresses(osd::PORTS)?, addresses(1)?);
+        let (monitors, gateways) = (addresses(REPLICAS, 1)?, addresses(REPLICAS, 1)?);
+        let osds = addresses(count, osd::PORTS)?;
 
         let mut nodes = Vec::new();
-        for index in 0..REPLICAS {
+        for index in 0..count {
             let mut add = |kind, listen, spec: &dyn Fn(Site) -> CephNode| {
                 let name = format!("{kind}-{index}");
                 let (monitors, tools) = (monitors.clone(), tools.clone());
@@ -70,13 +76,15 @@ impl TestStore {
                     state: Arc::new(Mutex::new(State::Dead)),
                 });
             };
-            add("mon", monitors[index], &CephNode::Mon);
             add("osd", osds[index], &|site| CephNode::Osd {
                 site,
                 name: index.to_string(),
                 gib: DEFAULT_GIB,
             });
-            add("s3", gateways[index], &|site| CephNode::Gateway { site, first: index == 0 });
+            if index < REPLICAS {
+                add("mon", monitors[index], &CephNode::Mon);
+                add("s3", gateways[index], &|site| CephNode::Gateway { site, first: index == 0 });
+            }
         }
         let toolbox = Toolbox::open(&tools.dir, dir.path(), &monitors)?;
         let address = super::store_address(&gateways, dir.path())?;
@@ -164,7 +172,7 @@ impl TestStore {
         output(find.arg(self.data_dir(name)?).args(["-exec", "touch", "-h", "{}", "+"])).map(drop)
     }
 
-    /// Waits until each of the three replicas has every object.
+    /// Waits until every object has three up-to-date copies.
     pub fn await_caught_up(&self) -> anyhow::Result<()> {
         let caught_up = wait_until(PATIENCE, || health::all_caught_up(&self.toolbox));
         ensure!(caught_up, "the replicas did not catch up\n{}", self.logs());
