@@ -40,6 +40,10 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/control.rs", " && cut.previous == self.last_hash()", "")],
     },
     Mutant {
+        bug: "a reader believes the first announcement that it finds",
+        edits: &[("cluster/src/control.rs", ".into_iter().skip(place)", ".into_iter()")],
+    },
+    Mutant {
         bug: "a call is set aside without a trial",
         edits: &[("cluster/src/docket.rs", "if *on_trial && earlier.is_some() && ", "if ")],
     },
@@ -89,7 +93,11 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a redo goes past the shortest trail",
-        edits: &[("cluster/src/worker/redo.rs", "*epoch <= reach", "true")],
+        edits: &[("cluster/src/worker/redo.rs", "supply.reach).min()", "supply.reach).max()")],
+    },
+    Mutant {
+        bug: "damaged writes are redone",
+        edits: &[("cluster/src/worker/redo.rs", "if difference != 0", "if false")],
     },
     Mutant {
         bug: "clean-up deletes the output of a running compaction",

@@ -9,9 +9,15 @@
 //! - An intent counts if its view would. It decides nothing.
 //! - A hold always counts, and decides nothing either.
 //!
-//! The log is only ever trimmed up to a cut that counted and announced a checkpoint. Such a cut
-//! repeats its view, the cluster's identity and the docket, so a reader can start there. For the
-//! sake of those who do, everyone takes its docket, even if an accusation overtook it and is lost.
+//! A cut that counted and announced a checkpoint is an *anchor*. It repeats its view, the cluster's
+//! identity and the docket, so the rules can be applied from there. For the sake of those who do,
+//! everyone takes its docket, even if an accusation overtook it and is lost.
+//!
+//! A record cannot show that it counted, and the log's first offset proves nothing, since a power
+//! cut may undo part of a trim. So each announcement names the newest anchor that its writer had
+//! read, which is true whether or not the announcement counts. A reader that starts after offset 0
+//! decides nothing until some record names an anchor that it has seen, and then goes on from that
+//! anchor. The log is trimmed only up to an anchor that has been named.
 
 use epochwright_engine::{Epoch, Malformed, Plan, Stamp};
 use serde::{Deserialize, Serialize};
@@ -53,6 +59,8 @@ pub struct Legacy {
     /// Tells this log from every other: the incarnation of the first view's first member.
     cluster: u64,
     docket: Docket,
+    /// The offset of the newest anchor that the cut's writer had read, or 0.
+    anchor: u64,
 }
 
 impl Cut {
@@ -104,12 +112,61 @@ pub struct ControlLog {
     checkpoint: Option<Checkpoint>,
     legacy: Legacy,
     rulings: Rulings,
+    /// The offset of the newest anchor, or 0.
+    anchor: u64,
+    next_offset: u64,
+    /// All records since a start after offset 0, until one of them is known to be an anchor.
+    undecided: Vec<(u64, ControlRecord)>,
 }
 
 impl ControlLog {
-    /// Takes the next record, and says whether it counts. Reading starts at the log's first offset;
-    /// a reader that a trim has overtaken starts again with a new `ControlLog`.
+    /// Takes the next record, and says whether it is known to count. Reading may start at any
+    /// offset, and starts afresh after a jump.
     pub fn accept(&mut self, offset: u64, record: &ControlRecord) -> bool {
+        let mut counts = false;
+        self.read(offset, record, |at, _| counts = at == offset);
+        counts
+    }
+
+    /// The same, but hands over each record that is now known to count, in order. Those may include
+    /// earlier ones, if this record names the reader's first anchor.
+    pub(crate) fn read(
+        &mut self,
+        offset: u64,
+        record: &ControlRecord,
+        mut counted: impl FnMut(u64, &ControlRecord),
+    ) {
+        if offset != self.next_offset {
+            *self = Self::default();
+        }
+        let knows_history = offset == self.next_offset && !self.seeks_anchor();
+        self.next_offset = offset + 1;
+        if knows_history {
+            if self.judge(offset, record) {
+                counted(offset, record);
+            }
+            return;
+        }
+        self.undecided.push((offset, record.clone()));
+        let ControlRecord::Cut(Cut { legacy: Legacy { anchor, .. }, .. }) = record else { return };
+        let Ok(place) = self.undecided.binary_search_by_key(anchor, |(at, _)| *at) else { return };
+        for (at, record) in std::mem::take(&mut self.undecided).into_iter().skip(place) {
+            match &record {
+                ControlRecord::Cut(cut @ Cut { checkpoint: Some(checkpoint), .. })
+                    if self.view.is_none() =>
+                {
+                    self.view = Some(checkpoint.view.clone());
+                    self.take_cut(at, cut);
+                    counted(at, &record);
+                }
+                _ if self.judge(at, &record) => counted(at, &record),
+                _ => {}
+            }
+        }
+    }
+
+    /// Applies the rules, and says whether the record counts.
+    fn judge(&mut self, offset: u64, record: &ControlRecord) -> bool {
         match record {
             ControlRecord::View(view) => {
                 let counts = view.number == self.view_number() + 1;
@@ -125,22 +182,35 @@ impl ControlLog {
             ControlRecord::Intent(intent) => intent.view.number == self.view_number() + 1,
             ControlRecord::Hold(_) => true,
             ControlRecord::Cut(cut) => {
-                match (&self.view, &cut.checkpoint) {
-                    (None, Some(anchor)) if offset > 0 => self.view = Some(anchor.view.clone()),
-                    _ if cut.view == self.view_number() && cut.previous == self.last_hash() => {}
-                    _ => return false,
+                let counts = cut.view == self.view_number() && cut.previous == self.last_hash();
+                if counts {
+                    self.take_cut(offset, cut);
                 }
-                if cut.checkpoint.is_some() {
-                    (self.checkpoint, self.legacy) = (cut.checkpoint.clone(), cut.legacy.clone());
-                }
-                self.last_cut = Some((cut.clone(), cut.hash()));
-                true
+                counts
             }
             ControlRecord::Accusation(accusation) => {
                 let epoch = self.last_epoch();
                 self.view.is_some() && self.legacy.docket.hear(accusation, epoch)
             }
         }
+    }
+
+    fn take_cut(&mut self, offset: u64, cut: &Cut) {
+        if cut.checkpoint.is_some() {
+            (self.checkpoint, self.legacy) = (cut.checkpoint.clone(), cut.legacy.clone());
+            self.anchor = offset;
+        }
+        self.last_cut = Some((cut.clone(), cut.hash()));
+    }
+
+    /// Whether it has read records that it cannot judge yet. Until then the log seems empty.
+    pub(crate) fn seeks_anchor(&self) -> bool {
+        !self.undecided.is_empty()
+    }
+
+    /// The anchor that the newest one names. Nobody needs the records before it.
+    pub(crate) fn trim_offset(&self) -> u64 {
+        self.legacy.anchor
     }
 
     pub fn view(&self) -> Option<&View> {
@@ -170,7 +240,7 @@ impl ControlLog {
 
     /// What the cut of `epoch` must pass on, if it announces a checkpoint.
     pub fn legacy(&self, epoch: Epoch) -> Legacy {
-        Legacy { cluster: self.legacy.cluster, docket: self.legacy.docket.open_at(epoch) }
+        Legacy { docket: self.legacy.docket.open_at(epoch), anchor: self.anchor, ..self.legacy }
     }
 
     /// What the next cut must name.

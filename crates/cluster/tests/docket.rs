@@ -85,7 +85,12 @@ impl Readers {
 
     fn trim_at(&mut self, announcement: &ControlRecord) {
         self.trimmed = ControlLog::default();
-        self.append(announcement);
+        assert!(self.whole.accept(self.offset, announcement));
+        assert!(!self.trimmed.accept(self.offset, announcement));
+        self.offset += 1;
+        // This names it as an anchor, and changes nothing else, since it does not count.
+        let ControlRecord::Cut(next) = self.announcement(1) else { unreachable!() };
+        self.append(&ControlRecord::Cut(Cut { previous: 0, ..next }));
         assert_eq!(self.trimmed.cluster(), 100);
     }
 }

@@ -11,7 +11,7 @@
 //! a worker that stops itself, fails the run too.
 //!
 //! Left out: the processes around the state machines (sockets, threads, HTTP, the gateway's own
-//! bookkeeping), the insides of Kafka and S3, and damaged data.
+//! bookkeeping), the insides of Kafka and S3, and damaged data other than the writes for a redo.
 
 mod census;
 mod clients;

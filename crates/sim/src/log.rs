@@ -80,6 +80,11 @@ impl World {
         let bounds = {
             let mut log = self.log.borrow_mut();
             let records = log.stream(stream);
+            if records.first > 0 && self.one_in(4) {
+                // As after a power cut, which may undo any part of the last trims.
+                self.count("starts of a log that moved back");
+                records.first -= 1 + self.below(records.first.min(200) as usize) as u64;
+            }
             records.first..records.all.len() as u64
         };
         self.get_through(Node::Log, asker).await;

@@ -1,14 +1,14 @@
 //! Everything in one run, and the dice that decide it.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Arguments;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_cluster::Accusation;
+use epochwright_cluster::{Accusation, ViewNumber};
 use epochwright_engine::testing::{Dice, RandomApplication};
 use futures::executor::LocalSpawner;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -40,6 +40,8 @@ pub(crate) struct World {
     pub(crate) vices: worker::Vices,
     /// By machine: what its next worker will find.
     pub(crate) breadcrumbs: RefCell<BTreeMap<usize, Accusation>>,
+    /// Those whose redo was handed damaged writes.
+    pub(crate) damaged_views: RefCell<BTreeSet<ViewNumber>>,
     trace: bool,
     fingerprint: Cell<u64>,
     counts: RefCell<Counts>,
@@ -65,6 +67,7 @@ impl World {
             coordinators: RefCell::default(),
             vices: worker::Vices::draw(Dice(!seed)),
             breadcrumbs: RefCell::default(),
+            damaged_views: RefCell::default(),
             trace,
             fingerprint: Cell::default(),
             counts: RefCell::default(),

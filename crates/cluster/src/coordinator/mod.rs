@@ -184,6 +184,6 @@ impl Coordinator {
     }
 
     fn is_caught_up(&self) -> bool {
-        self.unread.as_ref().is_some_and(Range::is_empty)
+        self.unread.as_ref().is_some_and(Range::is_empty) && !self.log.seeks_anchor()
     }
 }

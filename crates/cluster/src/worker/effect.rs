@@ -140,6 +140,8 @@ pub struct RecoveryTimes {
     pub load: Duration,
     pub loaded_partitions: usize,
     pub redone_epochs: u64,
+    /// The kept writes failed their check, so none was redone.
+    pub redo_refused: bool,
     /// It includes waiting for the peer with the longest load.
     pub replay: Duration,
     pub replayed_epochs: u64,

@@ -1,5 +1,5 @@
 //! The part of the control log that a worker may still need: the cuts from the newest checkpoint
-//! on, and the places where the log can be trimmed.
+//! on.
 
 use std::collections::VecDeque;
 
@@ -14,9 +14,6 @@ pub(super) struct History {
     next_offset: u64,
     /// Consecutive.
     cuts: VecDeque<Counted>,
-    /// The epochs and offsets of cuts that announced a checkpoint. At most the first is not after
-    /// the newest checkpoint.
-    anchors: VecDeque<(Epoch, u64)>,
 }
 
 /// A cut that was read from the control log and counted. Nothing else can make one.
@@ -50,31 +47,33 @@ impl History {
         self.next_offset += 1;
         let record = ControlRecord::decode(bytes)
             .map_err(|error| Halt::ControlLog(format!("{error}, at offset {offset}")))?;
-        if !self.log.accept(offset, &record) {
-            return Ok(Entry::Other);
-        }
+        // Several records count at once only while catching up, when entries are ignored.
+        let mut entry = Entry::Other;
+        self.log.read(offset, &record, |_, counted| entry = Self::keep(&mut self.cuts, counted));
+        Ok(entry)
+    }
+
+    fn keep(cuts: &mut VecDeque<Counted>, record: &ControlRecord) -> Entry {
         let cut = match record {
             ControlRecord::Cut(cut) => cut,
-            ControlRecord::View(_) => return Ok(Entry::View),
-            ControlRecord::Accusation(_) => return Ok(Entry::Other),
-            ControlRecord::Intent(intent) => return Ok(Entry::Intent(intent)),
-            ControlRecord::Hold(hold) => return Ok(Entry::Hold(hold)),
+            ControlRecord::View(_) => return Entry::View,
+            ControlRecord::Accusation(_) => return Entry::Other,
+            ControlRecord::Intent(intent) => return Entry::Intent(intent.clone()),
+            ControlRecord::Hold(hold) => return Entry::Hold(*hold),
         };
-        let (epoch, announced) = (cut.epoch, cut.checkpoint.as_ref().map(|c| c.epoch));
-        assert!(self.cuts.back().is_none_or(|last| last.0.epoch + 1 == epoch), "a gap in the cuts");
-        self.cuts.push_back(Counted(cut));
+        assert!(cuts.back().is_none_or(|last| last.0.epoch + 1 == cut.epoch), "a gap in the cuts");
+        cuts.push_back(Counted(cut.clone()));
 
-        let Some(checkpoint) = announced else { return Ok(Entry::Other) };
-        self.anchors.push_back((epoch, offset));
-        while self.anchors.get(1).is_some_and(|&(epoch, _)| epoch <= checkpoint) {
-            self.anchors.pop_front();
-        }
-        while self.cuts.pop_front_if(|counted| counted.0.epoch < checkpoint).is_some() {}
-        Ok(Entry::Announcement(checkpoint))
+        let Some(checkpoint) = &cut.checkpoint else { return Entry::Other };
+        while cuts.pop_front_if(|counted| counted.0.epoch < checkpoint.epoch).is_some() {}
+        Entry::Announcement(checkpoint.epoch)
     }
 
     pub(super) fn has_read(&self, end: u64) -> bool {
-        self.next_offset >= end
+        if self.next_offset == end && self.log.seeks_anchor() {
+            tracing::warn!("the control log has lost its start; check that nothing else trims it");
+        }
+        self.next_offset >= end && !self.log.seeks_anchor()
     }
 
     pub(super) fn log(&self) -> &ControlLog {
@@ -110,12 +109,11 @@ impl History {
         self.cuts.get(epoch.checked_sub(self.cuts.front()?.0.epoch)? as usize)
     }
 
-    /// The control log keeps the checkpoint's own cut, for its offsets, and a reader can only start
-    /// at an anchor: so it is kept from the last anchor that is not after that cut.
+    /// The control log keeps the checkpoint's own cut, for its offsets. A view has one checkpoint
+    /// in flight at most, so the anchor that the announcement names is not after that cut.
     pub(super) fn horizon(&self) -> Option<Horizon> {
         let checkpoint = self.checkpoint()?.clone();
-        let anchor = self.anchors.front().filter(|(epoch, _)| *epoch <= checkpoint.epoch);
         let shards = self.counted(checkpoint.epoch)?.0.ends.clone();
-        Some(Horizon { checkpoint, control: anchor.map_or(0, |&(_, offset)| offset), shards })
+        Some(Horizon { checkpoint, control: self.log.trim_offset(), shards })
     }
 }

@@ -11,7 +11,7 @@ use epochwright_engine::{
 use super::agenda::{Agenda, StepFacts};
 use super::backfill::Backfill;
 use super::intake::Intake;
-use super::trail::{Leg, keeper, ward};
+use super::trail::{Digest, Leg, keeper, ward};
 use super::{Context, Effect, Halt};
 use crate::exchange::{Exchange, Routes, StepId};
 use crate::{Member, View, ViewNumber};
@@ -51,9 +51,9 @@ impl Membership {
         Self { view, me, intake, backfill, exchange, held, is_replay, epoch, step: 0, agenda }
     }
 
-    /// Begins a step of the members' own, before any epoch. It goes by the checkpoint's number.
-    pub(super) fn confer(&mut self, cx: &mut Context, parcels: Vec<Bytes>) {
-        let step = StepId { view: self.view.number, epoch: self.epoch, step: 1 };
+    /// Begins a step of the members' own, before any epoch. Those are the steps of epoch 0.
+    pub(super) fn confer(&mut self, cx: &mut Context, step: u32, parcels: Vec<Bytes>) {
+        let step = StepId { view: self.view.number, epoch: 0, step };
         let facts = StepFacts { engine: Facts::default(), agenda: Agenda::default() };
         self.exchange.post(step, parcels, facts, |frame| cx.effects.push_back(Effect::Send(frame)));
     }
@@ -73,7 +73,9 @@ impl Membership {
     /// Adds the epoch that has just finished to this worker's trail.
     pub(super) fn leave_trail(&self, cx: &mut Context, report: &EpochReport, took: Duration) {
         let (writes, is_clean) = (cx.engine.take_writes(), report.carried == 0);
-        let leg = Leg { epoch: self.epoch, writes, is_clean, took };
+        let digest = Digest::new(self.view.number, self.epoch, report.digest);
+        let digest = digest.of_leg(self.me, &writes);
+        let leg = Leg { epoch: self.epoch, writes, digest, is_clean, took };
         cx.trails.extend((self.view.number, self.me), leg);
     }
 

@@ -7,8 +7,8 @@
 //! 2. *Loading*: while that comes, it rolls the rest back in memory. The new partitions' large
 //!    values follow during the next two phases. If another version of the application stored
 //!    them, it fetches them whole, and makes sure that it can read every field.
-//! 3. *Replaying*: it repeats the writes since then, as far as the members have kept them (`redo`).
-//!    With its peers it runs every later cut again, and checks each digest.
+//! 3. *Replaying*: it repeats the writes since then, as far as the members have kept them intact
+//!    (`redo`). With its peers it runs every later cut again, and checks each digest.
 //! 4. *Running*: they agree on new epochs, which worker 0 appends as cuts.
 //!
 //! The next view may come in any phase, and starts from the top. One that is planned is prepared

@@ -134,6 +134,7 @@ impl Replaying {
         if self.membership.epoch() == self.last {
             self.times.replay = now - self.began;
             self.times.redone_epochs = self.redo.epochs;
+            self.times.redo_refused = self.redo.is_refused;
             self.times.replayed_epochs = self.last - cx.history.base() - self.redo.epochs;
             cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
             let (replay, spared) = (self.times.replay, self.redo.spared);

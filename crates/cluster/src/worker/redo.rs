@@ -5,9 +5,15 @@
 //! that member's partitions, and how far they reach. All redo up to the least reach, and replay from
 //! there. If some trail has no supplier, all can tell from the log, and leave the step out.
 //!
-//! Left out: replies, which gateways ask for again, and digests. Only a replay checks those.
+//! Nothing is redone before it is checked. In a second step each member tells all the difference
+//! between the [digests](Digest) of the legs that it supplied and of the writes that it received.
+//! The differences cancel out only if every write of every counted epoch has reached its owner
+//! unchanged. If they do not, all replay from the checkpoint.
+//!
+//! Left out: replies, which gateways ask for again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::Wrapping;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,17 +22,28 @@ use serde::{Deserialize, Serialize};
 
 use super::Context;
 use super::membership::Membership;
-use super::trail::{Author, keeper};
+use super::trail::{Author, Digest, Leg, keeper};
 use crate::View;
 
 #[derive(Default)]
 pub(super) struct Redo {
-    is_conferring: bool,
+    stage: Stage,
     /// For each partition that has yet to be redone, its writes in order.
     pending: BTreeMap<PartitionId, Vec<Bytes>>,
     pub(super) epochs: u64,
     /// About how long a replay of them would have taken.
     pub(super) spared: Duration,
+    /// The writes failed their check.
+    pub(super) is_refused: bool,
+}
+
+#[derive(Default)]
+enum Stage {
+    /// With the digests of the legs that this member supplies.
+    Supplying(Vec<(Epoch, u64)>),
+    Checking,
+    #[default]
+    Agreed,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,46 +60,88 @@ impl Redo {
             membership.start_after(cx, cx.history.base());
             return Self::default();
         };
-        let supplies = supplies(cx, &membership.view, &authors);
-        membership.confer(cx, supplies);
-        Self { is_conferring: true, ..Self::default() }
+        let trails = Vec::from_iter(authors.iter().map(|it| cx.trails.usable(*it, &cx.history)));
+        let supplied = trails.iter().flatten().map(|leg| (leg.epoch, leg.digest)).collect();
+        let supplies = supplies(cx, &membership.view, &trails);
+        membership.confer(cx, 1, supplies);
+        Self { stage: Stage::Supplying(supplied), ..Self::default() }
     }
 
-    /// Takes the supplies once they are here, and says whether it is known where the replay starts.
+    /// Takes each step once it is here, and says whether it is known where the replay starts.
     pub(super) fn agree(&mut self, cx: &mut Context, membership: &mut Membership) -> bool {
-        if self.is_conferring
-            && let Some(parcels) = membership.conferred(cx)
-        {
-            self.is_conferring = false;
-            let reach = self.accept(cx.history.base(), membership, &parcels);
-            membership.start_after(cx, reach);
+        while !matches!(self.stage, Stage::Agreed) {
+            let Some(parcels) = membership.conferred(cx) else { return false };
+            match std::mem::take(&mut self.stage) {
+                Stage::Supplying(supplied) => {
+                    if let Some(difference) = self.accept(cx, membership, &supplied, &parcels) {
+                        let parcel = Bytes::copy_from_slice(&difference.to_le_bytes());
+                        membership.confer(cx, 2, vec![parcel; parcels.len()]);
+                        self.stage = Stage::Checking;
+                        continue;
+                    }
+                }
+                _ => self.check(&parcels),
+            }
+            membership.start_after(cx, cx.history.base() + self.epochs);
         }
-        !self.is_conferring
+        true
     }
 
-    fn accept(&mut self, base: Epoch, membership: &Membership, parcels: &[Bytes]) -> Epoch {
+    /// Returns this member's difference, unless there is nothing to redo.
+    fn accept(
+        &mut self,
+        cx: &Context,
+        membership: &Membership,
+        supplied: &[(Epoch, u64)],
+        parcels: &[Bytes],
+    ) -> Option<u64> {
         let decode = |parcel| postcard::from_bytes(parcel).expect("bytes from another worker");
         let supplies: Vec<Supply> = parcels.iter().map(|parcel| decode(parcel)).collect();
         let reach = supplies.iter().map(|supply| supply.reach).min().expect("a view has members");
-        if reach == base {
-            return base;
+        let checkpoint = cx.history.checkpoint().filter(|checkpoint| checkpoint.epoch < reach)?;
+        self.epochs = reach - checkpoint.epoch;
+        let digests = BTreeMap::from_iter((checkpoint.epoch + 1..=reach).map(|epoch| {
+            let cut = cx.history.counted(epoch).expect("a trail is used as far as it counts").cut();
+            (epoch, Digest::new(cut.view, epoch, cut.digest))
+        }));
+
+        let supplied = supplied.iter().filter(|(epoch, _)| digests.contains_key(epoch));
+        let mut difference: Wrapping<u64> = supplied.map(|(_, digest)| Wrapping(*digest)).sum();
+        // Each author's own share of the digests is taken away once, by one of the members.
+        for author in (membership.me..checkpoint.view.placement.workers).step_by(parcels.len()) {
+            digests.values().for_each(|digest| difference -= digest.of_author(author));
         }
-        self.epochs = reach - base;
         self.pending
             .extend(membership.view.placement.owned_by(membership.me).map(|id| (id, vec![])));
         for (supply, parcel) in supplies.into_iter().zip(parcels) {
             self.spared = self.spared.max(supply.took);
-            for (_, id, part) in supply.writes.into_iter().filter(|(epoch, ..)| *epoch <= reach) {
-                self.pending.entry(id).or_default().push(parcel.slice_ref(part));
+            for (epoch, id, part) in supply.writes {
+                if let Some((digest, parts)) = digests.get(&epoch).zip(self.pending.get_mut(&id)) {
+                    difference -= digest.of_part(id, part);
+                    parts.push(parcel.slice_ref(part));
+                }
             }
         }
-        reach
+        Some(difference.0)
+    }
+
+    fn check(&mut self, differences: &[Bytes]) {
+        let decode = |parcel: &Bytes| parcel[..].try_into().expect("bytes from another worker");
+        let each = differences.iter().map(decode).map(u64::from_le_bytes);
+        let difference = each.fold(0, u64::wrapping_add);
+        if difference != 0 {
+            tracing::error!(
+                "the writes that workers kept in memory do not match their digests, so the epochs \
+                 are replayed instead; check the machines' memory and the network"
+            );
+            *self = Self { is_refused: true, ..Self::default() };
+        }
     }
 
     /// Redoes the partitions that have come into the engine, which must have rolled back.
     /// Says whether any was pending.
     pub(super) fn apply(&mut self, cx: &mut Context) -> bool {
-        if self.pending.is_empty() {
+        if self.pending.is_empty() || !matches!(self.stage, Stage::Agreed) {
             return false;
         }
         let installed = BTreeSet::from_iter(cx.engine.partitions().map(Partition::id));
@@ -106,21 +165,22 @@ fn supplied_by(cx: &Context, view: &View, me: WorkerIndex) -> Option<Vec<Author>
 }
 
 /// One for each member.
-fn supplies(cx: &Context, view: &View, authors: &[Author]) -> Vec<Bytes> {
+fn supplies(cx: &Context, view: &View, trails: &[Vec<&Leg>]) -> Vec<Bytes> {
     let base = cx.history.base();
     // What another version wrote would not have been vetted.
     let reach = if cx.inherits() { base } else { Epoch::MAX };
     let blank = Supply { reach, took: Duration::ZERO, writes: Vec::new() };
-    let trails = Vec::from_iter(authors.iter().map(|it| cx.trails.usable(*it, &cx.history)));
     let common = trails.iter().fold(blank, |supply, legs| Supply {
         reach: supply.reach.min(base + legs.len() as u64),
         took: supply.took.max(legs.iter().map(|leg| leg.took).sum()),
         ..supply
     });
     let mut supplies = vec![common; view.members.len()];
-    for leg in trails.into_iter().flatten() {
+    for leg in trails.iter().flatten() {
         for (id, part) in leg.writes.by_partition() {
-            let supply = &mut supplies[usize::from(view.placement.owners[id as usize])];
+            // The check will miss a part whose ID was damaged.
+            let Some(owner) = view.placement.owners.get(id as usize) else { continue };
+            let supply = &mut supplies[usize::from(*owner)];
             supply.writes.push((leg.epoch, id, serde_bytes::Bytes::new(part)));
         }
     }

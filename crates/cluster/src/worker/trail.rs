@@ -5,14 +5,16 @@
 //!
 //! - A leg is made before its epoch's cut counts. It is used only if the cut that counted is of the
 //!   same view, which attempted that epoch once.
-//! - No answer depends on a trail. Where one is lost or has a gap, the epochs are replayed.
+//! - No answer depends on a trail. Where one is lost, has a gap or fails its [`Digest`], the epochs
+//!   are replayed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, WorkerIndex, Writes};
+use epochwright_engine::{Epoch, PartitionId, WorkerIndex, Writes};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::history::History;
 use crate::{Checkpoint, View, ViewNumber};
@@ -21,6 +23,8 @@ use crate::{Checkpoint, View, ViewNumber};
 pub(super) struct Leg {
     pub(super) epoch: Epoch,
     pub(super) writes: Writes,
+    /// From [`Digest::of_leg`], when they were made.
+    pub(super) digest: u64,
     /// The epoch carried nothing over, so its writes are all that it left behind.
     pub(super) is_clean: bool,
     /// About how long a replay of it would take.
@@ -44,6 +48,32 @@ impl Leg {
         let (leg, rest) = postcard::take_from_bytes(parcel).expect("bytes from another worker");
         *parcel = parcel.slice_ref(rest);
         leg
+    }
+}
+
+/// Hashes the writes of one attempt at an epoch. Their author keys it with the epoch's report, and
+/// whoever redoes them with the cut that counted. Hashes are added up, so that writes can be dealt
+/// out to other workers and still be checked.
+#[derive(Clone, Copy)]
+pub(super) struct Digest(u64);
+
+impl Digest {
+    pub(super) fn new(view: ViewNumber, epoch: Epoch, epoch_digest: u64) -> Self {
+        Self(xxh3_64([view, epoch, epoch_digest].map(u64::to_le_bytes).as_flattened()))
+    }
+
+    pub(super) fn of_leg(self, author: WorkerIndex, writes: &Writes) -> u64 {
+        let parts = writes.by_partition().map(|(id, part)| self.of_part(id, part));
+        parts.fold(self.of_author(author), u64::wrapping_add)
+    }
+
+    /// So that a leg is missed, and a wrong one noticed, even if it has no writes.
+    pub(super) fn of_author(self, author: WorkerIndex) -> u64 {
+        xxh3_64_with_seed(&author.to_le_bytes(), !self.0)
+    }
+
+    pub(super) fn of_part(self, id: PartitionId, part: &[u8]) -> u64 {
+        xxh3_64_with_seed(part, self.0 ^ u64::from(id))
     }
 }
 

@@ -16,6 +16,7 @@
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
 //! | `break W W`, `mend W W` | a link |
 //! | `damage input`, `damage store` | |
+//! | `garble OLD NEW` | until the next `garble`, replace these bytes in frames between workers |
 //! | `status` | what each worker would tell a coordinator |
 
 mod counter;
@@ -70,6 +71,8 @@ impl Runner for World {
             ("mend", [one, other]) => self.set_link(one, other, true),
             ("damage", ["input"]) => self.damage_input(),
             ("damage", ["store"]) => self.store.clear(),
+            ("garble", []) => self.garbling = None,
+            ("garble", [old, new]) => self.garbling = Some((old.to_string(), new.to_string())),
             ("status", []) => self.status(),
             _ => return Err(format!("unknown command {command:?}").into()),
         }
@@ -106,4 +109,5 @@ scenarios! {
     upgrade
     damaged_input
     damaged_store
+    damaged_writes
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_cluster::ViewNumber;
-use epochwright_cluster::worker::{Effect, Event, Halt, Identity, Observation, Worker};
+use epochwright_cluster::worker::{Effect, Event, Halt, Identity, Observation, PeerFrame, Worker};
 use epochwright_engine::Engine;
 use epochwright_engine::testing::Dice;
 use futures::StreamExt;
@@ -20,6 +20,7 @@ use super::{Host, machine_of};
 use crate::log::{Stream, Trimmed};
 use crate::scheduler::Scope;
 use crate::upgrade::go_back;
+use crate::world::World;
 
 pub(super) struct Driver {
     host: Host,
@@ -112,7 +113,10 @@ impl Driver {
             }
             Effect::PauseShard { shard, paused } => self.paused_shards[&shard].set(paused),
             Effect::Link(peers) => self.links.keep(host, peers),
-            Effect::Send(frame) => self.links.send(host, &frame),
+            Effect::Send(mut frame) => {
+                damage_kept_writes(world, &mut frame);
+                self.links.send(host, &frame);
+            }
             Effect::Reply(replies) => {
                 for (gateway, bytes) in replies {
                     host.process.traffic.borrow_mut().reply_frames += 1;
@@ -153,6 +157,12 @@ impl Driver {
                 if times.redone_epochs > 0 {
                     world.count("recoveries with a redo");
                 }
+                if times.redo_refused {
+                    world.count("redos refused");
+                    if !world.damaged_views.borrow().contains(&times.view) {
+                        world.fail(format!("view {} refused undamaged writes", times.view));
+                    }
+                }
                 if times.replayed_epochs > 0 {
                     world.count("recoveries with a replay");
                 }
@@ -162,6 +172,21 @@ impl Driver {
             }
             Effect::Observe(_) => {}
         }
+    }
+}
+
+/// Now and then flips a bit in the last write that a frame hands over for a redo.
+fn damage_kept_writes(world: &World, frame: &mut PeerFrame) {
+    /// A supply without writes is shorter.
+    const SHORTEST: usize = 24;
+    if (frame.step.epoch, frame.step.step) == (0, 1)
+        && let Some(parcel) = frame.parcels.iter_mut().find(|it| it.bytes.len() >= SHORTEST)
+        && world.one_in(6)
+    {
+        let mut bytes = parcel.bytes.to_vec();
+        *bytes.last_mut().expect("it is long") ^= 1;
+        parcel.bytes = bytes.into();
+        world.damaged_views.borrow_mut().insert(frame.step.view);
     }
 }
 

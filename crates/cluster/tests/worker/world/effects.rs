@@ -30,7 +30,8 @@ impl World {
             }
             Effect::LeaveView => self.node(name).readers.clear(),
             Effect::Link(peers) => self.node(name).peers = peers.into_iter().collect(),
-            Effect::Send(frame) => {
+            Effect::Send(mut frame) => {
+                frame.parcels.iter_mut().for_each(|parcel| self.garble(&mut parcel.bytes));
                 let to = self.node(name).peers[&frame.to].name.clone();
                 if !self.broken.contains(&(name.into(), to.clone())) {
                     self.tell(&to, Event::Frame(frame));
@@ -121,6 +122,13 @@ impl World {
             }
         };
         self.say(&format!("log {offset}"), line + if counts { "" } else { " (does not count)" });
+    }
+
+    fn garble(&self, parcel: &mut bytes::Bytes) {
+        let Some((old, new)) = &self.garbling else { return };
+        if let Some(at) = parcel.windows(old.len()).position(|bytes| bytes == old.as_bytes()) {
+            *parcel = [&parcel[..at], new.as_bytes(), &parcel[at + old.len()..]].concat().into();
+        }
     }
 
     fn reply(&mut self, name: &str, replies: &[u8]) {

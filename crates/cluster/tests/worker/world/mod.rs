@@ -27,6 +27,7 @@ pub(crate) struct World {
     pub(crate) transcript: String,
     pub(crate) held: BTreeSet<String>,
     pub(crate) store: BTreeMap<(ViewNumber, Epoch, PartitionId), Image>,
+    pub(crate) garbling: Option<(String, String)>,
     millis: u64,
     nodes: BTreeMap<String, Node>,
     members: BTreeMap<String, Member>,
