@@ -53,6 +53,28 @@ its successors have rightly deleted. A missing object must stop a worker loudly,
 a worker that misses something first reads the control log to its present end. It stops only if its
 view is still the newest.
 
+## A reader that starts anywhere
+
+The log was trimmed only up to an *anchor*, a counted cut that announces a checkpoint, so a new reader believed
+the first announcement that it found. But Kafka's start offset may move back after a power cut. An independent check
+showed a reader that then believed an evicted worker's late cut. A late proposal of view 1 did the same.
+
+| option | |
+|---|---|
+| Trust the log's first offset | That was the bug. |
+| Keep the trim's offset in the store | Gateways and coordinators have no store. |
+| Believe a cut that a later one names as `previous` | An evicted worker appends a whole chain of cuts. |
+| Append a summary record before each trim | Sound, but one more record, and the trim must wait for it. |
+| **Each announcement names the newest anchor that its writer had read** | One number in a record that exists already. |
+
+A writer names only what it has read as counted, so the name is true even in a cut that does not count. A reader
+keeps the records that it cannot judge yet, and applies the rules from the first anchor that is named. That same
+number is now where the log is trimmed, so the worker's own list of anchors is gone. All readers share this code.
+
+`a_reader_from_any_offset_agrees_with_one_from_the_first` tries every start in random logs full of late records, and
+failed before. The simulator's log moves its start back for one new reader in four. If something else trims away
+every named anchor, workers log a warning and wait. We have not staged the power cut on a real Kafka.
+
 ## Versions
 
 The first rule for workers with different builds was that any who differed from worker 0 stopped. One

@@ -136,6 +136,21 @@ counts up to a gap or a bad checksum, and a monitor with a gap counts as empty.
 keeps the store alive with one good replica. But a peer that started under a comparison may be the old one,
 and Ceph calls it complete. While one is on, it takes two.
 
+## More than three OSDs
+
+With eight OSDs, the store never returned from a power cut. Each waited until *exactly two* others were waiting. The
+health check was wrong too: it wanted every placement group on every OSD, so a comparison could never have ended.
+
+Making every OSD hold every object would have kept the rules, but spoils the benchmarks that need many OSDs. So the
+same rules now count the copies of each placement group, and "all three" means all on the roster. `min_size` 3 then
+still means that a group's own three OSDs have met, provided that no fourth takes the place of one. Ceph would arrange
+that after ten minutes, or when an OSD's host name changes. Both are turned off, so a dead OSD's objects have two
+copies until it is started again.
+
+`five_osds_return_together_and_then_one_returns_empty` failed before, already at the health check. It uses copied
+disks, and not a real power cut. Left open: a disk that forgets while groups are still moving to a new OSD, if all
+then reboot and the one good copy is the last to start.
+
 ## Two intact disks, and no leader
 
 Kill all three Kafka nodes and restart two: nothing committed until the third was back. Kafka lists the

@@ -80,8 +80,25 @@ freeze 1,022.
 
 The price is two trails on each worker, and each write crossing the network once more. The runs above
 show no cost in the median, but they are too noisy to show a small one, and it is **not measured between
-machines**. A redo has no digest to check. Nor does it notice code that is not deterministic, which now
+machines**. A redo does not notice code that is not deterministic, which now
 only a replay or the sample does.
+
+## Checking the writes
+
+At first a redo checked nothing. In the scenario `damaged_writes`, one changed byte in a kept reply's ID made that
+call run twice.
+
+- **Compute the epoch's digest again, from the redone state.** It costs nothing while running. But that digest leaves
+  out part of what is stored, such as a call's fingerprint, and damaged bytes would be parsed and applied first.
+- **A checksum that the supplier checks.** It misses damage on the way to the new owner, and a part that never arrives.
+- **Hashes that add up**, which we chose. The author hashes each partition's writes, keyed by the view, the epoch and
+  its digest, and keeps the sum. The new owner hashes what it receives, keyed by the cut that counted. One more step
+  adds up the differences. Unless they cancel, all members replay, and log an error.
+
+While running, that is one xxh3 pass over the written bytes, and about ten bytes in a frame. A recovery takes one more
+step, while partitions load. Neither was timed. It does not check the code that notes or applies writes; the
+simulator's audit does. The simulator damages some redos, and fails if an undamaged one is refused, since a silent
+fallback would hide bugs.
 
 ## Loading read twice what it needed
 
