@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use epochwright_cluster::{Checkpoint, ControlRecord, Cut, Greeting, Member, View};
+use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Cut, Greeting, Member, View};
 use epochwright_engine::{
     Action, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
     Position, Reply, Request, Scope, Stop,
@@ -72,6 +72,7 @@ pub(crate) struct State {
     shards: [Vec<Batch>; SHARDS as usize],
     control: Vec<Bytes>,
     control_start: Offset,
+    decided: ControlLog,
     view: Option<View>,
     cut: Option<Cut>,
     /// By ID: the call as it is echoed, and its rank.
@@ -111,9 +112,9 @@ impl State {
             busy_permille: 1500,
             resting: false,
             checkpoint: Some(Checkpoint { epoch, view }),
-            legacy: Default::default(),
+            legacy: self.decided.legacy(epoch + 1),
         };
-        self.control.push(ControlRecord::Cut(cut.clone()).encode().into());
+        self.append_control(&ControlRecord::Cut(cut.clone()));
         self.cut = Some(cut);
         if self.mute_epochs > 0 {
             self.mute_epochs -= 1;
@@ -159,9 +160,14 @@ impl State {
         self.gateway = None;
     }
 
-    /// Forgets all of the control log but its last record.
+    fn append_control(&mut self, record: &ControlRecord) {
+        assert!(self.decided.accept(self.control.len() as Offset, record));
+        self.control.push(record.encode().into());
+    }
+
+    /// Forgets all of the control log but its last cut, and the anchor that it names.
     pub(crate) fn trim_control(&mut self) {
-        self.control_start = self.control.len() as Offset - 1;
+        self.control_start = self.control.len() as Offset - 2;
     }
 }
 
@@ -201,7 +207,7 @@ impl Cluster {
             let number = state.view.as_ref().map_or(1, |view| view.number + 1);
             let placement = Placement { workers: 2, owners: vec![0; 16] };
             let view = View { number, members, placement };
-            state.control.push(ControlRecord::View(view.clone()).encode().into());
+            state.append_control(&ControlRecord::View(view.clone()));
             state.view = Some(view);
             state.hang_up();
         });
