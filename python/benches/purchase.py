@@ -29,5 +29,5 @@ def round_of_purchases(kit: Kit, name: int) -> float:
 
 
 if __name__ == "__main__":
-    kit = Kit(larkspur, workers=1)
+    kit = Kit(larkspur, workers=1, compare_processes=False)
     print(f"{min(round_of_purchases(kit, name) for name in range(15)) * 1e6:.1f} µs a purchase")

@@ -1,29 +1,78 @@
-"""Stops a function that reads the clock or draws a random number, and says what to use instead.
+"""Stops a function that reads the clock, draws a random number or does IO, and says what to use.
 
-Each such source is replaced by a guard that behaves as the original does outside functions. This
-catches mistakes. It is no sandbox: a C extension, a file or a socket gets past it.
+Opening a socket, a file or a process raises an audit event, which a hook here refuses. The clock,
+random numbers and the use of something that is open already raise none, so each of those is
+replaced by a guard that behaves as the original does outside functions. This catches mistakes. It
+is no sandbox: a C extension gets past it.
 """
 
+import concurrent.futures
 import datetime
 import functools
+import gc
 import inspect
+import io
 import os
 import random
+import socket
+import ssl
 import sys
+import threading
 import time
 import uuid
+import zoneinfo
 from collections.abc import Callable
+from multiprocessing.pool import Pool
 from typing import Any
 
 from . import _native
+from ._connection import Connection
+from ._native import is_running
 
-_CLOCK = "self.now()"
-_CLOCKS = ("time", "monotonic", "perf_counter", "process_time", "thread_time", "clock_gettime")
+_CLOCK = "would differ in a replay; use self.now()"
+_CLOCKS = "time monotonic perf_counter process_time thread_time clock_gettime"
 #: These read the clock unless they get this many arguments.
 _CONVERTERS = {"gmtime": 1, "localtime": 1, "ctime": 1, "asctime": 1, "strftime": 2}
 
+_IO = "would happen again in every run and replay; have the client do it, and pass the result in"
+#: Audit events: https://docs.python.org/3/library/audit_events.html
+_IO_EVENTS = frozenset(
+    """
+    open mmap.__new__ sqlite3.connect builtins.input syslog.syslog
+    os.listdir os.scandir os.mkdir os.rmdir os.remove os.rename os.link os.symlink os.truncate
+    os.chdir os.chmod os.chown os.utime os.putenv os.unsetenv
+    socket.__new__ socket.bind socket.connect socket.sendto socket.sendmsg socket.getaddrinfo
+    socket.getnameinfo socket.gethostbyaddr socket.gethostbyname socket.gethostname
+    subprocess.Popen os.system os.exec os.fork os.forkpty os.posix_spawn os.kill os.killpg
+    _thread.start_new_thread _thread.start_joinable_thread
+    """.split()
+)
+_IO_FUNCTIONS = "stat lstat access readlink read write pread pwrite readv writev sendfile pipe"
+_IO_METHODS: dict[type, str] = {
+    socket.socket: "send sendall recv recv_into recvfrom recvfrom_into recvmsg recvmsg_into",
+    ssl.SSLSocket: "send read write",
+    threading.Thread: "start",
+    concurrent.futures.ThreadPoolExecutor: "submit",
+    concurrent.futures.ProcessPoolExecutor: "submit",
+    Pool: "apply_async map map_async starmap starmap_async imap imap_unordered",
+    Connection: "ask",
+}
+_FILES = (io.TextIOWrapper, io.BufferedReader, io.BufferedWriter, io.BufferedRandom, io.FileIO)
+_FILE_METHODS = "read read1 readall readinto readline readlines write writelines truncate"
+
+#: Code that may do all of this. Some of it does so only until a cache is full, so refusing it would
+#: make a call's outcome depend on what the worker ran before.
+_EXEMPT_MODULES = frozenset(
+    """
+    logging importlib._bootstrap warnings linecache zoneinfo._common zoneinfo._tzpath
+    bdb coverage.control
+    """.split()
+)
+
 #: By the `id` of the original.
 _guards: dict[int, "_Guard"] = {}
+#: The thread that is collecting garbage. The finalizers that it runs may be anybody's.
+_collector: int | None = None
 
 
 class NotDeterministic(BaseException):
@@ -33,26 +82,35 @@ class NotDeterministic(BaseException):
 class _Guard:
     """A class, because a function would bind `self` where the built-in original did not."""
 
-    def __init__(self, name: str, original: Callable[..., Any], advice: str, safe_from: int = 99):
+    def __init__(self, original: Callable[..., Any], problem: str, safe_from: int):
         functools.update_wrapper(self, original)
-        self._problem = f"{name}() would differ in a replay; use {advice}"
         self._original = original
+        self._problem = problem
         self._safe_from = safe_from
         _guards[id(original)] = self
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        if _native.is_running() and sum(arg is not None for arg in args) < self._safe_from:
+        if is_running() and sum(arg is not None for arg in args) < self._safe_from:
             _refuse(self._problem)
         return self._original(*args, **kwargs)
 
+    # For `os.stat in os.supports_fd` and the like.
+    def __eq__(self, other: object) -> bool:
+        return other is self or other is self._original
+
+    def __hash__(self) -> int:
+        return hash(self._original)
+
 
 def _refuse(problem: str) -> None:
-    """Raises, unless it is a log record that wants its time, or a module that is being imported."""
+    """Aborts the transaction, even if the exception is caught, unless exempt code is running."""
     frame = inspect.currentframe()
     while frame := frame.f_back if frame else None:
-        if frame.f_globals.get("__name__") in ("logging", "importlib._bootstrap"):
+        if frame.f_globals.get("__name__") in _EXEMPT_MODULES:
             return
-    raise NotDeterministic(problem)
+    if _collector != threading.get_ident():
+        _native.abort("not_deterministic", problem)
+        raise NotDeterministic(problem)
 
 
 def guard() -> None:
@@ -68,47 +126,94 @@ def guard() -> None:
 
 @functools.cache
 def _install() -> None:
-    def replace(module: Any, name: str, advice: str, safe_from: int = 99) -> None:
-        original = getattr(module, name)
-        setattr(module, name, _Guard(f"{module.__name__}.{name}", original, advice, safe_from))
+    gc.callbacks.append(_note_collection)
+    _guard_clock()
+    _guard_randomness()
+    _guard_io()
 
-    for name in _CLOCKS:
-        replace(time, name, _CLOCK)
-        replace(time, f"{name}_ns", _CLOCK)
+
+def _note_collection(phase: str, _: object) -> None:
+    global _collector
+    _collector = threading.get_ident() if phase == "start" else None
+
+
+def _guard_clock() -> None:
+    for name in _CLOCKS.split():
+        _guard_function(time, name, _CLOCK)
+        _guard_function(time, f"{name}_ns", _CLOCK)
     for name, arguments in _CONVERTERS.items():
-        replace(time, name, _CLOCK, arguments)
+        _guard_function(time, name, _CLOCK, arguments)
+    _guard_method(datetime.datetime, "now", _CLOCK)
+    _guard_method(datetime.datetime, "utcnow", _CLOCK)
+    _guard_method(datetime.date, "today", _CLOCK)
+
+
+def _guard_randomness() -> None:
+    use = "would differ in a replay; use"
     for name in random.__all__:
         if not inspect.isclass(getattr(random, name)):
-            replace(random, name, f"self.random.{name}()")
-    replace(os, "urandom", "self.random.randbytes(), or have the client pass a secret in")
+            _guard_function(random, name, f"{use} self.random.{name}()")
+    _guard_function(
+        os, "urandom", f"{use} self.random.randbytes(), or have the client pass a secret in"
+    )
     for name in ("uuid1", "uuid4"):
-        replace(uuid, name, "uuid.UUID(int=self.random.getrandbits(128), version=4)")
+        _guard_function(uuid, name, f"{use} uuid.UUID(int=self.random.getrandbits(128), version=4)")
 
-    _guard_seed()
-    _guard_class_method(datetime.datetime, "now")
-    _guard_class_method(datetime.datetime, "utcnow")
-    _guard_class_method(datetime.date, "today")
+    def is_seeded(_: random.Random, a: object = None, version: int = 2) -> bool:
+        return a is not None
+
+    _guard_method(random.Random, "seed", f"{use} self.random, or give it a seed", is_seeded)
 
 
-def _guard_seed() -> None:
-    original = random.Random.seed
+def _guard_io() -> None:
+    sys.addaudithook(_native.AuditHook(_IO_EVENTS, _refuse_event).hear)
+    for name in _IO_FUNCTIONS.split():
+        _guard_function(os, name, _IO)
+    for owner, names in _IO_METHODS.items():
+        for name in names.split():
+            _guard_method(owner, name, _IO)
+    for owner in _FILES:
+        for name in _FILE_METHODS.split():
+            if hasattr(owner, name):
+                _guard_method(owner, name, _IO, _is_memory_or_console)
+
+
+def _refuse_event(event: str, args: tuple[Any, ...]) -> None:
+    # `ZoneInfo` opens its file from C, so no exempt module is on the stack.
+    if not (event == "open" and isinstance(args[0], str) and args[0].startswith(zoneinfo.TZPATH)):
+        _refuse(f"{event.removesuffix('.__new__')}() {_IO}")
+
+
+def _is_memory_or_console(file: object, *_: object) -> bool:
+    return _descriptor(file) in (None, 1, 2, _descriptor(sys.stdout), _descriptor(sys.stderr))
+
+
+def _descriptor(file: Any) -> int | None:
+    try:
+        return int(file.fileno())
+    except (AttributeError, OSError, ValueError):
+        return None
+
+
+def _guard_function(module: Any, name: str, advice: str, safe_from: int = 99) -> None:
+    problem = f"{module.__name__}.{name}() {advice}"
+    setattr(module, name, _Guard(getattr(module, name), problem, safe_from))
+
+
+def _guard_method(
+    owner: type, name: str, advice: str, is_safe: Callable[..., bool] | None = None
+) -> None:
+    original = inspect.getattr_static(owner, name)
+    is_class_method = type(original).__name__ == "classmethod_descriptor"
+
+    # `is_running` is bound early, since files are still flushed after the modules are cleared.
+    running = is_running
 
     @functools.wraps(original)
-    def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
-        if a is None and _native.is_running():
-            _refuse("random.Random() would differ in a replay; use self.random, or give it a seed")
-        original(self, a, version)
-
-    random.Random.seed = seed  # type: ignore[method-assign]
-
-
-def _guard_class_method(owner: type, name: str) -> None:
-    original = vars(owner)[name]
-
-    def guarded(cls: type, /, *args: Any, **kwargs: Any) -> Any:
-        if _native.is_running():
-            _refuse(f"{owner.__name__}.{name}() would differ in a replay; use {_CLOCK}")
-        return original(cls, *args, **kwargs)
+    def guarded(*args: Any, **kwargs: Any) -> Any:
+        if running() and not (is_safe and is_safe(*args, **kwargs)):
+            _refuse(f"{owner.__name__}.{name}() {advice}")
+        return original(*args, **kwargs)
 
     # A subclass in its place would break `type(x) is datetime`, on which codecs rely.
-    _native.set_class_attribute(owner, name, classmethod(guarded))
+    _native.set_class_attribute(owner, name, classmethod(guarded) if is_class_method else guarded)

@@ -1,8 +1,6 @@
 """Hands a set of entity types to the runtime, and turns their exceptions into aborts."""
 
 import logging
-import re
-import sys
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -13,11 +11,6 @@ from ._declaration import Function, declare, to_json
 from ._entity import Abort, Entity
 
 log = logging.getLogger("epochwright")
-
-#: Room for the deepest chain of calls that the engine allows, with helpers between them.
-_RECURSION_LIMIT = 10_000
-#: A replay must give the same message, and an object's address would differ.
-_ADDRESS = re.compile(r" at 0x[0-9a-f]+")
 
 
 def application(entities: Iterable[type[Entity]], version: str) -> _native.Application:
@@ -30,7 +23,6 @@ def application(entities: Iterable[type[Entity]], version: str) -> _native.Appli
             )
     functions = [f for name in sorted(by_name) for f in declare(by_name[name]).values()]
     _ambient.guard()
-    sys.setrecursionlimit(max(sys.getrecursionlimit(), _RECURSION_LIMIT))
     natives = [function.native for function in functions]
     fields = {
         name: [member for member in vars(entity).values() if isinstance(member, _native.Field)]
@@ -61,10 +53,13 @@ def _describe(functions: Sequence[Function]) -> dict[str, Any]:
 def _explain(error: BaseException) -> tuple[str, str, bool]:
     """The abort's code and message, and whether the author should see a traceback."""
     if isinstance(error, Abort):
-        return str(error.code), _ADDRESS.sub("", str(error.message)), False
+        return str(error.code), str(error.message), False
     if isinstance(error, _ambient.NotDeterministic):
         return "not_deterministic", str(error), True
-    return "exception", _ADDRESS.sub("", f"{type(error).__name__}: {error}"), True
+    if isinstance(error, RecursionError):
+        # Its own text depends on which instructions the interpreter has optimized so far.
+        return "too_deep", f"a function may recurse {_native.MAX_FRAMES} frames deep", True
+    return "exception", f"{type(error).__name__}: {error}", True
 
 
 def _report(function: str, error: BaseException) -> None:

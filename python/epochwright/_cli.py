@@ -18,12 +18,14 @@ from . import _ambient, _native
 from ._application import application, is_entity_type, log
 from ._entity import Entity
 
+#: So that the order of a set, and local time, are the same on every worker.
+WORKER_ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC0"}
 _NEED_AN_APPLICATION = {"up", "upgrade", "worker", "gateway", "demo", "chaos", "openapi", "version"}
 _MAY_HAVE_DOCSTRING = (ast.Module, ast.ClassDef, ast.FunctionDef)
 
 
 def main() -> NoReturn:
-    _fix_hash_order()
+    _fix_environment()
     words = sys.argv[1:]
     # `up app.py` is for people. `app.py up` lets a cluster add any subcommand to one prefix.
     file = next((word for word in words[:2] if word.endswith(".py")), None)
@@ -44,12 +46,13 @@ def main() -> NoReturn:
     os._exit(0 if succeeded else 1)
 
 
-def _fix_hash_order() -> None:
-    """Starts again, as the same process, so that sets have one order on every worker."""
-    if sys.flags.ignore_environment:
-        sys.exit("error: run python without -E and -I, so that PYTHONHASHSEED can take effect")
-    if sys.flags.hash_randomization:
-        os.execve(sys.executable, sys.orig_argv, os.environ | {"PYTHONHASHSEED": "0"})
+def _fix_environment() -> None:
+    """Starts again, as the same process, since the interpreter reads these only when it starts."""
+    is_seed_ignored = sys.flags.hash_randomization and os.environ.get("PYTHONHASHSEED") == "0"
+    if sys.flags.ignore_environment or is_seed_ignored:
+        sys.exit("error: run python without -E, -I and -R, so that PYTHONHASHSEED can take effect")
+    if not WORKER_ENVIRONMENT.items() <= os.environ.items():
+        os.execve(sys.executable, sys.orig_argv, os.environ | WORKER_ENVIRONMENT)
 
 
 def _load(file: Path) -> _native.Application:

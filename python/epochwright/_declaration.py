@@ -15,6 +15,7 @@ from msgspec import inspect as kinds
 
 from . import _native
 from ._entity import Entity
+from ._hashing import check_sets
 from ._reference import reference_type
 
 to_json = msgspec.json.Encoder().encode
@@ -91,6 +92,7 @@ def _field(entity: type[Entity], name: str, hint: Any) -> _native.Field:
         decode(default)
     except (TypeError, msgspec.ValidationError) as error:
         raise TypeError(f"{where} cannot be stored with this type and default: {error}") from None
+    check_sets(where, hint)
     return _native.Field(name, default, _is_immutable(kinds.type_info(hint)), _to_stored, decode)
 
 
@@ -133,6 +135,7 @@ def _function(instance: Entity, name: str) -> Function:
 
     result = hints.get("return", Any)
     decode_result = msgspec.json.Decoder(result).decode
+    check_sets(where, tuple[arguments, result])  # type: ignore[valid-type]
     native = _native.Function(
         entity=instance._name,
         name=name,

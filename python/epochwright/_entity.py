@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, ClassVar, TypeVar, dataclass_transform
 import msgspec
 
 from . import _native
+from ._hashing import hash_value
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -32,6 +33,8 @@ class Abort(BaseException):
 @dataclass_transform(frozen_default=True, field_specifiers=(msgspec.field,))
 class Value(msgspec.Struct, frozen=True):
     """An immutable record, for a field, an argument or a result."""
+
+    __hash__ = hash_value
 
 
 def internal(function: F) -> F:

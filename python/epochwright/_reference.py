@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterable
 from types import CodeType, MethodType, NoneType
 from typing import TYPE_CHECKING, Any
 
+from ._native import call_with_full_limit
+
 if TYPE_CHECKING:
     from ._declaration import Function
 
@@ -67,11 +69,11 @@ class _Choice:
             return self._heard
         frame = sys._getframe(1)
         code = frame.f_code
-        if id(code) not in _dropped_calls:
+        if not (cached := _dropped_calls.get(code_id := id(code))):
             if len(_dropped_calls) >= _MOST_CACHED_CALLERS:
                 _dropped_calls.clear()
-            _dropped_calls[id(code)] = (code, dropped_calls(code))
-        dropped = _dropped_calls[id(code)][1].get(frame.f_lasti) == self._name
+            cached = _dropped_calls[code_id] = (code, call_with_full_limit(dropped_calls, code))
+        dropped = cached[1].get(frame.f_lasti) == self._name
         return MethodType(self._unheard if dropped else self._heard, reference)
 
 

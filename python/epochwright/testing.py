@@ -6,7 +6,7 @@
         with pytest.raises(Aborted, match="taken"):
             kit.entity(Room, "1").book("bo")
 
-Every call is run twice, and the test fails if the two runs differ.
+Every call is run twice here, and in two other processes. The test fails if the runs differ.
 """
 
 from collections.abc import Iterator
@@ -19,16 +19,22 @@ from ._application import application, is_entity_type
 from ._entity import START_OF_TIME, Entity
 from ._errors import Aborted, Rejected
 from ._remote import Call, Remote
+from ._replica import Replicas
 
 E = TypeVar("E", bound=Entity)
 
 
 class Kit:
-    """An empty cluster in memory, and a client of it. It takes entity types, or modules of them."""
+    """An empty cluster in memory, and a client of it. It takes entity types, or modules of them.
 
-    def __init__(self, *entities: type[Entity] | ModuleType, workers: int = 3) -> None:
-        app = application((found for given in entities for found in _types_in(given)), "test")
-        self._cluster = _native.MemoryCluster(app, workers)
+    To `compare_processes`, two others import the types' modules, without the test's mocks.
+    """
+
+    def __init__(
+        self, *entities: type[Entity] | ModuleType, workers: int = 3, compare_processes: bool = True
+    ) -> None:
+        types = [found for given in entities for found in _types_in(given)]
+        self._cluster = _Cluster(types, workers, compare_processes)
 
     @overload
     def entity(self, entity: type[E], key: str) -> E: ...
@@ -53,16 +59,52 @@ class Kit:
         self._cluster.advance(by // timedelta(microseconds=1))
 
 
+class _Cluster:
+    """The cluster in this process, kept in step with its replicas."""
+
+    def __init__(self, types: list[type[Entity]], workers: int, compare_processes: bool) -> None:
+        self._native = _native.MemoryCluster(application(types, "test"), workers)
+        self._replicas = Replicas(types, workers) if compare_processes else None
+        #: The functions of the calls that have not run yet, by ticket.
+        self._waiting: dict[int, str] = {}
+
+    def submit(self, call: Call) -> int:
+        parts = (call.entity, call.key, call.function, call.arguments)
+        ticket = self._native.submit(*parts)
+        if isinstance(ticket, tuple):
+            raise Rejected(*ticket)
+        if self._replicas:
+            self._replicas.record("submit", *parts)
+            self._waiting[ticket] = f"{call.entity}.{call.function}"
+        return ticket
+
+    def finish(self, ticket: int) -> tuple[tuple[int, int], bytes | tuple[str, str]]:
+        __tracebackhide__ = True
+        finished = self._native.finish(ticket)
+        if self._replicas and ticket in self._waiting:
+            functions, self._waiting = sorted({*self._waiting.values()}), {}
+            self._replicas.record("finish", ticket)
+            if not self._replicas.agree():
+                raise AssertionError(
+                    f"{' or '.join(functions)} is not deterministic: its runs in two processes "
+                    "differed. Look in it, and in what it calls, for id(), hash(), the repr of an "
+                    "object, or a set that holds None, a NaN or objects that compare by identity."
+                )
+        return finished
+
+    def advance(self, by: int) -> int:
+        if self._replicas:
+            self._replicas.record("advance", by)
+        return self._native.advance(by)
+
+
 class Queued:
     """A call that was sent, and may not have run yet."""
 
-    def __init__(self, cluster: _native.MemoryCluster, call: Call) -> None:
-        ticket = cluster.submit(call.entity, call.key, call.function, call.arguments)
-        if isinstance(ticket, tuple):
-            raise Rejected(*ticket)
+    def __init__(self, cluster: _Cluster, call: Call) -> None:
         self._cluster = cluster
         self._call = call
-        self._ticket = ticket
+        self._ticket = cluster.submit(call)
 
     def result(self) -> Any:
         """Returns the function's result, or raises `Aborted`."""

@@ -10,9 +10,10 @@ use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
 
 use crate::field::{Field, Fields};
-use crate::frame::Frame;
+use crate::frame::{Aborting, Frame, Pending};
 use crate::function::Function;
 use crate::interpreter::attach;
+use crate::recursion::with_full_limit;
 
 /// The least time between two tracebacks of one function.
 const REPORT_GAP: Duration = Duration::from_secs(1);
@@ -135,6 +136,7 @@ impl epochwright_engine::Application for Functions {
         let function = self.functions[index].get();
         attach(|py| {
             let mut frame = Frame {
+                py,
                 functions: self,
                 entity: &function.instance,
                 key: invocation.key,
@@ -142,11 +144,32 @@ impl epochwright_engine::Application for Functions {
                 fields: Fields::default(),
                 stop: None,
             };
-            let returned = frame.enter(|| function.run(py, invocation));
-            match frame.stop {
-                Some(stop) => Err(stop),
-                None => returned.map_err(|error| self.abort_for(py, index, error)),
-            }
+            let returned = with_full_limit(py, || {
+                let returned = frame.enter(|| function.run(py, invocation));
+                returned.map_err(|error| match &frame.stop {
+                    Some(stop) if is_stop(py, &error) => stop.clone(),
+                    _ => self.abort_for(py, index, error),
+                })
+            });
+            frame.stop.map_or(returned, Err).map_err(|mut stop| {
+                if let Stop::Abort(abort) = &mut stop {
+                    remove_addresses(&mut abort.code);
+                    remove_addresses(&mut abort.message);
+                }
+                stop
+            })
         })
     }
+}
+
+fn is_stop(py: Python<'_>, error: &PyErr) -> bool {
+    error.is_instance_of::<Pending>(py) || error.is_instance_of::<Aborting>(py)
+}
+
+/// Turns `<Order object at 0x7f31c0>` into `<Order object>`, since a replay must give the same text.
+fn remove_addresses(text: &mut String) {
+    let mut parts = text.split(" at 0x");
+    let first = parts.next().into_iter();
+    let is_digit = |letter: char| letter.is_ascii_hexdigit();
+    *text = first.chain(parts.map(|part| part.trim_start_matches(is_digit))).collect();
 }

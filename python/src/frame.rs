@@ -7,14 +7,17 @@ use epochwright_engine::{FunctionId, Invocation, Json, Scope, Stop};
 use pyo3::create_exception;
 use pyo3::exceptions::{PyBaseException, PyRuntimeError};
 use pyo3::prelude::*;
+use pyo3::types::{PyFrozenSet, PyString};
 
 use crate::application::Functions;
 use crate::field::Fields;
+use crate::recursion::with_full_limit;
 
 create_exception!(epochwright, Pending, PyBaseException, "Ends a run that will be made again.");
 create_exception!(epochwright, Aborting, PyBaseException, "Ends a run whose transaction aborts.");
 
 pub(crate) struct Frame<'a> {
+    pub(crate) py: Python<'a>,
     pub(crate) functions: &'a Functions,
     /// The object that the function has as `self`.
     pub(crate) entity: &'a Py<PyAny>,
@@ -70,7 +73,8 @@ impl Frame<'_> {
         // one. `use_frame` must accept any lifetime, so it can neither keep a part of the frame
         // nor put something shorter-lived into it.
         let frame = unsafe { frame.as_mut() };
-        use_frame(frame).map_err(|stop| {
+        // Whether a field has to be decoded depends on a cache, so it must not use up the limit.
+        with_full_limit(frame.py, || use_frame(frame)).map_err(|stop| {
             let error = match &stop {
                 Stop::Pending => Pending::new_err(()),
                 Stop::Abort(abort) => Aborting::new_err(abort.code.clone()),
@@ -104,6 +108,36 @@ impl Frame<'_> {
 #[pyfunction]
 pub(crate) fn is_running() -> bool {
     !matches!(RUNNING.get(), Running::Nothing)
+}
+
+/// Makes this the running function's outcome, unless it has one. The caller must then raise.
+#[pyfunction]
+pub(crate) fn abort(code: &str, message: &str) {
+    // Inside a codec the frame is in use. The caller's exception then fails the codec.
+    let _ = Frame::with(|_| Err::<(), _>(Stop::abort(code, message)));
+}
+
+/// An audit hook that passes on the chosen events of running functions. It is native because every
+/// call between entities raises several other events.
+#[pyclass(frozen, module = "epochwright._native")]
+pub(crate) struct AuditHook {
+    events: Py<PyFrozenSet>,
+    handler: Py<PyAny>,
+}
+
+#[pymethods]
+impl AuditHook {
+    #[new]
+    fn new(events: Py<PyFrozenSet>, handler: Py<PyAny>) -> Self {
+        Self { events, handler }
+    }
+
+    fn hear(&self, event: &Bound<'_, PyString>, arguments: &Bound<'_, PyAny>) -> PyResult<()> {
+        if is_running() && self.events.bind(event.py()).contains(event)? {
+            self.handler.call1(event.py(), (event, arguments))?;
+        }
+        Ok(())
+    }
 }
 
 #[pyfunction]

@@ -61,6 +61,10 @@ impl MemoryCluster {
         }
     }
 
+    fn digest(&self, py: Python<'_>) -> u64 {
+        py.detach(|| self.0.lock().digest)
+    }
+
     /// Moves the clock on, and returns the time. Both are in microseconds.
     fn advance(&self, py: Python<'_>, by: u64) -> u64 {
         py.detach(|| {

@@ -10,6 +10,8 @@
 //!   values that cannot change are shared.
 //! - Changed fields are written before every call, and read again after a call that came back to
 //!   the entity and changed them.
+//! - A function inherits neither recursion depth nor context variables from its caller, since it
+//!   may also be run alone.
 //! - The first stop is kept in the frame and is the function's outcome, whatever Python catches.
 //!
 //! Left out: the interpreter's lock is no bottleneck to design around, because a worker has one
@@ -22,6 +24,7 @@ mod frame;
 mod function;
 mod interpreter;
 mod kit;
+mod recursion;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -60,10 +63,20 @@ mod _native {
         application::Application,
         client::Connection,
         field::Field,
-        frame::{Aborting, Pending, is_running, key, now, random},
+        frame::{Aborting, AuditHook, Pending, abort, is_running, key, now, random},
         function::Function,
         interpreter::set_class_attribute,
         kit::MemoryCluster,
-        main, warn,
+        main,
+        recursion::call_with_full_limit,
+        warn,
     };
+
+    #[pymodule_export]
+    const MAX_FRAMES: i32 = super::recursion::MAX_FRAMES;
+
+    #[pymodule_init]
+    fn init(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        super::recursion::find_counters(module.py())
+    }
 }

@@ -14,9 +14,13 @@ from cluster import COMMAND, LARKSPUR, Cluster, run, up, wait_until
 from epochwright import Aborted, Client
 
 SMALL_APP = '''
+from datetime import datetime
 from epochwright import Entity
 
 class Probe(Entity):
+    def local_time(self) -> datetime:
+        return datetime.fromtimestamp(0)
+
     def order(self) -> list[str]:
         """Shows the order of a set."""
         return list({str(n) for n in range(30)})
@@ -31,6 +35,29 @@ class Probe(Entity):
     def hoard(self) -> None:
         bytearray(2**60)
 '''
+
+REPLAYED_APP = """
+from epochwright import Entity, Value
+
+class Item(Value):
+    number: int
+    note: str | None = None
+
+def down(frames, then):
+    return down(frames - 1, then) if frames else then()
+
+class Cart(Entity):
+    items: frozenset[Item] = frozenset()
+
+    def add(self, number: int) -> None:
+        self.items |= {down(900, lambda: Item(number))}
+
+    def add_to(self, other: str, number: int) -> None:
+        down(900, lambda: Cart(other).add(number))
+
+    def numbers(self) -> list[int]:
+        return [item.number for item in self.items]
+"""
 
 VERSIONED_APP = """
 from epochwright import Entity
@@ -78,19 +105,40 @@ def test_larkspur_passes_the_checker_while_workers_fail(tmp_path: Path) -> None:
         wait_until(lambda: len(workers()) == 3)
 
 
-def test_workers_share_a_hash_order_and_log_tracebacks(tmp_path: Path) -> None:
+def test_workers_share_a_hash_order_and_log_tracebacks(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     (app := tmp_path / "small.py").write_text(SMALL_APP)
+    monkeypatch.setenv("TZ", "EST5")
     with up(app, tmp_path / "data") as cluster, Client(cluster.gateways) as client:
         orders = {tuple(client.entity("probe", str(key)).order()) for key in range(30)}
         assert len(orders) == 1
 
+        assert client.entity("probe", "a").local_time() == "1970-01-01T00:00:00"
+
         with pytest.raises(Aborted, match="exception: ZeroDivisionError"):
             client.entity("probe", "a").divide(by=0)
-        assert 'small.py", line 10, in divide' in cluster.logs()
+        assert 'small.py", line 14, in divide' in cluster.logs()
 
         worker = cluster.node("worker-0")
         command_line = Path(f"/proc/{worker['pid']}/cmdline").read_text().split("\0")[:-1]
         assert command_line == worker["command"]
+
+
+@pytest.mark.slow
+def test_other_workers_replay_sets_and_recursion(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (app := tmp_path / "replayed.py").write_text(REPLAYED_APP)
+    monkeypatch.setenv("EPOCHWRIGHT_CHECKPOINT_GAP", "60s")
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=60) as client:
+        carts = [client.entity("cart", str(key)) for key in range(10)]
+        for number in range(200):
+            carts[number % 7].add_to(other=str(number % 10), number=number)
+        before = [cart.numbers() for cart in carts]
+        for name in ("worker-0", "worker-1"):
+            cluster.signal(name, signal.SIGKILL)
+        assert [cart.numbers() for cart in carts] == before
 
 
 @pytest.mark.slow

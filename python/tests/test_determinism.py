@@ -12,9 +12,10 @@ from datetime import UTC, date, datetime
 from random import choice
 from time import time_ns
 
+import msgspec
 import pytest
 
-from epochwright import Aborted, Entity
+from epochwright import Abort, Aborted, Entity, Value
 from epochwright.testing import Kit
 
 AMBIENT = {
@@ -37,14 +38,31 @@ USED_BY_EVAL = (os, random, secrets, time, uuid, UTC, date, datetime)
 counter = itertools.count()
 
 
+class Picky(Value):
+    number: int
+
+    def __post_init__(self) -> None:
+        if self.number < 0:
+            raise ValueError(object())
+
+
 class Oracle(Entity):
+    picky: Picky | None = None
+
     def evaluate(self, expression: str) -> None:
-        with contextlib.suppress(Exception):
+        with contextlib.suppress(BaseException):
             eval(expression)
 
     def harmless(self) -> tuple[int, int, datetime]:
         logging.getLogger(__name__).warning("a log record has a time")
         return time.gmtime(0).tm_year, random.Random(7).randrange(1), self.now()
+
+    def refuse(self) -> None:
+        raise Abort(f"code {object()}", f"message {object()}")
+
+    def store(self) -> None:
+        self.picky = Picky(1)
+        msgspec.structs.force_setattr(self.picky, "number", -1)
 
     def count(self) -> int:
         return next(counter)
@@ -62,6 +80,13 @@ def test_deterministic_uses_are_allowed() -> None:
     kit = Kit(Oracle)
     assert kit.entity(Oracle, "a").harmless() == (1970, 0, kit.now())
     assert type(datetime.now()) is datetime and time_ns() > 0 and choice("a") == "a"
+
+
+@pytest.mark.parametrize("function", ["refuse", "store"])
+def test_an_abort_has_no_addresses(function: str) -> None:
+    with pytest.raises(Aborted, match="<object object>") as aborted:
+        getattr(Kit(Oracle).entity(Oracle, "a"), function)()
+    assert "0x" not in str(aborted.value)
 
 
 def test_the_kit_catches_a_global_variable() -> None:

@@ -1,13 +1,16 @@
 """Runs the examples in `docs/python.md`, as one module."""
 
+import importlib
 import re
-import runpy
 from pathlib import Path
+
+import pytest
 
 GUIDE = Path(__file__).parent.parent.parent / "docs" / "python.md"
 
 
-def test_the_guides_examples_work(tmp_path: Path) -> None:
+def test_the_guides_examples_work(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     examples = re.findall(r"```python\n(.*?)```", GUIDE.read_text(), re.DOTALL)
-    (module := tmp_path / "guide.py").write_text("\n".join(examples))
-    runpy.run_path(str(module))["test_transfers"]()
+    (tmp_path / "guide.py").write_text("\n".join(examples))
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("guide").test_transfers()

@@ -79,7 +79,8 @@ pub(crate) struct Context<'a> {
 }
 
 impl Engine {
-    pub const STACK_BYTES: usize = 64 << 20;
+    /// Room for a Python function at its recursion limit, at each level of calls. It is only reserved.
+    pub const STACK_BYTES: usize = crate::limits::DEPTH as usize * (2 << 20);
 
     pub fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
         let runner = Runner::new(application, monitor);

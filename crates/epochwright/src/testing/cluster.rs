@@ -16,6 +16,8 @@ const GATEWAY: GatewayId = GatewayId(0);
 pub struct Cluster {
     application: Arc<dyn Application>,
     pub time: u64,
+    /// Covers every change of state and every reply so far.
+    pub digest: u64,
     engines: Lockstep,
     repeater: Repeater,
     waiting: BatchWriter,
@@ -35,7 +37,7 @@ impl Cluster {
         let placement = Placement::even(PARTITIONS, workers);
         let engines = Lockstep::new(&application, &placement, || Box::new(repeater.clone()));
         let waiting = BatchWriter::new(GATEWAY);
-        Self { application, time: 0, engines, repeater, waiting, replies: Vec::new() }
+        Self { application, time: 0, digest: 0, engines, repeater, waiting, replies: Vec::new() }
     }
 
     /// Returns the call's ticket, unless a gateway would reject it.
@@ -80,6 +82,7 @@ impl Cluster {
                 self.replies[ticket as usize] = Some(finished(answer));
             }
         }
+        self.digest = self.digest.rotate_left(1) ^ reports[0].digest;
         reports[0].carried > 0
     }
 }

@@ -1,0 +1,94 @@
+"""Keeps the order of a set the same in every process.
+
+A set is iterated, and so encoded, in the order of its members' hashes. `PYTHONHASHSEED` fixes those
+of strings, bytes and dates. Some others depend on an address: that of a NaN, of a msgspec struct,
+of an object that compares by identity and, before Python 3.12, of `None` and of an empty `Flag`.
+
+`Value` has a hash that avoids all of these. A set of anything else that may reach one is refused.
+"""
+
+import enum
+import sys
+from collections.abc import Iterator
+from decimal import Decimal
+from types import FunctionType
+from typing import Any
+
+import msgspec
+from msgspec import inspect as kinds
+
+_NONE_HASHES_BY_ADDRESS = sys.version_info < (3, 12)
+_PLAIN = frozenset((str, int, bytes, bool))
+
+
+def hash_value(value: msgspec.Struct) -> int:
+    fields = msgspec.structs.astuple(value)
+    return hash(fields if _PLAIN.issuperset(map(type, fields)) else _without_addresses(fields))
+
+
+def _without_addresses(part: Any) -> Any:
+    """A substitute that hashes by content. Equal parts get equal substitutes."""
+    if isinstance(part, tuple):
+        return tuple(map(_without_addresses, part))
+    if isinstance(part, frozenset):
+        return frozenset(map(_without_addresses, part))
+    if isinstance(part, enum.Flag):
+        return part.value
+    return 0 if part is None or (isinstance(part, float | Decimal) and part != part) else part
+
+
+def check_sets(where: str, hint: Any) -> None:
+    """Raises if the type has a set, at any depth, whose order may differ between processes."""
+    for kind in _all_parts(kinds.type_info(hint), set()):
+        if isinstance(kind, kinds.SetType | kinds.FrozenSetType):
+            for member, advice in _address_hashes(kind.item_type, False, set()):
+                raise TypeError(
+                    f"{where}: a set that may hold {member} has a different order in each process, "
+                    f"so a replay would differ; {advice}, or use a tuple or a list"
+                )
+
+
+def _address_hashes(
+    kind: kinds.Type, in_value: bool, seen: set[tuple[int, bool]]
+) -> Iterator[tuple[str, str]]:
+    """What in this type hashes by address, with advice. `in_value`: `hash_value` will hash it."""
+    if (id(kind), in_value) in seen:
+        return
+    seen.add((id(kind), in_value))
+    wrap = "make its members `Value`s"
+    match kind:
+        case kinds.AnyType() if not in_value:
+            yield "anything", "declare the type of its members"
+        case kinds.FloatType() | kinds.DecimalType() if not in_value:
+            yield "a NaN", wrap
+        case kinds.NoneType() if _NONE_HASHES_BY_ADDRESS and not in_value:
+            yield "None", wrap
+        case kinds.EnumType(cls=cls) if _NONE_HASHES_BY_ADDRESS and not in_value:
+            if issubclass(cls, enum.Flag) and not issubclass(cls, int):
+                yield f"an empty {cls.__name__}", "derive it from `IntFlag`"
+        case kinds.StructType(cls=cls) | kinds.DataclassType(cls=cls):
+            # The two built-in hashes that it may inherit, msgspec's and `object`'s, use addresses.
+            method: object = cls.__hash__
+            if not isinstance(method, FunctionType):
+                yield cls.__name__, "derive it from `Value`"
+            in_value = method is hash_value
+    for part in _parts(kind):
+        yield from _address_hashes(part, in_value, seen)
+
+
+def _all_parts(kind: kinds.Type, seen: set[int]) -> Iterator[kinds.Type]:
+    if id(kind) not in seen:
+        seen.add(id(kind))
+        yield kind
+        for part in _parts(kind):
+            yield from _all_parts(part, seen)
+
+
+def _parts(kind: kinds.Type | kinds.Field) -> Iterator[kinds.Type]:
+    """The types directly inside this one."""
+    for attribute in msgspec.structs.astuple(kind):
+        for part in attribute if isinstance(attribute, tuple) else (attribute,):
+            if isinstance(part, kinds.Field):
+                yield part.type
+            elif isinstance(part, kinds.Type):
+                yield part

@@ -1,0 +1,138 @@
+"""Repeats what a test kit does in two other processes, and compares them.
+
+A second run in the same process cannot show what is stable within a process, such as an address.
+The test's own process is not one of the two, since it has another hash seed than a worker, and may
+have mocks. Both are started once, as a worker is, and serve every kit. Each reads a list of
+commands at a time, and answers with the digest of the kit's state and replies.
+"""
+
+import atexit
+import contextlib
+import functools
+import itertools
+import os
+import pickle
+import subprocess
+import sys
+import threading
+import warnings
+import weakref
+from typing import Any
+
+from . import _ambient, _native
+from ._application import application
+from ._cli import WORKER_ENVIRONMENT
+from ._entity import Entity
+
+#: The name of a method of `MemoryCluster`, and its arguments.
+Command = tuple[str, tuple[Any, ...]]
+
+_lock = threading.Lock()
+_kit_ids = itertools.count()
+#: Kits that the replicas can forget.
+_closed: list[int] = []
+
+
+class Replicas:
+    """One kit's copies."""
+
+    def __init__(self, entities: list[type[Entity]], workers: int) -> None:
+        self._id = next(_kit_ids)
+        self._commands: list[Command] = []
+        self._is_working = True
+        weakref.finalize(self, _closed.append, self._id)
+        try:
+            if any(entity.__module__ == "__main__" for entity in entities):
+                raise pickle.PicklingError("importing `__main__` would run it again")
+            self.record("open", sys.path, pickle.dumps(entities), workers)
+        except (pickle.PicklingError, AttributeError) as error:
+            self._give_up(error)
+
+    def record(self, method: str, *args: Any) -> None:
+        if self._is_working:
+            self._commands.append((method, args))
+
+    def agree(self) -> bool:
+        """Runs the commands so far."""
+        if not self._is_working:
+            return True
+        commands, self._commands = self._commands, []
+        with _lock:
+            closed = [_closed.pop() for _ in range(len(_closed))]
+            try:
+                first, second = _ask(pickle.dumps((closed, self._id, commands)))
+            except (OSError, EOFError):
+                first = second = "one of the processes died"
+        for answer in (first, second):
+            if isinstance(answer, str):
+                self._give_up(answer)
+                return True
+        return first == second
+
+    def _give_up(self, reason: object) -> None:
+        self._is_working = False
+        warnings.warn(
+            f"the kit cannot compare runs in other processes ({reason}); define the entity types "
+            "at the top of an importable module, or pass `compare_processes=False`",
+            stacklevel=2,
+        )
+
+
+def _ask(request: bytes) -> list[int | str]:
+    processes = _processes(os.getpid())
+    try:
+        for process in processes:
+            process.stdin.write(request)
+            process.stdin.flush()
+        return [pickle.load(process.stdout) for process in processes]
+    except BaseException:
+        # An answer may still be on its way, and would be taken for that of the next request.
+        _processes.cache_clear()
+        _stop(os.getpid(), processes)
+        raise
+
+
+@functools.cache
+def _processes(parent: int) -> list[Any]:
+    command = [sys.executable, "-P", "-c", f"import {__name__}; {__name__}.serve()"]
+    pipe, environment = subprocess.PIPE, os.environ | WORKER_ENVIRONMENT
+    processes = [
+        subprocess.Popen(
+            command, stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL, env=environment
+        )
+        for _ in range(2)
+    ]
+    atexit.register(_stop, parent, processes)
+    return processes
+
+
+def _stop(parent: int, processes: list[subprocess.Popen[bytes]]) -> None:
+    for process in processes if parent == os.getpid() else ():
+        with contextlib.suppress(OSError), process:
+            process.kill()
+
+
+def serve() -> None:
+    # What the application prints must not end up among the answers.
+    answers = os.fdopen(os.dup(1), "wb")
+    os.dup2(2, 1)
+    _ambient.guard()
+    clusters: dict[int, _native.MemoryCluster] = {}
+    while sys.stdin.buffer.peek(1):  # type: ignore[union-attr]
+        closed, kit, commands = pickle.load(sys.stdin.buffer)
+        for other in closed:
+            clusters.pop(other, None)
+        answer: int | str
+        try:
+            for method, args in commands:
+                if method == "open":
+                    sys.path[:], entities, workers = args
+                    app = application(pickle.loads(entities), "test")
+                    clusters[kit] = _native.MemoryCluster(app, workers)
+                else:
+                    getattr(clusters[kit], method)(*args)
+            answer = clusters[kit].digest()
+        except Exception as error:
+            answer = repr(error)
+        pickle.dump(answer, answers)
+        answers.flush()

@@ -1,0 +1,89 @@
+//! Gives each function a recursion limit of its own.
+//!
+//! A function runs under its caller, or alone when its entity's owner checks a visit. Which of the
+//! two happens depends on placement, so the frames below a function must not count against it.
+//!
+//! The interpreter counts down in the thread's state: one counter in 3.11 and from 3.14, and a
+//! second one for C code in 3.12 and 3.13. The stable ABI cannot set them, and their offsets differ
+//! between versions. So they are found once, by changing them through that ABI and seeing what moved.
+
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::sync::OnceLock;
+
+use pyo3::exceptions::PyImportError;
+use pyo3::ffi;
+use pyo3::prelude::*;
+
+/// Python's usual limit.
+pub(crate) const MAX_FRAMES: c_int = 1000;
+/// Every version's thread state is larger than this many `int`s, and has its counters among them.
+const SEARCHED_INTS: usize = 16;
+
+/// Indexes into the thread state, seen as `int`s. The two may be the same.
+static COUNTERS: OnceLock<[usize; 2]> = OnceLock::new();
+
+/// # Safety
+/// The result must not be used after the thread has ended.
+unsafe fn thread_state(_: Python<'_>) -> &[Cell<c_int>; SEARCHED_INTS] {
+    // SAFETY: the thread is attached, so it has a state, which nobody else writes to meanwhile.
+    unsafe { &*ffi::PyThreadState_Get().cast() }
+}
+
+/// Must be called while the module is imported.
+pub(crate) fn find_counters(py: Python<'_>) -> PyResult<()> {
+    // SAFETY: the thread is attached, and each change is undone before any Python code runs.
+    let (frames, c_calls) = unsafe {
+        let state = thread_state(py);
+        let before = state.each_ref().map(Cell::get);
+        let moved_by =
+            |by| (0..SEARCHED_INTS).find(|&i| state[i].get().wrapping_sub(before[i]) == by);
+
+        // This also moves the thread's copy of the limit, which comes after the counter.
+        let limit = ffi::Py_GetRecursionLimit();
+        ffi::Py_SetRecursionLimit(limit - 1);
+        let frames = moved_by(-1).filter(|&i| before[i] < limit);
+        ffi::Py_SetRecursionLimit(limit);
+
+        if ffi::Py_EnterRecursiveCall(c"".as_ptr()) != 0 {
+            return Err(PyErr::fetch(py));
+        }
+        let c_calls = moved_by(-1);
+        ffi::Py_LeaveRecursiveCall();
+        (frames, c_calls)
+    };
+    let unsupported = || PyImportError::new_err("epochwright does not support this Python version");
+    let frames = frames.ok_or_else(unsupported)?;
+    COUNTERS.get_or_init(|| [frames, c_calls.unwrap_or(frames)]);
+    Ok(())
+}
+
+/// Runs `run` with the whole limit ahead of it, however deep the thread is already.
+pub(crate) fn with_full_limit<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
+    // SAFETY: the reference ends with this function.
+    let state = unsafe { thread_state(py) };
+    let indexes = COUNTERS.get().expect("the module is imported");
+    let _outer = Restore(indexes.map(|i| (&state[i], state[i].get())));
+    indexes.iter().for_each(|&i| state[i].set(MAX_FRAMES));
+    run()
+}
+
+/// Puts the counters back, on return and on unwinding alike.
+struct Restore<'a>([(&'a Cell<c_int>, c_int); 2]);
+
+impl Drop for Restore<'_> {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|(counter, outer)| counter.set(*outer));
+    }
+}
+
+/// For work that fills a cache, and so must not count against the function that happens to be first.
+#[pyfunction]
+pub(crate) fn call_with_full_limit<'py>(
+    function: &Bound<'py, PyAny>,
+    argument: &Bound<'py, PyAny>,
+) -> PyResult<Bound<'py, PyAny>> {
+    with_full_limit(function.py(), || function.call1((argument,)))
+}
