@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::frame::Frame;
-use crate::{Entity, Error, Functions, Result, SCRATCH_BYTES, abort, arguments};
+use crate::{Entity, Error, Functions, Result, SCRATCH_BYTES, abort, arguments, hash_order, stack};
 
 /// One function, as `#[functions]` describes it.
 pub struct Declaration {
@@ -141,8 +141,10 @@ impl epochwright_engine::Application for Application {
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let run = self.declarations[usize::from(invocation.function.0)].run;
-        let mut frame = Frame { application: self, key: invocation.key, scope };
-        frame.enter(|| run(invocation)).map_err(|Error(stop)| stop)
+        stack::on_own_stack(|stack_limit| {
+            let mut frame = Frame { application: self, key: invocation.key, scope, stack_limit };
+            frame.enter(|| run(invocation)).map_err(|Error(stop)| stop)
+        })
     }
 }
 
@@ -160,6 +162,7 @@ pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize>(
     if !invocation.result_used {
         return Ok(Json::new());
     }
+    hash_order::refuse_in(&result, || "the result".into());
     let mut json = Vec::with_capacity(SCRATCH_BYTES);
     if let Err(error) = serde_json::to_writer(&mut json, &result) {
         panic!("the result cannot be written as JSON: {error}");

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::SCRATCH_BYTES;
+use crate::{SCRATCH_BYTES, hash_order};
 
 /// Writes the object for a typed reference's call.
 pub struct Arguments(Vec<u8>);
@@ -18,6 +18,7 @@ impl Arguments {
     /// `label` is the parameter's name, already quoted and followed by a colon.
     #[inline]
     pub fn push(&mut self, label: &str, value: &impl Serialize) {
+        hash_order::refuse_in(value, || "an argument".into());
         self.0.push(if self.0.is_empty() { b'{' } else { b',' });
         self.0.extend_from_slice(label.as_bytes());
         if let Err(error) = serde_json::to_writer(&mut self.0, value) {

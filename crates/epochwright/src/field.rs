@@ -13,8 +13,8 @@ use epochwright_engine::{FieldId, Scope, Stop, Stored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::SCRATCH_BYTES;
 use crate::frame::Frame;
+use crate::{SCRATCH_BYTES, hash_order};
 
 /// What a field's type must be able to do.
 #[diagnostic::on_unimplemented(
@@ -65,6 +65,7 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
     #[inline]
     pub fn save(this: &Self) {
         if this.changed.take() {
+            hash_order::refuse_in(&**this, || format!("the field `{}`", this.name));
             let mut bytes = Vec::with_capacity(SCRATCH_BYTES);
             if let Err(error) = rmp_serde::encode::write_named(&mut bytes, &**this) {
                 panic!("the field `{}` cannot be stored: {error}", this.name);

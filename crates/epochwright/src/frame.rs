@@ -8,12 +8,13 @@ use std::ptr::NonNull;
 
 use epochwright_engine::Scope;
 
-use crate::Application;
+use crate::{Application, stack};
 
 pub(crate) struct Frame<'a> {
     pub(crate) application: &'a Application,
     pub(crate) key: &'a str,
     pub(crate) scope: &'a mut dyn Scope,
+    pub(crate) stack_limit: stack::Limit,
 }
 
 type Erased = Option<NonNull<Frame<'static>>>;
@@ -48,7 +49,9 @@ impl Frame<'_> {
         // frame's exclusive borrow. It is taken out while in use, so this reference is the only
         // one. `use_frame` must accept any lifetime, so it can neither keep a part of the frame
         // nor put something shorter-lived into it.
-        use_frame(unsafe { frame.as_mut() })
+        let frame = unsafe { frame.as_mut() };
+        frame.stack_limit.check();
+        use_frame(frame)
     }
 }
 

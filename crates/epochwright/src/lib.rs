@@ -55,9 +55,11 @@ mod entity;
 mod error;
 mod field;
 mod frame;
+mod hash_order;
 mod integer;
 mod route;
 mod schema;
+mod stack;
 pub mod testing;
 
 pub use application::Application;

@@ -3,7 +3,7 @@
 use proc_macro2::TokenTree;
 use quote::ToTokens;
 
-/// Goes by name, so it does not see through an alias. Running calls twice catches the rest.
+/// Goes by name, so it does not see through an alias. The rest abort when they are written.
 pub(crate) fn refuse_hash_order(ty: &impl ToTokens) -> syn::Result<()> {
     for token in ty.to_token_stream() {
         match token {

@@ -33,8 +33,10 @@ pub(crate) mod cluster;
 mod routes;
 
 use std::cell::RefCell;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{env, thread};
 
 pub use epochwright_engine::Position;
 use epochwright_engine::{Call, Function};
@@ -101,6 +103,29 @@ impl Kit {
 
     pub fn advance(&self, by: Duration) {
         self.cluster.borrow_mut().time += by.as_micros() as u64;
+    }
+
+    /// Runs the current test again in a new process, and panics unless the kit there comes to the
+    /// same state and replies. This finds what is stable only within a process, such as an address
+    /// or the order of a static `HashMap`. The test must make the same calls each time.
+    pub fn compare_with_another_process(&self) {
+        const IS_COPY: &str = "EPOCHWRIGHT_KIT_IS_COPY";
+        let digest = format!("the kit's digest is {:016x}", self.cluster.borrow().digest);
+        if env::var_os(IS_COPY).is_some() {
+            return println!("{digest}");
+        }
+        let mut copy = Command::new(env::current_exe().expect("the test has a path"));
+        // The test harness names each thread after its test.
+        if let Some(test) = thread::current().name().filter(|name| *name != "main") {
+            copy.args([test, "--exact", "--include-ignored", "--nocapture"]);
+        }
+        let output = copy.env(IS_COPY, "1").output().expect("the test can be started again");
+        assert!(
+            String::from_utf8_lossy(&output.stdout).contains(&digest),
+            "the state or the replies differed in another process. Look for an address, a process \
+             ID or a static HashMap. That process wrote:\n{}",
+            String::from_utf8_lossy(&output.stderr)
+        );
     }
 
     fn submit<T>(&self, call: Call<'_>) -> Queued<'_, T> {

@@ -1,0 +1,112 @@
+//! What a function does depends neither on where it runs nor on the process that runs it.
+
+use std::collections::{HashMap, HashSet};
+use std::hint::black_box;
+use std::sync::LazyLock;
+
+use epochwright::testing::Kit;
+use epochwright::{Result, application, entity, functions, value};
+
+type Index = HashMap<String, u64>;
+type Tags = HashSet<u64>;
+
+#[value]
+pub enum Nested {
+    Lists { tags: Vec<Option<Tags>> },
+}
+
+static TABLE: LazyLock<HashSet<u64>> = LazyLock::new(|| (0..100).collect());
+
+#[entity]
+pub struct Diver {
+    index: Index,
+    dives: u64,
+    order: Vec<u64>,
+}
+
+#[functions]
+impl Diver {
+    /// Calls the next entity with `kib` of stack in use.
+    pub fn dive(&mut self, kib: usize, route: &[String]) -> Result<()> {
+        let top = 0u8;
+        descend((&raw const top).addr() - (kib << 10), &mut || {
+            self.dives += 1;
+            match route {
+                [next, rest @ ..] => self.entity::<Diver>(next).dive(kib, rest),
+                [] => Ok(()),
+            }
+        })
+    }
+
+    pub fn store(&mut self) {
+        self.index.insert("only".into(), 1);
+    }
+
+    pub fn give(&self) -> Nested {
+        Nested::Lists { tags: vec![None, Some(Tags::new())] }
+    }
+
+    pub fn take(&self, _tags: Tags) {}
+
+    pub fn pass(&self) -> Result<()> {
+        self.entity::<Diver>("other").take(Tags::new())
+    }
+
+    pub fn copy_table(&mut self, sorted: bool) {
+        self.order = TABLE.iter().copied().collect();
+        if sorted {
+            self.order.sort();
+        }
+    }
+}
+
+fn descend(address: usize, then: &mut dyn FnMut() -> Result<()>) -> Result<()> {
+    let frame = black_box([0u8; 4096]);
+    let result = if frame.as_ptr().addr() < address { then() } else { descend(address, then) };
+    black_box(&frame);
+    result
+}
+
+fn kit(workers: u16) -> Kit {
+    Kit::with_workers(application!(Diver), workers)
+}
+
+#[test]
+fn each_function_has_the_same_stack_wherever_it_runs() {
+    for kit in [kit(1), kit(3)] {
+        let diver = kit.entity::<Diver>("a");
+        let route = Vec::from_iter((0..10).map(|n| (n % 4).to_string()));
+        assert_eq!(diver.dive(8000, &route), Ok(()));
+        assert_eq!(diver.dive(8300, &route).unwrap_err().code, "too_deep");
+    }
+}
+
+#[test]
+fn a_hash_collection_that_the_macros_cannot_see_aborts() {
+    let kit = kit(3);
+    let diver = kit.entity::<Diver>("a");
+    for (outcome, place) in [
+        (diver.store(), "the field `index`"),
+        (diver.give().map(drop), "the result"),
+        (diver.pass(), "an argument"),
+    ] {
+        let refusal = outcome.unwrap_err();
+        assert_eq!(refusal.code, "panic");
+        assert!(refusal.message.starts_with(place), "{}", refusal.message);
+    }
+}
+
+#[test]
+fn a_deterministic_test_agrees_with_another_process() {
+    let kit = kit(3);
+    kit.entity::<Diver>("a").copy_table(true).unwrap();
+    kit.compare_with_another_process();
+}
+
+#[test]
+#[should_panic = "differed in another process"]
+fn the_kit_catches_what_is_stable_only_within_a_process() {
+    let kit = kit(3);
+    kit.entity::<Diver>("a").copy_table(false).unwrap();
+    kit.compare_with_another_process();
+}
