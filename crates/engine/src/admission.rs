@@ -18,7 +18,7 @@ use crate::request::{ActionKind, CheckedCall, split};
 use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::transaction::{Handle, Identity, Order, PackedTransaction, Route};
 use crate::waiter::{Answers, Fingerprint, MOST_WAITERS, Waiter};
-use crate::{Action, Answer, Batch, Epoch, GatewayId, Request, RequestHash};
+use crate::{Action, Answer, Batch, Epoch, GatewayId, Request, RequestHash, Reservation};
 
 /// A request's place in its epoch's input: its number within its shard, then the shard.
 type Slot = u32;
@@ -108,6 +108,7 @@ pub(crate) struct Requests {
 /// What decides, in a first run, whether a call with no reply at hand is admitted.
 pub(crate) struct Door<'a> {
     pub(crate) recalls: &'a mut Recalls,
+    pub(crate) repeat_room: &'a Reservation,
     pub(crate) mistake_one_in: u64,
     pub(crate) short_of_memory: bool,
 }
@@ -125,7 +126,7 @@ impl Requests {
             admitted: Vec::with_capacity(arrivals.len()),
             by_id: HashTable::with_capacity(arrivals.len()),
             dropped: Vec::new(),
-            replies: Answers::default(),
+            replies: Answers::new(door.repeat_room.clone()),
         };
         door.recalls.settle(&mut requests.replies);
         for carried in context.state.partitions_mut().flat_map(|held| held.carried.drain(..)) {
@@ -159,7 +160,7 @@ impl Requests {
             || hash.checked_rem(door.mistake_one_in) == Some(0);
         if maybe_answered && let Some(reply) = partition.reply(hash, id) {
             tally.duplicates += u64::from(call.is_some());
-            self.replies.repeat(waiter, reply);
+            self.replies.repeat(waiter, id, reply);
         } else if replay && if runs { directions.drops(slot.into()) } else { maybe_old } {
             // A replay waits for nothing. If the gateway still wants an answer, it asks again.
         } else if !replay && maybe_old && !door.recalls.is_cleared(id) {
@@ -239,7 +240,12 @@ impl Requests {
                     reply.extend(admitted.fingerprint());
                     reply.extend_from_slice(answer);
                     partition.record_reply(hash, admitted.id(), &reply);
-                    admitted.waiters.iter().for_each(|waiter| self.replies.repeat(*waiter, &reply));
+                    if let Some((first, others)) = admitted.waiters.split_first() {
+                        self.replies.first(*first, &reply);
+                        others
+                            .iter()
+                            .for_each(|it| self.replies.repeat(*it, admitted.id(), &reply));
+                    }
                 }
                 Fate::Shed => {
                     for waiter in admitted.waiters {

@@ -13,7 +13,7 @@ use crate::state::State;
 use crate::transaction::Identity;
 use crate::{
     Absent, Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
-    PartitionId, Placement, Progress, Recall, Retention, Tally, WorkerIndex, Writes,
+    PartitionId, Placement, Progress, Recall, Reservation, Retention, Tally, WorkerIndex, Writes,
 };
 
 /// What an epoch evicts beyond what it has added, while replies are over their budget.
@@ -29,6 +29,7 @@ pub struct Engine {
     /// The memory that recent replies took after the last epoch.
     reply_bytes: usize,
     recalls: Recalls,
+    repeat_room: Reservation,
     short_of_memory: bool,
     running: Option<(Phase, RunningEpoch)>,
 }
@@ -91,6 +92,7 @@ impl Engine {
             retention: Retention::default(),
             reply_bytes: 0,
             recalls: Recalls::default(),
+            repeat_room: Reservation::with_limit(Retention::default().repeat_bytes),
             short_of_memory: false,
             running: None,
         }
@@ -98,6 +100,7 @@ impl Engine {
 
     pub fn retain(&mut self, retention: Retention) {
         self.retention = retention;
+        self.repeat_room = Reservation::with_limit(retention.repeat_bytes);
     }
 
     /// While any worker says that it is, every worker refuses new calls.
@@ -108,7 +111,7 @@ impl Engine {
     /// Takes a place in a view, between epochs. Returns the partitions that it no longer owns.
     /// Those that it lacks must be installed before the next epoch.
     pub fn join(&mut self, me: WorkerIndex, placement: Placement) -> Vec<Partition> {
-        self.recalls = Recalls::default();
+        self.recalls = Recalls::new(&self.retention);
         self.state.join(me, placement)
     }
 
@@ -174,7 +177,7 @@ impl Engine {
     pub fn step(&mut self, inbox: Inbox) -> Progress {
         let (phase, mut running) = self.running.take().expect("a running epoch");
         let RunningEpoch { epoch, directions, endings, tally } = &mut running;
-        let Self { state, runner, experience, recalls, retention, .. } = self;
+        let Self { state, runner, experience, recalls, repeat_room, retention, .. } = self;
         let Inbox { parcels, facts } = inbox;
         let mut post = Post::new(state.placement.workers);
         tally.steps += 1;
@@ -185,7 +188,7 @@ impl Engine {
                 context.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
                 let (mistake_one_in, short_of_memory) =
                     (retention.mistake_one_in, facts.short_of_memory);
-                let door = Door { recalls, mistake_one_in, short_of_memory };
+                let door = Door { recalls, repeat_room, mistake_one_in, short_of_memory };
                 let requests = Requests::admit(*epoch, &parcels, door, context);
                 requests.dispatch(context);
                 commit::choose_approach(requests.admitted(), context);
@@ -272,7 +275,7 @@ impl Engine {
     /// that was installed with no checkpoint up to `epoch` since returns to its installed state.
     pub fn roll_back(&mut self, epoch: Epoch) {
         self.running = None;
-        self.recalls = Recalls::default();
+        self.recalls = Recalls::new(&self.retention);
         self.state.partitions_mut().for_each(|partition| partition.roll_back(epoch));
     }
 

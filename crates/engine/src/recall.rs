@@ -13,12 +13,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use smallvec::SmallVec;
+use crate::waiter::{Answers, Waiter};
+use crate::{Answer, PartitionId, Reservation};
 
-use crate::waiter::{Answers, MOST_WAITERS, Waiter};
-use crate::{Answer, PartitionId};
-
-/// How many IDs one worker asks about at a time, and how many clearances it keeps.
+/// How many requests wait for the store on one worker, and how many clearances it keeps.
 const MOST_IDS: usize = 1 << 16;
 
 /// How much of what was answered a worker keeps in memory.
@@ -26,6 +24,9 @@ const MOST_IDS: usize = 1 << 16;
 pub struct Retention {
     /// The budget for recent replies. Those that are in no announced checkpoint stay regardless.
     pub reply_bytes: usize,
+    /// The limit for copies of large stored replies on their way to gateways, and again for those on
+    /// their way from the store.
+    pub repeat_bytes: usize,
     /// One ID in this many is taken for an old one without cause, so that a small simulation meets
     /// what takes a real cluster millions of calls. Zero for none.
     pub mistake_one_in: u64,
@@ -33,27 +34,44 @@ pub struct Retention {
 
 impl Default for Retention {
     fn default() -> Self {
-        Self { reply_bytes: 128 << 20, mistake_one_in: 0 }
+        Self { reply_bytes: 128 << 20, repeat_bytes: 32 << 20, mistake_one_in: 0 }
     }
 }
 
 /// A question for the store, which fills in `reply` if it has one.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub struct Recall {
     pub partition: PartitionId,
     pub id: Vec<u8>,
     pub reply: Option<Vec<u8>>,
+    /// There was no room to look, so the lack of a reply says nothing.
+    pub is_deferred: bool,
+    pub room: Reservation,
+}
+
+impl Recall {
+    /// Reserves memory for the search or its result, or else defers the question.
+    pub fn reserve(&mut self, bytes: usize) -> bool {
+        self.is_deferred |= !self.room.resize(bytes);
+        !self.is_deferred
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Recalls {
-    waiting: BTreeMap<Vec<u8>, SmallVec<[Waiter; 1]>>,
+    waiting: BTreeMap<Vec<u8>, BTreeSet<Waiter>>,
+    waiters: usize,
     pub(crate) unasked: Vec<Recall>,
     pub(crate) answered: Vec<Recall>,
     cleared: BTreeSet<Vec<u8>>,
+    room: Reservation,
 }
 
 impl Recalls {
+    pub(crate) fn new(retention: &Retention) -> Self {
+        Self { room: Reservation::with_limit(retention.repeat_bytes), ..Self::default() }
+    }
+
     pub(crate) fn is_cleared(&self, id: &[u8]) -> bool {
         self.cleared.contains(id)
     }
@@ -69,13 +87,13 @@ impl Recalls {
         waiter: Waiter,
         answers: &mut Answers,
     ) {
-        if let Some(waiters) = self.waiting.get_mut(id) {
-            if waiters.len() < MOST_WAITERS && !waiters.contains(&waiter) {
-                waiters.push(waiter);
-            }
-        } else if self.waiting.len() < MOST_IDS {
-            self.waiting.insert(id.to_vec(), [waiter].into());
-            self.unasked.push(Recall { partition, id: id.to_vec(), reply: None });
+        if self.waiters < MOST_IDS {
+            let waiters = self.waiting.entry(id.to_vec()).or_insert_with_key(|id| {
+                let (id, room) = (id.clone(), self.room.clone());
+                self.unasked.push(Recall { partition, id, reply: None, is_deferred: false, room });
+                BTreeSet::new()
+            });
+            self.waiters += usize::from(waiters.insert(waiter));
         } else if waiter.fingerprint.is_some() {
             answers.send(waiter, &Answer::Shed);
         } else {
@@ -85,15 +103,16 @@ impl Recalls {
 
     /// Passes on what the store has said since the last epoch.
     pub(crate) fn settle(&mut self, answers: &mut Answers) {
-        for Recall { id, reply, .. } in self.answered.drain(..) {
+        for Recall { id, reply, is_deferred, .. } in self.answered.drain(..) {
             for waiter in self.waiting.remove(&id).expect("each question is answered once") {
+                self.waiters -= 1;
                 match (&reply, waiter.fingerprint) {
-                    (Some(reply), _) => answers.repeat(waiter, reply),
-                    (None, Some(_)) => answers.send(waiter, &Answer::SendAgain),
-                    (None, None) => answers.send(waiter, &Answer::NotFound),
+                    (Some(reply), _) => answers.repeat(waiter, &id, reply),
+                    (None, None) if !is_deferred => answers.send(waiter, &Answer::NotFound),
+                    (None, _) => answers.send(waiter, &Answer::SendAgain),
                 }
             }
-            if reply.is_none() {
+            if reply.is_none() && !is_deferred {
                 // Only lookups, and calls that never came back, leave clearances behind.
                 if self.cleared.len() >= MOST_IDS {
                     self.cleared.clear();

@@ -34,9 +34,13 @@ pub enum Answer<'a> {
     Shed,
     /// It was dropped without effect, because a worker is near its memory limit.
     ShortOfMemory,
-    /// For the gateway alone: it was dropped while its ID was checked, and would run now.
+    /// For the gateway alone: it was dropped while its ID was checked, or there was no room for its
+    /// reply. Another attempt should fare better.
     SendAgain,
 }
+
+/// In a frame, this byte in place of an answer repeats the answer before it.
+pub(crate) const SAME_ANSWER: u8 = u8::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply<'a> {
@@ -55,17 +59,21 @@ impl<'a> Reply<'a> {
         postcard::to_io(self, replies).expect("a vector takes any write");
     }
 
-    /// Reads replies that were written one after another.
+    /// Reads replies that were written one after another. Repeats of an answer borrow the same bytes.
     pub fn read_all(mut replies: &'a [u8]) -> impl Iterator<Item = Result<Self, Malformed>> {
+        let mut last = None;
         std::iter::from_fn(move || {
-            if replies.is_empty() {
-                return None;
-            }
-            let taken = postcard::take_from_bytes(std::mem::take(&mut replies));
-            Some(taken.map_err(|_| Malformed("reply")).map(|(reply, rest)| {
-                replies = rest;
-                reply
-            }))
+            let frame = Some(std::mem::take(&mut replies)).filter(|frame| !frame.is_empty())?;
+            let taken = postcard::take_from_bytes(frame).ok().and_then(|(ticket, rest)| {
+                let answer;
+                (answer, replies) = match rest {
+                    [SAME_ANSWER, rest @ ..] => (last?, rest),
+                    _ => postcard::take_from_bytes(rest).ok()?,
+                };
+                last = Some(answer);
+                Some(Self { ticket, answer })
+            });
+            Some(taken.ok_or(Malformed("reply")))
         })
     }
 }

@@ -76,7 +76,7 @@ pub(crate) fn run(input: &[u8]) -> bool {
         let loaded = snapshots.load::<Rows>(&checkpoint, &[0]).await;
         let lean = snapshots.load_lean::<Rows>(&checkpoint, &[0]).await;
         let writer = snapshots.resume(&view(2), 0, Some(&checkpoint)).await?;
-        let recall = |id: [u8; 2]| Recall { partition: 0, id: id[..].into(), reply: None };
+        let recall = |id: [u8; 2]| Recall { id: id[..].into(), ..Recall::default() };
         let recalled = writer.recall([[0, 1], [2, 2], [9, 9]].map(recall).into()).await;
         if let Some(mut compaction) = writer.compaction() {
             while compaction.step().await?.is_some() {}

@@ -11,7 +11,9 @@
 //! At the deadline the client is told `retry`. A submission that is then waiting in the log stays
 //! here until it is executed, because it is still work that newer calls must wait behind.
 
+use std::cmp::max_by_key;
 use std::collections::BTreeMap;
+use std::ptr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,7 +26,7 @@ use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
 use crate::shards::{Fate, Place, Shards};
-use crate::submission::Submission;
+use crate::submission::{SharedLine, Submission};
 use crate::turnstiles::Turnstiles;
 
 /// A ticket is a submission's number times this, plus the call's index in it.
@@ -39,9 +41,19 @@ enum Stage {
     Executed(Instant),
 }
 
+/// Whether workers have asked for a submission's calls again. They ask once for each call of each
+/// copy, so after the first time, a copy is sent only when the last has been executed.
+#[derive(Clone, Copy, PartialEq)]
+enum Resend {
+    Unasked,
+    Done,
+    Due,
+}
+
 struct Pending {
     submission: Submission,
     stage: Stage,
+    resend: Resend,
     unanswered: usize,
     arrived: Instant,
     /// When it passed the turnstiles, or was last known to have been executed. Calls that are sent
@@ -144,6 +156,7 @@ impl Ledger {
             unanswered: submission.calls.len(),
             submission,
             stage: Stage::InLine,
+            resend: Resend::Unasked,
             arrived: now,
             entered: now,
             sent: now,
@@ -222,7 +235,8 @@ impl Ledger {
 
     /// Passes workers' replies on, each submission's together. Repeated ones are ignored.
     pub(crate) fn replied<'a>(&mut self, replies: impl Iterator<Item = Reply<'a>>, now: Instant) {
-        let answered = replies.filter(|reply| self.answer(reply, now)).count();
+        let mut last = None;
+        let answered = replies.filter(|reply| self.answer(reply, &mut last, now)).count();
         self.governor.answered(answered, &self.admission, now);
         for number in self.unflushed.drain(..) {
             if let Some(pending) = self.pending.get_mut(&number) {
@@ -232,16 +246,27 @@ impl Ledger {
         }
     }
 
-    fn answer(&mut self, reply: &Reply<'_>, now: Instant) -> bool {
+    /// `last` is the last large answer and its line, which the repeats that follow it share.
+    fn answer<'a>(
+        &mut self,
+        reply: &Reply<'a>,
+        last: &mut Option<(&'a [u8], SharedLine)>,
+        now: Instant,
+    ) -> bool {
         if *reply == Reply::CRAMPED {
             self.governor.worker_is_cramped(now);
         }
         let (number, index) = (reply.ticket / TICKETS_EACH, reply.ticket % TICKETS_EACH);
         let Some(pending) = self.pending.get_mut(&number) else { return false };
         if reply.answer == Answer::SendAgain {
-            self.metrics.resent("id_checked", 1);
+            self.metrics.resent("asked", 1);
             pending.entered = now;
-            self.queue.push(number, pending);
+            if pending.resend == Resend::Unasked {
+                pending.resend = Resend::Done;
+                self.queue.push(number, pending);
+            } else if !matches!(pending.stage, Stage::Queued) {
+                pending.resend = Resend::Due;
+            }
             return false;
         }
         let Submission { calls, client, .. } = &mut pending.submission;
@@ -250,19 +275,30 @@ impl Ledger {
         let Some((id, turnstile, tag)) = calls.answer(index as usize) else { return false };
         self.turnstiles.leave(turnstile);
         if !pending.abandoned {
-            if !client.has_lines() {
-                client.expect(pending.unanswered);
-                if pending.unanswered > 1 {
-                    self.unflushed.push(number);
-                }
+            let (admission, answer) = (&self.admission, reply.answer);
+            let large = large_part(answer);
+            let is_repeat = matches!((large, &*last), (Some(a), Some((b, _))) if ptr::eq(a, *b));
+            // Small calls can ask for any amount of large replies, so admission cannot bound those.
+            if let Some(large) = large.filter(|_| !is_repeat) {
+                let has_room = admission.unread_bytes.used() < limits::UNREAD_BYTES / 2;
+                let line = || SharedLine::new(admission, |out| write_answer(id, answer, out));
+                *last = has_room.then(|| (large, line()));
             }
-            client.write(tag, &self.metrics, |out| match (reply.answer, rejection) {
-                (_, Some(rejection)) => rejection.write(Some(id), out),
-                (Answer::Committed { result, .. }, _) if !has_room(result, &self.admission) => {
-                    Refusal::OVERLOADED.write(Some(id), out)
+            if let Some((_, line)) = large.and(last.as_ref()) {
+                client.share(tag, &self.metrics, line);
+            } else {
+                if !client.has_lines() {
+                    client.expect(pending.unanswered);
+                    if pending.unanswered > 1 {
+                        self.unflushed.push(number);
+                    }
                 }
-                (answer, _) => write_answer(id, answer, out),
-            });
+                client.write(tag, &self.metrics, |out| match (rejection, large) {
+                    (Some(rejection), _) => rejection.write(Some(id), out),
+                    (None, Some(_)) => Refusal::OVERLOADED.write(Some(id), out),
+                    (None, None) => write_answer(id, answer, out),
+                });
+            }
         }
         pending.unanswered -= 1;
         if pending.unanswered == 0 {
@@ -326,6 +362,9 @@ impl Ledger {
             if let Some(reason) = doubt {
                 self.metrics.resent(reason, pending.unanswered);
                 self.queue.push(*number, pending);
+            } else if pending.resend == Resend::Due && matches!(pending.stage, Stage::Executed(_)) {
+                pending.resend = Resend::Done;
+                self.queue.push(*number, pending);
             }
             if !matches!(pending.stage, Stage::Executed(_)) {
                 longest_wait = longest_wait.max(now - pending.entered);
@@ -346,10 +385,16 @@ impl Ledger {
     }
 }
 
-/// Small calls can ask for any amount of large results, so admission alone cannot bound those.
-fn has_room(result: &[u8], admission: &Admission) -> bool {
-    result.len() <= limits::SMALL_RESULT_BYTES
-        || admission.unread_bytes.used() < limits::UNREAD_BYTES / 2
+/// The result, or the longer part of the error, if it is large.
+fn large_part(answer: Answer<'_>) -> Option<&[u8]> {
+    let part = match answer {
+        Answer::Committed { result, .. } => result,
+        Answer::Aborted { code, message, .. } => {
+            max_by_key(code, message, |it| it.len()).as_bytes()
+        }
+        _ => return None,
+    };
+    (part.len() > limits::SMALL_RESULT_BYTES).then_some(part)
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ pub(crate) const BACKLOG_CALLS: usize = 500_000;
 pub(crate) const BACKLOG_BYTES: usize = 256 * MIB;
 pub(crate) const ARRIVING_BYTES: usize = 256 * MIB;
 pub(crate) const UNREAD_BYTES: usize = 512 * MIB;
-/// A longer result gives way to `retry` once half of [`UNREAD_BYTES`] is in use.
+/// A longer result or error gives way to `retry` once half of [`UNREAD_BYTES`] is in use.
 pub(crate) const SMALL_RESULT_BYTES: usize = KIB;
 pub(crate) const QUEUED_SUBMISSIONS: usize = 4096;
 pub(crate) const QUEUED_FRAMES: usize = 64;

@@ -21,8 +21,8 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 use crate::limits;
 
-/// An epoch's replies from one worker can be large, but nothing that a worker sends is this large.
-const FRAME_BYTES: usize = 1 << 30;
+/// A worker's largest frame has one large reply, and a ticket for each request of an epoch.
+const FRAME_BYTES: usize = 64 << 20;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 pub(crate) enum LinkEvent {

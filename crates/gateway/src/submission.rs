@@ -240,7 +240,7 @@ impl Submission {
 
 /// Whole reply lines.
 pub(crate) struct Chunk {
-    text: Vec<u8>,
+    text: Bytes,
     pub(crate) lines: Vec<Line>,
     _memory: Charge,
 }
@@ -268,6 +268,25 @@ impl AsRef<[u8]> for Chunk {
 impl From<Chunk> for Bytes {
     fn from(chunk: Chunk) -> Self {
         Self::from_owner(chunk)
+    }
+}
+
+/// A large reply line. It is held and charged once, however many calls it answers.
+pub(crate) struct SharedLine {
+    text: Bytes,
+    status: StatusCode,
+}
+
+impl SharedLine {
+    pub(crate) fn new(
+        admission: &Admission,
+        line: impl FnOnce(&mut Vec<u8>) -> StatusCode,
+    ) -> Self {
+        let mut text = Vec::new();
+        let status = line(&mut text);
+        text.shrink_to_fit();
+        let _memory = admission.unread_bytes.charge(text.len());
+        Self { text: Chunk { text: text.into(), lines: Vec::new(), _memory }.into(), status }
     }
 }
 
@@ -317,6 +336,16 @@ impl Client {
         }
     }
 
+    pub(crate) fn share(&mut self, tag: Tag, metrics: &Metrics, line: &SharedLine) {
+        let SharedLine { text, status } = line;
+        metrics.replied(*status, 1);
+        let bytes = size_of::<Chunk>() + size_of::<Line>();
+        self.memory.set(bytes);
+        let (text, _memory) = (text.clone(), self.memory.split_off(bytes));
+        let lines = vec![Line { tag, status: *status, length: text.len() }];
+        let _ = self.sender.unbounded_send(Chunk { text, lines, _memory });
+    }
+
     pub(crate) fn flush(&mut self) {
         if self.has_lines() {
             let (text, lines) = (std::mem::take(&mut self.text), std::mem::take(&mut self.lines));
@@ -324,7 +353,7 @@ impl Client {
             self.memory.set(bytes);
             let _memory = self.memory.split_off(bytes);
             // If the client has gone, so have its replies.
-            let _ = self.sender.unbounded_send(Chunk { text, lines, _memory });
+            let _ = self.sender.unbounded_send(Chunk { text: text.into(), lines, _memory });
         }
     }
 }

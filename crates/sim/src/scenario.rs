@@ -70,6 +70,7 @@ impl Shape {
                 retention: Retention {
                     reply_bytes: pick(dice, &[0, 0, 2000, usual.retention.reply_bytes]),
                     mistake_one_in: pick(dice, &[0, 4, 20]),
+                    ..usual.retention
                 },
                 load_pause: millis(dice, &[20, 500]),
                 fill_bytes: pick(dice, &[1, usual.fill_bytes]),

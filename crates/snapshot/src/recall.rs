@@ -3,6 +3,9 @@
 //! A reply is in one of its partition's runs, and each run's index names the one block where it
 //! could be. The biggest runs are the likeliest, so many IDs are sought in those first, and in
 //! twice as many each round. A few IDs are sought everywhere at once.
+//!
+//! Replies can be large. So each question reserves the large blocks that are read for it, and then
+//! its reply, and is deferred if there is no room.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -79,9 +82,10 @@ impl Writer {
 
     async fn search(&self, runs: &Runs, recalls: &mut [Recall]) -> Result<(), Error> {
         let (mut searched, mut width) = (0, FIRST_ROUND_BLOCKS.div_ceil(recalls.len().max(1)));
+        let is_open = |(_, it): &(usize, &Recall)| it.reply.is_none() && !it.is_deferred;
         while runs.values().any(|runs| runs.len() > searched) {
             let mut seekers: BTreeMap<Segment, Vec<usize>> = BTreeMap::new();
-            for (at, recall) in recalls.iter().enumerate().filter(|(_, r)| r.reply.is_none()) {
+            for (at, recall) in recalls.iter().enumerate().filter(is_open) {
                 for segment in runs[&recall.partition].iter().skip(searched).take(width).flatten() {
                     seekers.entry(*segment).or_default().push(at);
                 }
@@ -99,7 +103,7 @@ impl Writer {
         recalls: &mut [Recall],
     ) -> Result<(), Error> {
         let indexes = self.read(seekers.keys().map(Segment::index)).await?;
-        let mut candidates = Vec::new();
+        let mut candidates: BTreeMap<usize, Vec<Extent>> = BTreeMap::new();
         for (segment, seekers) in seekers {
             let index = segment.decode_index(&indexes[&segment.index()])?;
             for &at in seekers {
@@ -107,19 +111,31 @@ impl Writer {
                 let block = index.get(index.partition_point(|block| &block.last[1..] < id));
                 if let Some(block) = block.filter(|block| &block.first[1..] <= id) {
                     let (object, offset, bytes) = (segment.object, block.offset, block.bytes);
-                    candidates.push((at, Extent { object, offset, bytes }));
+                    candidates.entry(at).or_default().push(Extent { object, offset, bytes });
                 }
             }
         }
-        let blocks = self.read(candidates.iter().map(|(_, block)| *block)).await?;
-        for (at, block) in candidates {
-            let block = Blocks::open(block, &blocks[&block])?;
-            let (recall, mut entries) = (&mut recalls[at], block.entries());
-            while let Some((key, reply)) = entries.next()?.filter(|(key, _)| key[1..] <= *recall.id)
-            {
-                if key[1..] == recall.id {
-                    recall.reply = reply.map(Vec::from);
+        let usual = 2 * self.snapshots.settings.block_bytes;
+        candidates.retain(|at, blocks| {
+            let large = blocks.iter().map(|block| block.bytes).filter(|bytes| *bytes > usual);
+            recalls[*at].reserve(large.sum::<u64>() as usize)
+        });
+        let blocks = self.read(candidates.values().flatten().copied()).await?;
+        for (at, extents) in candidates {
+            let (recall, mut found) = (&mut recalls[at], None);
+            for extent in extents {
+                let block = Blocks::open(extent, &blocks[&extent])?;
+                let mut entries = block.entries();
+                while let Some((key, reply)) =
+                    entries.next()?.filter(|(key, _)| key[1..] <= *recall.id)
+                {
+                    if key[1..] == recall.id {
+                        found = reply.map(Vec::from);
+                    }
                 }
+            }
+            if recall.reserve(found.as_ref().map_or(0, Vec::len)) {
+                recall.reply = found;
             }
         }
         Ok(())

@@ -120,7 +120,7 @@ fn main() {
     let application: Arc<dyn Application> = Arc::new(larkspur::application());
     let placement = Placement::even(number(2, 128.0) as u32, 1);
     let mut cluster = Lockstep::new(&application, &placement, || Box::new(Unmonitored));
-    cluster.engines[0].retain(Retention { reply_bytes: 0, mistake_one_in: 0 });
+    cluster.engines[0].retain(Retention { reply_bytes: 0, ..Retention::default() });
     let mut worker =
         Worker { cluster, calls: 0, saved: Vec::new(), resident_at_first: resident_bytes() };
 

@@ -44,7 +44,10 @@ fn main() {
     let mut cluster =
         Lockstep::new(&application, &Placement::even(OWNED, 1), || Box::new(Unmonitored));
     let (engine, empty) = (&mut cluster.engines[0], resident_bytes());
-    engine.retain(Retention { reply_bytes: (number(0, 128.0) as usize) << 20, mistake_one_in: 0 });
+    engine.retain(Retention {
+        reply_bytes: (number(0, 128.0) as usize) << 20,
+        ..Retention::default()
+    });
     let mut loading = Duration::ZERO;
     for id in 0..OWNED {
         let numbers = (id..old_ids).step_by(OWNED as usize);

@@ -62,13 +62,16 @@ struct Head<F> {
 
 impl<F: Serialize + DeserializeOwned> Frame<F> {
     pub fn encode(&self, out: &mut Vec<u8>) {
+        self.encode_head(out);
+        self.parcels.iter().for_each(|parcel| out.extend_from_slice(&parcel.bytes));
+    }
+
+    /// All but the parcels' bytes, which must follow in order.
+    pub fn encode_head(&self, out: &mut Vec<u8>) {
         let Self { step, hop, from, to, ref facts, ref parcels } = *self;
         let lengths = parcels.iter().map(|p| (p.from, p.to, p.bytes.len())).collect();
-        postcard::to_io(&Head { step, hop, from, to, facts, parcels: lengths }, &mut *out)
+        postcard::to_io(&Head { step, hop, from, to, facts, parcels: lengths }, out)
             .expect("a vector takes any write");
-        for parcel in parcels {
-            out.extend_from_slice(&parcel.bytes);
-        }
     }
 
     pub fn decode(bytes: &Bytes) -> Result<Self, Malformed> {

@@ -45,6 +45,10 @@ impl Unconfirmed {
         self.epoch
     }
 
+    pub(super) fn reply_bytes(&self) -> usize {
+        self.replies.iter().map(|(_, frame)| frame.len()).sum()
+    }
+
     pub(super) fn confirm(
         self,
         counted: &Counted,

@@ -36,6 +36,8 @@ pub(super) struct Running {
     cadence: Cadence,
     /// Each with the time when it finished.
     unconfirmed: VecDeque<(Unconfirmed, Duration)>,
+    /// The size of their replies.
+    unconfirmed_bytes: usize,
     /// When the respite for bad calls begins. After a long replay that is put off, and so is all input,
     /// until the view has a checkpoint or has waited for one as long as the replay took.
     began: Duration,
@@ -71,6 +73,7 @@ impl Running {
             membership,
             cadence,
             unconfirmed: VecDeque::new(),
+            unconfirmed_bytes: 0,
             began: cx.now.elapsed + if is_at_risk { replay } else { Duration::ZERO },
             last_start: cx.now.elapsed,
             usual_wait: Duration::ZERO,
@@ -112,6 +115,7 @@ impl Running {
         {
             assert!(self.membership.is_in(counted.cut().view), "a phase outlived its view");
             let (outcome, finished) = self.unconfirmed.pop_front().expect("it has a front");
+            self.unconfirmed_bytes -= outcome.reply_bytes();
             cx.effects.extend(outcome.confirm(counted)?);
             let waited = cx.now.elapsed - finished;
             self.usual_wait = (self.usual_wait * 7 + waited) / 8;
@@ -139,7 +143,9 @@ impl Running {
 
     fn next_start(&self, cx: &Context) -> Wake {
         let settings = &cx.settings;
-        if self.unconfirmed.len() >= settings.unconfirmed_epochs {
+        if self.unconfirmed.len() >= settings.unconfirmed_epochs
+            || self.unconfirmed_bytes > settings.unconfirmed_bytes
+        {
             return None;
         }
         if cx.mailbox.has_begun(self.membership.view.number, self.membership.epoch() + 1) {
@@ -235,6 +241,7 @@ impl Running {
         self.streaming = agenda.ends.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);
+        self.unconfirmed_bytes += outcome.reply_bytes();
         self.unconfirmed.push_back((outcome, now));
         let recalls = cx.engine.take_recalls();
         if !recalls.is_empty() {

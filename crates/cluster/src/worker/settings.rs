@@ -19,6 +19,8 @@ pub struct Settings {
     pub read_ahead_bytes: usize,
     /// How far execution may run ahead of the control log.
     pub unconfirmed_epochs: usize,
+    /// It also stops while the replies of those epochs take more than this.
+    pub unconfirmed_bytes: usize,
     /// The time between checkpoints while there are changes. It is about what a recovery redoes.
     pub checkpoint_gap: Duration,
     /// The same without changes, so that the empty cuts can be trimmed.
@@ -63,6 +65,7 @@ impl Default for Settings {
             epoch_bytes: 96 << 10,
             read_ahead_bytes: 16 << 20,
             unconfirmed_epochs: 64,
+            unconfirmed_bytes: 64 << 20,
             checkpoint_gap: Duration::from_millis(500),
             idle_checkpoint_gap: Duration::from_secs(30),
             handover_gap: Duration::from_millis(25),

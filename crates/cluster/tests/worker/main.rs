@@ -4,7 +4,7 @@
 //!
 //! | command | meaning |
 //! |---|---|
-//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=]` | start workers, as new incarnations |
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=]` | start workers, as new incarnations |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `intend W.. [ready=]` | append an intent for that view |
 //! | `make-way VERSION` | append a hold on all other versions |
@@ -43,6 +43,7 @@ impl Runner for World {
                 let settings = Settings {
                     idle_epoch_gap: Duration::from_secs(10),
                     unconfirmed_epochs: 3,
+                    unconfirmed_bytes: arguments.lookup_parse("unconfirmed")?.unwrap_or(usize::MAX),
                     unsaved_bytes: arguments.lookup_parse("unsaved")?.unwrap_or(usize::MAX),
                     unsaved_time: arguments
                         .lookup_parse("unsaved-ms")?
@@ -94,6 +95,7 @@ macro_rules! scenarios {
 scenarios! {
     commit_and_checkpoint
     failed_appends
+    unconfirmed_replies
     broken_link
     dead_worker
     evicted_first_worker

@@ -19,10 +19,12 @@ use tokio::time::{sleep, timeout};
 
 use super::inbox::Task;
 
-/// A gateway that falls further behind than this loses its replies and its connection.
+/// While all gateways together are further behind than this, the one that is furthest behind loses
+/// its replies and its connection.
 const QUEUE_BYTES: usize = 256 << 20;
 /// So does one that leaves them for this long, or has not connected by then.
 const PATIENCE: Duration = Duration::from_secs(3);
+const WRITE_BYTES: usize = 64 << 10;
 const SWEEP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
@@ -32,9 +34,17 @@ pub(super) struct Gateways(Arc<Mutex<HashMap<GatewayId, Outlet>>>);
 struct Outlet {
     queue: Vec<Bytes>,
     bytes: usize,
+    /// The size of the frames that the writer has taken from the queue.
+    writing: usize,
     /// When the oldest in the queue came.
     since: Option<Instant>,
     writer: Option<(Task, Arc<Notify>)>,
+}
+
+impl Outlet {
+    fn backlog(&self) -> usize {
+        self.bytes + self.writing
+    }
 }
 
 impl Gateways {
@@ -47,9 +57,6 @@ impl Gateways {
     pub(super) fn send(&self, replies: impl IntoIterator<Item = (GatewayId, Bytes)>) {
         let mut outlets = self.0.lock();
         for (gateway, frame) in replies {
-            if outlets.get(&gateway).is_some_and(|outlet| outlet.bytes > QUEUE_BYTES) {
-                outlets.remove(&gateway);
-            }
             let outlet = outlets.entry(gateway).or_default();
             outlet.bytes += frame.len();
             outlet.queue.push(frame);
@@ -57,6 +64,11 @@ impl Gateways {
             if let Some((_, more)) = &outlet.writer {
                 more.notify_one();
             }
+        }
+        while outlets.values().map(Outlet::backlog).sum::<usize>() > QUEUE_BYTES {
+            let last = outlets.iter().max_by_key(|(_, outlet)| outlet.backlog());
+            let gateway = *last.expect("some outlet has a backlog").0;
+            outlets.remove(&gateway);
         }
     }
 
@@ -84,11 +96,14 @@ impl Gateways {
         socket: Link,
         more: Arc<Notify>,
     ) -> io::Result<std::convert::Infallible> {
-        let mut socket = BufWriter::with_capacity(64 << 10, socket);
+        let mut socket = BufWriter::with_capacity(WRITE_BYTES, socket);
         loop {
             for frame in self.take(gateway) {
-                socket.write_u32(frame.len().try_into().map_err(io::Error::other)?).await?;
-                socket.write_all(&frame).await?;
+                let length = u32::try_from(frame.len()).map_err(io::Error::other)?.to_be_bytes();
+                // A frame may hold room that other gateways' replies are waiting for.
+                for part in std::iter::once(&length[..]).chain(frame.chunks(WRITE_BYTES)) {
+                    timeout(PATIENCE, socket.write_all(part)).await??;
+                }
             }
             socket.flush().await?;
             if timeout(Greeting::KEEPALIVE, more.notified()).await.is_err() {
@@ -99,7 +114,7 @@ impl Gateways {
 
     fn take(&self, gateway: GatewayId) -> Vec<Bytes> {
         self.0.lock().get_mut(&gateway).map_or_else(Vec::new, |outlet| {
-            (outlet.bytes, outlet.since) = (0, None);
+            (outlet.writing, outlet.bytes, outlet.since) = (outlet.bytes, 0, None);
             std::mem::take(&mut outlet.queue)
         })
     }
@@ -136,6 +151,30 @@ mod tests {
         socket
     }
 
+    fn backlog(gateways: &Gateways) -> usize {
+        gateways.0.lock().values().map(Outlet::backlog).sum()
+    }
+
+    #[tokio::test]
+    async fn many_gateways_share_one_limit_and_the_furthest_behind_goes() {
+        let (gateways, frame) = (Gateways::start(), Bytes::from(vec![0; QUEUE_BYTES / 4]));
+        gateways.send([(GATEWAY, Bytes::from("short"))]);
+        gateways.send((100..120).map(|other| (GatewayId(other), frame.clone())));
+        assert!(backlog(&gateways) <= QUEUE_BYTES);
+        assert_eq!(gateways.0.lock()[&GATEWAY].queue, ["short"]);
+    }
+
+    #[tokio::test]
+    async fn a_frame_that_is_not_read_is_let_go_though_no_other_follows() {
+        let (gateways, frame) = (Gateways::start(), Bytes::from(vec![0; 64 << 20]));
+        let _socket = connect(&gateways).await;
+        gateways.send([(GATEWAY, frame.clone())]);
+        tokio::task::yield_now().await;
+        tokio::time::pause();
+        sleep(3 * PATIENCE).await;
+        assert!(frame.is_unique());
+    }
+
     #[tokio::test]
     async fn replies_wait_for_a_gateway_that_connects_late() {
         let gateways = Gateways::start();
@@ -152,7 +191,7 @@ mod tests {
         let frame = Bytes::from(vec![0; 1 << 20]);
         for _ in 0..2 * QUEUE_BYTES / frame.len() {
             gateways.send([(GATEWAY, frame.clone())]);
-            assert!(gateways.0.lock()[&GATEWAY].bytes <= QUEUE_BYTES + frame.len());
+            assert!(backlog(&gateways) <= QUEUE_BYTES);
             tokio::task::yield_now().await;
         }
         let received = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.unwrap();

@@ -4,12 +4,12 @@
 //! member dials, and dials again whenever it breaks. Nothing is queued for a link that is down: the
 //! state machine sends again what is needed when it hears that the link is back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use epochwright_cluster::worker::PeerFrame;
 use epochwright_cluster::{Greeting, Member};
 use epochwright_engine::WorkerIndex;
@@ -29,6 +29,8 @@ const DIAL_WAIT: Duration = Duration::from_secs(1);
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 const PROBE_GAP: Duration = Duration::from_secs(1);
 const READ_BYTES: usize = 256 << 10;
+/// A hub's frame holds the parcels of many workers, so 32 bits would not always do for its length.
+const LENGTH_BYTES: usize = size_of::<u64>();
 
 pub(super) struct Peers {
     me: Member,
@@ -46,8 +48,45 @@ struct Link {
     socket: PolledLink,
     inbound: BytesMut,
     /// At most the frames of two steps, twice, unless views change while the peer reads nothing.
-    outbound: Vec<u8>,
-    written: usize,
+    outbound: Outbound,
+}
+
+/// Small parcels are copied, so that a frame takes one write. Large ones are shared.
+#[derive(Default)]
+struct Outbound {
+    pieces: VecDeque<Bytes>,
+    /// What follows the pieces.
+    tail: BytesMut,
+    head: Vec<u8>,
+}
+
+impl Outbound {
+    fn push(&mut self, frame: &PeerFrame) {
+        self.head.clear();
+        frame.encode_head(&mut self.head);
+        let parcels = || frame.parcels.iter().map(|parcel| &parcel.bytes);
+        let length = self.head.len() + parcels().map(Bytes::len).sum::<usize>();
+        self.tail.extend_from_slice(&(length as u64).to_be_bytes());
+        self.tail.extend_from_slice(&self.head);
+        for parcel in parcels() {
+            if self.tail.len() + parcel.len() <= READ_BYTES {
+                self.tail.extend_from_slice(parcel);
+            } else {
+                self.pieces.extend([self.tail.split().freeze(), parcel.clone()]);
+            }
+        }
+        self.pieces.push_back(self.tail.split().freeze());
+    }
+
+    fn write_to(&mut self, socket: &mut impl Write) -> io::Result<()> {
+        while let Some(piece) = self.pieces.front_mut() {
+            while !piece.is_empty() {
+                piece.advance(socket.write(piece)?);
+            }
+            self.pieces.pop_front();
+        }
+        socket.flush()
+    }
 }
 
 fn token(peer: &Member) -> Token {
@@ -82,7 +121,7 @@ impl Peers {
             token(peer),
             Interest::READABLE | Interest::WRITABLE,
         )?;
-        let link = Link { socket, inbound: BytesMut::new(), outbound: Vec::new(), written: 0 };
+        let link = Link { socket, inbound: BytesMut::new(), outbound: Outbound::default() };
         self.links.insert(token(peer), link);
         self.dialing.remove(&token(peer));
         Ok(())
@@ -145,26 +184,12 @@ async fn dial(network: Links, me: Member, peer: Member, after: Duration, inbox: 
 
 impl Link {
     fn send(&mut self, frame: &PeerFrame) -> io::Result<()> {
-        let start = self.outbound.len();
-        self.outbound.extend([0; 4]);
-        frame.encode(&mut self.outbound);
-        let length = u32::try_from(self.outbound.len() - start - 4).expect("a frame under 4 GiB");
-        self.outbound[start..start + 4].copy_from_slice(&length.to_be_bytes());
+        self.outbound.push(frame);
         self.flush()
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        while self.written < self.outbound.len() {
-            match self.socket.write(&self.outbound[self.written..]) {
-                Ok(count) => self.written += count,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-                Err(error) => return Err(error),
-            }
-        }
-        self.outbound.clear();
-        self.outbound.shrink_to(4 * READ_BYTES);
-        self.written = 0;
-        match self.socket.flush() {
+        match self.outbound.write_to(&mut self.socket) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
             flushed => flushed,
         }
@@ -185,11 +210,15 @@ impl Link {
             };
             self.inbound.extend_from_slice(&scratch[..count]);
             while let Some(length) =
-                self.inbound.first_chunk().map(|l| u32::from_be_bytes(*l) as usize)
-                && self.inbound.len() >= 4 + length
+                self.inbound.first_chunk().map(|l| u64::from_be_bytes(*l) as usize)
+                && self.inbound.len() - LENGTH_BYTES >= length
             {
-                self.inbound.advance(4);
+                self.inbound.advance(LENGTH_BYTES);
                 let frame = self.inbound.split_to(length).freeze();
+                if length > 4 * READ_BYTES {
+                    // Or the link would keep the memory of its largest frame.
+                    self.inbound = self.inbound[..].into();
+                }
                 deliver(PeerFrame::decode(&frame).map_err(io::Error::other)?);
             }
             // A short read has emptied the socket, which saves a system call for every frame. But
@@ -198,5 +227,38 @@ impl Link {
                 return Ok(());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwright_cluster::Parcel;
+
+    use super::*;
+
+    fn frame_of(parcels: impl IntoIterator<Item = Bytes>) -> PeerFrame {
+        let mut blank = (1..).map(|length| PeerFrame::decode(&vec![0; length].into()));
+        let parcels = parcels.into_iter().map(|bytes| Parcel { from: 0, to: 1, bytes }).collect();
+        PeerFrame { parcels, ..blank.find_map(Result::ok).unwrap() }
+    }
+
+    #[test]
+    fn copied_and_shared_parcels_keep_their_order() {
+        let lengths = [3, READ_BYTES + 1, READ_BYTES / 2, READ_BYTES / 2, 5];
+        let frame = frame_of((0..).zip(lengths).map(|(byte, length)| vec![byte; length].into()));
+        let (mut outbound, mut wire) = (Outbound::default(), Vec::new());
+        outbound.push(&frame);
+        outbound.write_to(&mut wire).unwrap();
+        assert!(PeerFrame::decode(&Bytes::from(wire).slice(LENGTH_BYTES..)) == Ok(frame));
+    }
+
+    #[test]
+    fn a_frame_of_five_gibibytes_is_sent_without_a_copy() {
+        let mut outbound = Outbound::default();
+        outbound.push(&frame_of(vec![Bytes::from(vec![0; 64 << 20]); 80]));
+        let length = outbound.pieces[0].clone().get_u64() as usize;
+        assert!(length > 5 << 30);
+        assert_eq!(outbound.pieces.iter().map(Bytes::len).sum::<usize>(), LENGTH_BYTES + length);
+        assert_eq!(outbound.pieces[1].as_ptr(), outbound.pieces[3].as_ptr());
     }
 }

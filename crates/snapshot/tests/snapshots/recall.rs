@@ -1,6 +1,6 @@
 //! Old replies stay in the store, and are found there.
 
-use epochwright_engine::{Partition, Placement, Recall};
+use epochwright_engine::{Partition, Placement, Recall, Reservation};
 use epochwright_snapshot::Settings;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -42,11 +42,33 @@ fn every_reply_is_found_and_no_other() {
         filled(Settings { block_bytes: 1024, slice_bytes: 64 << 10, ..Settings::default() });
     let numbers = Vec::from_iter(0..ROUNDS * EACH_ROUND + 500);
     for batch in numbers.chunks(500).chain(numbers.chunks(1).step_by(97)) {
-        let ask = |&n: &usize| Recall { partition: n as u32 % 2, id: id(n), reply: None };
+        let ask = |&n: &usize| Recall { partition: n as u32 % 2, id: id(n), ..Recall::default() };
         let found = retry(|| cluster.writers[0].recall(batch.iter().map(ask).collect())).unwrap();
         for (&n, found) in batch.iter().zip(found) {
             assert_eq!(found.reply, (n < ROUNDS * EACH_ROUND).then(|| reply(n)));
         }
+    }
+}
+
+#[test]
+fn large_replies_are_read_only_as_far_as_there_is_room() {
+    const LIMIT: usize = 200_000;
+    let large = |n: usize| (0..500).flat_map(|part| reply(n * 500 + part)).collect::<Vec<u8>>();
+    let mut cluster = Cluster::new(Settings::default(), Placement::even(1, 1));
+    (0..100).for_each(|n| cluster.write(0, [b"r", &id(n)[..]].concat(), Some(large(n))));
+    cluster.checkpoint();
+
+    let (room, mut open) = (Reservation::with_limit(LIMIT), Vec::from_iter(0..100));
+    let ask = |&n: &usize| Recall { id: id(n), room: room.clone(), ..Recall::default() };
+    while !open.is_empty() {
+        *cluster.store.traffic.lock() = Traffic::default();
+        let found = retry(|| cluster.writers[0].recall(open.iter().map(ask).collect())).unwrap();
+        assert!(cluster.store.traffic.lock().read < 3 * LIMIT as u64);
+        let (deferred, answered): (Vec<_>, Vec<_>) =
+            open.iter().zip(found).partition(|(_, it)| it.is_deferred);
+        assert!((1..=6).contains(&answered.len()), "{} were answered", answered.len());
+        assert!(answered.iter().all(|(n, it)| it.reply == Some(large(**n))));
+        open = deferred.into_iter().map(|(n, _)| *n).collect();
     }
 }
 

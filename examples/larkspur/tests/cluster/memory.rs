@@ -1,5 +1,6 @@
 //! Replies that have left memory, and a worker that has too little of it.
 
+use std::io::{BufRead, BufReader};
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -48,6 +49,34 @@ fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store
     assert_eq!(client.commit("new", "wallet/ada/get", "")["balance"], 2000);
 }
 
+fn peak_mib(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
+    peak.parse::<u64>().unwrap() >> 10
+}
+
+#[test]
+fn identical_lines_each_get_a_large_reply_that_is_held_once() {
+    const LINES: usize = 2048;
+    let (_dir, cluster) = start(&["--workers", "1", "--no-restart"]);
+    let (client, manifest) = (Client::of(&cluster, 0), cluster.manifest());
+    let profile = json!({"profile": "x".repeat(250_000)});
+    client.commit("set", "wallet/ada/set_profile", &profile.to_string());
+    let line = json!({"id": "p", "entity": "wallet", "key": "ada", "function": "profile"});
+
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    let request = agent.post(format!("{}/v1/batch", manifest.gateways[0]));
+    let body = request.send(format!("{line}\n").repeat(LINES)).unwrap().into_body();
+    let mut replies = BufReader::new(body.into_reader()).lines().map(Result::unwrap);
+    let first = replies.next().unwrap();
+    assert_eq!(first.parse::<Value>().unwrap()["result"], profile);
+    assert_eq!(1 + replies.filter(|reply| *reply == first).count(), LINES);
+    for process in &manifest.processes {
+        let peak = peak_mib(process.pid);
+        assert!(peak < 250, "{} took {peak} MiB for replies of 500", process.name);
+    }
+}
+
 #[test]
 #[ignore = "slow: writes 600 MB"]
 fn a_worker_with_no_room_for_its_partitions_stays_within_its_limit_and_the_gateway_says_why() {
@@ -77,12 +106,11 @@ fn a_worker_with_no_room_for_its_partitions_stays_within_its_limit_and_the_gatew
     let refusal = eventually("a refusal for want of memory", || {
         client.call_once("new", &read, "").filter(|reply| reply.error() == (503, "overloaded"))
     });
-    let status = std::fs::read_to_string(format!("/proc/{}/status", worker.id())).unwrap();
+    let peak = peak_mib(worker.id());
     worker.kill().unwrap();
     worker.wait().unwrap();
     assert!(refusal.body["error"]["message"].as_str().unwrap().contains("memory limit"));
-    let peak = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
-    assert!(peak.parse::<u64>().unwrap() >> 10 < LIMIT_MIB, "it took {peak} kB");
+    assert!(peak < LIMIT_MIB, "it took {peak} MiB");
 
     cluster.revive("worker-0").unwrap();
     assert_eq!(client.commit("new", &read, "")["balance"], 1);

@@ -394,3 +394,58 @@ fn a_call_whose_id_was_checked_is_sent_again_at_once() {
     ledger.replied(replies.map(|(&ticket, answer)| Reply { ticket, answer }), now);
     assert_eq!(tickets(ledger.next_record(now).unwrap().1), [sent[0]]);
 }
+
+#[test]
+fn however_often_workers_ask_for_a_submission_again_one_copy_is_in_the_log() {
+    let (mut now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut ledger = ledger(now);
+    submit(&mut ledger, 1, &client, now);
+    let (mut ends, mut copies) = ([0; SHARDS as usize], 0);
+    let mut ask_again = |ledger: &mut Ledger, ends: &mut [u64], now| {
+        while let Some((shard, _)) = ledger.next_record(now) {
+            ledger.appended(shard, Some(ends[usize::from(shard)]), now);
+            ends[usize::from(shard)] += 1;
+            copies += 1;
+        }
+        ledger.replied([Reply { ticket: 0, answer: Answer::SendAgain }].into_iter(), now);
+        copies
+    };
+    for expected in [1, 2, 2, 2] {
+        now += limits::SWEEP;
+        ledger.advance(None, now);
+        assert_eq!(ask_again(&mut ledger, &mut ends, now), expected);
+    }
+    ledger.advance(Some(&cut(ends)), now + limits::SWEEP);
+    assert_eq!(ask_again(&mut ledger, &mut ends, now + limits::SWEEP), 3);
+}
+
+/// Answers a thousand calls that nobody reads, and returns the statuses and the memory held.
+fn answer_unread<'a>(answers: impl Iterator<Item = Answer<'a>>) -> (Vec<u16>, usize) {
+    let (now, (client, mut chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut ledger = ledger(now);
+    submit(&mut ledger, 1000, &client, now);
+    ledger.replied((0..1000).zip(answers).map(|(ticket, answer)| Reply { ticket, answer }), now);
+    let held = ledger.admission.unread_bytes.used();
+    let lines = std::iter::from_fn(|| chunks.try_recv().ok()).flat_map(Chunk::into_lines);
+    (lines.map(|(_, status, _)| status.as_u16()).collect(), held)
+}
+
+#[test]
+fn repeats_of_a_large_reply_share_one_line() {
+    let (position, result) = (Position { epoch: 1, rank: 0 }, &vec![b'1'; 1 << 20]);
+    let (statuses, held) = answer_unread(std::iter::repeat(Answer::Committed { position, result }));
+    assert_eq!(statuses, [200; 1000]);
+    assert!(held < 2 << 20, "{held} bytes");
+}
+
+#[test]
+fn large_errors_give_way_as_large_results_do() {
+    let (now, (client, mut chunks)) = (Instant::now(), mpsc::unbounded());
+    let mut ledger = ledger(now);
+    submit(&mut ledger, 1, &client, now);
+    let _others = ledger.admission.unread_bytes.charge(limits::UNREAD_BYTES / 2);
+    let (position, message) = (Position { epoch: 1, rank: 0 }, &"!".repeat(4096));
+    let answer = Answer::Aborted { position, code: "long", message };
+    ledger.replied([Reply { ticket: 0, answer }].into_iter(), now);
+    assert_eq!(chunks.try_recv().unwrap().lines[0].status, 503);
+}
