@@ -54,6 +54,9 @@ pub struct UpArgs {
     /// Leave a dead node dead; running its `command` from cluster.json brings it back
     #[arg(long)]
     pub(crate) no_restart: bool,
+    /// For benchmarks: make each step take this much longer on average, as a network would
+    #[arg(long, value_name = "TIME")]
+    pub(crate) step_delay: Option<humantime::Duration>,
     #[command(flatten)]
     pub(crate) tools: Tools,
     #[command(flatten)]

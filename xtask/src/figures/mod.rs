@@ -46,6 +46,9 @@ pub(crate) struct Figures {
     /// The options of `up`
     #[arg(long, default_value = "--replicated --workers 8", allow_hyphen_values = true)]
     up: String,
+    /// Make each step take this much longer on average. 5ms is like separate machines
+    #[arg(long, value_name = "TIME")]
+    step_delay: Option<String>,
     /// Where the JSON of every run is appended, for `cargo xtask chart`
     #[arg(long, default_value = "target/figures")]
     results: PathBuf,
@@ -104,9 +107,14 @@ impl Figures {
             &std::env::current_dir()?,
             "build --quiet --release --locked --target-dir target",
         )?;
-        let results = |order: &Order| self.results.join(format!("{}.jsonl", order.name));
+        // Runs with a delay have files of their own, so that no chart mixes the two kinds.
+        let (up, suffix) = match &self.step_delay {
+            Some(delay) => (format!("{} --step-delay {delay}", self.up), format!("-{delay}")),
+            None => (self.up.clone(), String::new()),
+        };
+        let results = |order: &Order| self.results.join(format!("{}{suffix}.jsonl", order.name));
         for order in (0..self.rounds).flat_map(|_| &self.parts) {
-            self.measure(order, &|| Rig::start(&self.up, &results(order)))?;
+            self.measure(order, &|| Rig::start(&up, &results(order)))?;
         }
         let Some(output) = self.chart.clone() else { return Ok(()) };
         Chart::new(Axis::Load, "", self.parts.iter().map(results).collect(), output).draw()

@@ -167,10 +167,12 @@ impl Planner<'_> {
         let listen = self.free_address(&name, 1)?.to_string();
         let metrics = self.free_address(&name, 1)?.to_string();
         #[rustfmt::skip]
-        let words = [
+        let mut words = vec![
             "worker", "--name", &name, "--listen", &listen, "--log", &storage.log,
             "--store", &storage.store, "--coordinators", coordinators, "--metrics-listen", &metrics,
         ];
+        let step_delay = self.args.step_delay.map(|delay| format!("--step-delay={delay}"));
+        words.extend(step_delay.as_deref());
         let url = self.security.url(&metrics);
         let worker = self.add(&name, Role::Worker, &words, Some("--data-dir"));
         worker.metrics = Some(format!("{url}/metrics"));

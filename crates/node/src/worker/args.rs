@@ -49,6 +49,9 @@ pub(crate) struct WorkerArgs {
     /// grows and recovery slows without limit [default: enough to keep up]
     #[arg(long, env = "EPOCHWRIGHT_COMPACTION_RATE", value_name = "MB")]
     compaction_rate: Option<u32>,
+    /// For benchmarks: make each step take this much longer on average, as a network would
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    pub(super) step_delay: Option<Duration>,
     /// Go on from a replay that differs from the first run, up to the epoch that its error names.
     /// Replies already given for the replayed epochs may no longer hold
     #[arg(long, env = "EPOCHWRIGHT_ACCEPT_REPLAY_THROUGH", value_name = "EPOCH")]

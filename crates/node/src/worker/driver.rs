@@ -16,6 +16,7 @@ use super::inbox::{self, Arrival};
 use super::logs::Logs;
 use super::metrics::Metrics;
 use super::peers::Peers;
+use super::step_delay::StepDelay;
 use super::storage::Storage;
 use super::wait::Waiter;
 use crate::pulse::Pulse;
@@ -23,6 +24,7 @@ use crate::pulse::Pulse;
 pub(super) struct Driver {
     pub(super) worker: Worker,
     pub(super) peers: Peers,
+    pub(super) step_delay: Option<StepDelay>,
     pub(super) logs: Logs,
     pub(super) storage: Storage,
     pub(super) gateways: Gateways,
@@ -43,7 +45,15 @@ impl Driver {
             let _working = pulse.working();
             let woken = now(origin);
             for link in ready.iter().filter(|event| event.token() != inbox::WAKER) {
-                self.peers.serve(link, |frame| self.worker.handle(woken, Event::Frame(frame)));
+                self.peers.serve(link, |frame| {
+                    let frame = match &self.step_delay {
+                        Some(delay) => delay.hold(frame),
+                        None => Some(frame),
+                    };
+                    if let Some(frame) = frame {
+                        self.worker.handle(woken, Event::Frame(frame));
+                    }
+                });
             }
             // Whatever is sent after this count was taken wakes the poll again.
             for _ in 0..arrivals.len() {

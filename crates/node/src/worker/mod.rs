@@ -22,6 +22,7 @@ mod logs;
 mod memory;
 mod metrics;
 mod peers;
+mod step_delay;
 mod storage;
 mod wait;
 
@@ -47,6 +48,7 @@ use self::listener::Handlers;
 use self::logs::Logs;
 use self::metrics::Metrics;
 use self::peers::Peers;
+use self::step_delay::StepDelay;
 use self::storage::Storage;
 use crate::pulse::Pulse;
 
@@ -131,6 +133,10 @@ async fn serve(
     let engine = Engine::new(application, guard.monitor(metrics.clone()));
     let driver = Driver {
         peers: Peers::new(me, links, poll.registry().try_clone()?, inbox.clone()),
+        step_delay: args
+            .step_delay
+            .map(|mean| StepDelay::start(mean, inbox.clone()))
+            .transpose()?,
         logs: Logs::new(log, inbox, &settings),
         worker: Worker::new(identity, settings, engine),
         storage,
