@@ -17,6 +17,7 @@
 
 from ._entity import Abort, Entity, Value, gather, internal
 from ._errors import Aborted, CallError, OutcomeUnknown, Rejected, Unavailable
+from ._schema import field
 from .client import AsyncClient, Client, Reply
 
 __all__ = [
@@ -31,6 +32,7 @@ __all__ = [
     "Reply",
     "Unavailable",
     "Value",
+    "field",
     "gather",
     "internal",
 ]

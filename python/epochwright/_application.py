@@ -6,14 +6,16 @@ from typing import Any
 
 import msgspec
 
-from . import _ambient, _native
+from . import _ambient, _native, _schema
 from ._declaration import Function, declare, to_json
 from ._entity import Abort, Entity
 
 log = logging.getLogger("epochwright")
 
 
-def application(entities: Iterable[type[Entity]], version: str) -> _native.Application:
+def application(
+    entities: Iterable[type[Entity]], version: str, dropped: Iterable[str] = ()
+) -> _native.Application:
     by_name: dict[str, type[Entity]] = {}
     for entity in entities:
         if by_name.setdefault(entity._name, entity) is not entity:
@@ -29,13 +31,29 @@ def application(entities: Iterable[type[Entity]], version: str) -> _native.Appli
         for name, entity in by_name.items()
     }
     description = to_json(_describe(functions))
-    return _native.Application(version, natives, fields, description, _explain, _report)
+    schema = to_json(
+        _schema_of([by_name[name] for name in sorted(by_name)], _schema.names(dropped))
+    )
+    return _native.Application(version, natives, fields, schema, description, _explain, _report)
 
 
 def is_entity_type(thing: object) -> bool:
     """A class whose name starts with `_` is only a base for others."""
     is_subclass = isinstance(thing, type) and issubclass(thing, Entity) and thing is not Entity
     return is_subclass and not getattr(thing, "__name__", "").startswith("_")
+
+
+def _schema_of(entities: Sequence[type[Entity]], dropped: Sequence[str]) -> list[dict[str, Any]]:
+    live = [_schema.named(e._name, e._stored_as, dropped, e._field_schemas) for e in entities]
+    names_by_stored: dict[str, str] = {}
+    for entity in live:
+        name, stored = entity["name"], entity["stored"]
+        if (other := names_by_stored.setdefault(stored, name)) != name:
+            raise TypeError(
+                f"the entity types `{name}` and `{other}` are both stored as `{stored}`; "
+                "give the newer one another `stored_as`"
+            )
+    return live + _schema.dropped_entries(dropped)
 
 
 def _describe(functions: Sequence[Function]) -> dict[str, Any]:

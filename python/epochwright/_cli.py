@@ -73,7 +73,7 @@ def _load(file: Path) -> _native.Application:
     own = {m.__name__ for m in imported if _is_beside(m, file)} | {e.__module__ for e in entities}
     release = getattr(module, "__version__", "0")
     version = f"{release}+{sys.implementation.cache_tag}.{_fingerprint(own)}"
-    return application(entities, version)
+    return application(entities, version, getattr(module, "__dropped__", ()))
 
 
 def _subclasses(base: type[Entity]) -> Iterator[type[Entity]]:

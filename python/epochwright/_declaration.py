@@ -13,10 +13,11 @@ from typing import Any, ClassVar
 import msgspec
 from msgspec import inspect as kinds
 
-from . import _native
+from . import _native, _schema
 from ._entity import Entity
 from ._hashing import check_sets
 from ._reference import reference_type
+from ._watch import watch
 
 to_json = msgspec.json.Encoder().encode
 _to_stored = msgspec.msgpack.Encoder().encode
@@ -65,12 +66,25 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
     if "__init__" in members:
         raise TypeError(f"{entity.__name__}.__init__ would never run; give the fields defaults")
 
+    bases = [base for base in ancestors if issubclass(base, Entity)]
+    options = {name: own for base in bases for name, own in base._own_options.items()}
+    dropped = [name for base in bases for name in base._own_dropped]
+    for name in options.keys() - hints.keys():
+        raise TypeError(f"{entity.__name__}.{name} needs a type hint to be a field")
+    entity._field_schemas = _schema.dropped_entries(dropped)
     names_by_id: dict[int, str] = {}
     for name, hint in hints.items():
         if ClassVar not in (hint, typing.get_origin(hint)):
-            field = _field(entity, name, hint)
-            if (other := names_by_id.setdefault(field.id, name)) != name:
-                raise TypeError(f"{entity.__name__}: {name} and {other} hash alike; rename one")
+            own = options.get(name, _schema.FieldOptions())
+            schema = _schema.named(name, own.stored_as, dropped, [f.__name__ for f in own.convert])
+            entity._field_schemas.append(schema)
+            field = _field(entity, schema, hint, own.convert)
+            for field_id in field.ids:
+                if (other := names_by_id.setdefault(field_id, name)) != name:
+                    raise TypeError(
+                        f"{entity.__name__}: the stored names of {name} and {other} hash alike; "
+                        "give the newer one another name, or another `stored_as`"
+                    )
             setattr(entity, name, field)
 
     functions = {
@@ -82,7 +96,10 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
     return functions
 
 
-def _field(entity: type[Entity], name: str, hint: Any) -> _native.Field:
+def _field(
+    entity: type[Entity], schema: dict[str, Any], hint: Any, convert: tuple[_schema.Conversion, ...]
+) -> _native.Field:
+    name = schema["name"]
     where = f"{entity.__name__}.{name}"
     if not hasattr(entity, name):
         raise TypeError(f"{where} needs a default: every key exists from the start")
@@ -93,7 +110,15 @@ def _field(entity: type[Entity], name: str, hint: Any) -> _native.Field:
     except (TypeError, msgspec.ValidationError) as error:
         raise TypeError(f"{where} cannot be stored with this type and default: {error}") from None
     check_sets(where, hint)
-    return _native.Field(name, default, _is_immutable(kinds.type_info(hint)), _to_stored, decode)
+    return _native.Field(
+        schema=to_json(schema),
+        default=default,
+        encode=_to_stored,
+        decode=decode,
+        watch=None if _is_immutable(kinds.type_info(hint)) else watch,
+        converters=[_schema.converter(convert[n:], _to_stored) for n in range(len(convert))],
+        check_parts=_schema.refuse_lost_parts,
+    )
 
 
 def _is_immutable(kind: kinds.Type, inside: tuple[type, ...] = ()) -> bool:

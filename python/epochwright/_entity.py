@@ -10,6 +10,7 @@ import msgspec
 
 from . import _native
 from ._hashing import hash_value
+from ._schema import FieldOptions, names
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -89,10 +90,15 @@ class _EntityType(type):
         members: dict[str, Any],
         /,
         name: str | None = None,
+        stored_as: str | None = None,
+        dropped: Iterable[str] = (),
     ) -> "_EntityType":
         snake_case = re.sub(r"(?<=[a-z0-9])(?=[A-Z])", "_", class_name).lower()
         # One object is `self` for every key and every run, so it must have no room for state.
         own = {"__slots__": (), "_name": name or snake_case, "_reference": _undeclared}
+        options = {key: it for key, it in members.items() if isinstance(it, FieldOptions)}
+        own |= {key: it.default for key, it in options.items()}
+        own |= {"_stored_as": stored_as, "_own_options": options, "_own_dropped": names(dropped)}
         return super().__new__(cls, class_name, bases, members | own)
 
 
@@ -112,6 +118,10 @@ class Entity(metaclass=_EntityType):
     """
 
     _name: ClassVar[str]
+    _stored_as: ClassVar[str | None]
+    _own_options: ClassVar[dict[str, FieldOptions]]
+    _own_dropped: ClassVar[tuple[str, ...]]
+    _field_schemas: ClassVar[list[dict[str, Any]]]
     _reference: ClassVar[Callable[[str], Any]]
     # `functools.cache` on a method would mix up the keys.
     __hash__ = None  # type: ignore[assignment]
@@ -120,7 +130,9 @@ class Entity(metaclass=_EntityType):
 
         def __init__(self, key: str, /) -> None: ...
 
-        def __init_subclass__(cls, name: str | None = None) -> None: ...
+        def __init_subclass__(
+            cls, name: str | None = None, stored_as: str | None = None, dropped: Iterable[str] = ()
+        ) -> None: ...
 
     else:
 

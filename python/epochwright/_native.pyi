@@ -28,14 +28,17 @@ class AuditHook:
     def hear(self, event: str, arguments: tuple[Any, ...]) -> None: ...
 
 class Field:
-    id: int
+    ids: list[int]
     def __init__(
         self,
-        name: str,
+        *,
+        schema: bytes,
         default: bytes,
-        immutable: bool,
         encode: Callable[[Any], bytes],
         decode: Callable[[bytes], Any],
+        watch: Callable[[Any, list[None]], Any] | None,
+        converters: list[Callable[[bytes, bool], bytes]],
+        check_parts: Callable[[bytes, Any], None],
     ) -> None: ...
 
 class Function:
@@ -60,6 +63,7 @@ class Application:
         version: str,
         functions: list[Function],
         fields: dict[str, list[Field]],
+        schema: bytes,
         description: bytes,
         explain: Callable[[BaseException], tuple[str, str, bool]],
         report: Callable[[str, BaseException], None],

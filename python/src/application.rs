@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwright_engine::{Description, FieldId, FunctionId, Invocation, Json, Scope, Stop};
+use epochwright_engine::{
+    Description, FieldId, FunctionId, Invocation, Json, Scope, Stop, TypeSchema,
+};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
@@ -23,6 +25,7 @@ pub(crate) struct Application(pub(crate) Arc<Functions>);
 
 pub(crate) struct Functions {
     version: String,
+    schema: Vec<TypeSchema>,
     description: Description,
     /// These three are indexed by function ID.
     identities: Vec<epochwright_engine::Function>,
@@ -45,6 +48,7 @@ impl Application {
         version: String,
         functions: Vec<Py<Function>>,
         fields: BTreeMap<String, Vec<Py<Field>>>,
+        schema: &[u8],
         description: &[u8],
         explain: Py<PyAny>,
         report: Py<PyAny>,
@@ -55,8 +59,8 @@ impl Application {
         let addresses = functions.iter().map(|function| function.as_ptr().addr());
         Ok(Self(Arc::new(Functions {
             version,
-            description: serde_json::from_slice(description)
-                .map_err(|error| PyValueError::new_err(error.to_string()))?,
+            schema: serde_json::from_slice(schema).map_err(bad_json)?,
+            description: serde_json::from_slice(description).map_err(bad_json)?,
             identities: functions.iter().map(|function| function.get().identity.clone()).collect(),
             last_reports: functions.iter().map(|_| Mutex::default()).collect(),
             ids: addresses.zip((0..count).map(FunctionId)).collect(),
@@ -66,6 +70,10 @@ impl Application {
             report,
         })))
     }
+}
+
+pub(crate) fn bad_json(error: serde_json::Error) -> PyErr {
+    PyValueError::new_err(error.to_string())
 }
 
 impl Functions {
@@ -116,6 +124,10 @@ impl epochwright_engine::Application for Functions {
         &self.identities
     }
 
+    fn schema(&self) -> &[TypeSchema] {
+        &self.schema
+    }
+
     fn describe(&self) -> Description {
         self.description.clone()
     }
@@ -127,8 +139,8 @@ impl epochwright_engine::Application for Functions {
 
     fn check_field(&self, entity: &str, id: FieldId, value: &[u8]) -> Result<(), String> {
         let mut fields = self.fields.get(entity).into_iter().flatten().map(Py::get);
-        let field = fields.find(|field| field.id == id.0);
-        field.map_or(Ok(()), |field| attach(|py| field.check(py, value)))
+        let field = fields.find(|field| field.ids.contains(&id.0));
+        field.map_or(Ok(()), |field| attach(|py| field.check(py, id, value)))
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {

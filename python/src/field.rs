@@ -1,27 +1,35 @@
-//! An entity's fields: decoded on first use, and written only if they changed.
+//! An entity's fields: decoded on first use, and written if they were assigned or changed.
 //!
 //! Python does not say when a list is changed in place, so a mutable value that was handed out is
-//! encoded again at each save and compared with what is stored.
+//! encoded again at each save and compared with what is stored. A default is also watched, since
+//! any change to it must be stored, even one that leaves it equal.
 
 use std::sync::Arc;
 
-use epochwright_engine::{FieldId, Scope, Stop, Stored};
+use epochwright_engine::{FieldId, FieldSchema, Scope, Stop, Stored};
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyList};
 use smallvec::SmallVec;
 
+use crate::application::bad_json;
 use crate::frame::Frame;
 
 /// The descriptor that stands in for one field in its class.
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Field {
     name: String,
+    id: FieldId,
+    /// That of each type that it has had, oldest first. The last is `id`.
     #[pyo3(get)]
-    pub(crate) id: u32,
+    pub(crate) ids: Vec<u32>,
+    /// For each of the others: from a stored value to its encoding in the present type.
+    converters: Vec<Py<PyAny>>,
     /// Encoded, so that each run gets a default of its own.
     default: Py<PyBytes>,
-    /// Its type allows no change in place, however deep.
-    immutable: bool,
+    /// `None` if its type allows no change in place, however deep.
+    watch: Option<Py<PyAny>>,
+    /// Raises if a decoded value lacks a part of the stored one.
+    check_parts: Py<PyAny>,
     encode: Py<PyAny>,
     decode: Py<PyAny>,
 }
@@ -29,14 +37,20 @@ pub(crate) struct Field {
 #[pymethods]
 impl Field {
     #[new]
+    #[pyo3(signature = (*, schema, default, encode, decode, watch, converters, check_parts))]
     fn new(
-        name: String,
+        schema: &[u8],
         default: Py<PyBytes>,
-        immutable: bool,
         encode: Py<PyAny>,
         decode: Py<PyAny>,
-    ) -> Self {
-        Self { id: FieldId::named(&name).0, name, default, immutable, encode, decode }
+        watch: Option<Py<PyAny>>,
+        converters: Vec<Py<PyAny>>,
+        check_parts: Py<PyAny>,
+    ) -> PyResult<Self> {
+        let schema: FieldSchema = serde_json::from_slice(schema).map_err(bad_json)?;
+        let ids = Vec::from_iter(schema.ids().map(|id| id.0));
+        let (name, id) = (schema.name, FieldId(ids[converters.len()]));
+        Ok(Self { name, id, ids, converters, default, watch, check_parts, encode, decode })
     }
 
     /// On the class itself, it is the default, as it was before this took its place.
@@ -69,11 +83,40 @@ impl Field {
 }
 
 impl Field {
-    pub(crate) fn check(&self, py: Python<'_>, stored: &[u8]) -> Result<(), String> {
-        let decoded = self.decode.call1(py, (PyBytes::new(py, stored),)).map(drop);
-        decoded.map_err(|error| {
-            format!("its field `{}` does not fit the new type ({})", self.name, error.value(py))
+    pub(crate) fn check(&self, py: Python<'_>, id: FieldId, stored: &[u8]) -> Result<(), String> {
+        let check = || {
+            let bytes = self.convert(py, id, stored, true)?;
+            self.check_parts.call1(py, (&bytes, self.decode.call1(py, (&bytes,))?)).map(drop)
+        };
+        check().map_err(|error| {
+            format!(
+                "its field `{}` does not fit the new type ({}). Give it its old type back, or a \
+                 conversion from that type, with `field(default, convert=[...])`",
+                self.name,
+                error.value(py)
+            )
         })
+    }
+
+    /// What a value that is stored under `id` is in the present type.
+    fn convert(
+        &self,
+        py: Python<'_>,
+        id: FieldId,
+        stored: &[u8],
+        check_parts: bool,
+    ) -> PyResult<Py<PyBytes>> {
+        let stored = PyBytes::new(py, stored);
+        match self.ids.iter().zip(&self.converters).find(|(earlier, _)| **earlier == id.0) {
+            Some((_, convert)) => {
+                Ok(convert.bind(py).call1((stored, check_parts))?.cast_into()?.unbind())
+            }
+            None => Ok(stored.unbind()),
+        }
+    }
+
+    fn is_immutable(&self) -> bool {
+        self.watch.is_none()
     }
 
     fn check_owner(&self, frame: &Frame<'_>, entity: &Bound<'_, PyAny>) -> Result<(), Stop> {
@@ -83,34 +126,51 @@ impl Field {
 
     fn load(this: &Bound<'_, Self>, scope: &mut dyn Scope) -> Result<Slot, Stop> {
         let (py, field) = (this.py(), this.get());
-        let slot = |value, stored| Slot { field: this.clone().unbind(), value, stored, set: false };
-        let (stored, shareable) = match scope.read(FieldId(field.id))? {
-            None => (field.default.clone_ref(py), false),
-            Some(Stored::Small(bytes)) => (PyBytes::new(py, bytes).unbind(), false),
-            Some(Stored::Large { bytes, decoded }) => {
-                match decoded.and_then(|any| any.downcast::<Shared>().ok()) {
-                    Some(shared) => {
-                        let stored = Some(shared.stored.clone_ref(py));
-                        return Ok(slot(shared.value.clone_ref(py), stored));
-                    }
-                    None => (PyBytes::new(py, bytes).unbind(), field.immutable),
-                }
-            }
+        let slot = |value, stored, changes| Slot {
+            field: this.clone().unbind(),
+            value,
+            stored: Some(stored),
+            set: false,
+            changes,
         };
-        let value = field.decode.call1(py, (&stored,)).map_err(|error| {
+        let unreadable = |error: PyErr| {
             let message = format!(
                 "the stored field `{}` does not fit its type in this version of the application \
-                 ({}); restore the old type, and give the new one a field of another name",
+                 ({}); restore the old type, or give the field a conversion",
                 field.name,
                 error.value(py)
             );
             Stop::abort("unreadable_state", message)
-        })?;
-        if shareable {
-            let shared = Shared { value: value.clone_ref(py), stored: stored.clone_ref(py) };
-            scope.remember(FieldId(field.id), Arc::new(shared));
+        };
+        for id in field.ids.iter().rev().copied().map(FieldId) {
+            let (bytes, shareable) = match scope.read(id)? {
+                None => continue,
+                Some(Stored::Small(bytes)) => (bytes, false),
+                Some(Stored::Large { bytes, decoded }) => {
+                    if let Some(shared) = decoded.and_then(|any| any.downcast::<Shared>().ok()) {
+                        return Ok(slot(
+                            shared.value.clone_ref(py),
+                            shared.stored.clone_ref(py),
+                            None,
+                        ));
+                    }
+                    (bytes, field.is_immutable())
+                }
+            };
+            let stored = field.convert(py, id, bytes, false).map_err(unreadable)?;
+            let value = field.decode.call1(py, (&stored,)).map_err(unreadable)?;
+            if shareable {
+                let shared = Shared { value: value.clone_ref(py), stored: stored.clone_ref(py) };
+                scope.remember(id, Arc::new(shared));
+            }
+            return Ok(slot(value, stored, None));
         }
-        Ok(slot(value, Some(stored)))
+        let stored = field.default.clone_ref(py);
+        let value = field.decode.call1(py, (&stored,)).map_err(unreadable)?;
+        let Some(watch) = &field.watch else { return Ok(slot(value, stored, None)) };
+        let changes = PyList::empty(py).unbind();
+        let value = watch.call1(py, (value, &changes)).map_err(unreadable)?;
+        Ok(slot(value, stored, Some(changes)))
     }
 
     fn unfit(&self, py: Python<'_>, error: &PyErr) -> Stop {
@@ -133,19 +193,22 @@ struct Slot {
     stored: Option<Py<PyBytes>>,
     /// It was assigned since the last save.
     set: bool,
+    /// While the value is a watched default: an item for each change in place.
+    changes: Option<Py<PyList>>,
 }
 
 impl Slot {
-    /// The value's encoding, if that is not what is stored.
+    /// The value's encoding, if it was assigned or changed.
     fn change(&self, py: Python<'_>) -> Result<Option<Py<PyBytes>>, Stop> {
         let field = self.field.get();
-        if field.immutable && !self.set {
+        if field.is_immutable() && !self.set {
             return Ok(None);
         }
         let encode = || Ok(field.encode.bind(py).call1((&self.value,))?.cast_into::<PyBytes>()?);
         let bytes = encode().map_err(|error| field.unfit(py, &error))?;
         let same = self.stored.as_ref().is_some_and(|old| old.as_bytes(py) == bytes.as_bytes());
-        Ok((!same).then(|| bytes.unbind()))
+        let touched = self.changes.as_ref().is_some_and(|changes| !changes.bind(py).is_empty());
+        Ok((self.set || touched || !same).then(|| bytes.unbind()))
     }
 }
 
@@ -177,6 +240,7 @@ impl Fields {
                     value,
                     stored: None,
                     set: true,
+                    changes: None,
                 });
             }
         }
@@ -198,8 +262,8 @@ impl Fields {
                 let field = slot.field.get();
                 // A value of the wrong type must stop this call, and not every later one.
                 field.decode.call1(py, (&bytes,)).map_err(|error| field.unfit(py, &error))?;
-                scope.write(FieldId(field.id), bytes.as_bytes(py));
-                slot.stored = Some(bytes);
+                scope.write(field.id, bytes.as_bytes(py));
+                (slot.stored, slot.changes) = (Some(bytes), None);
             }
             slot.set = false;
         }
@@ -210,13 +274,16 @@ impl Fields {
     pub(crate) fn expire(&mut self, py: Python<'_>, scope: &mut dyn Scope) -> Result<(), Stop> {
         for slot in std::mem::take(&mut self.current) {
             let field = slot.field.get();
-            let now = match scope.read(FieldId(field.id))? {
-                None => field.default.as_bytes(py),
-                Some(Stored::Small(bytes) | Stored::Large { bytes, .. }) => bytes,
+            let is_current = match scope.read(field.id)? {
+                // It is still the default, or of an earlier type.
+                None => true,
+                Some(Stored::Small(now) | Stored::Large { bytes: now, .. }) => {
+                    slot.stored.as_ref().is_some_and(|stored| stored.as_bytes(py) == now)
+                }
             };
-            if slot.stored.as_ref().is_some_and(|stored| stored.as_bytes(py) == now) {
+            if is_current {
                 self.current.push(slot);
-            } else if !field.immutable {
+            } else if !field.is_immutable() {
                 self.outdated.push(slot);
             }
         }

@@ -19,7 +19,7 @@
 //! decides nothing until some record names an anchor that it has seen, and then goes on from that
 //! anchor. The log is trimmed only up to an anchor that has been named.
 
-use epochwright_engine::{Epoch, Malformed, Plan, Stamp};
+use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -61,6 +61,15 @@ pub struct Legacy {
     docket: Docket,
     /// The offset of the newest anchor that the cut's writer had read, or 0.
     anchor: u64,
+    /// The names of what the checkpoint may hold.
+    schema: Box<SchemaHistory>,
+}
+
+impl Legacy {
+    /// Notes that `application` took the checkpoint.
+    pub(crate) fn taken_by(self, application: &dyn Application) -> Self {
+        Self { schema: self.schema.with(application).into(), ..self }
+    }
 }
 
 impl Cut {
@@ -233,6 +242,11 @@ impl ControlLog {
         self.legacy.cluster
     }
 
+    /// That of the newest checkpoint.
+    pub fn schema(&self) -> &SchemaHistory {
+        &self.legacy.schema
+    }
+
     /// The newest view's, for a reader that has read that view's own record, as its members have.
     pub fn rulings(&self) -> &Rulings {
         &self.rulings
@@ -240,7 +254,11 @@ impl ControlLog {
 
     /// What the cut of `epoch` must pass on, if it announces a checkpoint.
     pub fn legacy(&self, epoch: Epoch) -> Legacy {
-        Legacy { docket: self.legacy.docket.open_at(epoch), anchor: self.anchor, ..self.legacy }
+        Legacy {
+            docket: self.legacy.docket.open_at(epoch),
+            anchor: self.anchor,
+            ..self.legacy.clone()
+        }
     }
 
     /// What the next cut must name.

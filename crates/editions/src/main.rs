@@ -1,4 +1,4 @@
-//! Three versions of one application. The program's file name says which it is.
+//! Several versions of one application. The program's file name says which it is.
 
 #![allow(unreachable_pub)]
 
@@ -83,12 +83,60 @@ mod flawed {
     }
 }
 
+/// Renames the note, and does not say so.
+mod forgetful {
+    use epochwright::{entity, functions};
+
+    #[entity]
+    pub struct Counter {
+        count: u64,
+        remark: String,
+    }
+
+    #[functions]
+    impl Counter {
+        pub fn remark(&self) -> String {
+            format!("{} {}", self.count, self.remark)
+        }
+    }
+}
+
+/// Drops the second's new field, and renames and converts the note.
+mod reverted {
+    use epochwright::{entity, functions};
+
+    #[entity(dropped = ["recent"])]
+    pub struct Counter {
+        count: u64,
+        #[field(stored_as = "note", convert = [length])]
+        letters: usize,
+    }
+
+    fn length(note: String) -> usize {
+        note.len()
+    }
+
+    #[functions]
+    impl Counter {
+        pub fn add(&mut self) -> (u64, u8) {
+            self.count += 1;
+            (self.count, 4)
+        }
+
+        pub fn letters(&self) -> usize {
+            self.letters
+        }
+    }
+}
+
 fn main() -> std::process::ExitCode {
     let program = std::env::current_exe().unwrap_or_default();
     epochwright::main!(
         application = match program.file_name().and_then(|name| name.to_str()) {
             Some("second") => application!(second::Counter),
             Some("flawed") => application!(flawed::Counter),
+            Some("forgetful") => application!(forgetful::Counter),
+            Some("reverted") => application!(reverted::Counter),
             _ => application!(first::Counter),
         }
     )

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Description;
+use crate::{Description, TypeSchema};
 
 /// JSON text. Most arguments and results are short enough to need no allocation.
 pub type Json = SmallVec<[u8; 64]>;
@@ -19,14 +19,24 @@ pub type Json = SmallVec<[u8; 64]>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FunctionId(pub u16);
 
-/// A field's name, hashed. It is stored, so that fields can be added and reordered.
+/// A field's stored name, hashed. It is stored, so that fields can be added and reordered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FieldId(pub u32);
 
 impl FieldId {
     /// FNV-1a. An entity type must refuse two fields with the same ID.
     pub const fn named(name: &str) -> Self {
-        let (mut hash, mut i) = (0x811c_9dc5_u32, 0);
+        Self(0x811c_9dc5).followed_by(name)
+    }
+
+    /// Where this field's values are stored once they have the type that `conversion` gives.
+    #[must_use]
+    pub const fn converted(self, conversion: &str) -> Self {
+        self.followed_by(":").followed_by(conversion)
+    }
+
+    const fn followed_by(self, name: &str) -> Self {
+        let (mut hash, mut i) = (self.0, 0);
         while i < name.len() {
             hash = (hash ^ name.as_bytes()[i] as u32).wrapping_mul(0x0100_0193);
             i += 1;
@@ -50,6 +60,12 @@ pub trait Application: Send + Sync {
 
     fn functions(&self) -> &[Function];
 
+    /// Its types and fields, and those that it drops. A type that is left out is stored under its
+    /// own name, and no upgrade checks it.
+    fn schema(&self) -> &[TypeSchema] {
+        &[]
+    }
+
     /// Documentation and schemas, from which the OpenAPI document is made.
     fn describe(&self) -> Description {
         Description::default()
@@ -58,7 +74,7 @@ pub trait Application: Send + Sync {
     /// Says what to fix if `arguments`, a JSON object, do not fit the function.
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String>;
 
-    /// Says which field cannot take `value`, and why. One that this version lacks takes anything.
+    /// Says which field cannot take all of `value`, and why. The ID is one of those in the schema.
     fn check_field(&self, _entity: &str, _field: FieldId, _value: &[u8]) -> Result<(), String> {
         Ok(())
     }

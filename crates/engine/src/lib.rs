@@ -39,6 +39,7 @@ mod reservation;
 mod row;
 mod run;
 mod sample;
+mod schema;
 mod state;
 mod step;
 #[cfg(feature = "testing")]
@@ -65,6 +66,7 @@ pub use request::{Action, Batch, BatchWriter, Call, GatewayId, Request};
 pub use reservation::Reservation;
 pub use run::limits;
 pub use sample::Sample;
+pub use schema::{Claim, FieldSchema, Named, SchemaHistory, TypeSchema};
 pub use state::{IdHash, Partition, id_hash};
 pub use step::{Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
 pub use vet::{Unreadable, vet};

@@ -1,6 +1,6 @@
 //! A sample of an epoch's visits, from which an operator can see which entities are hot.
 
-use crate::Function;
+use crate::Application;
 use crate::key::EntityKey;
 use crate::run::Catalog;
 
@@ -18,9 +18,9 @@ impl Sample {
     }
 
     /// Its type and its key.
-    pub fn entity<'a>(&'a self, functions: &'a [Function]) -> (&'a str, &'a str) {
-        let named =
-            |function: &&Function| self.0.bytes().starts_with(&Catalog::tag(&function.entity));
-        (functions.iter().find(named).map_or("", |function| &function.entity), self.0.name())
+    pub fn entity<'a>(&'a self, application: &'a dyn Application) -> (&'a str, &'a str) {
+        let mut types = application.schema().iter().filter(|declared| declared.is_live());
+        let found = types.find(|declared| Catalog::tag(&declared.stored) == self.0.tag());
+        (found.map_or("", |declared| &declared.name), self.0.name())
     }
 }

@@ -4,6 +4,7 @@ use std::any::{TypeId, type_name};
 
 use epochwright_engine::{
     Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
+    TypeSchema,
 };
 use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
@@ -23,7 +24,7 @@ pub struct Declaration {
     pub run: fn(Invocation<'_>) -> Result<Json>,
 }
 
-type FieldCheck = fn(u32, &[u8]) -> Result<(), String>;
+type FieldCheck = fn(FieldId, &[u8]) -> Result<(), String>;
 
 /// The entity types that one cluster runs. Made by [`application!`](crate::application!).
 pub struct Application {
@@ -32,6 +33,7 @@ pub struct Application {
     version: String,
     /// Each type, with the ID of its first function.
     types: Vec<(TypeId, u16)>,
+    schema: Vec<TypeSchema>,
     field_checks: Vec<(&'static str, FieldCheck)>,
     /// These two are indexed by function ID.
     functions: Vec<Function>,
@@ -46,6 +48,7 @@ impl Application {
             fingerprint: 0,
             version: release.into(),
             types: Vec::new(),
+            schema: Vec::new(),
             field_checks: Vec::new(),
             functions: Vec::new(),
             declarations: Vec::new(),
@@ -64,6 +67,7 @@ impl Application {
             E::NAME
         );
         self.types.push((TypeId::of::<E>(), self.functions.len() as u16));
+        self.declare(E::schema());
         self.field_checks.push((E::NAME, E::check_field));
         for declaration in E::DECLARATIONS {
             let Declaration { name, internal, .. } = *declaration;
@@ -73,6 +77,26 @@ impl Application {
         assert!(u16::try_from(self.functions.len()).is_ok(), "the limit is 65,535 functions");
 
         self.with_code(E::NAME, E::FIELDS_FINGERPRINT).with_code(E::NAME, E::FUNCTIONS_FINGERPRINT)
+    }
+
+    /// Gives up the data of entity types that earlier versions stored under these names.
+    #[must_use]
+    pub fn dropped<'a>(self, types: impl IntoIterator<Item = &'a str>) -> Self {
+        types.into_iter().fold(self, |mut application, stored| {
+            application.declare(TypeSchema::dropped(stored));
+            application.with_code(stored, 0)
+        })
+    }
+
+    /// A type whose stored name is dropped moves on to the next, whichever was declared first.
+    fn declare(&mut self, declared: TypeSchema) {
+        self.schema.push(declared);
+        let (live, dropped): (Vec<_>, Vec<_>) = self.schema.iter_mut().partition(|it| it.is_live());
+        for live in live {
+            while dropped.iter().any(|dropped| dropped.stored == live.stored) {
+                live.stored.push('\'');
+            }
+        }
     }
 
     #[doc(hidden)]
@@ -118,6 +142,10 @@ impl epochwright_engine::Application for Application {
         &self.functions
     }
 
+    fn schema(&self) -> &[TypeSchema] {
+        &self.schema
+    }
+
     fn describe(&self) -> Description {
         let mut settings = SchemaSettings::draft2020_12();
         settings.definitions_path = "/components/schemas".into();
@@ -136,7 +164,7 @@ impl epochwright_engine::Application for Application {
 
     fn check_field(&self, entity: &str, field: FieldId, value: &[u8]) -> Result<(), String> {
         let found = self.field_checks.iter().find(|(name, _)| *name == entity);
-        found.map_or(Ok(()), |(_, check)| check(field.0, value))
+        found.map_or(Ok(()), |(_, check)| check(field, value))
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {

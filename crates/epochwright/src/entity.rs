@@ -1,5 +1,7 @@
 //! What `#[entity]` and `#[functions]` give a struct.
 
+use epochwright_engine::{FieldId, TypeSchema};
+
 use crate::application::Declaration;
 use crate::frame::Context;
 use crate::route::{Heard, Unheard};
@@ -45,7 +47,10 @@ pub trait Entity: Sized + 'static {
     }
 
     #[doc(hidden)]
-    fn check_field(id: u32, value: &[u8]) -> Result<(), String>;
+    fn schema() -> TypeSchema;
+
+    #[doc(hidden)]
+    fn check_field(id: FieldId, value: &[u8]) -> Result<(), String>;
 
     #[doc(hidden)]
     fn unread() -> Self;

@@ -14,6 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::frame::Frame;
+use crate::layout::{Layout, Parts, decode};
 use crate::{SCRATCH_BYTES, hash_order};
 
 /// What a field's type must be able to do.
@@ -27,8 +28,7 @@ pub trait Storable: Clone + Default + Serialize + DeserializeOwned + Send + Sync
 impl<T: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static> Storable for T {}
 
 pub struct Field<T: Storable, const ID: u32> {
-    /// Only for an error message, so it is kept to one word.
-    name: &'static &'static str,
+    layout: &'static Layout<T>,
     oldest: Version<T>,
     changed: Cell<bool>,
 }
@@ -52,8 +52,8 @@ impl<T> Version<T> {
 
 // These take `this`, as `Arc`'s functions do, so that they hide none of the value's own methods.
 impl<T: Storable, const ID: u32> Field<T, ID> {
-    pub const fn unread(name: &'static &'static str) -> Self {
-        Self { name, oldest: Version::unread(), changed: Cell::new(false) }
+    pub const fn unread(layout: &'static Layout<T>) -> Self {
+        Self { layout, oldest: Version::unread(), changed: Cell::new(false) }
     }
 
     /// A place to assign to, without the cost of loading what was there.
@@ -65,10 +65,10 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
     #[inline]
     pub fn save(this: &Self) {
         if this.changed.take() {
-            hash_order::refuse_in(&**this, || format!("the field `{}`", this.name));
+            hash_order::refuse_in(&**this, || format!("the field `{}`", this.layout.name));
             let mut bytes = Vec::with_capacity(SCRATCH_BYTES);
             if let Err(error) = rmp_serde::encode::write_named(&mut bytes, &**this) {
-                panic!("the field `{}` cannot be stored: {error}", this.name);
+                panic!("the field `{}` cannot be stored: {error}", this.layout.name);
             }
             Frame::with(|frame| frame.scope.write(FieldId(ID), &bytes));
         }
@@ -91,35 +91,53 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
     }
 
     /// `Deref` cannot fail, so this unwinds, and the engine takes the payload as the outcome.
-    fn load(name: &str) -> Value<T> {
-        Frame::with(|frame| Self::read(frame.scope, name))
+    fn load(layout: &Layout<T>) -> Value<T> {
+        Frame::with(|frame| Self::read(frame.scope, layout))
             .unwrap_or_else(|stop| std::panic::resume_unwind(Box::new(stop)))
     }
 
-    fn read(scope: &mut dyn Scope, name: &str) -> Result<Value<T>, Stop> {
-        let decode = |bytes| rmp_serde::from_slice::<T>(bytes).map_err(|e| unreadable(name, &e));
-        Ok(match scope.read(FieldId(ID))? {
-            None => Value::Own(T::default()),
+    fn read(scope: &mut dyn Scope, layout: &Layout<T>) -> Result<Value<T>, Stop> {
+        if let Some(value) = Self::read_at(scope, FieldId(ID), layout.name, decode)? {
+            return Ok(value);
+        }
+        for &(id, convert) in layout.earlier {
+            if let Some(value) = Self::read_at(scope, id, layout.name, convert)? {
+                return Ok(value);
+            }
+        }
+        Ok(Value::Own(T::default()))
+    }
+
+    #[inline]
+    fn read_at(
+        scope: &mut dyn Scope,
+        id: FieldId,
+        name: &str,
+        decode: impl Fn(&[u8], Parts) -> Result<T, String>,
+    ) -> Result<Option<Value<T>>, Stop> {
+        let decode = |bytes| decode(bytes, Parts::Skip).map_err(|e| unreadable(name, &e));
+        Ok(Some(match scope.read(id)? {
+            None => return Ok(None),
             Some(Stored::Small(bytes)) => Value::Own(decode(bytes)?),
             Some(Stored::Large { bytes, decoded }) => {
                 Value::Shared(match decoded.and_then(|any| any.downcast().ok()) {
                     Some(shared) => shared,
                     None => {
                         let shared = Arc::new(decode(bytes)?);
-                        scope.remember(FieldId(ID), shared.clone());
+                        scope.remember(id, shared.clone());
                         shared
                     }
                 })
             }
-        })
+        }))
     }
 }
 
 #[cold]
-fn unreadable(field: &str, error: &rmp_serde::decode::Error) -> Stop {
+fn unreadable(field: &str, error: &str) -> Stop {
     let message = format!(
         "the stored field `{field}` does not fit its type in this version of the application \
-         ({error}); restore the old type, and give the new one a field of another name"
+         ({error}); restore the old type, or give the field a conversion"
     );
     Stop::abort("unreadable_state", message)
 }
@@ -129,7 +147,7 @@ impl<T: Storable, const ID: u32> Deref for Field<T, ID> {
 
     #[inline]
     fn deref(&self) -> &T {
-        match Self::newest(self).value.get_or_init(|| Self::load(self.name)) {
+        match Self::newest(self).value.get_or_init(|| Self::load(self.layout)) {
             Value::Own(value) => value,
             Value::Shared(value) => value,
         }
@@ -142,7 +160,7 @@ impl<T: Storable, const ID: u32> DerefMut for Field<T, ID> {
         while let Some(newer) = self.oldest.newer.take() {
             self.oldest = *newer;
         }
-        self.oldest.value.get_or_init(|| Self::load(self.name));
+        self.oldest.value.get_or_init(|| Self::load(self.layout));
         self.changed.set(true);
         match self.oldest.value.get_mut().expect("it was just loaded") {
             Value::Own(value) => value,
@@ -151,22 +169,12 @@ impl<T: Storable, const ID: u32> DerefMut for Field<T, ID> {
     }
 }
 
-/// Whether `bytes` can be read as the field `name`, of type `T`.
-pub fn check_field<T: Storable>(name: &str, bytes: &[u8]) -> Result<(), String> {
-    let decoded = rmp_serde::from_slice::<T>(bytes).map(drop);
-    decoded.map_err(|error| format!("its field `{name}` does not fit the new type ({error})"))
-}
-
-pub const fn field_id(name: &str) -> u32 {
-    FieldId::named(name).0
-}
-
-/// Whether `name`, which is one of `names`, has the same ID as another.
-pub const fn collides(name: &str, mut names: &[&str]) -> bool {
+/// Whether `id`, which is one of `ids`, is there twice.
+pub const fn collides(id: FieldId, mut ids: &[FieldId]) -> bool {
     let mut matches = 0;
-    while let [first, rest @ ..] = names {
-        matches += (field_id(first) == field_id(name)) as usize;
-        names = rest;
+    while let [first, rest @ ..] = ids {
+        matches += (first.0 == id.0) as usize;
+        ids = rest;
     }
     matches > 1
 }

@@ -57,6 +57,7 @@ mod field;
 mod frame;
 mod hash_order;
 mod integer;
+mod layout;
 mod route;
 mod schema;
 mod stack;
@@ -73,6 +74,10 @@ pub use integer::Integer;
 /// as its type's `Default` and is stored under its own name, so fields can be added and reordered.
 /// A field's type is anything that is `Clone + Default + Send + Sync` and that serde can write and
 /// read, such as a [`macro@value`].
+///
+/// An upgrade that would lose stored data is refused, unless the code says what became of it:
+/// `#[entity(stored_as = "old_name", dropped = ["old_field"])]` on the struct, and
+/// `#[field(stored_as = "old_name", convert = [from_old_type])]` on a field.
 pub use epochwright_macros::entity;
 /// Makes the methods of one `impl` block an entity type's functions.
 ///
@@ -102,6 +107,7 @@ const SCRATCH_BYTES: usize = 128;
 /// What the macros expand to. Not for use by hand.
 #[doc(hidden)]
 pub mod glue {
+    pub use epochwright_engine::{Claim, FieldId, FieldSchema, TypeSchema};
     pub use epochwright_macros::sources_fingerprint;
     pub use epochwright_node::main;
     pub use mimalloc::MiMalloc;
@@ -109,8 +115,9 @@ pub mod glue {
 
     pub use crate::application::{Declaration, run};
     pub use crate::arguments::{Arguments, parse};
-    pub use crate::field::{Field, check_field, collides, field_id};
+    pub use crate::field::{Field, collides};
     pub use crate::frame::Context;
+    pub use crate::layout::{Layout, decode};
     pub use crate::route::Route;
     pub use crate::schema::{Described, Probe, Undescribed, signature};
     pub use crate::testing::cluster::{Cluster as MemoryCluster, Finished};

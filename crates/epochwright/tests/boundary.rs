@@ -33,6 +33,10 @@ impl Shelf {
         self.titles.push(title.into());
     }
 
+    pub fn clear(&mut self) {
+        self.titles.clear();
+    }
+
     pub fn replace(&mut self, titles: Vec<String>) {
         self.titles = titles;
     }
@@ -166,6 +170,13 @@ fn assigning_a_field_does_not_read_it() {
     let mut notes = Notes::with("titles", ["a", "b"]);
     notes.run("replace", r#"{"titles":[]}"#).unwrap();
     assert_eq!(notes.lines, ["write titles"]);
+}
+
+#[test]
+fn a_change_in_place_is_written_even_if_it_leaves_the_default() {
+    let mut notes = Notes::default();
+    notes.run("clear", "{}").unwrap();
+    assert_eq!(notes.lines, ["read titles", "write titles"]);
 }
 
 #[test]

@@ -89,6 +89,7 @@ impl Cluster {
             manifest.is_some() || !matches!(up.try_wait(), Ok(None))
         });
         let Some(manifest) = manifest else {
+            self.up.take_if(|up| matches!(up.try_wait(), Ok(Some(_))));
             bail!("the cluster did not start; {}", folder::tail(&output));
         };
         self.manifest = manifest;

@@ -1,13 +1,13 @@
 //! `#[entity]`: wraps each field of a struct so that it is loaded and saved on its own.
 
-use proc_macro2::TokenStream;
-use quote::{quote, quote_spanned};
+use proc_macro2::{Ident, TokenStream};
+use quote::{format_ident, quote, quote_spanned};
 use syn::ext::IdentExt;
-use syn::parse::Parser;
 use syn::spanned::Spanned;
-use syn::{Error, Fields, ItemStruct, LitStr};
+use syn::{Error, Fields, ItemStruct};
 
 use crate::fingerprint::fingerprint;
+use crate::options::{EntityOptions, FieldOptions, storage};
 use crate::ordering::refuse_hash_order;
 
 pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<TokenStream> {
@@ -21,29 +21,32 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
         return Err(Error::new_spanned(fields, "give each field a name: it is stored under it"));
     }
     fields.iter().try_for_each(|field| refuse_hash_order(&field.ty))?;
-    let name = chosen_name(options)?.unwrap_or_else(|| snake_case(&ident.unraw().to_string()));
+    let EntityOptions { name, stored_as, dropped } = EntityOptions::parse(options)?;
+    let name = name.unwrap_or_else(|| snake_case(&ident.unraw().to_string()));
+    let (stored, claim) = storage(&name, stored_as.as_deref(), &[]);
 
-    let idents: Vec<_> = fields.iter().filter_map(|field| field.ident.as_ref()).collect();
-    let names: Vec<_> = idents.iter().map(|ident| ident.unraw().to_string()).collect();
-    let wrapped = fields.iter().zip(&names).map(|(field, name)| {
-        let syn::Field { attrs, vis, ident, ty, .. } = field;
+    let fields = fields.into_iter().map(|field| Field::new(field, &dropped));
+    let fields = fields.collect::<syn::Result<Vec<_>>>()?;
+    let idents = Vec::from_iter(fields.iter().map(|field| &field.declared.ident));
+    let layouts = Vec::from_iter(fields.iter().map(|field| &field.layout_name));
+    let definitions = fields.iter().map(|field| &field.layout);
+    let current_ids = Vec::from_iter(fields.iter().map(|field| field.ids.last()));
+    let all_ids = Vec::from_iter(fields.iter().flat_map(|field| &field.ids));
+    let wrapped = fields.iter().zip(&current_ids).map(|(field, id)| {
+        let syn::Field { attrs, vis, ident, ty, .. } = &field.declared;
         quote_spanned! {ty.span()=>
             #(#attrs)*
-            #vis #ident: ::epochwright::glue::Field<#ty, { ::epochwright::glue::field_id(#name) }>
+            #vis #ident: ::epochwright::glue::Field<#ty, { #id.0 }>
         }
     });
-    let field_checks = fields.iter().zip(&names).map(|(syn::Field { ty, .. }, name)| {
-        quote_spanned! {ty.span()=>
-            if id == const { ::epochwright::glue::field_id(#name) } {
-                return ::epochwright::glue::check_field::<#ty>(#name, value);
-            }
-        }
-    });
-    let collision_checks = idents.iter().zip(&names).map(|(ident, name)| {
-        let message =
-            format!("`{name}` is stored under the same hash as another field; rename one");
-        quote_spanned! {ident.span()=>
-            const _: () = assert!(!::epochwright::glue::collides(#name, &[#(#names),*]), #message);
+    let collision_checks = fields.iter().map(|Field { declared, name, ids, .. }| {
+        let message = format!(
+            "`{name}` is stored under the same name or hash as another field; give the newer one \
+             another name, or another `stored_as`"
+        );
+        let all_ids = quote!(&[#(#all_ids),*]);
+        quote_spanned! {declared.ident.span()=>
+            #(const _: () = assert!(!::epochwright::glue::collides(#ids, #all_ids), #message);)*
         }
     });
 
@@ -56,19 +59,36 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
 
         #(#collision_checks)*
 
+        #[allow(non_upper_case_globals)]
+        impl #ident {
+            #(#definitions)*
+        }
+
         impl ::epochwright::Entity for #ident {
             const NAME: &'static str = #name;
             const FIELDS_FINGERPRINT: u64 = #fingerprint;
 
+            fn schema() -> ::epochwright::glue::TypeSchema {
+                ::epochwright::glue::TypeSchema {
+                    name: #name.into(),
+                    stored: #stored.into(),
+                    claim: #claim,
+                    parts: ::std::vec![
+                        #(Self::#layouts.schema(),)*
+                        #(::epochwright::glue::FieldSchema::dropped(#dropped),)*
+                    ],
+                }
+            }
+
             #[allow(unused_variables)]
-            fn check_field(id: u32, value: &[u8]) -> ::core::result::Result<(), ::std::string::String> {
-                #(#field_checks)*
+            fn check_field(id: ::epochwright::glue::FieldId, value: &[u8]) -> ::core::result::Result<(), ::std::string::String> {
+                #(Self::#layouts.check(const { #current_ids }, id, value)?;)*
                 ::core::result::Result::Ok(())
             }
 
             fn unread() -> Self {
                 Self {
-                    #(#idents: ::epochwright::glue::Field::unread(&#names),)*
+                    #(#idents: ::epochwright::glue::Field::unread(Self::#layouts),)*
                     __context: ::core::default::Default::default(),
                 }
             }
@@ -88,21 +108,43 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     })
 }
 
-fn chosen_name(options: TokenStream) -> syn::Result<Option<String>> {
-    let mut name = None;
-    let parser = syn::meta::parser(|option| {
-        if !option.path.is_ident("name") {
-            return Err(option.error("the only option is `name = \"...\"`"));
-        }
-        let chosen: LitStr = option.value()?.parse()?;
-        if chosen.value().is_empty() {
-            return Err(Error::new(chosen.span(), "an entity type's name cannot be empty"));
-        }
-        name = Some(chosen.value());
-        Ok(())
-    });
-    parser.parse2(options)?;
-    Ok(name)
+struct Field {
+    declared: syn::Field,
+    name: String,
+    /// The `FieldId` of each type that it has had, oldest first.
+    ids: Vec<TokenStream>,
+    /// A constant `Layout`, and its definition.
+    layout_name: Ident,
+    layout: TokenStream,
+}
+
+impl Field {
+    fn new(mut declared: syn::Field, dropped: &[String]) -> syn::Result<Self> {
+        let FieldOptions { stored_as, convert } = FieldOptions::take(&mut declared)?;
+        let name = declared.ident.as_ref().expect("it is named").unraw().to_string();
+        let (stored, claim) = storage(&name, stored_as.as_deref(), dropped);
+        let last_segments = convert.iter().filter_map(|path| path.segments.last());
+        let conversions = Vec::from_iter(last_segments.map(|last| last.ident.unraw().to_string()));
+        let ids = Vec::from_iter((0..=convert.len()).map(|count| {
+            let applied = &conversions[..count];
+            quote!(::epochwright::glue::FieldId::named(#stored)#(.converted(#applied))*)
+        }));
+        let earlier = (0..convert.len()).rev().map(|first| {
+            let (id, remaining) = (&ids[first], &convert[first..]);
+            quote!((#id, |bytes, parts| ::epochwright::glue::decode(bytes, parts)#(.map(#remaining))*))
+        });
+        let (ty, layout_name) = (&declared.ty, format_ident!("__layout_{name}"));
+        let layout = quote! {
+            const #layout_name: &'static ::epochwright::glue::Layout<#ty> = &::epochwright::glue::Layout {
+                name: #name,
+                stored: #stored,
+                claim: #claim,
+                conversions: &[#(#conversions),*],
+                earlier: &[#(#earlier),*],
+            };
+        };
+        Ok(Self { declared, name, ids, layout_name, layout })
+    }
 }
 
 fn snake_case(name: &str) -> String {

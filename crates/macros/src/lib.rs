@@ -7,6 +7,7 @@ mod body;
 mod entity;
 mod fingerprint;
 mod functions;
+mod options;
 mod ordering;
 mod signature;
 mod value;
@@ -51,6 +52,7 @@ mod tests {
         for (code, advice) in [
             ("struct A { f: Vec<(u8, HashMap<u8, u8>)> }", "use a `BTreeMap`"),
             ("struct A { f: std::collections::HashSet<u8> }", "use a `BTreeSet`"),
+            ("struct A { #[field(was = 1)] f: u8 }", "the options are `stored_as"),
             ("struct A(u8);", "give each field a name"),
             ("struct A<T> { f: T }", "cannot be generic"),
         ] {

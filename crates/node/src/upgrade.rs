@@ -137,7 +137,8 @@ impl Cluster {
                 }
             }
             let partitions = loaded.context("the newest checkpoint cannot be read")?;
-            partitions.iter().try_for_each(|partition| vet(application, partition))?;
+            let schema = self.control.borrow().schema().clone();
+            partitions.iter().try_for_each(|partition| vet(application, &schema, partition))?;
         }
         Ok(())
     }

@@ -110,7 +110,8 @@ impl Holdings {
     pub(super) fn vet_next(&mut self, cx: &Context) -> Result<bool, Halt> {
         let Some(id) = self.unvetted.pop() else { return Ok(false) };
         let partition = cx.engine.partitions().find(|partition| partition.id() == id);
-        vet(cx.engine.application(), partition.expect("none is lacking"))?;
+        let schema = cx.history.log().schema();
+        vet(cx.engine.application(), schema, partition.expect("none is lacking"))?;
         self.loaded += 1;
         Ok(true)
     }

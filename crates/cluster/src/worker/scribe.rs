@@ -69,6 +69,7 @@ impl Scribe {
             self.ends[usize::from(shard)] = end;
         }
         self.most_epochs = self.most_epochs.max(report.most_epochs);
+        let legacy = || cx.history.log().legacy(epoch).taken_by(cx.engine.application());
         let cut = Cut {
             view: self.view,
             epoch,
@@ -81,7 +82,7 @@ impl Scribe {
             most_epochs: self.most_epochs,
             busy_permille: agenda.busy_permille,
             resting,
-            legacy: checkpoint.as_ref().map(|_| cx.history.log().legacy(epoch)).unwrap_or_default(),
+            legacy: checkpoint.as_ref().map(|_| legacy()).unwrap_or_default(),
             checkpoint,
         };
         self.previous = cut.hash();

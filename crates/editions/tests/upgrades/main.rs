@@ -32,8 +32,34 @@ fn the_new_version_takes_over_and_every_call_counts_once() {
     assert!(rig.cluster.reread().unwrap().processes.iter().all(|node| second == node.command[0]));
 
     assert!(rig.upgrade("second").unwrap().contains("already"));
-    rig.upgrade("first").unwrap();
-    assert_eq!(rig.client.add("back", "ada"), (1, 1));
+    let error = rig.upgrade("first").unwrap_err();
+    assert!(error.contains("the field `recent` would be lost"), "{error}");
+    rig.upgrade("reverted").unwrap();
+    assert_eq!(rig.client.add("back", "ada"), (1, 4));
+    assert_eq!(rig.client.call("letters", "ada", "letters", &json!({}))["result"], 1000);
+
+    // A version that ran before finds its data as it left it.
+    rig.upgrade("second").unwrap();
+    assert_eq!(rig.client.call("again", "busy", "recent", &json!({}))["result"], recent);
+}
+
+#[test]
+fn a_version_that_would_lose_data_is_refused_however_it_comes() {
+    const LOSS: &str = "`counter/ada`: the data of the field `note` would be lost";
+    let mut rig = Rig::start();
+    annotate(&rig);
+    let load = rig.client.load();
+    for words in [&["upgrade", "--check"][..], &["upgrade"]] {
+        let error = rig.run("forgetful", words).unwrap_err();
+        assert!(error.contains(LOSS), "{error}");
+    }
+    rig.cluster.stop().unwrap();
+    rig.cluster.set_program(&rig.program("forgetful"));
+    let error = format!("{:#}", rig.cluster.start_again(OPTIONS).unwrap_err());
+    assert!(error.contains(LOSS), "{error}");
+    rig.cluster.set_program(&rig.program("first"));
+    rig.cluster.start_again(OPTIONS).unwrap();
+    assert!(matches!(load.finish()[..], [(1, _)]));
 }
 
 #[test]

@@ -37,7 +37,7 @@ impl Rig {
         // A program knows itself by its real path, and `target` may be a link.
         let parent = fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let dir = tempfile::tempdir_in(parent).unwrap();
-        for edition in ["first", "second", "flawed"] {
+        for edition in ["first", "second", "flawed", "forgetful", "reverted"] {
             fs::hard_link(env!("CARGO_BIN_EXE_editions"), dir.path().join(edition)).unwrap();
         }
         let cluster = Cluster::start(&dir.path().join("first"), dir.path(), OPTIONS).unwrap();
@@ -54,8 +54,12 @@ impl Rig {
 
     /// What it printed, or its error.
     pub(crate) fn upgrade(&self, edition: &str) -> Result<String, String> {
+        self.run(edition, &["upgrade"])
+    }
+
+    pub(crate) fn run(&self, edition: &str, words: &[&str]) -> Result<String, String> {
         let mut command = Command::new(self.program(edition));
-        let output = command.args(["upgrade", "--dir"]).arg(self.dir.path()).output().unwrap();
+        let output = command.args(words).arg("--dir").arg(self.dir.path()).output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
         if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
     }

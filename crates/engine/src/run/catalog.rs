@@ -6,7 +6,7 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::key::{EntityKey, TypeTag};
-use crate::{FieldId, Function, FunctionId};
+use crate::{Application, FieldId, Function, FunctionId};
 
 pub(crate) struct Catalog {
     functions: Vec<(Function, TypeTag)>,
@@ -17,7 +17,13 @@ impl Catalog {
     /// Stands for a function that was in the version that logged a call, but is not in this one.
     const MISSING: FunctionId = FunctionId(u16::MAX);
 
-    pub(crate) fn new(functions: &[Function]) -> Self {
+    pub(crate) fn new(application: &dyn Application) -> Self {
+        let functions = application.functions();
+        let tag = |function: &Function| {
+            let mut types = application.schema().iter().filter(|declared| declared.is_live());
+            let declared = types.find(|declared| declared.name == function.entity);
+            Self::tag(declared.map_or(&function.entity, |declared| &declared.stored))
+        };
         let mut types = BTreeMap::new();
         let mut by_name = HashTable::with_capacity(functions.len());
         let hash = |id: &FunctionId| {
@@ -25,15 +31,15 @@ impl Catalog {
             name_hash(entity.as_bytes(), name.as_bytes())
         };
         for (id, function) in (0..).map(FunctionId).zip(functions) {
-            let other = types.insert(Self::tag(&function.entity), &function.entity);
+            let other = types.insert(tag(function), &function.entity);
             assert!(
                 other.is_none_or(|other| *other == function.entity),
-                "the entity types {other:?} and {:?} have the same hash; rename one",
+                "the entity types {other:?} and {:?} are stored under the same hash; rename one",
                 function.entity
             );
             by_name.insert_unique(hash(&id), id, hash);
         }
-        let functions = functions.iter().map(|f| (f.clone(), Self::tag(&f.entity))).collect();
+        let functions = functions.iter().map(|f| (f.clone(), tag(f))).collect();
         Self { functions, by_name }
     }
 
@@ -51,8 +57,8 @@ impl Catalog {
         self.functions.get(usize::from(id.0)).map(|(function, _)| function)
     }
 
-    pub(crate) fn tag(entity: &str) -> TypeTag {
-        FieldId::named(entity).0.to_le_bytes()
+    pub(crate) fn tag(stored_name: &str) -> TypeTag {
+        FieldId::named(stored_name).0.to_le_bytes()
     }
 
     /// The entity that `function` runs on when called with `key`, which is UTF-8.

@@ -73,7 +73,7 @@ pub(crate) struct Runner {
 
 impl Runner {
     pub(crate) fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
-        let catalog = Catalog::new(application.functions());
+        let catalog = Catalog::new(&*application);
         let (decoded, rations, stamp, since, buffers) = Default::default();
         Self { application, catalog, monitor, decoded, rations, stamp, turns: 0, since, buffers }
     }

@@ -21,7 +21,7 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn new(application: Arc<dyn Application>) -> Self {
-        Self { catalog: Catalog::new(application.functions()), application, fields: Fields::new() }
+        Self { catalog: Catalog::new(&*application), application, fields: Fields::new() }
     }
 
     /// Runs the next call of the serial order, with its epoch's stamp, and compares the answers.

@@ -118,7 +118,7 @@ impl Noticeboard {
 
         let mut counts = BTreeMap::<_, u32>::new();
         for sample in &samples {
-            *counts.entry(sample.entity(application.functions())).or_default() += 1;
+            *counts.entry(sample.entity(&*application)).or_default() += 1;
         }
         let mut counts = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count > 2));
         counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));

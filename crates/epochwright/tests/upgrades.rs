@@ -1,0 +1,236 @@
+//! Chains of versions on one state, as workers take it over.
+
+#![allow(unreachable_pub)]
+
+use std::sync::Arc;
+
+use epochwright::{Application, application, entity, functions, value};
+use epochwright_engine::{
+    Action, Answer, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Placement, Reply,
+    Request, SchemaHistory, Unmonitored, vet,
+};
+
+struct Cluster {
+    engines: Lockstep,
+    history: SchemaHistory,
+    entity: String,
+}
+
+impl Cluster {
+    /// Starts with one value stored.
+    fn new(first: Application, value: &str) -> Self {
+        let engines = Lockstep { engines: Vec::new(), epoch: 0 };
+        let mut cluster =
+            Self { engines, history: SchemaHistory::default(), entity: String::new() };
+        cluster.upgrade(first).set(value);
+        cluster
+    }
+
+    fn try_upgrade(&mut self, next: Application) -> Result<(), String> {
+        let next: Arc<dyn epochwright_engine::Application> = Arc::new(next);
+        for partition in self.engines.engines.iter().flat_map(|engine| engine.partitions()) {
+            vet(&*next, &self.history, partition).map_err(|error| error.to_string())?;
+        }
+        let mut engines = Lockstep::new(&next, &Placement::even(8, 1), || Box::new(Unmonitored));
+        for partition in self.engines.engines.iter_mut().flat_map(|engine| engine.leave()) {
+            engines.engines[0].install(partition);
+        }
+        engines.epoch = self.engines.epoch;
+        let entity = next.functions()[0].entity.clone();
+        *self = Self { engines, history: self.history.with(&*next), entity };
+        Ok(())
+    }
+
+    #[track_caller]
+    fn upgrade(&mut self, next: Application) -> &mut Self {
+        self.try_upgrade(next).unwrap();
+        self
+    }
+
+    #[track_caller]
+    fn refuse(&mut self, next: Application, reason: &str) {
+        let error = self.try_upgrade(next).unwrap_err();
+        assert!(error.contains(reason), "{error}");
+    }
+
+    fn call(&mut self, function: &str, arguments: &str) -> String {
+        let (mut batch, arguments) = (BatchWriter::new(GatewayId(0)), arguments.as_bytes());
+        let action = Action::Run(Call { entity: &self.entity, key: "ada", function, arguments });
+        batch.push(&Request { ticket: 0, id: &self.engines.epoch.to_string(), action });
+        let shards = vec![vec![Batch::verify(batch.finish().into()).unwrap()]];
+        let reports = self.engines.run(&Input { shards, ..Input::default() });
+        match Reply::read_all(&reports[0].replies[0].1).next().unwrap().unwrap().answer {
+            Answer::Committed { result, .. } => String::from_utf8(result.into()).unwrap(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn set(&mut self, value: &str) {
+        self.call("set", &format!(r#"{{"value":{value}}}"#));
+    }
+
+    fn get(&mut self) -> String {
+        self.call("get", "{}")
+    }
+}
+
+/// An application whose one type, with the given options, can `get` and `set` its one field.
+macro_rules! version {
+    ($entity:ident($($options:tt)*) { $(#[$attribute:meta])* $field:ident: $type:ty }) => {{
+        #[entity($($options)*)]
+        struct $entity {
+            $(#[$attribute])*
+            $field: $type,
+        }
+
+        #[functions]
+        impl $entity {
+            pub fn get(&self) -> $type {
+                self.$field.to_owned()
+            }
+
+            pub fn set(&mut self, value: $type) {
+                self.$field = value;
+            }
+        }
+
+        application!($entity)
+    }};
+}
+
+fn first() -> Application {
+    version!(Purse() { funds: u64 })
+}
+
+#[test]
+fn a_renamed_field_keeps_its_data_through_a_chain_and_back() {
+    let mut cluster = Cluster::new(first(), "7");
+    let lost = "`purse/ada`: the data of the field `funds` would be lost";
+    cluster.refuse(version!(Purse() { balance: u64 }), lost);
+    cluster.refuse(version!(Purse() { #[field(stored_as = "fund")] balance: u64 }), lost);
+    cluster.upgrade(version!(Purse() { #[field(stored_as = "funds")] balance: u64 }));
+    assert_eq!(cluster.get(), "7");
+
+    let advice =
+        r#"`balance` would be lost. If it was renamed, give the new field `stored_as = "funds"`"#;
+    cluster.refuse(version!(Purse() { #[field(stored_as = "balance")] cash: u64 }), advice);
+    cluster.refuse(version!(Purse() { funds: u32 }), "the data of the earlier field `balance`");
+    cluster.upgrade(version!(Purse() { #[field(stored_as = "funds")] cash: u64 })).set("8");
+    assert_eq!(cluster.upgrade(first()).get(), "8");
+}
+
+#[test]
+fn a_renamed_type_keeps_its_data_and_its_fields_are_checked() {
+    let mut cluster = Cluster::new(first(), "7");
+    cluster.refuse(version!(Wallet() { funds: u64 }), "the data of the type `purse` would be lost");
+    cluster.refuse(version!(Wallet(stored_as = "purse") { cash: u64 }), "the field `funds`");
+    cluster.refuse(version!(Wallet(stored_as = "purse") { funds: String }), "does not fit");
+    assert_eq!(cluster.upgrade(version!(Wallet(stored_as = "purse") { funds: u64 })).get(), "7");
+    cluster.set("8");
+    assert_eq!(cluster.upgrade(first()).get(), "8");
+}
+
+#[test]
+fn a_dropped_field_comes_back_only_when_it_is_asked_for() {
+    let mut cluster = Cluster::new(first(), "7");
+    cluster.upgrade(version!(Purse(dropped = ["funds"]) { unused: u64 }));
+    // The drop is remembered, and a field that was never written needs none.
+    cluster.upgrade(version!(Purse() { spare: u64 }));
+    cluster.refuse(version!(Purse() { funds: u32 }), "the data of the dropped field `funds`");
+    assert_eq!(cluster.upgrade(first()).get(), "7");
+
+    assert_eq!(cluster.upgrade(version!(Purse(dropped = ["funds"]) { funds: u32 })).get(), "0");
+    cluster.set("1");
+    cluster.refuse(first(), r#"add "funds'" to the dropped fields"#);
+    cluster.refuse(version!(Purse(dropped = ["funds"]) { spare: u64 }), "`funds` would be lost");
+    cluster.upgrade(version!(Purse(dropped = ["funds", "funds'"]) { funds: u32 }));
+    assert_eq!(cluster.get(), "0");
+    cluster.upgrade(version!(Purse() { #[field(stored_as = "funds")] funds: u32 }));
+    assert_eq!(cluster.get(), "7");
+}
+
+#[test]
+fn a_dropped_type_comes_back_only_when_it_is_asked_for() {
+    let mut cluster = Cluster::new(first(), "7");
+    cluster.upgrade(version!(Wallet() { funds: u64 }).dropped(["purse"]));
+    cluster.upgrade(version!(Wallet() { cash: u64 }));
+    cluster.refuse(version!(Purse() { funds: u32 }), "the data of the dropped type `purse`");
+    assert_eq!(cluster.upgrade(version!(Purse() { funds: u32 }).dropped(["purse"])).get(), "0");
+    assert_eq!(cluster.upgrade(first()).get(), "7");
+}
+
+fn to_cents(dollars: u64) -> u64 {
+    dollars.checked_mul(100).unwrap()
+}
+
+fn to_text(cents: u64) -> String {
+    format!("{cents}c")
+}
+
+#[test]
+fn each_conversion_is_applied_once_and_cannot_be_forgotten() {
+    let second = || version!(Purse() { #[field(convert = [to_cents])] funds: u64 });
+    let third = || version!(Purse() { #[field(convert = [to_cents, to_text])] funds: String });
+    let keep = "Keep `convert = [to_cents]`";
+    let mut cluster = Cluster::new(first(), "7");
+    assert_eq!(cluster.upgrade(second()).get(), "700");
+    cluster.refuse(version!(Purse() { funds: u32 }), keep);
+    cluster.refuse(version!(Purse() { #[field(convert = [to_text])] funds: String }), keep);
+    assert_eq!(cluster.upgrade(third()).get(), r#""700c""#);
+    // Nothing has been stored in a newer type yet.
+    assert_eq!(cluster.upgrade(first()).get(), "7");
+
+    cluster.upgrade(second()).set("0");
+    assert_eq!(cluster.get(), "0");
+    cluster.refuse(first(), keep);
+    assert_eq!(cluster.upgrade(third()).get(), r#""0c""#);
+    cluster.upgrade(version!(Purse(dropped = ["funds"]) { spare: u64 }));
+
+    Cluster::new(first(), &u64::MAX.to_string()).refuse(second(), "its conversion panicked");
+}
+
+#[test]
+fn a_large_value_is_converted_too() {
+    fn length(text: String) -> usize {
+        text.len()
+    }
+    let long = format!("{:?}", "x".repeat(1000));
+    let mut cluster = Cluster::new(version!(Purse() { note: String }), &long);
+    cluster.upgrade(version!(Purse() { #[field(convert = [length])] note: usize }));
+    assert_eq!([cluster.get(), cluster.get()], ["1000", "1000"]);
+}
+
+#[test]
+fn a_part_of_a_value_is_not_lost_either() {
+    #[value]
+    struct Old {
+        town: Option<String>,
+    }
+    #[value]
+    struct Renamed {
+        city: Option<String>,
+    }
+    #[value]
+    struct Declared {
+        #[serde(alias = "town")]
+        city: Option<String>,
+    }
+    let mut cluster = Cluster::new(version!(Purse() { home: Option<Old> }), r#"{"town":"Ely"}"#);
+    cluster.refuse(version!(Purse() { home: Option<Renamed> }), "its part `town` would be lost");
+    cluster.upgrade(version!(Purse() { home: Option<Declared> }));
+    assert_eq!(cluster.get(), r#"{"city":"Ely"}"#);
+}
+
+#[test]
+fn assigning_a_default_stores_it() {
+    #[value]
+    struct Limit(u64);
+
+    impl Default for Limit {
+        fn default() -> Self {
+            Self(5000)
+        }
+    }
+    let mut cluster = Cluster::new(first(), "0");
+    assert_eq!(cluster.upgrade(version!(Purse() { funds: Limit })).get(), "0");
+}

@@ -1,0 +1,93 @@
+//! The options of `#[entity(...)]` and `#[field(...)]`.
+
+use proc_macro2::TokenStream;
+use quote::quote;
+use syn::meta::ParseNestedMeta;
+use syn::parse::{Parse, Parser};
+use syn::{Error, LitStr, Path, Token, bracketed};
+
+#[derive(Default)]
+pub(crate) struct EntityOptions {
+    pub(crate) name: Option<String>,
+    pub(crate) stored_as: Option<String>,
+    pub(crate) dropped: Vec<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct FieldOptions {
+    pub(crate) stored_as: Option<String>,
+    /// Oldest first.
+    pub(crate) convert: Vec<Path>,
+}
+
+impl EntityOptions {
+    pub(crate) fn parse(tokens: TokenStream) -> syn::Result<Self> {
+        let mut options = Self::default();
+        let parser = syn::meta::parser(|option| {
+            if option.path.is_ident("name") {
+                options.name = Some(name(&option)?);
+            } else if option.path.is_ident("stored_as") {
+                options.stored_as = Some(name(&option)?);
+            } else if option.path.is_ident("dropped") {
+                options.dropped.extend(list(&option)?.iter().map(LitStr::value));
+            } else {
+                return Err(option.error(
+                    r#"the options are `name = "..."`, `stored_as = "..."` and `dropped = ["..."]`"#,
+                ));
+            }
+            Ok(())
+        });
+        parser.parse2(tokens)?;
+        Ok(options)
+    }
+}
+
+impl FieldOptions {
+    /// Also removes the attribute, which means nothing to the compiler.
+    pub(crate) fn take(field: &mut syn::Field) -> syn::Result<Self> {
+        let mut options = Self::default();
+        for attribute in field.attrs.extract_if(.., |it| it.path().is_ident("field")) {
+            attribute.parse_nested_meta(|option| {
+                if option.path.is_ident("stored_as") {
+                    options.stored_as = Some(name(&option)?);
+                } else if option.path.is_ident("convert") {
+                    options.convert.extend(list(&option)?);
+                } else {
+                    let message = r#"the options are `stored_as = "..."` and `convert = [...]`"#;
+                    return Err(option.error(message));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(options)
+    }
+}
+
+/// The stored name of a type or a field, and its `Claim`.
+pub(crate) fn storage(
+    name: &str,
+    stored_as: Option<&str>,
+    dropped: &[String],
+) -> (String, TokenStream) {
+    let mut stored = stored_as.unwrap_or(name).to_owned();
+    while dropped.contains(&stored) {
+        stored.push('\'');
+    }
+    let claim = if stored_as.is_some() { quote!(Explicit) } else { quote!(Implicit) };
+    (stored, quote!(::epochwright::glue::Claim::#claim))
+}
+
+fn name(option: &ParseNestedMeta<'_>) -> syn::Result<String> {
+    let name: LitStr = option.value()?.parse()?;
+    if name.value().is_empty() {
+        return Err(Error::new(name.span(), "a name cannot be empty"));
+    }
+    Ok(name.value())
+}
+
+fn list<T: Parse>(option: &ParseNestedMeta<'_>) -> syn::Result<Vec<T>> {
+    let value = option.value()?;
+    let items;
+    bracketed!(items in value);
+    Ok(items.parse_terminated(T::parse, Token![,])?.into_iter().collect())
+}

@@ -1,0 +1,101 @@
+"""Where types and fields are stored, and how values of a field's earlier types are read.
+
+The rules are the engine's, in `schema.rs`.
+"""
+
+import contextlib
+import dataclasses
+import inspect
+import typing
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, TypeVar
+
+import msgspec
+
+T = TypeVar("T")
+Conversion = Callable[[Any], Any]
+
+
+@dataclasses.dataclass(frozen=True)
+class FieldOptions:
+    default: Any = None
+    stored_as: str | None = None
+    convert: tuple[Conversion, ...] = ()
+
+
+def field(default: T, *, stored_as: str | None = None, convert: Sequence[Conversion] = ()) -> T:
+    """A field's default, with what an upgrade must know about the data of earlier versions.
+
+    `stored_as` is the name that it had first. `convert` has a function for each change of its type,
+    oldest first, whose parameter's hint is the type before that change.
+    """
+    for conversion in convert:
+        if not getattr(conversion, "__name__", "").isidentifier():
+            raise TypeError("make each conversion a `def`: converted values are stored by its name")
+    return typing.cast(T, FieldOptions(default, stored_as, tuple(convert)))
+
+
+def named(name: str, stored_as: str | None, dropped: Sequence[str], parts: Any) -> dict[str, Any]:
+    stored = stored_as or name
+    while stored in dropped:
+        stored += "'"
+    claim = "Explicit" if stored_as else "Implicit"
+    return {"name": name, "stored": stored, "claim": claim, "parts": parts}
+
+
+def dropped_entries(dropped: Iterable[str]) -> list[dict[str, Any]]:
+    return [{"name": name, "stored": name, "claim": "Dropped", "parts": []} for name in dropped]
+
+
+def names(dropped: Iterable[str]) -> tuple[str, ...]:
+    if isinstance(dropped, str):
+        raise TypeError(f'give what is dropped as a list, as in `["{dropped}"]`')
+    return tuple(dropped)
+
+
+def converter(
+    conversions: Sequence[Conversion], encode: Callable[[Any], bytes]
+) -> Callable[[bytes, bool], bytes]:
+    """From a value that was stored before the first of these to its encoding after the last."""
+    decode = msgspec.msgpack.Decoder(_old_type(conversions[0])).decode
+
+    def convert(stored: bytes, check_parts: bool) -> bytes:
+        value = decode(stored)
+        if check_parts:
+            refuse_lost_parts(stored, value)
+        for conversion in conversions:
+            value = conversion(value)
+        return encode(value)
+
+    return convert
+
+
+def _old_type(conversion: Conversion) -> Any:
+    if not inspect.isfunction(conversion):
+        return Any
+    parameter = next(iter(inspect.signature(conversion).parameters), "")
+    return typing.get_type_hints(conversion, include_extras=True).get(parameter, Any)
+
+
+def refuse_lost_parts(stored: bytes, value: Any) -> None:
+    """Raises if decoding `stored` as `value` skipped a part of a record."""
+    again = msgspec.msgpack.encode(value)
+    # A dict whose keys are records has no untyped form.
+    with contextlib.suppress(TypeError, msgspec.DecodeError):
+        if again != stored and (lost := _paths(stored) - _paths(again)):
+            raise ValueError(f"its part `{min(lost)}` would be lost")
+
+
+def _paths(encoded: bytes) -> set[str]:
+    """The paths of all keys in it. They leave out indexes, since a set may change its order."""
+
+    def walk(value: Any, prefix: str) -> Iterator[str]:
+        if isinstance(value, dict):
+            for key, part in value.items():
+                yield f"{prefix}{key}"
+                yield from walk(part, f"{prefix}{key}.")
+        elif isinstance(value, list):
+            for item in value:
+                yield from walk(item, prefix)
+
+    return set(walk(msgspec.msgpack.decode(encoded), ""))

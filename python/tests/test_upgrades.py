@@ -1,0 +1,141 @@
+"""Chains of versions on one running cluster."""
+
+import copy
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import run, up
+from epochwright import Client, Entity, field
+from epochwright._watch import watch
+from epochwright.testing import Kit
+
+SOURCE = """
+from epochwright import Entity, Value, field
+
+def to_cents(dollars: int) -> int:
+    return dollars * 100
+
+def to_list(cents: int) -> list[int]:
+    return [cents]
+
+{more}
+
+class {entity}:
+    {fields}
+
+    def do(self, code: str{parameters}):
+        exec(code)
+
+    def get(self, name: str):
+        return getattr(self, name)
+"""
+
+
+class Versions:
+    """Each is one entity type, whose function `do` runs the statement that it is sent."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.data = folder / "data"
+
+    def make(self, fields: str, entity: str = "Purse(Entity)", **parts: str) -> Path:
+        file = self.folder / f"v{len(list(self.folder.glob('*.py')))}.py"
+        parts = {"more": "", "parameters": ""} | parts
+        file.write_text(SOURCE.format(entity=entity, fields=fields, **parts))
+        return file
+
+    def upgrade(self, file: Path) -> None:
+        done = run("upgrade", file, "--dir", self.data)
+        assert done.returncode == 0, done.stderr
+
+    def refuse(self, file: Path, reason: str) -> None:
+        done = run("upgrade", file, "--check", "--dir", self.data)
+        assert done.returncode != 0
+        assert reason in done.stderr
+
+
+def test_what_was_committed_outlives_a_default_and_a_signature(tmp_path: Path) -> None:
+    versions = Versions(tmp_path)
+    fields = (
+        "read: int = {0}; blind: int = {0}; same: int = {0}; unset: list[int] = [{0}]; "
+        "nested: dict[str, list[int]] = dict(a=[{0}]); flags: set[int] = {{{0}}}"
+    )
+    with (
+        up(versions.make(fields.format(1)), versions.data) as cluster,
+        Client(cluster.gateways) as client,
+    ):
+        code = (
+            "self.read += 0; self.blind = 1; self.same = self.same; self.unset.copy().append(1); "
+            "self.nested['a'][0] = 1; self.flags.add(1); Purse('ada').get('read')"
+        )
+        once = client.entity("purse", "ada", id="once")
+        once.do(code=code)
+        versions.upgrade(versions.make(fields.format(2), parameters=", currency: str"))
+        once.do(code=code)
+        names = ["read", "blind", "same", "nested", "flags", "unset"]
+        found = [client.entity("purse", "ada").get(name=name) for name in names]
+        assert found == [1, 1, 1, {"a": [1]}, [1], [2]]
+
+
+def test_data_is_renamed_converted_and_dropped_only_as_declared(tmp_path: Path) -> None:
+    versions = Versions(tmp_path)
+    make, home = versions.make, "class Home(Value):\n    {}: str = ''"
+    fields = "funds: int = 0; home: Home = Home()"
+    first = make(fields, more=home.format("town"))
+    with up(first, versions.data) as cluster, Client(cluster.gateways) as client:
+        purse, wallet = client.entity("purse", "ada"), client.entity("wallet", "ada")
+        purse.do(code="self.funds = 7; self.home = Home('Ely')")
+        versions.refuse(make("funds: int = 0"), "`purse/ada`: the data of the field `home` would")
+        versions.refuse(make(fields, "Wallet(Entity)", more=home.format("town")), "type `purse`")
+        versions.refuse(make(fields, more=home.format("city")), "its part `town` would be lost")
+
+        renamed = "Wallet(Entity, stored_as='purse', dropped=['home'])"
+        second = make("cents: int = field(0, stored_as='funds', convert=[to_cents])", renamed)
+        versions.upgrade(second)
+        assert wallet.get(name="cents") == 700
+        versions.upgrade(first)
+        assert (purse.get(name="funds"), purse.get(name="home")) == (7, {"town": "Ely"})
+
+        versions.upgrade(second)
+        wallet.do(code="self.cents += 1")
+        client.entity("wallet", "bo").do(code="self.cents = 5")
+        versions.refuse(first, "Keep `convert = [to_cents]`")
+        fields = (
+            "cents: list[int] = field([], stored_as='funds', convert=[to_cents, to_list]); "
+            "home: str = 'none'"
+        )
+        versions.refuse(make(fields, "Wallet(Entity, stored_as='purse')"), "dropped field `home`")
+        versions.upgrade(make(fields, renamed))
+        wallet.do(code="held = self.cents; Wallet('ada').do('self.home += \"!\"'); held.append(2)")
+        assert (wallet.get(name="cents"), wallet.get(name="home")) == ([701, 2], "none!")
+
+        versions.upgrade(make("funds: int = 0", more="__dropped__ = ['purse']"))
+        assert purse.get(name="funds") == 0
+
+
+def test_a_watched_default_behaves_as_a_plain_one() -> None:
+    changes: list[None] = []
+    plain = {"a": [1, {2}], "b": ([3],)}
+    watched = watch(copy.deepcopy(plain), changes)
+    assert (watched, repr(watched)) == (plain, repr(plain))
+    copy.copy(watched).clear()
+    copy.deepcopy(watched)["a"].clear()
+    assert not changes
+    watched["b"][0].sort()
+    assert changes
+
+
+def test_declarations_that_cannot_work_are_refused() -> None:
+    class Clash(Entity):
+        new: int = field(0, stored_as="old")
+        old: int = 0
+
+    with pytest.raises(TypeError, match="another `stored_as`"):
+        Kit(Clash)
+    with pytest.raises(TypeError, match="a `def`"):
+        field(0, convert=[lambda old: old])
+    metaclass: Any = type(Entity)
+    with pytest.raises(TypeError, match="as a list"):
+        metaclass("Typo", (Entity,), {}, dropped="note")
