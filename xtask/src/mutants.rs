@@ -19,10 +19,11 @@ const MUTANTS: &[Mutant] = &[
         bug: "replies leave before their cut counts",
         edits: &[
             ("cluster/src/worker/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
+            ("cluster/src/worker/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
             (
                 "cluster/src/worker/running.rs",
                 "let outcome = Unconfirmed::new(",
-                "cx.effects.push_back(Effect::Reply(super::Replies(report.replies.clone())));
+                "cx.effects.push_back(Effect::Reply(super::Replies(report.replies.clone(), epoch)));
                  let outcome = Unconfirmed::new(",
             ),
         ],

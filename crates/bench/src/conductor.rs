@@ -5,9 +5,11 @@
 
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
+use crate::breakdown::Reading;
 use crate::call::{Answer, Call, Ticket};
 use crate::history::{Ask, Micros, Purpose, Recorder};
 use crate::load::{Keep, Pace, Sender, Task, drive};
@@ -49,6 +51,8 @@ pub(crate) struct Load {
     pub duration: Micros,
     /// A sample of those that were bought.
     pub tickets: Vec<Ticket>,
+    /// The cluster's totals at the start and at the end.
+    pub readings: [Reading; 2],
 }
 
 impl<'a, 'w> Conductor<'a, 'w> {
@@ -107,7 +111,7 @@ impl<'a, 'w> Conductor<'a, 'w> {
     }
 
     pub(crate) fn load(&mut self, script: &Script, schedule: &Schedule) -> anyhow::Result<Load> {
-        let Sender { options, clock, tally, .. } = &**self.sender;
+        let Sender { options, clock, tally, target, .. } = &**self.sender;
         let appointed =
             options.start_at.map_or(0, |at| (at * 1_000_000).saturating_sub(clock.origin));
         let lane_rate = schedule.peak_rate() / (self.part.count * self.lanes) as u64;
@@ -138,13 +142,24 @@ impl<'a, 'w> Conductor<'a, 'w> {
             })
         };
         self.watcher.begin(Phase::Load, start);
-        let purchases = self.drive(schedule.calls() / count as u64, lanes, pace, tasks)?;
+        let (before, purchases) = thread::scope(|scope| {
+            // On a thread of its own, so that a gateway that does not answer delays no call.
+            let before = scope.spawn(|| {
+                while clock.now() + HEAD_START < start && !tally.halted() {
+                    thread::sleep(Duration::from_micros(HEAD_START / 4));
+                }
+                Reading::take(target)
+            });
+            let purchases = self.drive(schedule.calls() / count as u64, lanes, pace, tasks);
+            purchases.map(|all| (before.join().expect("a reading does not panic"), all))
+        })?;
         let until_halted =
             self.watcher.halted_at.map_or(Micros::MAX, |at| at.saturating_sub(start));
         Ok(Load {
             start,
             duration: until_halted.clamp(1, options.duration.as_micros() as Micros),
             tickets: purchases.iter().flat_map(Answer::tickets_bought).copied().collect(),
+            readings: [before, Reading::take(target)],
         })
     }
 

@@ -11,6 +11,7 @@
 //! This crate knows the cluster only by its public API and depends on no other crate of the
 //! project, so it shares no mistake with what it checks.
 
+mod breakdown;
 mod call;
 mod check;
 mod cli;
@@ -30,6 +31,7 @@ mod watcher;
 mod wire;
 mod workload;
 
+pub use breakdown::{Breakdown, Closer, Epochs, Stage};
 pub use check::{Verdict, Violation};
 pub use cli::BenchArgs;
 pub use options::{Options, Part, Scale, Transport, Wave, count};

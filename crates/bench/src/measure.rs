@@ -110,6 +110,7 @@ impl Measures {
         let duration_s = self.heading.load_duration as f64 / SECOND as f64;
         Report {
             timeline: self.timeline.as_ref().map(|timeline| self.intervals(timeline)),
+            breakdown: None,
             started_at_unix_ms: self.start / 1000,
             duration_s,
             rate: (offered as f64 / duration_s).round() as u64,
@@ -141,6 +142,7 @@ impl Measures {
         Outcomes {
             count: latency.len(),
             per_second: latency.len() * SECOND / span.max(1),
+            mean_ms: (latency.mean() / 10.0).round() / 100.0,
             p50_ms: millis(latency, 0.5),
             p99_ms: millis(latency, 0.99),
             p999_ms: millis(latency, 0.999),

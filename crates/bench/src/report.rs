@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
+use crate::breakdown::Breakdown;
 use crate::check::Verdict;
 use crate::history::Micros;
 use crate::load::unix_micros;
@@ -17,6 +18,9 @@ pub struct Report {
     /// First, so that the end of a long line still has the totals.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeline: Option<Vec<Interval>>,
+    /// `None` if the cluster did not say, and for saved histories.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub breakdown: Option<Breakdown>,
     pub workload: Workload,
     pub run: String,
     pub seed: u64,
@@ -44,6 +48,7 @@ pub struct Outcomes {
     pub count: u64,
     /// Over the load's duration, or until the last of these replies if that is later.
     pub per_second: u64,
+    pub mean_ms: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub p999_ms: f64,
@@ -93,6 +98,13 @@ impl Report {
         self.check.as_ref().is_some_and(|verdict| verdict.passed)
     }
 
+    /// Of committed and aborted calls together.
+    pub(crate) fn mean_ms(&self) -> f64 {
+        let total = |outcomes: &Outcomes| outcomes.mean_ms * outcomes.count as f64;
+        let count = self.committed.count + self.aborted.count;
+        (total(&self.committed) + total(&self.aborted)) / count.max(1) as f64
+    }
+
     /// From a fault to the first commit of a call first sent after it, if there was one.
     pub fn resumed_after(&self, fault: SystemTime) -> Option<Duration> {
         let fault = self.commits.millisecond(fault);
@@ -138,6 +150,9 @@ impl Commits {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { offered, rate, duration_s, seed, refused, lost, lag, .. } = self;
+        if let Some(breakdown) = &self.breakdown {
+            writeln!(f, "{breakdown}")?;
+        }
         writeln!(f, "{offered} calls, {rate} a second for {duration_s:.1} s, seed {seed}")?;
         writeln!(
             f,

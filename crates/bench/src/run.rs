@@ -12,6 +12,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::unistd::close;
 use rand::Rng;
 
+use crate::breakdown::Breakdown;
 use crate::call::Call;
 use crate::conductor::Conductor;
 use crate::history::{self, Heading, History};
@@ -84,11 +85,13 @@ pub fn run(
     }
     let (reviewed, total) = (AtomicU64::new(0), sender.tally.counts.lock().settled);
     watcher.begin(Phase::Check, sender.clock.now());
-    watcher.during(
+    let report = watcher.during(
         total,
         || reviewed.load(Ordering::Relaxed),
         || review(&[history], Duration::ZERO, options.timeline, &reviewed),
-    )
+    )?;
+    let [before, after] = &load.readings;
+    Ok(Report { breakdown: Breakdown::between(before, after, report.mean_ms()), ..report })
 }
 
 /// Small enough to survive any JSON reader.

@@ -17,11 +17,31 @@ pub struct Bulletin {
     pub aborted: u64,
     pub epochs: u64,
     pub steps: u64,
+    /// How many epochs had 1, 2, ... steps. The last entry also counts all longer ones.
+    pub epochs_by_steps: [u64; 32],
+    /// How many transactions took 1, 2, ... epochs. The same goes for the last entry.
+    pub epochs_to_finish: [u64; 8],
+    pub closed_steps: Vec<ClosedSteps>,
     pub checkpoint_age_seconds: Option<f64>,
     /// Its most visited entities in the last few seconds, hottest first.
     pub hottest: Vec<HotEntity>,
     /// The last few, oldest first.
     pub recoveries: Vec<Recovery>,
+}
+
+/// How often this worker waited for one peer alone, in one step of its epochs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClosedSteps {
+    /// From 1. Steps after [`MAX_STEP`](Self::MAX_STEP) count as that one.
+    pub step: u32,
+    pub peer: String,
+    pub count: u64,
+    /// The sum of those waits.
+    pub seconds: f64,
+}
+
+impl ClosedSteps {
+    pub const MAX_STEP: u32 = 8;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

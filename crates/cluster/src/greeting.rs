@@ -12,8 +12,8 @@ use crate::Member;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Greeting {
     Peer(Member),
-    /// The worker answers with frames of whole replies, and an empty frame after each
-    /// [`KEEPALIVE`](Self::KEEPALIVE) of silence.
+    /// The worker answers with frames of whole replies, [`TimingFrame`](crate::TimingFrame)s, and an
+    /// empty frame after each [`KEEPALIVE`](Self::KEEPALIVE) of silence.
     Gateway(GatewayId),
     /// From a gateway that cannot reach the member with this incarnation. The worker greets that
     /// member in the gateway's name, answers with an empty frame, and passes on all that follows.

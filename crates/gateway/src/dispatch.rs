@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, TimedReply};
 use crate::limits;
 use crate::links::LinkEvent;
 use crate::metrics::Metrics;
@@ -47,51 +47,58 @@ impl Dispatcher {
             }
 
             tokio::select! {
-                // Outcomes come before the timer, lest it take a finished append for a stalled one.
-                biased;
-                Some((shard, began, outcome)) = appends.next() => {
-                    let failed = outcome.is_err();
-                    let was_failing = std::mem::replace(&mut failing[usize::from(shard)], failed);
-                    if let Err(error) = &outcome && !was_failing {
-                        tracing::warn!(shard, %error, "an append failed; trying other shards");
-                    }
-                    metrics.failed_appends.inc_by(failed.into());
-                    metrics.append_seconds.observe(began.elapsed().as_secs_f64());
-                    ledger.appended(shard, outcome.ok(), Instant::now());
-                }
-                () = &mut timer => {
-                    let now = Instant::now();
-                    ledger.advance(control.borrow().last_cut(), now);
-                    if let Some(rumour) = ledger.turnstiles.tell(now) {
-                        rumours.send_replace(rumour);
-                    }
-                }
-                // Replies go before new calls, and those that have come leave in one write.
-                1.. = links.recv_many(&mut events, limits::QUEUED_FRAMES) => {
-                    let now = Instant::now();
-                    for event in &events {
-                        match event {
-                            LinkEvent::Changed => ledger.links_changed(now),
-                            LinkEvent::Rumour(rumour) => ledger.turnstiles.hear(rumour, now),
-                            LinkEvent::Replies(_) => {}
+                            // Outcomes come before the timer, lest it take a finished append for a stalled one.
+                            biased;
+                            Some((shard, began, outcome)) = appends.next() => {
+                                let failed = outcome.is_err();
+                                let was_failing = std::mem::replace(&mut failing[usize::from(shard)], failed);
+                                if let Err(error) = &outcome && !was_failing {
+                                    tracing::warn!(shard, %error, "an append failed; trying other shards");
+                                }
+                                metrics.failed_appends.inc_by(failed.into());
+                                metrics.append_seconds.observe(began.elapsed().as_secs_f64());
+                                ledger.appended(shard, outcome.ok(), Instant::now());
+                            }
+                            () = &mut timer => {
+                                let now = Instant::now();
+                                ledger.advance(control.borrow().last_cut(), now);
+                                if let Some(rumour) = ledger.turnstiles.tell(now) {
+                                    rumours.send_replace(rumour);
+                                }
+                            }
+                            // Replies go before new calls, and those that have come leave in one write.
+                            1.. = links.recv_many(&mut events, limits::QUEUED_FRAMES) => {
+                                let now = Instant::now();
+                                for event in &events {
+                                    match event {
+                                        LinkEvent::Changed => ledger.links_changed(now),
+                                        LinkEvent::Rumour(rumour) => ledger.turnstiles.hear(rumour, now),
+                                        LinkEvent::Timing(timing) => ledger.timer.hear(timing, now),
+            LinkEvent::Replies(..) => {}
+                                    }
+                                }
+                                ledger.replied(events.iter().flat_map(replies), now);
+                                ledger.timer.finish(&metrics.stages, Instant::now());
+                                events.clear();
+                            }
+                            1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {
+                                let now = Instant::now();
+                                arrivals.drain(..).for_each(|submission| ledger.submit(submission, now));
+                            }
                         }
-                    }
-                    ledger.replied(events.iter().flat_map(replies), now);
-                    events.clear();
-                }
-                1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {
-                    let now = Instant::now();
-                    arrivals.drain(..).for_each(|submission| ledger.submit(submission, now));
-                }
-            }
         }
     }
 }
 
-fn replies(event: &LinkEvent) -> impl Iterator<Item = Reply<'_>> {
-    let frame: &[u8] = if let LinkEvent::Replies(frame) = event { frame } else { &[] };
-    Reply::read_all(frame).filter_map(|reply| {
-        reply.inspect_err(|error| tracing::error!(%error, "is a worker of another version?")).ok()
+fn replies(event: &LinkEvent) -> impl Iterator<Item = TimedReply<'_>> {
+    let (frame, times): (&[u8], _) = match event {
+        LinkEvent::Replies(frame, times) => (frame, times.as_ref()),
+        _ => (&[], None),
+    };
+    Reply::read_all(frame).filter_map(move |reply| {
+        let reply =
+            reply.inspect_err(|error| tracing::error!(%error, "is a worker of another version?"));
+        Some(TimedReply { reply: reply.ok()?, times })
     })
 }
 

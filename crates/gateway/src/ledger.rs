@@ -17,11 +17,12 @@ use std::ptr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwright_cluster::Cut;
+use epochwright_cluster::{Cut, EpochTimes};
 use epochwright_engine::{Answer, Application, BatchWriter, GatewayId, Reply};
 use epochwright_log::Offset;
 
 use crate::admission::{Admission, Governor};
+use crate::latency::{CallTimer, SubmissionTimes};
 use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
@@ -30,7 +31,7 @@ use crate::submission::{SharedLine, Submission};
 use crate::turnstiles::Turnstiles;
 
 /// A ticket is a submission's number times this, plus the call's index in it.
-const TICKETS_EACH: u64 = limits::SUBMISSION_CALLS as u64;
+pub(crate) const TICKETS_EACH: u64 = limits::SUBMISSION_CALLS as u64;
 
 #[derive(Clone, Copy)]
 enum Stage {
@@ -63,6 +64,7 @@ struct Pending {
     sent: Instant,
     /// Nobody is waiting for its replies any more.
     abandoned: bool,
+    times: SubmissionTimes,
 }
 
 /// The submissions that wait for a record, oldest first, with the size of each.
@@ -90,6 +92,18 @@ impl Queue {
     }
 }
 
+pub(crate) struct TimedReply<'a> {
+    pub(crate) reply: Reply<'a>,
+    /// Of the epoch that gave it, if its worker said.
+    pub(crate) times: Option<&'a EpochTimes<Instant>>,
+}
+
+impl<'a> From<Reply<'a>> for TimedReply<'a> {
+    fn from(reply: Reply<'a>) -> Self {
+        Self { reply, times: None }
+    }
+}
+
 pub(crate) struct Ledger {
     gateway: GatewayId,
     application: Arc<dyn Application>,
@@ -97,6 +111,7 @@ pub(crate) struct Ledger {
     metrics: Arc<Metrics>,
     governor: Governor,
     pub(crate) turnstiles: Turnstiles,
+    pub(crate) timer: CallTimer,
     shards: Shards,
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
@@ -124,6 +139,7 @@ impl Ledger {
             admission,
             metrics,
             governor: Governor::default(),
+            timer: CallTimer::default(),
             shards: Shards::new(shards, gateway.0 as usize, now),
             pending: BTreeMap::new(),
             next_number: 0,
@@ -154,6 +170,7 @@ impl Ledger {
     fn add(&mut self, submission: Submission, now: Instant) -> u64 {
         let pending = Pending {
             unanswered: submission.calls.len(),
+            times: SubmissionTimes::new(submission.received, now),
             submission,
             stage: Stage::InLine,
             resend: Resend::Unasked,
@@ -196,6 +213,7 @@ impl Ledger {
             calls.unanswered(number * TICKETS_EACH, functions).for_each(|call| record.push(&call));
             (pending.stage, pending.sent) = (Stage::Appending, now);
             numbers.push(number);
+            pending.times.sent(numbers[0], now);
         }
         self.shards.begin(shard, numbers, now);
         self.metrics.appended_calls.inc_by(record.requests() as u64);
@@ -212,6 +230,7 @@ impl Ledger {
                 && matches!(pending.stage, Stage::Queued | Stage::Appending)
             {
                 pending.stage = Stage::Logged(place);
+                pending.times.appended(now);
                 self.queue.remove(number);
             }
         }
@@ -234,9 +253,14 @@ impl Ledger {
     }
 
     /// Passes workers' replies on, each submission's together. Repeated ones are ignored.
-    pub(crate) fn replied<'a>(&mut self, replies: impl Iterator<Item = Reply<'a>>, now: Instant) {
+    pub(crate) fn replied<'a>(
+        &mut self,
+        replies: impl Iterator<Item: Into<TimedReply<'a>>>,
+        now: Instant,
+    ) {
         let mut last = None;
-        let answered = replies.filter(|reply| self.answer(reply, &mut last, now)).count();
+        let answered =
+            replies.map(Into::into).filter(|reply| self.answer(reply, &mut last, now)).count();
         self.governor.answered(answered, &self.admission, now);
         for number in self.unflushed.drain(..) {
             if let Some(pending) = self.pending.get_mut(&number) {
@@ -249,7 +273,7 @@ impl Ledger {
     /// `last` is the last large answer and its line, which the repeats that follow it share.
     fn answer<'a>(
         &mut self,
-        reply: &Reply<'a>,
+        TimedReply { reply, times }: &TimedReply<'a>,
         last: &mut Option<(&'a [u8], SharedLine)>,
         now: Instant,
     ) -> bool {
@@ -275,6 +299,9 @@ impl Ledger {
         let Some((id, turnstile, tag)) = calls.answer(index as usize) else { return false };
         self.turnstiles.leave(turnstile);
         if !pending.abandoned {
+            if let Some(times) = times {
+                self.timer.answered(number, &pending.times, times);
+            }
             let (admission, answer) = (&self.admission, reply.answer);
             let large = large_part(answer);
             let is_repeat = matches!((large, &*last), (Some(a), Some((b, _))) if ptr::eq(a, *b));

@@ -31,6 +31,7 @@ mod control;
 mod dispatch;
 mod grapevine;
 mod http;
+mod latency;
 mod ledger;
 mod limits;
 mod links;

@@ -7,9 +7,10 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Instant;
 
 use bytes::Bytes;
-use epochwright_cluster::{Greeting, Member, Rumour};
+use epochwright_cluster::{EpochTimes, Greeting, Member, Rumour, Timing, TimingFrame};
 use epochwright_engine::GatewayId;
 use epochwright_link::{Link, Links};
 use futures::{SinkExt, TryStreamExt};
@@ -19,6 +20,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
+use crate::latency::WorkerClock;
 use crate::limits;
 
 /// A worker's largest frame has one large reply, and a ticket for each request of an epoch.
@@ -26,7 +28,8 @@ const FRAME_BYTES: usize = 64 << 20;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 pub(crate) enum LinkEvent {
-    Replies(Bytes),
+    Replies(Bytes, Option<EpochTimes<Instant>>),
+    Timing(Timing<Instant>),
     /// There is a new view or a new connection, so earlier replies may have gone astray.
     Changed,
     Rumour(Rumour),
@@ -148,11 +151,27 @@ pub(crate) async fn dial(
 
 /// Passes frames on until the link fails, and says how it did.
 async fn relay(mut link: Frames, events: &mpsc::Sender<LinkEvent>) -> io::Error {
+    let (mut clock, mut times) = (WorkerClock::default(), None);
     loop {
         let received = link.read_buffer().len();
         match timeout(limits::SILENT_WORKER, link.try_next()).await {
             Ok(Ok(Some(frame))) if frame.is_empty() => {}
-            Ok(Ok(Some(frame))) => drop(events.send(LinkEvent::Replies(frame.freeze())).await),
+            Ok(Ok(Some(frame))) => {
+                let event = match TimingFrame::decode(&frame) {
+                    None => LinkEvent::Replies(frame.freeze(), times.take()),
+                    Some(frame) => {
+                        match frame.ok().and_then(|it| clock.convert(it, Instant::now())) {
+                            Some(Timing::Replies(of_next_frame)) => {
+                                times = Some(of_next_frame);
+                                continue;
+                            }
+                            Some(timing) => LinkEvent::Timing(timing),
+                            None => continue,
+                        }
+                    }
+                };
+                let _ = events.send(event).await;
+            }
             Ok(Ok(None)) => return io::ErrorKind::UnexpectedEof.into(),
             Ok(Err(error)) => return error,
             // A long frame on a slow network is not silence.

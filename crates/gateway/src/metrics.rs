@@ -10,6 +10,7 @@ use prometheus_client::registry::Registry;
 
 use crate::admission::Admission;
 use crate::control::Status;
+use crate::latency::Histograms;
 use crate::outcome::Outcome;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -27,6 +28,7 @@ pub(crate) struct Metrics {
     pub(crate) flooded_entities: Gauge,
     pub(crate) append_seconds: Histogram,
     pub(crate) submission_seconds: Histogram,
+    pub(crate) stages: Histograms,
 }
 
 impl Metrics {
@@ -44,6 +46,7 @@ impl Metrics {
             flooded_entities: Gauge::default(),
             append_seconds: seconds(),
             submission_seconds: seconds(),
+            stages: Histograms::new(),
         }
     }
 
@@ -73,6 +76,7 @@ impl Metrics {
         gateway.register("resent_calls", "Calls queued again", self.resent_calls.clone());
         let help = "Entities that are held back, since most calls to them are refused";
         gateway.register("flooded_entities", help, self.flooded_entities.clone());
+        gateway.register("stage_seconds", "Where each call's time went", self.stages.clone());
         for (name, help, counter) in [
             ("appended_calls", "Calls sent to the log, repeats included", &self.appended_calls),
             ("appended_bytes", "Bytes sent to the log", &self.appended_bytes),

@@ -1,5 +1,7 @@
 //! Checked calls on their way in, and reply lines on their way out.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use epochwright_engine::{Action, Call, Function, FunctionId, Request};
 use futures::channel::mpsc;
@@ -200,6 +202,8 @@ pub(crate) struct Submission {
     pub(crate) calls: Calls,
     pub(crate) client: Client,
     pub(crate) backlog: Charge,
+    /// When the gateway began to work on its first call.
+    pub(crate) received: Instant,
     memory: Charge,
 }
 
@@ -212,7 +216,13 @@ impl Submission {
         admission: &Admission,
     ) -> Self {
         let memory = admission.backlog_bytes.charge(calls.memory());
-        Self { backlog: admitted.split_off(calls.len()), calls, client, memory }
+        Self {
+            backlog: admitted.split_off(calls.len()),
+            calls,
+            client,
+            received: Instant::now(),
+            memory,
+        }
     }
 
     /// Tags the call that was just added, and charges for it.
@@ -225,7 +235,8 @@ impl Submission {
     /// Makes a submission of its own of some calls for one turnstile.
     pub(crate) fn split_off(&mut self, turnstile: Turnstile, admission: &Admission) -> Self {
         let client = Client::new(self.client.sender.clone(), admission);
-        Self::new(self.calls.extract(turnstile), client, &mut self.backlog, admission)
+        let part = Self::new(self.calls.extract(turnstile), client, &mut self.backlog, admission);
+        Self { received: self.received, ..part }
     }
 
     /// Tells the client about every call that has no answer yet.

@@ -23,7 +23,7 @@ pub(super) struct Taken {
 }
 
 /// The replies of a confirmed epoch.
-pub struct Replies(Vec<(GatewayId, Bytes)>);
+pub struct Replies(Vec<(GatewayId, Bytes)>, Epoch);
 
 /// This worker's part of a checkpoint at a confirmed epoch.
 pub struct Snapshot {
@@ -59,9 +59,15 @@ impl Unconfirmed {
         if cut.digest != digest {
             return Err(Halt::Diverged { epoch, last: epoch, logged: cut.digest, found: digest });
         }
-        let replies = (!replies.is_empty()).then_some(Effect::Reply(Replies(replies)));
+        let replies = (!replies.is_empty()).then_some(Effect::Reply(Replies(replies, epoch)));
         let snapshot = checkpoint.map(|taken| Effect::Save(Snapshot { epoch, taken }));
         Ok(replies.into_iter().chain(snapshot))
+    }
+}
+
+impl Replies {
+    pub fn epoch(&self) -> Epoch {
+        self.1
     }
 }
 

@@ -8,10 +8,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Partition, PartitionId, Recall, Tally, WorkerIndex};
+use epochwright_engine::{Epoch, GatewayId, Partition, PartitionId, Recall, Tally, WorkerIndex};
 
 use super::{Fill, PeerFrame, Replies, Snapshot};
-use crate::{Checkpoint, Load, Member, View, ViewNumber};
+use crate::{Checkpoint, Load, Member, StepId, View, ViewNumber};
 
 pub enum Effect {
     /// Follow the control log from its first offset, in place of any earlier reader.
@@ -106,6 +106,22 @@ pub struct Horizon {
 pub enum Observation {
     /// The newest view, whether or not this worker is in it.
     View(View),
+    /// The epoch that is about to begin has taken a record of the input log.
+    Taken {
+        gateway: GatewayId,
+        first_ticket: u64,
+        read_at: Duration,
+    },
+    /// An epoch began, for the first time or in a replay.
+    Began {
+        epoch: Epoch,
+        at: Duration,
+    },
+    /// One of its steps was delivered.
+    Step {
+        step: StepId,
+        at: Duration,
+    },
     /// An epoch ran for the first time.
     Epoch {
         epoch: Epoch,

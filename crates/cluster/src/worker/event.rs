@@ -44,6 +44,8 @@ pub enum Event {
         shard: u16,
         offset: u64,
         bytes: Bytes,
+        /// The [`Now::elapsed`] at which the reader had it. It is only for metrics.
+        read_at: Duration,
     },
     /// The shard's next record is trimmed or damaged, and its reader has ended.
     InputLost {

@@ -1,12 +1,13 @@
 //! The shards that this worker reads, and their records that no epoch has taken yet.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Batch, WorkerIndex};
 
 use super::epoch_size::EpochSize;
-use super::{Context, Effect, Halt};
+use super::{Context, Effect, Halt, Observation};
 use crate::View;
 
 /// An epoch's records, by shard.
@@ -23,7 +24,8 @@ struct Shard {
     number: u16,
     /// The offset of the first batch.
     first: u64,
-    batches: VecDeque<Batch>,
+    /// Each with the time when it was read.
+    batches: VecDeque<(Batch, Duration)>,
     bytes: usize,
     paused: bool,
 }
@@ -57,6 +59,7 @@ impl Intake {
         number: u16,
         offset: u64,
         record: Bytes,
+        read_at: Duration,
     ) -> Result<(), Halt> {
         let shard = self.shards.iter_mut().find(|shard| shard.number == number);
         let shard = shard.expect("input comes only from the shards that this view opened");
@@ -67,7 +70,7 @@ impl Intake {
         let batch =
             Batch::verify(record).map_err(|e| damage(format!("{e}, at offset {offset}")))?;
         shard.bytes += batch.bytes();
-        shard.batches.push_back(batch);
+        shard.batches.push_back((batch, read_at));
         if shard.bytes > cx.settings.read_ahead_bytes {
             shard.pause(cx, true);
         }
@@ -86,7 +89,7 @@ impl Intake {
         ready
             .map(|shard| {
                 let mut bytes = 0;
-                let fitting = shard.batches.iter().take_while(|batch| {
+                let fitting = shard.batches.iter().take_while(|(batch, _)| {
                     bytes += batch.bytes();
                     bytes <= share
                 });
@@ -114,7 +117,14 @@ impl Shard {
     }
 
     fn take(&mut self, cx: &mut Context, count: usize) -> Vec<Batch> {
-        let batches = Vec::from_iter(self.batches.drain(..count));
+        let batches = Vec::from_iter(self.batches.drain(..count).map(|(batch, read_at)| {
+            if let Some(first) = batch.requests().next() {
+                let (gateway, first_ticket) = (batch.gateway(), first.ticket);
+                let taken = Observation::Taken { gateway, first_ticket, read_at };
+                cx.effects.push_back(Effect::Observe(taken));
+            }
+            batch
+        }));
         self.first += count as u64;
         self.bytes -= batches.iter().map(Batch::bytes).sum::<usize>();
         if self.bytes <= cx.settings.read_ahead_bytes / 2 {

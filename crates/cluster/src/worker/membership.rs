@@ -12,7 +12,7 @@ use super::agenda::{Agenda, StepFacts};
 use super::backfill::Backfill;
 use super::intake::Intake;
 use super::trail::{Digest, Leg, keeper, ward};
-use super::{Context, Effect, Halt};
+use super::{Context, Effect, Halt, Observation};
 use crate::exchange::{Exchange, Routes, StepId};
 use crate::{Member, View, ViewNumber};
 
@@ -100,6 +100,8 @@ impl Membership {
         let leg = leg.filter(|leg| leg.epoch == self.epoch && keeper != self.me);
         Leg::enclose(leg, &mut outbox.parcels[usize::from(keeper)]);
         self.post(cx, outbox, agenda);
+        let began = Observation::Began { epoch: self.epoch + 1, at: cx.now.elapsed };
+        cx.effects.push_back(Effect::Observe(began));
     }
 
     /// Takes the next step, if the last has been delivered.
@@ -146,6 +148,8 @@ impl Membership {
         }
         let Some(mut delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
         self.intake.epoch_size.step_ends(cx.now.elapsed);
+        let delivered = Observation::Step { step: self.step_id(), at: cx.now.elapsed };
+        cx.effects.push_back(Effect::Observe(delivered));
         let StepFacts { engine: facts, agenda } = delivery.facts;
         if self.step == 1 {
             check_versions(cx, &agenda)?;
@@ -161,10 +165,13 @@ impl Membership {
     fn post(&mut self, cx: &mut Context, outbox: Outbox, agenda: Agenda) {
         self.step += 1;
         self.intake.epoch_size.step_begins(cx.now.elapsed);
-        let step = StepId { view: self.view.number, epoch: self.epoch + 1, step: self.step };
         let facts = StepFacts { engine: outbox.facts, agenda };
         let send = |frame| cx.effects.push_back(Effect::Send(frame));
-        self.exchange.post(step, outbox.parcels, facts, send);
+        self.exchange.post(self.step_id(), outbox.parcels, facts, send);
+    }
+
+    fn step_id(&self) -> StepId {
+        StepId { view: self.view.number, epoch: self.epoch + 1, step: self.step }
     }
 }
 

@@ -26,10 +26,10 @@ impl Worker {
             (Event::Control { offset, bytes }, _) => self.read_control(offset, &bytes)?,
             (Event::ControlTrimmed, _) => self.start_over(),
             (Event::ControlDamaged(detail), _) => return Err(Halt::ControlLog(detail)),
-            (Event::Input { view, shard, offset, bytes }, Some(membership))
+            (Event::Input { view, shard, offset, bytes, read_at }, Some(membership))
                 if membership.is_in(view) =>
             {
-                membership.intake.accept(cx, shard, offset, bytes)?;
+                membership.intake.accept(cx, shard, offset, bytes, read_at)?;
             }
             (Event::InputLost { view, shard, detail }, Some(membership))
                 if membership.is_in(view) =>

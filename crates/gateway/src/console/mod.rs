@@ -33,6 +33,7 @@ pub(crate) fn file(path: &str) -> Option<(&'static str, &'static str)> {
         "/console/style.css" => ("text/css; charset=utf-8", include_str!("style.css")),
         "/console/page.js" => (SCRIPT, include_str!("page.js")),
         "/console/overview.js" => (SCRIPT, include_str!("overview.js")),
+        "/console/breakdown.js" => (SCRIPT, include_str!("breakdown.js")),
         "/console/chart.js" => (SCRIPT, include_str!("chart.js")),
         "/console/forms.js" => (SCRIPT, include_str!("forms.js")),
         _ => return None,

@@ -1,7 +1,8 @@
 // Polls the cluster and shows it. Workers report totals, so rates are differences between polls.
 
+import { showBreakdown } from "./breakdown.js";
 import { SPAN_MS, draw } from "./chart.js";
-import { byId, count, duration, element, request } from "./page.js";
+import { byId, count, duration, element, request, sum } from "./page.js";
 
 const POLL_MS = 500;
 /** Idle workers still finish an epoch every half second. */
@@ -12,8 +13,6 @@ const LATENCY_BUCKET = /^epochwright_gateway_request_duration_seconds_bucket\{le
 let points = [];
 let events = [];
 let last = { members: [], buckets: [], status: {}, trouble: new Set() };
-
-const sum = (values) => values.reduce((total, value) => total + value, 0);
 
 /** Gives each member a `rate` function, if it answered both this poll and the one before. */
 function withRates(members) {
@@ -144,12 +143,13 @@ function show(status, members, buckets) {
 }
 
 async function poll() {
-  const [overview, metrics] = await Promise.all([request("/v1/overview"), request("/metrics")]);
+  const [overview, metrics, latency] = await Promise.all(["/v1/overview", "/metrics", "/v1/latency"].map((path) => request(path)));
   byId("sign-in").hidden = overview.ok;
   if (!overview.ok) return showHealth("Sign in to see this cluster", true);
   const { status, members } = await overview.json();
   const lines = [...(await metrics.text()).matchAll(LATENCY_BUCKET)];
   show(status, withRates(members), lines.map(([, bound, below]) => ({ bound: +bound, below: +below })));
+  showBreakdown(await latency.json(), members);
 }
 
 for (;;) {

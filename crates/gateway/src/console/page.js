@@ -15,6 +15,8 @@ export async function request(path, { headers = {}, ...options } = {}) {
   return fetch(path, { ...options, headers, signal: AbortSignal.timeout(8000) });
 }
 
+export const sum = (values) => values.reduce((total, value) => total + value, 0);
+
 export const count = (value) => Math.round(value).toLocaleString("en");
 
 export function duration(seconds) {

@@ -4,6 +4,7 @@
 //! is too large must have no effect. Replies are then streamed, so that a slow line delays no other.
 
 use std::io;
+use std::time::Instant;
 
 use futures::{StreamExt, stream};
 use hyper::StatusCode;
@@ -21,6 +22,7 @@ use crate::validate::{Validator, salvage_id};
 
 impl Front {
     pub(super) async fn batch(&self, body: &mut Incoming) -> Result<Response, Refusal> {
+        let received = Instant::now();
         self.admission.check()?;
         let body = body::receive(body, "a batch", limits::BATCH_BYTES, &self.admission).await?;
         let lines: Vec<_> = split_lines(&body.bytes).take(limits::BATCH_LINES + 1).collect();
@@ -36,7 +38,7 @@ impl Front {
         while !rest.is_empty() {
             let mut client = Client::new(sender.clone(), &self.admission);
             let calls = self.validate_some(&mut rest, &mut validator, &mut client);
-            self.submit_some(calls, client, &mut admitted).await;
+            self.submit_some(calls, client, &mut admitted, received).await;
             if !rest.is_empty() {
                 tokio::task::yield_now().await;
             }
@@ -77,12 +79,19 @@ impl Front {
         calls
     }
 
-    async fn submit_some(&self, calls: Calls, client: Client, admitted: &mut Charge) {
+    async fn submit_some(
+        &self,
+        calls: Calls,
+        client: Client,
+        admitted: &mut Charge,
+        received: Instant,
+    ) {
         if calls.len() == 0 {
             return;
         }
         let has_room = self.admission.backlog_bytes.used() < limits::BACKLOG_BYTES;
         let mut submission = Submission::new(calls, client, admitted, &self.admission);
+        submission.received = received;
         if has_room {
             // Only a gateway that is stopping has no dispatcher; the response then breaks off.
             let _ = self.submit.send(submission).await;

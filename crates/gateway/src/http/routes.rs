@@ -29,6 +29,7 @@ enum Route<'a> {
     Status,
     OpenApi,
     Overview,
+    Latency,
     /// One of the console's files: its media type and its text.
     File(&'static str, &'static str),
     Metrics,
@@ -43,6 +44,7 @@ impl<'a> Route<'a> {
             "/v1/status" => Some(Self::Status),
             "/v1/openapi.json" => Some(Self::OpenApi),
             "/v1/overview" => Some(Self::Overview),
+            "/v1/latency" => Some(Self::Latency),
             "/metrics" => Some(Self::Metrics),
             "/healthz" => Some(Self::Health),
             "/readyz" => Some(Self::Readiness),
@@ -61,7 +63,7 @@ impl<'a> Route<'a> {
         match self {
             Self::Health | Self::Readiness | Self::File(..) => Right::Anyone,
             Self::Call(_) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Right::Call,
-            Self::Status | Self::Overview | Self::Metrics => Right::Administer,
+            Self::Status | Self::Overview | Self::Latency | Self::Metrics => Right::Administer,
         }
     }
 
@@ -135,6 +137,7 @@ impl Front {
             Route::Overview => {
                 whole(StatusCode::OK, JSON, Box::pin(self.console.overview(&self.control)).await)
             }
+            Route::Latency => whole(StatusCode::OK, JSON, self.metrics.stages.json().to_string()),
             Route::File(kind, text) => {
                 let mut response = whole(StatusCode::OK, kind, text);
                 let policy = HeaderValue::from_static(console::POLICY);

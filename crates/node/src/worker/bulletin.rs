@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::Observation;
-use epochwright_cluster::{Bulletin, HotEntity, Member, Recovery};
+use epochwright_cluster::{Bulletin, ClosedSteps, HotEntity, Member, Recovery};
 use epochwright_engine::{Application, Sample};
 use parking_lot::Mutex;
+
+use super::timing::Closer;
 
 const WINDOW: Duration = Duration::from_secs(2);
 /// A window stops taking samples at this many, and is then as long as that took.
@@ -63,16 +65,38 @@ impl Noticeboard {
         self.0.lock().bulletin.busy_seconds += time.as_secs_f64();
     }
 
+    pub(super) fn step_closed(&self, closer: &Closer<'_>) {
+        let (step, peer) = (closer.step.min(ClosedSteps::MAX_STEP), closer.peer);
+        let all = &mut self.0.lock().bulletin.closed_steps;
+        let closed = match all.binary_search_by_key(&(step, peer), |it| (it.step, &it.peer)) {
+            Ok(index) => &mut all[index],
+            Err(index) => all
+                .insert_mut(index, ClosedSteps { step, peer: peer.into(), count: 0, seconds: 0.0 }),
+        };
+        closed.count += 1;
+        closed.seconds += closer.margin.as_secs_f64();
+    }
+
     pub(super) fn record(&self, observation: &Observation) {
         let Notes { started, bulletin, checkpoint, members: [ran, newest], windows, .. } =
             &mut *self.0.lock();
         match observation {
-            Observation::View(view) => newest.clone_from(&view.members),
+            Observation::View(view) => {
+                newest.clone_from(&view.members);
+                bulletin
+                    .closed_steps
+                    .retain(|closed| newest.iter().any(|member| member.name == closed.peer));
+            }
             Observation::Epoch { tally, .. } => {
                 bulletin.committed += tally.committed;
                 bulletin.aborted += tally.aborted;
                 bulletin.epochs += 1;
                 bulletin.steps += u64::from(tally.steps);
+                let steps = (tally.steps as usize).clamp(1, bulletin.epochs_by_steps.len());
+                bulletin.epochs_by_steps[steps - 1] += 1;
+                for (all, new) in bulletin.epochs_to_finish.iter_mut().zip(tally.epochs_to_finish) {
+                    *all += new;
+                }
                 let [whole, filling] = windows;
                 if filling.samples.len() < WINDOW_SAMPLES {
                     filling.samples.extend_from_slice(&tally.samples);

@@ -18,6 +18,7 @@ use super::metrics::Metrics;
 use super::peers::Peers;
 use super::step_delay::StepDelay;
 use super::storage::Storage;
+use super::timing::{EpochTimer, ORIGIN, StepClosers};
 use super::wait::Waiter;
 use crate::pulse::Pulse;
 
@@ -32,12 +33,14 @@ pub(super) struct Driver {
     pub(super) noticeboard: Noticeboard,
     pub(super) pulse: Pulse,
     pub(super) guard: Arc<Guard>,
+    pub(super) timer: EpochTimer,
+    pub(super) closers: StepClosers,
 }
 
 impl Driver {
     pub(super) fn run(mut self, poll: Poll, mut arrivals: Receiver<Arrival>) -> anyhow::Result<()> {
         self.guard.start()?;
-        let (origin, pulse) = (Instant::now(), self.pulse.clone());
+        let (origin, pulse) = (*ORIGIN, self.pulse.clone());
         let (mut waiter, mut ready) = (Waiter::new(poll), Events::with_capacity(256));
         let mut wake = Some(Duration::ZERO);
         loop {
@@ -51,6 +54,7 @@ impl Driver {
                         None => Some(frame),
                     };
                     if let Some(frame) = frame {
+                        self.closers.received(&frame, woken.elapsed);
                         self.worker.handle(woken, Event::Frame(frame));
                     }
                 });
@@ -84,7 +88,12 @@ impl Driver {
 
     fn receive(&mut self, now: Now, arrival: Arrival) -> anyhow::Result<()> {
         match arrival {
-            Arrival::Event(event) => self.worker.handle(now, event),
+            Arrival::Event(event) => {
+                if let Event::Frame(delayed) = &event {
+                    self.closers.received(delayed, now.elapsed);
+                }
+                self.worker.handle(now, event);
+            }
             Arrival::Link(peer, socket) => {
                 self.peers.adopt(&peer, socket)?;
                 self.worker.handle(now, Event::Connected(peer));
@@ -96,11 +105,21 @@ impl Driver {
 
     fn carry_out(&mut self, effect: Effect) -> ControlFlow<()> {
         match effect {
-            Effect::Send(frame) => self.peers.send(&frame),
+            Effect::Send(frame) => {
+                self.closers.sent(&frame);
+                self.peers.send(&frame);
+            }
             Effect::Link(peers) => self.peers.link(peers),
-            Effect::Reply(replies) => self.gateways.send(replies),
+            Effect::Reply(replies) => {
+                let timing = self.timer.confirmed(replies.epoch());
+                self.gateways.send(replies.into_iter().flat_map(|(gateway, replies)| {
+                    timing.clone().into_iter().chain([replies]).map(move |frame| (gateway, frame))
+                }));
+            }
             Effect::OpenControl => self.logs.open_control(),
-            Effect::Append { view, attempt, record } => self.logs.append(view, attempt, record),
+            Effect::Append { view, attempt, record } => {
+                self.logs.append(view, attempt, self.worker.condition().epoch, record);
+            }
             Effect::ReadShard { view, shard, from } => self.logs.read_shard(view, shard, from),
             Effect::ExpectShards(shards) => self.logs.expect_shards(shards),
             Effect::PauseShard { shard, paused } => self.logs.pause_shard(shard, paused),
@@ -137,7 +156,12 @@ impl Driver {
         ControlFlow::Continue(())
     }
 
-    fn observe(&self, observation: &Observation) {
+    fn observe(&mut self, observation: &Observation) {
+        self.timer.record(observation, &self.gateways);
+        if let Some(closer) = self.closers.record(observation) {
+            self.metrics.step_closed(&closer);
+            self.noticeboard.step_closed(&closer);
+        }
         self.metrics.record(observation);
         self.guard.observe(observation);
         self.noticeboard.record(observation);

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochwright_cluster::Greeting;
-use epochwright_engine::{GatewayId, Reply};
+use epochwright_engine::GatewayId;
 use epochwright_link::Link;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufWriter};
@@ -72,10 +72,8 @@ impl Gateways {
         }
     }
 
-    pub(super) fn broadcast(&self, reply: Reply<'_>) {
-        let mut frame = Vec::new();
-        reply.write(&mut frame);
-        let (frame, gateways) = (Bytes::from(frame), Vec::from_iter(self.0.lock().keys().copied()));
+    pub(super) fn broadcast(&self, frame: Bytes) {
+        let gateways = Vec::from_iter(self.0.lock().keys().copied());
         self.send(gateways.into_iter().map(|gateway| (gateway, frame.clone())));
     }
 

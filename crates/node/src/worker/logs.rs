@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_cluster::ViewNumber;
 use epochwright_cluster::worker::{Event, Settings};
+use epochwright_cluster::{Timing, ViewNumber};
+use epochwright_engine::Epoch;
 use epochwright_log::{Log, LogError, Record, Stream};
 use futures::StreamExt;
 use futures::future::OptionFuture;
@@ -14,7 +15,9 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::early::EarlyReader;
+use super::gateways::Gateways;
 use super::inbox::{Inbox, Task};
+use super::timing::{self, ORIGIN};
 
 /// Streams are trimmed one by one over this time. They fill at the same rate, and a disk that is
 /// told to discard a segment of each at once holds up every append.
@@ -23,6 +26,7 @@ const TRIM_SPREAD: Duration = Duration::from_millis(1800);
 pub(super) struct Logs {
     log: Arc<dyn Log>,
     inbox: Inbox,
+    gateways: Gateways,
     retry_pause: Duration,
     control: Option<Task>,
     /// Each reader, and whether it is paused.
@@ -32,10 +36,15 @@ pub(super) struct Logs {
 }
 
 impl Logs {
-    pub(super) fn new(log: Arc<dyn Log>, inbox: Inbox, settings: &Settings) -> Self {
+    pub(super) fn new(
+        log: Arc<dyn Log>,
+        inbox: Inbox,
+        gateways: Gateways,
+        settings: &Settings,
+    ) -> Self {
         let retry_pause = settings.retry_pause;
         let (control, shards, early, trim) = Default::default();
-        Self { log, inbox, retry_pause, control, shards, early, trim }
+        Self { log, inbox, gateways, retry_pause, control, shards, early, trim }
     }
 
     pub(super) fn open_control(&mut self) {
@@ -49,13 +58,18 @@ impl Logs {
         }));
     }
 
-    pub(super) fn append(&self, view: ViewNumber, attempt: u32, record: Bytes) {
+    /// `epoch` is the last one that finished, which is usually the one whose cut this is.
+    pub(super) fn append(&self, view: ViewNumber, attempt: u32, epoch: Epoch, record: Bytes) {
         let _runtime = self.inbox.runtime().enter();
         let outcome = self.log.append(Stream::Control, record);
+        let gateways = self.gateways.clone();
         self.inbox.detach(|inbox| async move {
             if let Err(error) = outcome.await {
                 tracing::debug!(%error, "a cut may not have been appended");
                 inbox.tell(Event::AppendFailed { view, attempt }).await;
+            } else {
+                gateways
+                    .broadcast(timing::frame(Timing::CutAppended { epoch, at: ORIGIN.elapsed() }));
             }
         });
     }
@@ -75,7 +89,8 @@ impl Logs {
             while paused.wait_for(|paused| !paused).await.is_ok() {
                 match records.next().await.expect("a reader ends only after an error") {
                     Ok(Record { offset, bytes }) => {
-                        inbox.tell(Event::Input { view, shard, offset, bytes }).await;
+                        let read_at = ORIGIN.elapsed();
+                        inbox.tell(Event::Input { view, shard, offset, bytes, read_at }).await;
                     }
                     Err(error) => {
                         let detail = error.to_string();

@@ -91,7 +91,9 @@ fn judge(used: u64, limit: u64, before: Pressure) -> Pressure {
 pub(super) async fn tell_gateways(pulse: Pulse, gateways: Gateways) {
     loop {
         if pulse.condition().activity == Activity::Cramped {
-            gateways.broadcast(Reply::CRAMPED);
+            let mut frame = Vec::new();
+            Reply::CRAMPED.write(&mut frame);
+            gateways.broadcast(frame.into());
         }
         sleep(NOTICE_PERIOD).await;
     }

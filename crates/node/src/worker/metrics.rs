@@ -12,10 +12,13 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
+use super::timing::Closer;
+
 const EPOCHS: [&str; 8] = ["1", "2", "3", "4", "5", "6", "7", "8+"];
 
 /// A metric with one label.
 type By<M> = Family<[(&'static str, &'static str); 1], M>;
+type ByName<M> = Family<[(&'static str, String); 1], M>;
 
 #[derive(Clone)]
 pub(super) struct Metrics(Arc<Instruments>);
@@ -25,6 +28,7 @@ struct Instruments {
     epoch: Gauge,
     epoch_seconds: Histogram,
     epoch_steps: Histogram,
+    step_closed_seconds: ByName<Histogram>,
     confirm_seconds: Histogram,
     requests: By<Counter>,
     runs: Counter,
@@ -46,7 +50,7 @@ struct Instruments {
     store_bytes: Gauge,
     recoveries: Counter,
     recovery_seconds: By<Counter<f64, AtomicU64>>,
-    diverged: Family<[(&'static str, String); 1], Counter>,
+    diverged: ByName<Counter>,
     registry: Registry,
 }
 
@@ -60,7 +64,8 @@ impl Default for Metrics {
             add(registry, name, help, M::default())
         }
         let seconds = || Histogram::new(exponential_buckets(0.000_25, 2.0, 16));
-        let steps = Histogram::new(exponential_buckets(1.0, 2.0, 12));
+        let steps = Histogram::new((1..8).map(f64::from).chain(exponential_buckets(8.0, 2.0, 9)));
+        let margins: fn() -> _ = || Histogram::new(exponential_buckets(0.000_25, 4.0, 7));
         let mut registry = Registry::with_prefix("epochwright_worker");
         let r = &mut registry;
         Self(Arc::new(Instruments {
@@ -68,6 +73,12 @@ impl Default for Metrics {
             epoch: new(r, "epoch", "The last epoch that ran"),
             epoch_seconds: add(r, "epoch_seconds", "The time that each epoch ran", seconds()),
             epoch_steps: add(r, "epoch_steps", "The steps of each epoch", steps),
+            step_closed_seconds: add(
+                r,
+                "step_closed_seconds",
+                "The wait for the last peer of a step, after all the others",
+                Family::new_with_constructor(margins),
+            ),
             confirm_seconds: add(r, "confirm_seconds", "The wait for each cut", seconds()),
             requests: new(r, "requests", "Requests, by outcome"),
             runs: new(r, "runs", "Runs of whole transactions, discarded ones included"),
@@ -103,7 +114,12 @@ impl Metrics {
     pub(super) fn record(&self, observation: &Observation) {
         let m = &self.0;
         match observation {
-            Observation::View(view) => _ = m.view.set(view.number as i64),
+            Observation::View(view) => {
+                m.view.set(view.number as i64);
+                // Or every peer that there ever was would keep its series.
+                m.step_closed_seconds.clear();
+            }
+            Observation::Taken { .. } | Observation::Began { .. } | Observation::Step { .. } => {}
             Observation::Epoch { epoch, tally, took, unsaved_bytes } => {
                 m.epoch.set(*epoch as i64);
                 m.epoch_seconds.observe(took.as_secs_f64());
@@ -153,6 +169,11 @@ impl Metrics {
                 m.recovery_seconds.get_or_create(&[("phase", "fill")]).inc_by(took.as_secs_f64());
             }
         }
+    }
+
+    pub(super) fn step_closed(&self, closer: &Closer<'_>) {
+        let histogram = self.0.step_closed_seconds.get_or_create(&[("peer", closer.peer.into())]);
+        histogram.observe(closer.margin.as_secs_f64());
     }
 
     /// Returns how often that function has now diverged.

@@ -24,6 +24,7 @@ mod metrics;
 mod peers;
 mod step_delay;
 mod storage;
+mod timing;
 mod wait;
 
 use std::sync::Arc;
@@ -50,6 +51,7 @@ use self::metrics::Metrics;
 use self::peers::Peers;
 use self::step_delay::StepDelay;
 use self::storage::Storage;
+use self::timing::{EpochTimer, StepClosers};
 use crate::pulse::Pulse;
 
 const STORE_THREADS: usize = 2;
@@ -137,7 +139,7 @@ async fn serve(
             .step_delay
             .map(|mean| StepDelay::start(mean, inbox.clone()))
             .transpose()?,
-        logs: Logs::new(log, inbox, &settings),
+        logs: Logs::new(log, inbox, gateways.clone(), &settings),
         worker: Worker::new(identity, settings, engine),
         storage,
         gateways,
@@ -145,6 +147,8 @@ async fn serve(
         noticeboard,
         pulse,
         guard,
+        timer: EpochTimer::default(),
+        closers: StepClosers::default(),
     };
     let (stop, stopped) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("engine".into()).stack_size(Engine::STACK_BYTES).spawn(

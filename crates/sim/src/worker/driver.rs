@@ -212,7 +212,7 @@ async fn read_shard(host: Host, view: ViewNumber, shard: u16, from: u64, paused:
         }
         match world.read(host.process.node, Stream::Shard(shard), offset).await {
             Ok(records) => records.into_iter().for_each(|bytes| {
-                host.tell(Event::Input { view, shard, offset, bytes });
+                host.tell(Event::Input { view, shard, offset, bytes, read_at: Duration::ZERO });
                 offset += 1;
             }),
             Err(Trimmed) => {

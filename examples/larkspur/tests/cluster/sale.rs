@@ -72,6 +72,28 @@ fn on_the_embedded_log_and_store() {
     cluster.stop().unwrap();
 }
 
+/// Only lower bounds are asserted, so a slow machine cannot fail this.
+#[test]
+fn a_delay_on_each_step_shows_in_the_breakdown() {
+    let (_dir, cluster) = start(&["--workers", "3", "--step-delay", "10ms"]);
+    let mut options = Options::new(cluster.manifest().gateways.clone());
+    (options.rate, options.duration) = (RATE, Duration::from_secs(2));
+    let report = epochwright_bench::run(Workload::AllBuy, &options, |_| ControlFlow::Continue(()));
+    let report = report.unwrap();
+    assert!(report.passed(), "{report}");
+
+    let breakdown = report.breakdown.as_ref().unwrap();
+    let stage = |name| breakdown.stages.iter().find(|stage| stage.name == name).unwrap();
+    for name in ["gateway", "input_append", "epoch_wait", "cut_append", "reply"] {
+        assert!(stage(name).mean_ms > 0.0, "{name}: {report}");
+    }
+    for name in ["step_2", "step_3"] {
+        assert!(stage(name).mean_ms > 4.0, "{name}: {report}");
+    }
+    assert!(breakdown.stages.iter().any(|stage| !stage.closed_by.is_empty()), "{report}");
+    assert!(!breakdown.epochs.as_ref().unwrap().by_steps.is_empty(), "{report}");
+}
+
 #[test]
 fn on_the_embedded_log_and_store_through_a_crash_of_everything() {
     let (_dir, mut cluster) = start(&["--workers", "3"]);

@@ -225,7 +225,8 @@ impl Node {
             }
             for bytes in &log.records[*next as usize..] {
                 let (offset, bytes) = (*next, bytes.clone());
-                self.events.push_back(Event::Input { view, shard, offset, bytes });
+                let read_at = Duration::ZERO;
+                self.events.push_back(Event::Input { view, shard, offset, bytes, read_at });
                 *next += 1;
             }
             true

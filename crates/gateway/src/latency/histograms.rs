@@ -1,0 +1,113 @@
+//! The counts behind `/v1/latency`, and the Prometheus histograms of the stages.
+//!
+//! The library's histogram takes one observation at a time, and these take many calls at once.
+
+use std::fmt;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use serde_json::{Value, json};
+
+use super::STAGES;
+
+/// Four for each doubling. Prometheus gets every second bound, to keep its series few.
+const BUCKETS: usize = 68;
+
+/// The upper bounds in microseconds, from 0.1 ms to 9 s. The last bucket has none.
+static BOUNDS: LazyLock<[u64; BUCKETS - 1]> = LazyLock::new(|| {
+    std::array::from_fn(|index| (125.0 * ((index as f64 - 1.0) / 4.0).exp2()).round() as u64)
+});
+
+/// Counts since the gateway began. Every call is in every stage, if only with no time.
+#[derive(Clone)]
+pub(crate) struct Histograms {
+    /// Random, so that a reader can tell whether two readings are of the same process.
+    process: u32,
+    counts: Arc<Mutex<Counts>>,
+}
+
+#[derive(Clone)]
+struct Counts {
+    /// By the time of the whole call.
+    calls: [u64; BUCKETS],
+    stages: [Stage; STAGES.len()],
+}
+
+#[derive(Clone, Copy)]
+struct Stage {
+    /// By the time of this stage.
+    calls: [u64; BUCKETS],
+    /// The sum of this stage, by the time of the whole call. It shows why slow calls were slow.
+    micros_by_total: [u64; BUCKETS],
+}
+
+impl Histograms {
+    pub(crate) fn new() -> Self {
+        let stage = Stage { calls: [0; BUCKETS], micros_by_total: [0; BUCKETS] };
+        let counts = Counts { calls: [0; BUCKETS], stages: [stage; STAGES.len()] };
+        Self { process: rand::random(), counts: Arc::new(Mutex::new(counts)) }
+    }
+
+    /// Takes the stages of groups of calls, each with its size.
+    pub(super) fn add(&self, groups: impl Iterator<Item = ([Duration; STAGES.len()], u64)>) {
+        let (bounds, mut counts) = (&*BOUNDS, self.counts.lock());
+        let bucket = |micros: u64| bounds.partition_point(|bound| *bound < micros);
+        for (times, calls) in groups {
+            let times = times.map(|time| time.as_micros() as u64);
+            let total = bucket(times.iter().sum());
+            counts.calls[total] += calls;
+            for (stage, micros) in counts.stages.iter_mut().zip(times) {
+                stage.calls[bucket(micros)] += calls;
+                stage.micros_by_total[total] += micros * calls;
+            }
+        }
+    }
+
+    /// The body of `/v1/latency`.
+    pub(crate) fn json(&self) -> Value {
+        let Counts { calls, stages } = self.counts.lock().clone();
+        let stages = STAGES.iter().zip(&stages).map(|(name, Stage { calls, micros_by_total })| {
+            json!({"name": name, "calls": calls[..], "micros_by_total": micros_by_total[..]})
+        });
+        json!({
+            "process": self.process,
+            "bounds_micros": BOUNDS[..],
+            "calls": calls[..],
+            "stages": Vec::from_iter(stages),
+        })
+    }
+}
+
+impl EncodeMetric for Histograms {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        let Counts { calls, stages } = self.counts.lock().clone();
+        let micros = |stage: &Stage| stage.micros_by_total.iter().sum::<u64>();
+        let total = ("total", &calls, stages.iter().map(micros).sum());
+        let each = STAGES.iter().zip(&stages).map(|(name, it)| (*name, &it.calls, micros(it)));
+        for (name, calls, micros) in each.chain([total]) {
+            let bounds = BOUNDS.iter().skip(1).step_by(2).map(|micros| *micros as f64 / 1e6);
+            let counts = calls.chunks(2).map(|pair| pair.iter().sum());
+            let buckets = Vec::from_iter(bounds.chain([f64::MAX]).zip(counts));
+            encoder.encode_family(&[("stage", name)])?.encode_histogram::<NoLabelSet>(
+                micros as f64 / 1e6,
+                calls.iter().sum(),
+                &buckets,
+                None,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
+impl fmt::Debug for Histograms {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Histograms").finish_non_exhaustive()
+    }
+}

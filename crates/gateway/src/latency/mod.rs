@@ -1,0 +1,208 @@
+//! Where each call's time goes.
+//!
+//! A call passes a row of moments, from its arrival to its reply. The gateway sees some of them, and
+//! workers report the rest ([`Timing`]). A *stage* is the time between two neighbours, so a call's
+//! stages add up to exactly its time in this gateway.
+//!
+//! - No two machines' clocks need agree: see [`WorkerClock`].
+//! - Where stages overlap, the earlier one is cut short. If a worker reads a record before the
+//!   gateway hears that it was appended, the append ends at the read, since the call waited no longer.
+//! - A moment that was not reported is taken to be the next one that was.
+//! - The calls of one submission in one frame of replies share all their moments, and are counted at once.
+
+mod histograms;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use epochwright_cluster::{EpochTimes, Timing, TimingFrame};
+use epochwright_engine::Epoch;
+
+pub(crate) use self::histograms::Histograms;
+use crate::limits;
+
+const STAGES: [&str; 18] = [
+    "gateway",
+    "append_wait",
+    "input_append",
+    "input_read",
+    "epoch_wait",
+    "deferred",
+    "step_1",
+    "step_2",
+    "step_3",
+    "step_4",
+    "step_5",
+    "step_6",
+    "step_7",
+    "step_8+",
+    "apply",
+    "cut_append",
+    "cut_read",
+    "reply",
+];
+/// The steps that have a stage. The last one also has all later steps.
+const STEPS: usize = 8;
+/// Two clocks are assumed to drift apart by at most one part in this many.
+const MAX_DRIFT: u32 = 5000;
+
+/// When each stage began.
+type Moments = [Instant; STAGES.len()];
+
+/// Converts one worker's times to this gateway's clock, by assuming that its quickest recent frame
+/// took no time. So the least delay of the network counts as `input_read`, and not as `reply`.
+#[derive(Default)]
+pub(crate) struct WorkerClock {
+    /// When the worker's clock read zero, and when that was last estimated.
+    origin: Option<(Instant, Instant)>,
+}
+
+impl WorkerClock {
+    pub(crate) fn convert(&mut self, frame: TimingFrame, now: Instant) -> Option<Timing<Instant>> {
+        let latest = now.checked_sub(frame.sent)?;
+        let drifted = |(origin, at): (Instant, Instant)| origin + (now - at) / MAX_DRIFT;
+        let origin = self.origin.map_or(latest, |known| drifted(known).min(latest));
+        self.origin = Some((origin, now));
+        Some(frame.timing.map(|time| origin + time.min(frame.sent)))
+    }
+}
+
+/// What the gateway itself has seen of a submission. If it is sent again, the first times stay.
+pub(crate) struct SubmissionTimes {
+    received: Instant,
+    queued: Instant,
+    sent: Option<Instant>,
+    appended: Option<Instant>,
+    /// The first submission of its newest record.
+    record: u64,
+}
+
+impl SubmissionTimes {
+    pub(crate) fn new(received: Instant, queued: Instant) -> Self {
+        Self { received, queued, sent: None, appended: None, record: 0 }
+    }
+
+    pub(crate) fn sent(&mut self, record: u64, now: Instant) {
+        self.sent.get_or_insert(now);
+        self.record = record;
+    }
+
+    pub(crate) fn appended(&mut self, now: Instant) {
+        self.appended.get_or_insert(now);
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Taken {
+    epoch: Epoch,
+    read: Instant,
+    at: Instant,
+}
+
+/// Calls that were answered together.
+struct Group {
+    /// Their submission, and when their worker let the replies go.
+    key: (u64, Instant),
+    moments: Moments,
+    calls: u64,
+}
+
+/// Puts each call's moments together.
+#[derive(Default)]
+pub(crate) struct CallTimer {
+    /// By the record's first submission.
+    taken: BTreeMap<u64, Taken>,
+    cuts_appended: BTreeMap<Epoch, Instant>,
+    answered: Vec<Group>,
+}
+
+impl CallTimer {
+    pub(crate) fn hear(&mut self, timing: &Timing<Instant>, now: Instant) {
+        match *timing {
+            Timing::Taken { epoch, at, ref records } => {
+                for &(ticket, read) in records {
+                    let record = ticket / crate::ledger::TICKETS_EACH;
+                    self.taken.entry(record).or_insert(Taken { epoch, read, at });
+                }
+            }
+            Timing::CutAppended { epoch, at } => _ = self.cuts_appended.insert(epoch, at),
+            Timing::Replies(_) => {}
+        }
+        forget(&mut self.taken, |taken| now - taken.at);
+        forget(&mut self.cuts_appended, |at| now - *at);
+    }
+
+    /// Notes that one call of submission `number` has its reply.
+    pub(crate) fn answered(
+        &mut self,
+        number: u64,
+        submission: &SubmissionTimes,
+        epoch: &EpochTimes<Instant>,
+    ) {
+        let key = (number, epoch.confirmed);
+        match self.answered.last_mut() {
+            Some(group) if group.key == key => group.calls += 1,
+            _ => {
+                let moments = self.moments(submission, epoch);
+                self.answered.push(Group { key, moments, calls: 1 });
+            }
+        }
+    }
+
+    /// Counts the calls that were answered, now that their replies have gone to their connections.
+    pub(crate) fn finish(&mut self, histograms: &Histograms, now: Instant) {
+        histograms.add(self.answered.drain(..).map(|Group { moments, calls, .. }| {
+            let (mut stages, mut end) = ([Duration::ZERO; STAGES.len()], now);
+            for (stage, began) in stages.iter_mut().zip(moments).rev() {
+                if began < end {
+                    (*stage, end) = (end - began, began);
+                }
+            }
+            (stages, calls)
+        }));
+    }
+
+    fn moments(&self, submission: &SubmissionTimes, epoch: &EpochTimes<Instant>) -> Moments {
+        let EpochTimes { began, ref steps, applied, confirmed, .. } = *epoch;
+        // `finish` moves a moment that is too late back to the next one.
+        let unknown = confirmed;
+        let taken = self.taken.get(&submission.record);
+        // The worker that replies may have joined the epoch later than the one that read the call.
+        let began = taken.filter(|taken| taken.epoch == epoch.epoch).map_or(began, |it| it.at);
+        let delivered = steps.last().copied().unwrap_or(applied);
+        let step_ends = |index| steps.get(index).copied().unwrap_or(delivered);
+        let [end_1, end_2, end_3, end_4, end_5, end_6, end_7]: [_; STEPS - 1] =
+            std::array::from_fn(step_ends);
+        [
+            submission.received,
+            submission.queued,
+            submission.sent.unwrap_or(unknown),
+            submission.appended.unwrap_or(unknown),
+            taken.map_or(unknown, |taken| taken.read),
+            taken.map_or(unknown, |taken| taken.at),
+            began,
+            end_1,
+            end_2,
+            end_3,
+            end_4,
+            end_5,
+            end_6,
+            end_7,
+            delivered,
+            applied,
+            self.cuts_appended.get(&epoch.epoch).map_or(unknown, |&at| at.max(applied)),
+            confirmed,
+        ]
+    }
+}
+
+/// Drops the first entries while they are older than any call that is still waited for.
+fn forget<T>(map: &mut BTreeMap<u64, T>, age: impl Fn(&T) -> Duration) {
+    while let Some(first) = map.first_entry()
+        && age(first.get()) > limits::DEADLINE
+    {
+        first.remove();
+    }
+}

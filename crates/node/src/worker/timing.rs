@@ -1,0 +1,153 @@
+//! Times each epoch for the gateways, and notes which peer each step waited for.
+//!
+//! All of this is done once for each record, step or frame, and never for each call.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use epochwright_cluster::worker::{Observation, PeerFrame};
+use epochwright_cluster::{EpochTimes, Hop, Member, StepId, Timing, TimingFrame};
+use epochwright_engine::{Epoch, GatewayId, WorkerIndex};
+
+use super::gateways::Gateways;
+
+/// More than may be unconfirmed.
+const MAX_EPOCHS: usize = 256;
+/// Peers are at most a step ahead, but a spare that is sent frames finishes no step.
+const MAX_OPEN_STEPS: usize = 8;
+
+/// Where the monotonic clock of all of a worker's threads reads zero.
+pub(super) static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+pub(super) fn frame(timing: Timing<Duration>) -> Bytes {
+    TimingFrame { sent: ORIGIN.elapsed(), timing }.encode().into()
+}
+
+#[derive(Default)]
+pub(super) struct EpochTimer {
+    /// The records of the epoch that is about to begin.
+    taken: BTreeMap<GatewayId, Vec<(u64, Duration)>>,
+    /// Oldest first.
+    epochs: VecDeque<EpochTimes<Duration>>,
+}
+
+impl EpochTimer {
+    pub(super) fn record(&mut self, observation: &Observation, gateways: &Gateways) {
+        match (observation, self.epochs.back_mut()) {
+            (&Observation::Taken { gateway, first_ticket, read_at }, _) => {
+                self.taken.entry(gateway).or_default().push((first_ticket, read_at));
+            }
+            (&Observation::Began { epoch, at }, _) => {
+                let taken = std::mem::take(&mut self.taken).into_iter();
+                gateways.send(
+                    taken.map(|(to, records)| (to, frame(Timing::Taken { epoch, at, records }))),
+                );
+                self.epochs.drain(..self.epochs.len().saturating_sub(MAX_EPOCHS));
+                let steps = Vec::new();
+                let times = EpochTimes { epoch, began: at, steps, applied: at, confirmed: at };
+                self.epochs.push_back(times);
+            }
+            (&Observation::Step { at, .. }, Some(times)) => {
+                times.steps.push(at);
+                times.applied = at;
+            }
+            (Observation::Epoch { .. }, Some(times)) => times.applied = ORIGIN.elapsed(),
+            _ => {}
+        }
+    }
+
+    /// The frame that goes ahead of the replies of `epoch`, which has just been confirmed.
+    pub(super) fn confirmed(&self, epoch: Epoch) -> Option<Bytes> {
+        let times = self.epochs.iter().rfind(|times| times.epoch == epoch)?.clone();
+        Some(frame(Timing::Replies(EpochTimes { confirmed: ORIGIN.elapsed(), ..times })))
+    }
+}
+
+/// Finds the peer that *closed* each step: its frame came after all others, and after this worker
+/// had sent its own. Only the hop that crosses the network counts, so where workers share machines,
+/// hubs see each other and a hub stands for its machine.
+#[derive(Default)]
+pub(super) struct StepClosers {
+    members: Vec<Member>,
+    open: BTreeMap<StepId, LastFrame>,
+}
+
+struct LastFrame {
+    /// `None` for this worker's own.
+    from: Option<WorkerIndex>,
+    at: Duration,
+    /// Since the frame before it.
+    margin: Duration,
+}
+
+pub(super) struct Closer<'a> {
+    pub(super) step: u32,
+    pub(super) peer: &'a str,
+    /// How much sooner the step would have ended here without that peer.
+    pub(super) margin: Duration,
+}
+
+impl StepClosers {
+    pub(super) fn received(&mut self, frame: &PeerFrame, now: Duration) {
+        if frame.hop == Hop::Row {
+            self.note(frame.step, Some(frame.from), now);
+        }
+    }
+
+    pub(super) fn sent(&mut self, frame: &PeerFrame) {
+        if frame.hop == Hop::Row {
+            self.note(frame.step, None, ORIGIN.elapsed());
+        }
+    }
+
+    fn note(&mut self, step: StepId, from: Option<WorkerIndex>, at: Duration) {
+        let margin = self.open.get(&step).map_or(Duration::ZERO, |last| at.saturating_sub(last.at));
+        self.open.insert(step, LastFrame { from, at, margin });
+        if self.open.len() > MAX_OPEN_STEPS {
+            self.open.pop_first();
+        }
+    }
+
+    /// A step whose last frames were read together has no closer.
+    pub(super) fn record(&mut self, observation: &Observation) -> Option<Closer<'_>> {
+        match observation {
+            Observation::View(view) => {
+                self.members.clone_from(&view.members);
+                None
+            }
+            Observation::Step { step, .. } => {
+                let last = self.open.remove(step).filter(|last| !last.margin.is_zero())?;
+                let peer = &self.members.get(usize::from(last.from?))?.name;
+                Some(Closer { step: step.step, peer, margin: last.margin })
+            }
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn closer(frames: &[(Option<WorkerIndex>, u64)]) -> Option<(String, u128)> {
+        let member = |n| Member { name: format!("w{n}"), incarnation: n, address: String::new() };
+        let members = (0..3).map(member).collect();
+        let (mut closers, step) =
+            (StepClosers { members, ..Default::default() }, StepId::default());
+        for &(from, millis) in frames {
+            closers.note(step, from, Duration::from_millis(millis));
+        }
+        let closer = closers.record(&Observation::Step { step, at: Duration::ZERO })?;
+        Some((closer.peer.into(), closer.margin.as_millis()))
+    }
+
+    #[test]
+    fn a_peer_is_blamed_only_for_the_wait_that_it_alone_caused() {
+        assert_eq!(closer(&[(None, 1), (Some(2), 3), (Some(1), 10)]), Some(("w1".into(), 7)));
+        assert_eq!(closer(&[(Some(2), 3), (None, 8), (Some(1), 10)]), Some(("w1".into(), 2)));
+        assert_eq!(closer(&[(Some(2), 3), (Some(1), 4), (None, 10)]), None);
+        assert_eq!(closer(&[(None, 1), (Some(2), 3), (Some(1), 3)]), None);
+    }
+}
