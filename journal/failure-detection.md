@@ -141,3 +141,18 @@ million calls. We could not tell the extra checkpoints from the machine's other 
 - A path that passes pings and drops large frames. It looks the same as one long step.
 - A slow majority, which is taken for a slow cluster.
 - That a worker is meant to be far away: 20 ms beyond four times the usual round trip is slow.
+
+## A slow load is not a stuck one
+
+A load was evicted after 30 s without a finished *partition*. An independent check made one partition slow to load, and
+each worker in turn was evicted for it, with no commit for 245 s. A slow store did the same in the simulator.
+
+A longer grace only moves the limit, and CPU time would count an endless loop as progress. So a worker now has one
+counter, which the heartbeat's thread reads. It rises with each read from the store, each slice merged, each entity
+checked after an upgrade, each partition redone and each step replayed. A retried load counts only once it has gone
+further than before, or one that always fails at the same object would never be evicted.
+
+While a member recovers, a rise restarts the grace of *every* symptom but the loss of the log, since a heavy load can
+make its own worker look slow or cut from the store. The price: a slow machine is evicted only after its recovery.
+Left open: a single read that takes longer than the grace, and a replay that stands still with no other symptom, which
+looks like waiting for a peer.

@@ -28,8 +28,6 @@ pub struct Condition {
     pub view: ViewNumber,
     pub activity: Activity,
     pub epoch: Epoch,
-    /// Any count that rises while loading makes progress.
-    pub loaded: u64,
     /// It has been told to stop, and waits for a view without it.
     pub leaving: bool,
     /// The fingerprint of the intent that it is ready for.
@@ -53,6 +51,8 @@ pub struct Testimony {
 pub struct Vitals {
     pub reaches_log: bool,
     pub reaches_store: bool,
+    /// Its [`ProgressCounter`](crate::ProgressCounter).
+    pub progress: u64,
     /// The engine spent most of its working time waiting for a processor, or most timers were late.
     pub starved: bool,
     /// CPU time over wall time in its recent sprints: the same short loop on every worker.

@@ -35,7 +35,7 @@ pub use greeting::Greeting;
 pub use heartbeat::{Activity, Condition, Heartbeat, Load, Testimony, Vitals};
 pub use hold::{Hold, version_hash};
 pub use intent::Intent;
-pub use liveness::{Effort, Liveness, Service};
+pub use liveness::{Effort, Liveness, ProgressCounter, Service};
 pub use placement::next_view;
 pub use rumour::Rumour;
 pub use timing::{EpochTimes, Timing, TimingFrame};

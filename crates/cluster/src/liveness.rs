@@ -5,6 +5,8 @@
 //! All times are from one monotonic clock.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use crate::awake::AwakeClock;
@@ -46,6 +48,21 @@ impl Service {
     }
 }
 
+/// Rises whenever a recovery gets further. Clones share it, so that it reaches the heartbeats from
+/// any thread, also in the middle of a long piece of work.
+#[derive(Clone, Debug, Default)]
+pub struct ProgressCounter(Arc<AtomicU64>);
+
+impl ProgressCounter {
+    pub fn advance(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn read(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
 /// A stretch in which a thread had work to do.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Effort {
@@ -81,6 +98,7 @@ pub struct Liveness {
     clock: AwakeClock,
     beat: u64,
     load: Load,
+    progress: ProgressCounter,
     watches: BTreeMap<u64, Watch>,
     reached: BTreeMap<Service, Duration>,
     work: Samples<Effort>,
@@ -96,6 +114,7 @@ impl Liveness {
             clock: AwakeClock::default(),
             beat: 0,
             load: Load::default(),
+            progress: ProgressCounter::default(),
             watches: BTreeMap::new(),
             reached: BTreeMap::new(),
             work: Samples::spanning(RECENT),
@@ -125,6 +144,11 @@ impl Liveness {
 
     pub fn set_load(&mut self, load: Load) {
         self.load = load;
+    }
+
+    /// The counter that its heartbeats report.
+    pub fn progress(&self) -> ProgressCounter {
+        self.progress.clone()
     }
 
     pub fn watched(&self) -> impl Iterator<Item = &Member> {
@@ -178,6 +202,7 @@ impl Liveness {
         let vitals = Vitals {
             reaches_log: reaches(Service::Log),
             reaches_store: reaches(Service::Store),
+            progress: self.progress.read(),
             starved: self.is_starved(now),
             sprint_share: self.sprints.total(now).share(),
             round_trip: self.coordinator_round_trips.recent(now).min(),

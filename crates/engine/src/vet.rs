@@ -19,10 +19,12 @@ pub struct Unreadable {
 }
 
 /// Checks every field of a partition that was loaded whole, from a checkpoint with this `history`.
+/// `on_row` shows progress.
 pub fn vet(
     application: &dyn Application,
     history: &SchemaHistory,
     partition: &Partition,
+    on_row: impl Fn(),
 ) -> Result<(), Unreadable> {
     let is_return = history.has_run(application);
     // By stored type and field: its old type's name, and the type that reads it now, if any.
@@ -41,6 +43,7 @@ pub fn vet(
         }
     }
     for (key, row) in partition.rows() {
+        on_row();
         for (id, value) in row.fields() {
             let Some((entity, reader)) = readers.get(&(key.tag(), id)) else { continue };
             let checked = match reader {

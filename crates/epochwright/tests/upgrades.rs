@@ -29,7 +29,7 @@ impl Cluster {
     fn try_upgrade(&mut self, next: Application) -> Result<(), String> {
         let next: Arc<dyn epochwright_engine::Application> = Arc::new(next);
         for partition in self.engines.engines.iter().flat_map(|engine| engine.partitions()) {
-            vet(&*next, &self.history, partition).map_err(|error| error.to_string())?;
+            vet(&*next, &self.history, partition, || ()).map_err(|error| error.to_string())?;
         }
         let mut engines = Lockstep::new(&next, &Placement::even(8, 1), || Box::new(Unmonitored));
         for partition in self.engines.engines.iter_mut().flat_map(|engine| engine.leave()) {

@@ -138,7 +138,9 @@ impl Cluster {
             }
             let partitions = loaded.context("the newest checkpoint cannot be read")?;
             let schema = self.control.borrow().schema().clone();
-            partitions.iter().try_for_each(|partition| vet(application, &schema, partition))?;
+            partitions
+                .iter()
+                .try_for_each(|partition| vet(application, &schema, partition, || ()))?;
         }
         Ok(())
     }

@@ -22,6 +22,8 @@ mod nemesis;
 mod network;
 mod scenario;
 mod scheduler;
+#[cfg(test)]
+mod slow_load;
 mod store;
 mod upgrade;
 mod worker;

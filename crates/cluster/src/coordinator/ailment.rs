@@ -2,7 +2,8 @@
 //!
 //! A symptom counts only while some other worker is free of it, since an outage of the log or the
 //! store is nobody's fault, and only once it has lasted: for longer, if others have had one lately
-//! (`wariness`).
+//! (`wariness`). Evicting a member in mid-recovery only makes another start the same work again, so
+//! its symptoms begin anew whenever that work makes progress.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -61,8 +62,9 @@ impl Ailments {
             let straggles =
                 fault == Fault::CutFromLog && self.stragglers.contains(&member.incarnation);
             let grace = if straggles { STRAGGLER_GRACE } else { grace };
-            let progress = standing.heard_from(member).filter(|_| fault == Fault::StuckLoading);
-            let progress = progress.map(|heard| (heard.condition.view, heard.condition.loaded));
+            // Without the log, its recovery may be for a view that is over.
+            let heard = standing.heard_from(member).filter(|_| fault != Fault::CutFromLog);
+            let progress = heard.and_then(recovery_progress);
             let symptom = Symptom { incarnation: member.incarnation, fault, grace, progress };
             let since = before.get(&symptom).copied().unwrap_or(now);
             self.since.insert(symptom, since);
@@ -82,6 +84,12 @@ impl Ailments {
         }
         ailing
     }
+}
+
+fn recovery_progress(worker: &Heartbeat) -> Option<(ViewNumber, u64)> {
+    let is_recovering =
+        matches!(worker.condition.activity, Activity::Loading | Activity::Replaying);
+    is_recovering.then_some((worker.condition.view, worker.vitals.progress))
 }
 
 fn has_log(worker: &Heartbeat, standing: &Standing) -> bool {

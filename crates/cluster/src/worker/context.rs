@@ -11,7 +11,7 @@ use super::prospect::Prospect;
 use super::trail::Trails;
 use super::{Effect, Identity, Now, Pressure, Settings, StepFacts};
 use crate::exchange::Mailbox;
-use crate::version_hash;
+use crate::{ProgressCounter, version_hash};
 
 pub(super) struct Context {
     pub(super) identity: Identity,
@@ -26,13 +26,19 @@ pub(super) struct Context {
     /// When the last [`Hold`](crate::Hold) that binds this version lapses.
     pub(super) held_until: Duration,
     pub(super) meter: Meter,
+    pub(super) progress: ProgressCounter,
     pub(super) pressure: Pressure,
     pub(super) mailbox: Mailbox<StepFacts>,
     pub(super) effects: VecDeque<Effect>,
 }
 
 impl Context {
-    pub(super) fn new(identity: Identity, settings: Settings, mut engine: Engine) -> Self {
+    pub(super) fn new(
+        identity: Identity,
+        settings: Settings,
+        mut engine: Engine,
+        progress: ProgressCounter,
+    ) -> Self {
         engine.retain(settings.retention);
         Self {
             application: version_hash(&identity.application_version),
@@ -45,6 +51,7 @@ impl Context {
             prospect: None,
             held_until: Duration::ZERO,
             meter: Meter::default(),
+            progress,
             pressure: Pressure::Low,
             mailbox: Mailbox::default(),
             effects: VecDeque::from([Effect::OpenControl]),

@@ -17,7 +17,6 @@ pub(super) struct Holdings {
     lacking: BTreeSet<PartitionId>,
     /// The owned partitions that another version stored, and this one has yet to read through.
     unvetted: Vec<PartitionId>,
-    loaded: u64,
 }
 
 impl Holdings {
@@ -32,11 +31,6 @@ impl Holdings {
     /// Whether partitions are lacking, and none is on its way.
     pub(super) fn has_given_up(&self) -> bool {
         !self.lacking.is_empty() && self.loading.is_empty()
-    }
-
-    /// How many partitions have ever been installed or vetted.
-    pub(super) fn loaded(&self) -> u64 {
-        self.loaded
     }
 
     /// Keeps what can return to the newest checkpoint, and asks for the rest of this worker's partitions.
@@ -96,7 +90,7 @@ impl Holdings {
         for partition in partitions {
             let id = partition.id();
             if self.is_at(from) && self.loading.remove(&id) && self.lacking.remove(&id) {
-                self.loaded += 1;
+                cx.progress.advance();
                 cx.engine.install(partition);
             } else {
                 unwanted.push(partition);
@@ -111,8 +105,9 @@ impl Holdings {
         let Some(id) = self.unvetted.pop() else { return Ok(false) };
         let partition = cx.engine.partitions().find(|partition| partition.id() == id);
         let schema = cx.history.log().schema();
-        vet(cx.engine.application(), schema, partition.expect("none is lacking"))?;
-        self.loaded += 1;
+        vet(cx.engine.application(), schema, partition.expect("none is lacking"), || {
+            cx.progress.advance()
+        })?;
         Ok(true)
     }
 

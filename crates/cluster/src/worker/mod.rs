@@ -63,7 +63,7 @@ pub use halt::Halt;
 pub use room::Pressure;
 pub use settings::Settings;
 
-use crate::{Activity, Condition, Member, ViewNumber};
+use crate::{Activity, Condition, Member, ProgressCounter, ViewNumber};
 use context::Context;
 use departure::Departure;
 use holdings::Holdings;
@@ -119,10 +119,15 @@ enum Phase {
 type Wake = Option<Duration>;
 
 impl Worker {
-    /// `engine` must be new.
-    pub fn new(identity: Identity, settings: Settings, engine: Engine) -> Self {
+    /// `engine` must be new. Whoever carries out its loads advances `progress` too.
+    pub fn new(
+        identity: Identity,
+        settings: Settings,
+        engine: Engine,
+        progress: ProgressCounter,
+    ) -> Self {
         Self {
-            context: Context::new(identity, settings, engine),
+            context: Context::new(identity, settings, engine, progress),
             holdings: Holdings::default(),
             preloads: Preloads::default(),
             room: Room::default(),
@@ -190,7 +195,6 @@ impl Worker {
             view,
             activity,
             epoch: self.epoch(),
-            loaded: self.holdings.loaded(),
             leaving: self.departure.is_some(),
             prepared: self.preloads.prepared(&self.context),
         }

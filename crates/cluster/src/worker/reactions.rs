@@ -43,6 +43,8 @@ impl Worker {
                 self.doubt(Halt::Snapshot(detail));
             }
             (Event::Filled { view, lane, found }, Some(membership)) if membership.is_in(view) => {
+                // A replay may be waiting for these.
+                cx.progress.advance();
                 membership.backfill.answered(lane, found);
             }
             (Event::FillFailed { view, lane, checkpoint, detail }, Some(membership))

@@ -150,6 +150,9 @@ impl Replaying {
                 Turn::Finished(report, _) => self.finish_epoch(cx, *report).map(|()| true)?,
             }
         };
+        if progressed {
+            cx.progress.advance();
+        }
         Ok((Phase::Replaying(self), progressed.then_some(now)))
     }
 

@@ -147,6 +147,7 @@ impl Redo {
         let installed = BTreeSet::from_iter(cx.engine.partitions().map(Partition::id));
         for (id, parts) in self.pending.extract_if(.., |id, _| installed.contains(id)) {
             cx.engine.redo(id, &Vec::from_iter(parts.iter().map(|part| &part[..])));
+            cx.progress.advance();
         }
         true
     }

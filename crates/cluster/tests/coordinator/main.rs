@@ -183,6 +183,25 @@ fn no_spare_joins_during_a_recovery_and_a_stuck_load_ends_it() {
 }
 
 #[test]
+fn a_recovery_is_evicted_only_once_its_progress_ends() {
+    use Activity::{Loading, Replaying};
+    let cases = [(Loading, true, 25_000), (Loading, false, 1000), (Replaying, false, 1000)];
+    for (activity, probes_arrive, step) in cases {
+        let mut rig = Rig::running(3);
+        rig.workers[1].stuck = Some(activity);
+        if !probes_arrive {
+            rig.separate(&[Store], &[Worker(1)]);
+        }
+        for _ in 0..10 {
+            assert_eq!(rig.run(step), 0);
+            rig.advance_recovery(1);
+        }
+        let grace = if probes_arrive { 30_000 } else { 1500 };
+        assert_eq!((rig.run(grace), rig.run(400), rig.members()), (0, 1, vec![0, 2]));
+    }
+}
+
+#[test]
 fn a_cramped_worker_is_never_evicted_and_spares_join_it_at_once() {
     let mut rig = Rig::running(3);
     rig.workers[1].stuck = Some(Activity::Cramped);

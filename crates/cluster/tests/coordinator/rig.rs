@@ -110,6 +110,10 @@ impl Rig {
         }
     }
 
+    pub(crate) fn advance_recovery(&self, index: usize) {
+        self.workers[index].liveness.progress().advance();
+    }
+
     pub(crate) fn separate(&mut self, these: &[Node], those: &[Node]) {
         self.cuts.extend(these.iter().flat_map(|a| those.iter().map(|b| [*a, *b])));
     }

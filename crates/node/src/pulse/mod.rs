@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::{
-    Activity, Condition, Effort, Greeting, Heartbeat, Liveness, Load, Member, Service, View,
+    Activity, Condition, Effort, Greeting, Heartbeat, Liveness, Load, Member, ProgressCounter,
+    Service, View,
 };
 use epochwright_link::{Link, Links};
 use epochwright_log::{Log, Stream};
@@ -102,6 +103,10 @@ impl Pulse {
 
     pub(crate) fn set_load(&self, load: Load) {
         self.shared.liveness.lock().set_load(load);
+    }
+
+    pub(crate) fn progress(&self) -> ProgressCounter {
+        self.shared.liveness.lock().progress()
     }
 
     pub(crate) fn condition(&self) -> Condition {

@@ -115,7 +115,8 @@ async fn serve(
     let guard = Guard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
     store_threads.spawn(memory::watch(args.memory.limit(), inbox.clone(), metrics.clone()));
     tokio::spawn(memory::tell_gateways(pulse.clone(), gateways.clone()));
-    let storage = Storage::new(store, inbox.on(store_threads), &settings, metrics.clone());
+    let storage =
+        Storage::new(store, inbox.on(store_threads), &settings, metrics.clone(), pulse.progress());
     pulse.watch_log(Arc::clone(&log));
     pulse.watch_store(storage.probe(epochwright_snapshot::open(&args.store)?));
 
@@ -140,7 +141,7 @@ async fn serve(
             .map(|mean| StepDelay::start(mean, inbox.clone()))
             .transpose()?,
         logs: Logs::new(log, inbox, gateways.clone(), &settings),
-        worker: Worker::new(identity, settings, engine),
+        worker: Worker::new(identity, settings, engine, pulse.progress()),
         storage,
         gateways,
         metrics,

@@ -44,8 +44,9 @@ impl Driver {
         let monitor =
             Erratic::new(Dice(identity.seed), world.vices.clone(), Arc::clone(&process.conduct));
         let engine = Engine::new(world.application.clone(), Box::new(monitor));
+        let progress = process.liveness.borrow().progress();
         Self {
-            worker: Worker::new(identity, world.shape.settings.clone(), engine),
+            worker: Worker::new(identity, world.shape.settings.clone(), engine, progress),
             links: Links::default(),
             errands: Errands::new(&host),
             control_reader: Scope::inside(&process.scope),

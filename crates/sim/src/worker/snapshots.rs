@@ -5,7 +5,7 @@ use std::rc::Rc;
 use epochwright_cluster::worker::{Event, Fill, Horizon, Lane, Snapshot};
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
 use epochwright_engine::{Partition, PartitionId, Recall, WorkerIndex};
-use epochwright_snapshot::{Error, Snapshots, Values, Writer};
+use epochwright_snapshot::{Error, LoadProgress, Snapshots, Values, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -50,7 +50,9 @@ impl Errands {
             host.spawn(&self.loads, async move |host| {
                 let checkpoint = from.epoch;
                 host.world.count("loads");
+                let progress = LoadProgress::new(&host.process.liveness.borrow().progress());
                 let load = async || {
+                    let snapshots = progress.attempt(&snapshots);
                     if whole {
                         snapshots.load(&from, &share).await
                     } else {

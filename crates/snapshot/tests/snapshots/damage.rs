@@ -1,11 +1,12 @@
 //! Damage is reported with the object's name, or lies in bytes that are not used.
 
 use bytes::Bytes;
+use epochwright_cluster::ProgressCounter;
 use epochwright_engine::Placement;
-use epochwright_snapshot::{Error, ObjectStore, Part, Settings};
+use epochwright_snapshot::{Error, LoadProgress, ObjectStore, Part, Settings};
 use futures::executor::block_on;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Map};
 use crate::unreliable::Fate;
 
 /// A checkpoint that needs merged objects, an earlier checkpoint's object, and several slices.
@@ -105,4 +106,18 @@ fn clean_up_deletes_nothing_unless_it_has_read_every_manifest() {
     block_on(cluster.store.put("notes.txt", Bytes::new())).unwrap();
     assert!(block_on(cluster.snapshots.clean(newest)).unwrap().objects > 0);
     assert_eq!(objects(&cluster)[0].0, "notes.txt", "other people's objects stay");
+}
+
+#[test]
+fn a_load_shows_progress_only_where_it_gets_further_than_before() {
+    let (cluster, counter) = (cluster(), ProgressCounter::default());
+    let progress = LoadProgress::new(&counter);
+    let fail_after = |reads| {
+        let fates = std::iter::repeat_n(Fate::Succeeds, reads).chain([Fate::Lost]);
+        *cluster.store.fates.lock() = fates.collect();
+        let (before, attempt) = (counter.read(), progress.attempt(&cluster.snapshots));
+        assert!(block_on(attempt.load::<Map>(cluster.announced.last().unwrap(), &[0])).is_err());
+        counter.read() > before
+    };
+    assert_eq!([0, 2, 2, 1, 3].map(fail_after), [false, true, false, false, true]);
 }

@@ -67,8 +67,8 @@ impl World {
         self.members.insert(name.into(), member.clone());
         let application_version = code.version().into();
         let identity = Identity { member, application_version, shards: SHARDS as u16, seed: 0 };
-        let worker =
-            Worker::new(identity, settings.clone(), Engine::new(code, Box::new(Unmonitored)));
+        let engine = Engine::new(code, Box::new(Unmonitored));
+        let worker = Worker::new(identity, settings.clone(), engine, Default::default());
         let (frozen, events, control, readers, peers, saving) = Default::default();
         let node = Node { worker, frozen, events, control, readers, peers, saving };
         self.nodes.insert(name.into(), node);

@@ -8,9 +8,11 @@ mod saver;
 use std::sync::Arc;
 
 use epochwright_cluster::worker::{Event, Fill, Settings, Snapshot};
-use epochwright_cluster::{Checkpoint, View};
+use epochwright_cluster::{Checkpoint, ProgressCounter, View};
 use epochwright_engine::{Partition, PartitionId, Recall, WorkerIndex};
-use epochwright_snapshot::{Error, ObjectStore, Part, Snapshots, TokioSpawner, Values};
+use epochwright_snapshot::{
+    Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner, Values,
+};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{OnceCell, mpsc};
@@ -22,8 +24,7 @@ use self::saver::Saver;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
 
-/// A load is made in parts, so that one that is long is seen to make progress, and an outage does
-/// not undo all of it.
+/// A load is made in parts, so that an outage does not undo all of it.
 const PARTITIONS_IN_A_PART: usize = 64;
 const PARTS_AT_ONCE: usize = 2;
 
@@ -35,6 +36,7 @@ pub(super) struct Storage {
     compaction_rate: f64,
     fill_rate: f64,
     metrics: Metrics,
+    progress: ProgressCounter,
     /// This view's.
     saver: Option<(Task, mpsc::Sender<Snapshot>)>,
     /// The engine bounds how many it asks for.
@@ -52,6 +54,7 @@ impl Storage {
         inbox: Inbox,
         settings: &Settings,
         metrics: Metrics,
+        progress: ProgressCounter,
     ) -> Self {
         let snapshots =
             Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), Default::default());
@@ -67,6 +70,7 @@ impl Storage {
             compaction_rate: settings.compaction_rate,
             fill_rate: settings.fill_rate,
             metrics,
+            progress,
             saver,
             recalls,
             loads,
@@ -147,15 +151,16 @@ impl Storage {
         whole: bool,
     ) {
         let (snapshots, patience) = (self.snapshots.clone(), self.patience);
+        let counter = self.progress.clone();
         self.loads.retain(|load| !load.is_finished());
         self.loads.push(self.inbox.spawn(|inbox| async move {
             let parts = Vec::from_iter(partitions.chunks(PARTITIONS_IN_A_PART).map(<[_]>::to_vec));
             let (snapshots, from, checkpoint) = (&snapshots, &checkpoint, checkpoint.epoch);
             let loading = stream::iter(parts).for_each_concurrent(PARTS_AT_ONCE, |part| {
-                let inbox = &inbox;
+                let (inbox, progress) = (&inbox, LoadProgress::new(&counter));
                 async move {
                     let load = || async {
-                        let snapshots = snapshots.get().await?;
+                        let snapshots = progress.attempt(snapshots.get().await?);
                         if whole {
                             snapshots.load(from, &part).await
                         } else {
@@ -189,10 +194,14 @@ impl Storage {
 
     pub(super) fn catch_up(&mut self, ticket: u64, to: Vec<Checkpoint>, held: Vec<Partition>) {
         let (snapshots, patience) = (self.snapshots.clone(), self.patience);
+        // A view may have claimed the preload, and be waiting for this.
+        let progress = LoadProgress::new(&self.progress);
         self.prepare(ticket, async move {
             let ids = Vec::from_iter(held.iter().map(Partition::id));
             let snapshots = patience.insist(|| snapshots.get()).await?;
-            let delta = patience.insist(|| snapshots.delta(&to, &ids)).await?;
+            let delta = patience
+                .insist(|| async { progress.attempt(snapshots).delta(&to, &ids).await })
+                .await?;
             snapshots.apply(delta, held).await
         });
     }

@@ -1,0 +1,77 @@
+//! Shows that a load is moving, however slow the store and however large the partition.
+//!
+//! Each read that succeeds and each piece of work that ends is a step, and both are bounded by the
+//! size of a slice. An attempt's steps count only once it has taken more than any attempt before it,
+//! so a load that keeps failing at the same place shows no progress.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use epochwright_cluster::ProgressCounter;
+
+use crate::{Error, Listed, ObjectStore, Part, Snapshots, Spawner};
+
+/// The progress of one load, over all attempts at it.
+#[derive(Clone)]
+pub struct LoadProgress {
+    counter: ProgressCounter,
+    most_steps: Arc<AtomicU64>,
+}
+
+impl LoadProgress {
+    pub fn new(counter: &ProgressCounter) -> Self {
+        Self { counter: counter.clone(), most_steps: Arc::default() }
+    }
+
+    /// The snapshots to make the next attempt with.
+    pub fn attempt(&self, snapshots: &Snapshots) -> Snapshots {
+        let (inner, load, steps) = (snapshots.clone(), self.clone(), Arc::default());
+        let attempt = Arc::new(Attempt { inner, load, steps });
+        Snapshots::new(attempt.clone(), attempt, snapshots.settings)
+    }
+
+    fn step(&self, steps: &AtomicU64) {
+        let taken = steps.fetch_add(1, Relaxed) + 1;
+        if self.most_steps.fetch_max(taken, Relaxed) < taken {
+            self.counter.advance();
+        }
+    }
+}
+
+struct Attempt {
+    inner: Snapshots,
+    load: LoadProgress,
+    steps: Arc<AtomicU64>,
+}
+
+impl Spawner for Attempt {
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
+        let (load, steps) = (self.load.clone(), Arc::clone(&self.steps));
+        self.inner.spawner.spawn(Box::new(move || {
+            work();
+            load.step(&steps);
+        }));
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Attempt {
+    async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+        self.inner.store.get(name, part).await.inspect(|_| self.load.step(&self.steps))
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        self.inner.store.put(name, bytes).await
+    }
+
+    async fn list(&self) -> Result<Vec<Listed>, Error> {
+        self.inner.store.list().await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Error> {
+        self.inner.store.delete(name).await
+    }
+}
