@@ -22,19 +22,22 @@ _PLAIN = frozenset((str, int, bytes, bool))
 
 
 def hash_value(value: msgspec.Struct) -> int:
-    fields = msgspec.structs.astuple(value)
-    return hash(fields if _PLAIN.issuperset(map(type, fields)) else _without_addresses(fields))
+    return hash(tuple(map(_without_addresses, msgspec.structs.astuple(value))))
 
 
 def _without_addresses(part: Any) -> Any:
     """A substitute that hashes by content. Equal parts get equal substitutes."""
+    if type(part) in _PLAIN:
+        return part
+    if part is None:
+        return 0
     if isinstance(part, tuple):
         return tuple(map(_without_addresses, part))
     if isinstance(part, frozenset):
         return frozenset(map(_without_addresses, part))
     if isinstance(part, enum.Flag):
         return part.value
-    return 0 if part is None or (isinstance(part, float | Decimal) and part != part) else part
+    return 0 if isinstance(part, (float, Decimal)) and part != part else part
 
 
 def check_sets(where: str, hint: Any) -> None:
