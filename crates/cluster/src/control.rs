@@ -9,9 +9,9 @@
 //! - An intent counts if its view would. It decides nothing.
 //! - A hold always counts, and decides nothing either.
 //!
-//! A cut that counted and announced a checkpoint is an *anchor*. It repeats its view, the cluster's
-//! identity and the docket, so the rules can be applied from there. For the sake of those who do,
-//! everyone takes its docket, even if an accusation overtook it and is lost.
+//! A cut that counted and announced a checkpoint is an *anchor*. It repeats its view and the
+//! docket, so the rules can be applied from there. For the sake of those who do, everyone takes
+//! its docket, even if an accusation overtook it and is lost.
 //!
 //! A record cannot show that it counted, and the log's first offset proves nothing, since a power
 //! cut may undo part of a trim. So each announcement names the newest anchor that its writer had
@@ -21,7 +21,6 @@
 
 use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Accusation, Docket, Hold, Intent, Rulings, View, ViewNumber};
 
@@ -33,7 +32,7 @@ pub struct Cut {
     pub view: ViewNumber,
     pub epoch: Epoch,
     /// The hash of the cut before, or 0.
-    pub previous: u64,
+    pub previous: u128,
     /// By shard: the offset after the epoch's last record.
     pub ends: Vec<u64>,
     pub stamp: Stamp,
@@ -56,8 +55,6 @@ pub struct Cut {
 /// What must outlive the records that established it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Legacy {
-    /// Tells this log from every other: the incarnation of the first view's first member.
-    cluster: u64,
     docket: Docket,
     /// The offset of the newest anchor that the cut's writer had read, or 0.
     anchor: u64,
@@ -73,8 +70,10 @@ impl Legacy {
 }
 
 impl Cut {
-    pub fn hash(&self) -> u64 {
-        xxh3_64(&postcard::to_stdvec(self).expect("a vector takes any write"))
+    /// It decides which cuts count, and a plan has clients' keys in it, so it is cryptographic.
+    pub fn hash(&self) -> u128 {
+        let hash = blake3::hash(&postcard::to_stdvec(self).expect("a vector takes any write"));
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
     }
 }
 
@@ -117,7 +116,7 @@ impl ControlRecord {
 #[derive(Clone, Debug, Default)]
 pub struct ControlLog {
     view: Option<View>,
-    last_cut: Option<(Cut, u64)>,
+    last_cut: Option<(Cut, u128)>,
     checkpoint: Option<Checkpoint>,
     legacy: Legacy,
     rulings: Rulings,
@@ -180,9 +179,6 @@ impl ControlLog {
             ControlRecord::View(view) => {
                 let counts = view.number == self.view_number() + 1;
                 if counts {
-                    if let (1, Some(founder)) = (view.number, view.members.first()) {
-                        self.legacy.cluster = founder.incarnation;
-                    }
                     self.rulings = self.legacy.docket.rulings(view, self.last_epoch());
                     self.view = Some(view.clone());
                 }
@@ -238,10 +234,6 @@ impl ControlLog {
         self.last_cut().map_or(0, |cut| cut.epoch)
     }
 
-    pub fn cluster(&self) -> u64 {
-        self.legacy.cluster
-    }
-
     /// That of the newest checkpoint.
     pub fn schema(&self) -> &SchemaHistory {
         &self.legacy.schema
@@ -262,7 +254,7 @@ impl ControlLog {
     }
 
     /// What the next cut must name.
-    pub fn last_hash(&self) -> u64 {
+    pub fn last_hash(&self) -> u128 {
         self.last_cut.as_ref().map_or(0, |(_, hash)| *hash)
     }
 

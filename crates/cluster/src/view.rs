@@ -1,6 +1,6 @@
 //! Who the workers are, and what each one owns.
 
-use epochwright_engine::{Placement, WorkerIndex};
+use epochwright_engine::{Placement, Secret, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 /// Views count from 1.
@@ -29,6 +29,9 @@ pub struct View {
     /// By [`WorkerIndex`]. The first one appends the cuts.
     pub members: Vec<Member>,
     pub placement: Placement,
+    /// Chosen with the first view, and the same in every later one. It also tells this cluster's
+    /// log and store from any other's.
+    pub secret: Secret,
 }
 
 impl View {

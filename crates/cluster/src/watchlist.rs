@@ -44,6 +44,8 @@ pub(crate) fn sample<'a>(
 
 #[cfg(test)]
 mod tests {
+    use epochwright_engine::Secret;
+
     use std::time::Duration;
 
     use super::*;
@@ -57,7 +59,12 @@ mod tests {
     #[test]
     fn every_member_has_a_witness_on_another_machine() {
         for (workers, on_each) in [(4, 2), (17, 16), (96, 8), (96, 48), (1000, 1), (1000, 10)] {
-            let view = next_view(None, (0..workers).map(|n| worker(n, on_each)).collect(), 1024);
+            let view = next_view(
+                None,
+                (0..workers).map(|n| worker(n, on_each)).collect(),
+                1024,
+                Secret::PUBLIC,
+            );
             let mut unwatched = Vec::from_iter(view.members.iter().map(|_| true));
             for witness in &view.members {
                 let watched = to_watch(&view, witness);
@@ -72,7 +79,7 @@ mod tests {
 
     #[test]
     fn a_spare_watches_a_sample_and_its_predecessor() {
-        let view = next_view(None, (0..1000).map(|n| worker(n, 1)).collect(), 1024);
+        let view = next_view(None, (0..1000).map(|n| worker(n, 1)).collect(), 1024, Secret::PUBLIC);
         let successor = Member { incarnation: 4242, ..worker(17, 1) };
         let watched = to_watch(&view, &successor);
         assert!((SAMPLE - 1..=SAMPLE + 1).contains(&watched.len()));
@@ -81,9 +88,10 @@ mod tests {
 
     #[test]
     fn an_evicted_worker_goes_on_watching_the_member_that_it_lost() {
-        let before = next_view(None, (0..100).map(|n| worker(n, 1)).collect(), 1024);
+        let before =
+            next_view(None, (0..100).map(|n| worker(n, 1)).collect(), 1024, Secret::PUBLIC);
         let (me, lost) = (worker(99, 1), worker(98, 1));
-        let after = next_view(Some(&before), before.members[..99].to_vec(), 1024);
+        let after = next_view(Some(&before), before.members[..99].to_vec(), 1024, Secret::PUBLIC);
         assert!(!to_watch(&after, &me).contains(&&lost));
 
         let mut liveness = Liveness::new(me.clone());

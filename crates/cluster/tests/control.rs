@@ -1,6 +1,7 @@
 //! A reader of the control log may start at any offset, and decides nothing but what all decide.
 
 use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Cut, Member, next_view};
+use epochwright_engine::Secret;
 use proptest::prelude::*;
 
 #[derive(Clone, Copy, Debug)]
@@ -23,7 +24,7 @@ fn appends() -> impl Strategy<Value = Vec<(Append, usize)>> {
 fn record(writer: &ControlLog, append: Append, name: u64) -> ControlRecord {
     let Some(view) = writer.view().filter(|_| !matches!(append, Append::View)) else {
         let member = Member { name: "a".into(), incarnation: name, address: "a".into() };
-        return ControlRecord::View(next_view(writer.view(), vec![member], 4));
+        return ControlRecord::View(next_view(writer.view(), vec![member], 4, Secret::PUBLIC));
     };
     let epoch = writer.last_cut().map_or(0, |cut| cut.epoch) + 1;
     let announces = matches!(append, Append::Announcement);

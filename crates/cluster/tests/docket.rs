@@ -7,8 +7,9 @@ use epochwright_cluster::{
     Accusation, Checkpoint, ControlLog, ControlRecord, Cut, Member, Offence, next_view,
 };
 use epochwright_engine::Ruling::{SetAside, Trial};
-use epochwright_engine::{Caution, Epoch, FunctionId, RequestHash, Ruling};
+use epochwright_engine::{Caution, Epoch, FunctionId, RequestHash, Ruling, Secret};
 
+const SECRET: Secret = Secret::new(100);
 const CALL: RequestHash = RequestHash(7);
 
 /// One reader of the whole log, and one that started at the last announcement.
@@ -32,7 +33,7 @@ impl Readers {
     fn view(&mut self, names: &[&str]) -> Option<Ruling> {
         let incarnation = 100 + self.offset;
         let member = |name: &&str| Member { name: (*name).into(), incarnation, address: "".into() };
-        let view = next_view(self.whole.view(), names.iter().map(member).collect(), 4);
+        let view = next_view(self.whole.view(), names.iter().map(member).collect(), 4, SECRET);
         self.append(&ControlRecord::View(view));
         self.ruling(self.whole.last_cut().map_or(0, |cut| cut.epoch) + 1)
     }
@@ -91,7 +92,7 @@ impl Readers {
         // This names it as an anchor, and changes nothing else, since it does not count.
         let ControlRecord::Cut(next) = self.announcement(1) else { unreachable!() };
         self.append(&ControlRecord::Cut(Cut { previous: 0, ..next }));
-        assert_eq!(self.trimmed.cluster(), 100);
+        assert_eq!(self.trimmed.view().unwrap().secret, SECRET);
     }
 }
 

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::engine::Context;
 use crate::post::{Post, sorted};
@@ -28,6 +27,7 @@ struct Arrival<'a> {
     slot: Slot,
     #[serde(with = "serde_bytes")]
     gateway: [u8; 8],
+    hash: RequestHash,
     #[serde(with = "serde_bytes")]
     request: &'a [u8],
 }
@@ -38,6 +38,7 @@ pub(crate) struct Admitted {
     first_epoch: Epoch,
     slot: Slot,
     id_length: u32,
+    fingerprint: Fingerprint,
     /// The ID, and then the encoded [`Call`](crate::Call).
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
@@ -56,10 +57,6 @@ impl Admitted {
 
     fn call(&self) -> CheckedCall<'_> {
         postcard::from_bytes(&self.bytes[self.id().len()..]).expect("it was encoded on admission")
-    }
-
-    fn fingerprint(&self) -> Fingerprint {
-        xxh3_64(&self.bytes[self.id().len()..]).to_le_bytes()
     }
 
     fn order(&self, epoch: Epoch) -> Order {
@@ -86,10 +83,8 @@ pub(crate) fn distribute(shard: u16, batches: &[Batch], state: &State, post: &mu
             let slot = slots.next().expect("at most 64 MiB of a shard in an epoch");
             // A check goes last, so that it finds a first attempt that is in the same epoch.
             let slot = if matches!(action, Action::CheckId(_)) { Slot::MAX } else { slot };
-            post.send(
-                state.owner(RequestHash::of(id).short()),
-                &Arrival { slot, gateway, request },
-            );
+            let hash = RequestHash::of(&state.secret, id);
+            post.send(state.owner(hash.short()), &Arrival { slot, gateway, hash, request });
         }
     }
 }
@@ -98,7 +93,7 @@ pub(crate) fn distribute(shard: u16, batches: &[Batch], state: &State, post: &mu
 pub(crate) struct Requests {
     epoch: Epoch,
     /// With the hash of each ID. A [`Handle`] indexes this.
-    admitted: Vec<(u64, Admitted)>,
+    admitted: Vec<(RequestHash, Admitted)>,
     by_id: HashTable<u32>,
     /// The calls that neither were admitted nor joined one that was.
     pub(crate) dropped: Vec<Order>,
@@ -129,24 +124,25 @@ impl Requests {
             replies: Answers::new(door.repeat_room.clone()),
         };
         door.recalls.settle(&mut requests.replies);
+        let secret = context.state.secret;
         for carried in context.state.partitions_mut().flat_map(|held| held.carried.drain(..)) {
-            requests.push(xxh3_64(carried.id()), carried);
+            requests.push(RequestHash::of(&secret, carried.id()), carried);
         }
         for some in arrivals.chunks(WARMED_AT_ONCE) {
-            let hashes = Vec::from_iter(some.iter().map(|a| xxh3_64(split(a.request).1)));
-            context.state.warm_ids(hashes.iter().copied());
-            for (arrival, hash) in some.iter().zip(hashes) {
-                requests.take(arrival, hash, &mut door, context);
+            context.state.warm_ids(some.iter().map(|arrival| arrival.hash.short()));
+            for arrival in some {
+                requests.take(arrival, &mut door, context);
             }
         }
         requests
     }
 
-    fn take(&mut self, arrival: &Arrival, hash: u64, door: &mut Door, context: &mut Context) {
+    fn take(&mut self, arrival: &Arrival, door: &mut Door, context: &mut Context) {
         let Context { state, directions, tally, .. } = context;
         let (ticket, id, kind, call) = split(arrival.request);
+        let hash = arrival.hash.short();
         let (slot, partition) = (arrival.slot, state.partition(hash));
-        let fingerprint = call.map(|call| xxh3_64(call).to_le_bytes());
+        let fingerprint = call.map(|call| state.secret.identify(call).to_le_bytes());
         let gateway = GatewayId(u64::from_le_bytes(arrival.gateway));
         let waiter = Waiter { gateway, ticket, fingerprint };
 
@@ -175,8 +171,10 @@ impl Requests {
             door.recalls.end_clearance(id);
             let (first_epoch, id_length, route) = (self.epoch, id.len() as u32, Route::Ordinary);
             let (bytes, waiters) = ([id, call.unwrap_or_default()].concat(), [waiter].into());
-            return self
-                .push(hash, Admitted { first_epoch, slot, id_length, bytes, waiters, route });
+            let fingerprint = fingerprint.expect("it is not a lookup");
+            let admitted =
+                Admitted { first_epoch, slot, id_length, fingerprint, bytes, waiters, route };
+            return self.push(arrival.hash, admitted);
         }
         self.dropped.extend(runs.then_some(Order::from(slot)));
     }
@@ -185,10 +183,10 @@ impl Requests {
         self.admitted.len()
     }
 
-    fn push(&mut self, hash: u64, admitted: Admitted) {
+    fn push(&mut self, hash: RequestHash, admitted: Admitted) {
         let index = self.admitted.len() as u32;
         self.admitted.push((hash, admitted));
-        self.by_id.insert_unique(hash, index, |&at| self.admitted[at as usize].0);
+        self.by_id.insert_unique(hash.short(), index, |&at| self.admitted[at as usize].0.short());
     }
 
     /// Sends each admitted call to the owner of its entity, unless its fate is already decided.
@@ -197,7 +195,7 @@ impl Requests {
         for (index, (hash, admitted)) in (0..).zip(&self.admitted) {
             let identity = Identity {
                 order: admitted.order(self.epoch),
-                request: RequestHash((*hash).into()),
+                request: *hash,
                 home: Handle { worker: state.me, index },
             };
             let CheckedCall { entity, key, function, arguments } = admitted.call();
@@ -229,15 +227,18 @@ impl Requests {
         let (mut reply, mut rest) = (Vec::new(), self.admitted.into_iter());
         for (index, fate) in fates {
             if (index as usize).is_multiple_of(WARMED_AT_ONCE) {
-                state.warm_replies(rest.as_slice().iter().take(WARMED_AT_ONCE).map(|it| it.0));
+                state.warm_replies(
+                    rest.as_slice().iter().take(WARMED_AT_ONCE).map(|it| it.0.short()),
+                );
             }
             let (hash, mut admitted) = rest.next().expect("each fate has its call");
+            let hash = hash.short();
             state.charge(hash, Work::Request);
             let partition = state.partition_mut(hash);
             match fate {
                 Fate::Finished(answer) => {
                     reply.clear();
-                    reply.extend(admitted.fingerprint());
+                    reply.extend(admitted.fingerprint);
                     reply.extend_from_slice(answer);
                     partition.record_reply(hash, admitted.id(), &reply);
                     if let Some((first, others)) = admitted.waiters.split_first() {

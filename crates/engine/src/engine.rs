@@ -13,7 +13,8 @@ use crate::state::State;
 use crate::transaction::Identity;
 use crate::{
     Absent, Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
-    PartitionId, Placement, Progress, Recall, Reservation, Retention, Tally, WorkerIndex, Writes,
+    PartitionId, Placement, Progress, Recall, Reservation, Retention, Secret, Tally, WorkerIndex,
+    Writes,
 };
 
 /// What an epoch evicts beyond what it has added, while replies are over their budget.
@@ -110,15 +111,21 @@ impl Engine {
 
     /// Takes a place in a view, between epochs. Returns the partitions that it no longer owns.
     /// Those that it lacks must be installed before the next epoch.
-    pub fn join(&mut self, me: WorkerIndex, placement: Placement) -> Vec<Partition> {
+    pub fn join(
+        &mut self,
+        me: WorkerIndex,
+        placement: Placement,
+        secret: Secret,
+    ) -> Vec<Partition> {
         self.recalls = Recalls::new(&self.retention);
+        (self.state.secret, self.runner.catalog.secret) = (secret, secret);
         self.state.join(me, placement)
     }
 
     /// Abandons any running epoch, and gives up every partition.
     pub fn leave(&mut self) -> Vec<Partition> {
         self.running = None;
-        self.join(0, Placement::even(0, 1))
+        self.join(0, Placement::even(0, 1), Secret::PUBLIC)
     }
 
     /// Adds or replaces a partition.

@@ -3,7 +3,8 @@
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Secret;
 
 /// An entity type's name, hashed. It is stored, so that types can be added and reordered.
 pub(crate) type TypeTag = [u8; 4];
@@ -45,7 +46,7 @@ impl Clone for EntityKey {
 }
 
 impl EntityKey {
-    pub(crate) fn new(tag: TypeTag, key: impl AsRef<[u8]>) -> Self {
+    pub(crate) fn new(secret: &Secret, tag: TypeTag, key: impl AsRef<[u8]>) -> Self {
         let (key, mut inline) = (key.as_ref(), [0; INLINE_BYTES]);
         let length = tag.len() + key.len();
         let bytes = if length <= INLINE_BYTES {
@@ -55,20 +56,16 @@ impl EntityKey {
         } else {
             [&tag, key].concat().into()
         };
-        Self { hash: Self::hash_of(&bytes), bytes }
+        Self { hash: secret.hash(&bytes), bytes }
     }
 
     /// Hashes a stored key. Only the state does this: everything else passes a [`KeyRef`].
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
-        Self { hash: Self::hash_of(bytes), bytes: SmallVec::from_slice(bytes) }
+    pub(crate) fn from_bytes(secret: &Secret, bytes: &[u8]) -> Self {
+        Self { hash: secret.hash(bytes), bytes: SmallVec::from_slice(bytes) }
     }
 
     pub(crate) fn as_ref(&self) -> KeyRef<'_> {
         KeyRef { hash: self.hash.to_le_bytes(), bytes: &self.bytes }
-    }
-
-    pub(crate) fn hash_of(bytes: &[u8]) -> u64 {
-        xxh3_64(bytes)
     }
 
     pub(crate) fn hash(&self) -> u64 {

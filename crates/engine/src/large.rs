@@ -7,8 +7,6 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use crate::Malformed;
 
 #[derive(Clone, Debug)]
@@ -25,27 +23,27 @@ pub(crate) struct Cell {
     value: OnceLock<Arc<[u8]>>,
 }
 
-/// All that an epoch's digest needs of a value.
+/// Stands for a value that has not arrived: it decides whether what arrives is the right one.
+/// Clients choose values, so the hash is BLAKE3.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Summary {
     bytes: u32,
-    hash: u64,
+    hash: [u8; 32],
 }
 
 impl Summary {
     pub(crate) fn of(value: &[u8]) -> Self {
-        Self { bytes: value.len() as u32, hash: xxh3_64(value) }
+        Self { bytes: value.len() as u32, hash: blake3::hash(value).into() }
     }
 
     pub(crate) fn encode(self) -> Vec<u8> {
-        [&self.bytes.to_le_bytes()[..], &self.hash.to_le_bytes()].concat()
+        [&self.bytes.to_le_bytes()[..], &self.hash].concat()
     }
 
     pub(crate) fn decode(encoded: &[u8]) -> Result<Self, Malformed> {
         let decode = || {
             let (bytes, hash) = encoded.split_first_chunk()?;
-            let hash = u64::from_le_bytes(hash.try_into().ok()?);
-            Some(Self { bytes: u32::from_le_bytes(*bytes), hash })
+            Some(Self { bytes: u32::from_le_bytes(*bytes), hash: hash.try_into().ok()? })
         };
         decode().ok_or(Malformed("summary of a large field"))
     }
@@ -146,5 +144,24 @@ impl Found {
         if let Some(cell) = self.cell.upgrade() {
             cell.value.get_or_init(|| self.value);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    #[test]
+    fn a_value_that_was_made_to_collide_under_a_quick_hash_is_not_accepted() {
+        let twin = concat!(
+            "Zz6hvtrObpM9cWdU1eI6-580pk5CmfKWOBuBO8xqkVURAcOvCVTHv_in3fwJI6Mo",
+            "LuzF143D8Rr_AztXz0ydAJ6ixkLKe8vt1yWkgttqZOaoAPsNT_I_L6jwtjxsG6cO"
+        );
+        let (value, twin) = ([b'x'; 128], twin.as_bytes());
+        assert_eq!((xxh3_64(&value), value.len()), (xxh3_64(twin), twin.len()));
+        let absent = Large::awaiting(Summary::of(&value)).absent(Vec::new).unwrap();
+        assert!(absent.accept(twin).is_none() && absent.accept(&value).is_some());
     }
 }

@@ -40,6 +40,7 @@ mod row;
 mod run;
 mod sample;
 mod schema;
+mod secret;
 mod state;
 mod step;
 #[cfg(feature = "testing")]
@@ -67,6 +68,7 @@ pub use reservation::Reservation;
 pub use run::limits;
 pub use sample::Sample;
 pub use schema::{Claim, FieldSchema, Named, SchemaHistory, TypeSchema};
+pub use secret::Secret;
 pub use state::{IdHash, Partition, id_hash};
 pub use step::{Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
 pub use vet::{Unreadable, vet};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     Application, Batch, Engine, Epoch, EpochReport, Facts, Inbox, Monitor, Opening, Outbox,
-    Partition, Placement, Plan, Progress, RequestHash, Ruling, Stamp,
+    Partition, Placement, Plan, Progress, RequestHash, Ruling, Secret, Stamp,
 };
 
 /// One epoch's input.
@@ -17,7 +17,7 @@ pub struct Input {
     pub rulings: Vec<(RequestHash, Ruling)>,
 }
 
-/// A whole cluster's engines, for tests.
+/// A whole cluster's engines, for tests. Their secret is [`Secret::PUBLIC`].
 pub struct Lockstep {
     pub engines: Vec<Engine>,
     /// The last epoch that ran.
@@ -32,8 +32,10 @@ impl Lockstep {
     ) -> Self {
         let engines = (0..placement.workers).map(|me| {
             let mut engine = Engine::new(application.clone(), monitor());
-            engine.join(me, placement.clone());
-            placement.owned_by(me).for_each(|id| engine.install(Partition::empty(id)));
+            engine.join(me, placement.clone(), Secret::PUBLIC);
+            placement
+                .owned_by(me)
+                .for_each(|id| engine.install(Partition::empty(id, Secret::PUBLIC)));
             engine
         });
         Self { engines: engines.collect(), epoch: 0 }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Function, FunctionId, WorkerIndex};
+use crate::{Function, FunctionId, Secret, WorkerIndex};
 
-/// A request ID, hashed: small enough for a signal handler to pass on.
+/// A request ID, hashed: small enough for a signal handler to pass on, and wide enough to stand
+/// for the ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "ByteArray<16>", into = "ByteArray<16>")]
 pub struct RequestHash(pub u128);
@@ -26,8 +27,8 @@ impl From<RequestHash> for ByteArray<16> {
 }
 
 impl RequestHash {
-    pub fn of(id: &str) -> Self {
-        Self(xxh3_64(id.as_bytes()).into())
+    pub fn of(secret: &Secret, id: impl AsRef<[u8]>) -> Self {
+        Self(secret.identify(id.as_ref()))
     }
 
     /// Enough of it to choose a partition or a place in a table, but not to tell IDs apart.

@@ -135,7 +135,9 @@ impl Row {
         let mut digest = (self.small != old.small).then(|| xxh3_64_with_seed(&self.small, seed));
         for (field, new) in self.large_changes(old) {
             let summary = new.map(Large::summary);
-            if summary != old.large(field).map(Large::summary) {
+            // An old value that is here has been compared already. An absent one may be the same.
+            let absent = old.large(field).filter(|old| old.value().is_none());
+            if absent.is_none_or(|old| Some(old.summary()) != summary) {
                 let seed = digest.unwrap_or(seed) ^ u64::from(field.0);
                 let summary = summary.map(Summary::encode).unwrap_or_default();
                 digest = Some(xxh3_64_with_seed(&summary, seed));

@@ -14,7 +14,7 @@ pub(crate) const MOST_WAITERS: usize = 64;
 const FRAME_BYTES: usize = 1 << 20;
 
 /// Tells a repeated call from another call with the same ID.
-pub(crate) type Fingerprint = [u8; 8];
+pub(crate) type Fingerprint = [u8; 16];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Waiter {

@@ -9,7 +9,7 @@ use epochwright_engine::kind::FIELD;
 use epochwright_engine::testing::{Dice, Oracle, OwnedCall, RandomApplication};
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId, Input,
-    Lockstep, Monitor, Partition, Placement, Reply, Request, RequestHash, Ruling, Stamp,
+    Lockstep, Monitor, Partition, Placement, Reply, Request, RequestHash, Ruling, Secret, Stamp,
     Unmonitored, Writes,
 };
 
@@ -98,7 +98,8 @@ fn record(seed: u64, workers: u16) -> History {
         }
         let batches = writers.into_iter().map(|w| vec![Batch::verify(w.finish().into()).unwrap()]);
         let stamp = Stamp { time: cluster.epoch, seed: dice.roll() };
-        let suspects = (0..3).map(|_| RequestHash::of(&format!("r{}", dice.below(200))));
+        let suspects =
+            (0..3).map(|_| RequestHash::of(&Secret::PUBLIC, format!("r{}", dice.below(200))));
         let rulings = suspects.map(|request| (request, Ruling::Trial(workers / 2))).collect();
         let mut input = Input { stamp, shards: batches.collect(), rulings, replay: None };
         let reports = cluster.run(&input);
@@ -131,7 +132,7 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
                 }
             }
         }
-        let mut oracle = Oracle::new(history.application.clone());
+        let mut oracle = Oracle::new(history.application.clone(), Secret::PUBLIC);
         for (position, (id, call)) in serial {
             let stamp = history.epochs[position.epoch as usize - 1].0.stamp;
             if let Err(wrong) = oracle.check(id, call.borrow(), stamp, by_id[id]) {
@@ -210,7 +211,7 @@ impl Store {
     /// Gives a cluster of two the entries whose keys are `wanted`.
     fn load(&self, mut cluster: Lockstep, wanted: fn(&[u8]) -> bool) -> Lockstep {
         for (id, entries) in (0..).zip(&self.0) {
-            let mut partition = Partition::empty(id);
+            let mut partition = Partition::empty(id, Secret::PUBLIC);
             for (key, value) in entries.iter().filter(|(key, _)| wanted(key)) {
                 partition.restore(key, value).unwrap();
             }

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View};
-use epochwright_engine::{Changes, Malformed, Partition, PartitionId, Placement, Recall};
+use epochwright_engine::{Changes, Malformed, Partition, PartitionId, Placement, Recall, Secret};
 use epochwright_snapshot::{
     Error, InlineSpawner, MemoryStore, ObjectStore, Part, Settings, Sink, Snapshots,
 };
@@ -22,8 +22,8 @@ static SOUND: LazyLock<Vec<(String, Bytes)>> = LazyLock::new(|| block_on(write()
 struct Rows(Partition);
 
 impl Sink for Rows {
-    fn empty(id: PartitionId) -> Self {
-        Self(Partition::empty(id))
+    fn empty(id: PartitionId, secret: Secret) -> Self {
+        Self(Partition::empty(id, secret))
     }
 
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
@@ -32,7 +32,7 @@ impl Sink for Rows {
 }
 
 fn view(number: u64) -> View {
-    View { number, members: Vec::new(), placement: Placement::even(1, 1) }
+    View { number, members: Vec::new(), placement: Placement::even(1, 1), secret: Secret::PUBLIC }
 }
 
 fn open() -> (Arc<MemoryStore>, Snapshots) {
@@ -50,7 +50,7 @@ async fn write() -> Result<Vec<(String, Bytes)>, Error> {
             changes.put(&[b'r', key, epoch], &[key; 20]);
         }
         changes.delete(&[b'e', 1, b'w', 10]);
-        changes.put(&[b'h', 1, b'w', 0, epoch, 0, 0, 0], &[0; 12]);
+        changes.put(&[b'h', 1, b'w', 0, epoch, 0, 0, 0], &[0; 36]);
         changes.share(vec![b'f', 1, b'w', 0, epoch, 0, 0, 0], Some([epoch; 50].into()));
         writer.stage(epoch.into(), vec![(0, changes)]).await.store().await?;
     }

@@ -47,45 +47,48 @@ impl Dispatcher {
             }
 
             tokio::select! {
-                            // Outcomes come before the timer, lest it take a finished append for a stalled one.
-                            biased;
-                            Some((shard, began, outcome)) = appends.next() => {
-                                let failed = outcome.is_err();
-                                let was_failing = std::mem::replace(&mut failing[usize::from(shard)], failed);
-                                if let Err(error) = &outcome && !was_failing {
-                                    tracing::warn!(shard, %error, "an append failed; trying other shards");
-                                }
-                                metrics.failed_appends.inc_by(failed.into());
-                                metrics.append_seconds.observe(began.elapsed().as_secs_f64());
-                                ledger.appended(shard, outcome.ok(), Instant::now());
-                            }
-                            () = &mut timer => {
-                                let now = Instant::now();
-                                ledger.advance(control.borrow().last_cut(), now);
-                                if let Some(rumour) = ledger.turnstiles.tell(now) {
-                                    rumours.send_replace(rumour);
-                                }
-                            }
-                            // Replies go before new calls, and those that have come leave in one write.
-                            1.. = links.recv_many(&mut events, limits::QUEUED_FRAMES) => {
-                                let now = Instant::now();
-                                for event in &events {
-                                    match event {
-                                        LinkEvent::Changed => ledger.links_changed(now),
-                                        LinkEvent::Rumour(rumour) => ledger.turnstiles.hear(rumour, now),
-                                        LinkEvent::Timing(timing) => ledger.timer.hear(timing, now),
-            LinkEvent::Replies(..) => {}
-                                    }
-                                }
-                                ledger.replied(events.iter().flat_map(replies), now);
-                                ledger.timer.finish(&metrics.stages, Instant::now());
-                                events.clear();
-                            }
-                            1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {
-                                let now = Instant::now();
-                                arrivals.drain(..).for_each(|submission| ledger.submit(submission, now));
-                            }
+                // Outcomes come before the timer, lest it take a finished append for a stalled one.
+                biased;
+                Some((shard, began, outcome)) = appends.next() => {
+                    let failed = outcome.is_err();
+                    let was_failing = std::mem::replace(&mut failing[usize::from(shard)], failed);
+                    if let Err(error) = &outcome && !was_failing {
+                        tracing::warn!(shard, %error, "an append failed; trying other shards");
+                    }
+                    metrics.failed_appends.inc_by(failed.into());
+                    metrics.append_seconds.observe(began.elapsed().as_secs_f64());
+                    ledger.appended(shard, outcome.ok(), Instant::now());
+                }
+                () = &mut timer => {
+                    let now = Instant::now();
+                    if let Some(view) = control.borrow().view() {
+                        ledger.turnstiles.signs.learn(view.secret);
+                    }
+                    ledger.advance(control.borrow().last_cut(), now);
+                    if let Some(rumour) = ledger.turnstiles.tell(now) {
+                        rumours.send_replace(rumour);
+                    }
+                }
+                // Replies go before new calls, and those that have come leave in one write.
+                1.. = links.recv_many(&mut events, limits::QUEUED_FRAMES) => {
+                    let now = Instant::now();
+                    for event in &events {
+                        match event {
+                            LinkEvent::Changed => ledger.links_changed(now),
+                            LinkEvent::Rumour(rumour) => ledger.turnstiles.hear(rumour, now),
+                            LinkEvent::Timing(timing) => ledger.timer.hear(timing, now),
+                            LinkEvent::Replies(..) => {}
                         }
+                    }
+                    ledger.replied(events.iter().flat_map(replies), now);
+                    ledger.timer.finish(&metrics.stages, Instant::now());
+                    events.clear();
+                }
+                1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {
+                    let now = Instant::now();
+                    arrivals.drain(..).for_each(|submission| ledger.submit(submission, now));
+                }
+            }
         }
     }
 }

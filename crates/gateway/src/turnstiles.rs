@@ -17,13 +17,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::{replace, take};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use epochwright_cluster::Rumour;
+use epochwright_engine::Secret;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits;
 
@@ -52,7 +54,11 @@ const FIRST_DELAY: Duration = Duration::from_millis(20);
 
 /// What the connections' threads see of the lines.
 #[derive(Default)]
-pub(crate) struct Signs(ArcSwap<BTreeMap<Turnstile, Arc<Sign>>>);
+pub(crate) struct Signs {
+    lines: ArcSwap<BTreeMap<Turnstile, Arc<Sign>>>,
+    /// The cluster's, so that all gateways agree. Until it is known, this one gets no replies.
+    secret: OnceLock<Secret>,
+}
 
 #[derive(Default)]
 struct Sign {
@@ -62,15 +68,26 @@ struct Sign {
 }
 
 impl Signs {
+    /// It is keyed, so that a client cannot choose keys that share another entity's line or slot.
+    pub(crate) fn turnstile(&self, entity: &str, key: &str) -> Turnstile {
+        let secret = self.secret.get().unwrap_or(&Secret::PUBLIC);
+        (secret.hash(key.as_bytes()) ^ xxh3_64(entity.as_bytes())) as Turnstile
+    }
+
+    pub(crate) fn learn(&self, secret: Secret) {
+        self.secret.get_or_init(|| secret);
+    }
+
     /// Whether a call must be refused. If so, it is counted.
     pub(crate) fn refuse(&self, at: Turnstile) -> bool {
-        let signs = self.0.load();
+        let signs = self.lines.load();
         let full = signs.get(&at).filter(|sign| sign.is_full.load(Relaxed));
         full.inspect(|sign| _ = sign.refusals.fetch_add(1, Relaxed)).is_some()
     }
 
     fn replace(&self, lines: &BTreeMap<Turnstile, Line>) {
-        self.0.store(Arc::new(lines.iter().map(|(at, line)| (*at, line.sign.clone())).collect()));
+        self.lines
+            .store(Arc::new(lines.iter().map(|(at, line)| (*at, line.sign.clone())).collect()));
     }
 }
 
@@ -148,7 +165,7 @@ pub(crate) struct Turnstiles {
     lines: BTreeMap<Turnstile, Line>,
     /// When another gateway last told of a line.
     lines_elsewhere: BTreeMap<Turnstile, Instant>,
-    signs: Arc<Signs>,
+    pub(crate) signs: Arc<Signs>,
     usual_delay: Duration,
     calm_delay: Duration,
     /// When a call last came, to any gateway, for an entity that had no line at any.

@@ -13,13 +13,12 @@ use hyper::StatusCode;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::canonical::{Canonicalizer, Invalid};
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Rejection};
-use crate::turnstiles::{Signs, Turnstile};
+use crate::turnstiles::Signs;
 
 /// The functions that clients may call.
 pub(crate) struct Catalog {
@@ -99,7 +98,7 @@ impl<'a> Validator<'a> {
             return Err(Refusal::too_large("a key", limits::KEY_BYTES, "bytes"));
         }
         let function = self.catalog.find(entity, name);
-        let turnstile = xxh3_64_with_seed(key.as_bytes(), xxh3_64(entity.as_bytes())) as Turnstile;
+        let turnstile = self.signs.turnstile(entity, key);
         if function.is_ok() && self.signs.refuse(turnstile) {
             return Err(Refusal::OVERLOADED);
         }

@@ -7,6 +7,7 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{ControlRecord, Heartbeat};
+use epochwright_engine::Secret;
 use epochwright_link::{Links, SecurityArgs};
 use epochwright_log::{Log, LogAddress, LogError, Stream};
 use futures::{SinkExt, StreamExt};
@@ -47,8 +48,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
             format!("cannot listen on {}; choose another --listen", args.listen)
         })?;
         let log = epochwright_log::connect_over(&links, &args.log).await?;
+        let secret = Secret::new(rand::random());
         let settings =
-            Settings { partitions: args.partitions, expected_workers: args.expect_workers };
+            Settings { partitions: args.partitions, secret, expected_workers: args.expect_workers };
         serve(listener, links, log, settings).await
     })
 }

@@ -30,7 +30,8 @@ impl World {
     /// Kills the one before it, if any.
     pub(crate) fn start_coordinator(self: &Rc<Self>, index: usize) {
         let expected_workers = (!self.one_in(4)).then(|| self.size.get());
-        let settings = Settings { partitions: self.shape.partitions, expected_workers };
+        let secret = self.secrets[index % self.secrets.len()];
+        let settings = Settings { partitions: self.shape.partitions, secret, expected_workers };
         let (inbox, words) = mpsc::unbounded();
         let (node, coordinator) = (Node::Coordinator(index), Coordinator::new(settings).into());
         let process = Rc::new(Process { scope: Rc::default(), inbox, node, coordinator });

@@ -270,7 +270,12 @@ fn whim(world: &Rc<World>) {
     let chosen = workers.values().filter(|w| !w.scope.has_ended() && !world.one_in(3));
     let members = Vec::from_iter(chosen.map(|worker| worker.member.clone()));
     if !members.is_empty() {
-        let view = next_view(world.log.borrow().control.view(), members, world.shape.partitions);
+        let view = next_view(
+            world.log.borrow().control.view(),
+            members,
+            world.shape.partitions,
+            world.secrets[0],
+        );
         let record = ControlRecord::View(view).encode().into();
         drop(world.append(Node::Coordinator(0), Stream::Control, record));
     }

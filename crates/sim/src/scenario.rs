@@ -123,7 +123,8 @@ pub(crate) async fn conclude(world: &World) {
     // Replies may still be on their way out.
     world.linger(500..1000).await;
 
-    let oracle = Oracle::new(world.application.clone());
+    let secret = world.log.borrow().control.view().expect("a view has counted").secret;
+    let oracle = Oracle::new(world.application.clone(), secret);
     let verdict = world.judge.borrow().sum_up(oracle, &world.log.borrow().stamps, &world.vices);
     world.conclude(verdict);
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use epochwright_engine::{Malformed, PartitionId};
+use epochwright_engine::{Malformed, PartitionId, Secret};
 use epochwright_snapshot::{
     Error, InlineSpawner, Listed, MemoryStore, ObjectStore, Part, Sink, Snapshots,
 };
@@ -51,7 +51,10 @@ impl World {
         let store = Arc::clone(&self.objects.present);
         let snapshots = Snapshots::new(store, Arc::new(InlineSpawner), self.shape.snapshots);
         let partitions = Vec::from_iter(0..self.shape.partitions);
-        let load = snapshots.load::<Discard>(&checkpoint, &partitions);
+        let load = async {
+            snapshots.check_claim(checkpoint.view.secret).await?;
+            snapshots.load::<Discard>(&checkpoint, &partitions).await
+        };
         // Combinators may yield although the store never waits.
         let mut load = std::pin::pin!(load);
         let loaded = std::iter::repeat_with(|| load.as_mut().now_or_never()).flatten().next();
@@ -66,7 +69,7 @@ struct Discard;
 impl Sink for Discard {
     const TAKES_REPLIES: bool = true;
 
-    fn empty(_: PartitionId) -> Self {
+    fn empty(_: PartitionId, _: Secret) -> Self {
         Self
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_cluster::{Accusation, ViewNumber};
+use epochwright_engine::Secret;
 use epochwright_engine::testing::{Dice, RandomApplication};
 use futures::executor::LocalSpawner;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -37,6 +38,8 @@ pub(crate) struct World {
     /// The last process on each machine, which may be dead.
     pub(crate) workers: RefCell<BTreeMap<usize, Rc<worker::Process>>>,
     pub(crate) coordinators: RefCell<BTreeMap<usize, Rc<coordinator::Process>>>,
+    /// One for each coordinator. The first view that counts decides which is the cluster's.
+    pub(crate) secrets: [Secret; 3],
     pub(crate) vices: worker::Vices,
     /// By machine: what its next worker will find.
     pub(crate) breadcrumbs: RefCell<BTreeMap<usize, Accusation>>,
@@ -52,6 +55,9 @@ impl World {
     pub(crate) fn new(seed: u64, spawner: LocalSpawner, trace: bool) -> Self {
         let mut dice = Dice(Dice(seed).roll());
         let shape = Shape::draw(&mut dice);
+        let mut aside = Dice(seed.rotate_left(32) ^ 1);
+        let secrets = [(); 3]
+            .map(|()| Secret::new(u128::from(aside.roll()) << 64 | u128::from(aside.roll())));
         Self {
             size: shape.workers.into(),
             shape,
@@ -65,7 +71,8 @@ impl World {
             judge: RefCell::default(),
             workers: RefCell::default(),
             coordinators: RefCell::default(),
-            vices: worker::Vices::draw(Dice(!seed)),
+            secrets,
+            vices: worker::Vices::draw(Dice(!seed), &secrets),
             breadcrumbs: RefCell::default(),
             damaged_views: RefCell::default(),
             trace,

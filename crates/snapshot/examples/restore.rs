@@ -21,7 +21,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use epochwright_cluster::{Checkpoint, View};
-use epochwright_engine::{Changes, Malformed, Partition, PartitionId, Placement};
+use epochwright_engine::{Changes, Malformed, Partition, PartitionId, Placement, Secret};
 use epochwright_snapshot::{
     Error, Listed, ObjectStore, Part, Settings, Sink, Snapshots, StoreAddress, TokioSpawner,
 };
@@ -106,7 +106,7 @@ impl Args {
 struct Discard;
 
 impl Sink for Discard {
-    fn empty(_: PartitionId) -> Self {
+    fn empty(_: PartitionId, _: Secret) -> Self {
         Self
     }
 
@@ -121,7 +121,7 @@ struct Rewrite(PartitionId, Changes);
 impl Sink for Rewrite {
     const TAKES_REPLIES: bool = true;
 
-    fn empty(id: PartitionId) -> Self {
+    fn empty(id: PartitionId, _: Secret) -> Self {
         Self(id, Changes::default())
     }
 
@@ -233,7 +233,12 @@ async fn main() -> Result<()> {
     let run = Run {
         snapshots: Snapshots::new(store.clone(), Arc::new(TokioSpawner), settings),
         store,
-        view: View { number: 1, members: vec![], placement: Placement::even(args.partitions, 1) },
+        view: View {
+            number: 1,
+            members: vec![],
+            placement: Placement::even(args.partitions, 1),
+            secret: Secret::PUBLIC,
+        },
         loaded: (0..args.partitions.div_ceil(args.survivors)).collect(),
     };
     let at = |epoch| Checkpoint { epoch, view: run.view.clone() };

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use epochwright_engine::Secret;
 use epochwright_engine::kind;
 
 use crate::name::{JobNumber, ObjectName, Origin};
@@ -124,12 +125,13 @@ impl Group {
 
     /// A second try makes the same bytes, so it may use the same name.
     async fn merge_next(&mut self, writer: &Writer, name: ObjectName) -> Result<(), Error> {
+        let secret = writer.secret;
         let snapshots = &writer.snapshots;
         let batch = snapshots.fill(self.batches[0].clone()).await?;
         let bottom: Vec<_> = self.tasks.iter().map(|task| task.bottom).collect();
         let settings = snapshots.settings;
         let (object, segments) =
-            snapshots.spawner.run(move || encode(name, &settings, &batch, &bottom)).await?;
+            snapshots.spawner.run(move || encode(name, secret, &settings, &batch, &bottom)).await?;
         if !object.is_empty() {
             snapshots.store.put(&name.to_string(), object).await?;
         }
@@ -160,12 +162,13 @@ impl Group {
 /// Returns an object with a segment for each slice that is not empty, and whose task each is.
 fn encode(
     name: ObjectName,
+    secret: Secret,
     settings: &Settings,
     batch: &[Slice],
     bottom: &[bool],
 ) -> Result<(Bytes, Vec<(usize, Segment)>), Error> {
     let entry_bytes = batch.iter().map(Slice::bytes).sum::<u64>() as usize;
-    let mut object = SegmentWriter::new(name, settings, entry_bytes);
+    let mut object = SegmentWriter::new(name, secret, settings, entry_bytes);
     for slice in batch {
         slice.merge(|(key, value)| {
             if value.is_some() || !bottom[slice.stack] {

@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use epochwright_engine::Secret;
+
 /// A reader that has fallen behind can also find an object missing, because clean-up has rightly
 /// deleted it. That is a loss only if the reader's view is still the newest.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,10 +18,10 @@ pub enum Error {
     #[error("the snapshot object {object} is unusable ({problem}); put it back from a backup")]
     Corrupt { object: String, problem: String },
     #[error(
-        "the store's object `cluster` says {theirs}, but the log is that of cluster {ours}; a new \
-         log needs an empty store"
+        "the store is that of cluster {theirs}, but the log is that of cluster {ours}; a new log \
+         needs an empty store"
     )]
-    Foreign { ours: String, theirs: String },
+    Foreign { ours: Secret, theirs: Secret },
 }
 
 impl Error {

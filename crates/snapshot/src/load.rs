@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 
-use epochwright_cluster::Checkpoint;
-use epochwright_engine::{IdHash, Malformed, Partition, PartitionId, kind};
+use epochwright_cluster::{Checkpoint, View};
+use epochwright_engine::{IdHash, Malformed, Partition, PartitionId, Secret, kind};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -26,7 +26,7 @@ pub trait Sink: Send + 'static {
     /// Whether it takes replies like any other entries, and not their hashes: to check or copy a store.
     const TAKES_REPLIES: bool = false;
 
-    fn empty(id: PartitionId) -> Self;
+    fn empty(id: PartitionId, secret: Secret) -> Self;
 
     /// Takes one live entry. Each key comes once, in ascending order.
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed>;
@@ -36,8 +36,8 @@ pub trait Sink: Send + 'static {
 }
 
 impl Sink for Partition {
-    fn empty(id: PartitionId) -> Self {
-        Partition::empty(id)
+    fn empty(id: PartitionId, secret: Secret) -> Self {
+        Partition::empty(id, secret)
     }
 
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
@@ -84,8 +84,7 @@ impl Snapshots {
                 hashed_for::<S>(stacks).iter().map(|segment| segment.hash_bytes).sum();
             hashes + wanted_by::<S>(stacks).map(block_bytes).sum::<u64>()
         });
-        let count = checkpoint.view.placement.owners.len();
-        let loads = stream::iter(groups).map(|group| self.load_group(group, count));
+        let loads = stream::iter(groups).map(|group| self.load_group(group, &checkpoint.view));
         let mut loaded: BTreeMap<_, S> =
             loads.buffer_unordered(PARALLEL_GROUPS).try_concat().await?;
         Ok(partitions
@@ -97,12 +96,14 @@ impl Snapshots {
     async fn load_group<S: Sink>(
         &self,
         group: Vec<(PartitionId, Stacks)>,
-        partitions: usize,
+        view: &View,
     ) -> Result<BTreeMap<PartitionId, S>, Error> {
+        let partitions = view.placement.owners.len();
         let lists =
             group.iter().flat_map(|(_, stacks)| hashed_for::<S>(stacks)).map(Segment::hashes);
         let lists = Vec::from_iter(lists);
-        let (sinks, lists) = try_join(self.load_entries::<S>(&group), self.fetch(&lists)).await?;
+        let (sinks, lists) =
+            try_join(self.load_entries::<S>(&group, view.secret), self.fetch(&lists)).await?;
         let mut lists = lists.into_iter();
         let finished = group.iter().zip(sinks.into_values()).map(|((id, stacks), mut sink)| {
             let (id, lists) =
@@ -119,6 +120,7 @@ impl Snapshots {
     async fn load_entries<S: Sink>(
         &self,
         group: &[(PartitionId, Stacks)],
+        secret: Secret,
     ) -> Result<BTreeMap<PartitionId, S>, Error> {
         let (mut partition_of, mut stacks) = (Vec::new(), Vec::new());
         for (id, kinds) in group {
@@ -128,7 +130,8 @@ impl Snapshots {
         let batches = stream::iter(self.batches(stacks, self.settings.slice_bytes).await?);
         let mut batches = pin!(batches.map(|batch| self.fill(batch)).buffered(BATCHES_AHEAD));
 
-        let mut sinks: BTreeMap<_, _> = group.iter().map(|(id, _)| (*id, S::empty(*id))).collect();
+        let mut sinks: BTreeMap<_, _> =
+            group.iter().map(|(id, _)| (*id, S::empty(*id, secret))).collect();
         let mut next = batches.try_next().await?;
         while let Some(batch) = next {
             let mut shares: BTreeMap<PartitionId, Vec<Slice>> = BTreeMap::new();

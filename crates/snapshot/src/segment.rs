@@ -14,7 +14,7 @@
 
 use std::borrow::Cow;
 
-use epochwright_engine::{IdHash, id_hash, kind};
+use epochwright_engine::{IdHash, Secret, id_hash, kind};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -112,6 +112,7 @@ pub(crate) struct IndexedBlock<'a> {
 /// Lays segments end to end, to make one object. `L` is how the caller labels them.
 pub(crate) struct SegmentWriter<L> {
     framing: Framing,
+    secret: Secret,
     block_bytes: u64,
     bytes: Vec<u8>,
     segment_start: usize,
@@ -126,9 +127,15 @@ pub(crate) struct SegmentWriter<L> {
 }
 
 impl<L> SegmentWriter<L> {
-    pub(crate) fn new(object: ObjectName, settings: &Settings, entry_bytes: usize) -> Self {
+    pub(crate) fn new(
+        object: ObjectName,
+        secret: Secret,
+        settings: &Settings,
+        entry_bytes: usize,
+    ) -> Self {
         Self {
             framing: Framing::new(object),
+            secret,
             block_bytes: settings.block_bytes,
             bytes: Vec::with_capacity(entry_bytes + entry_bytes / 8),
             segment_start: 0,
@@ -154,7 +161,7 @@ impl<L> SegmentWriter<L> {
         postcard::to_io(&(Bytes::new(key), value.map(Bytes::new)), &mut self.bytes)
             .expect("a vector takes any write");
         if let [kind::REPLY, id @ ..] = key {
-            self.hashes.push(id_hash(id));
+            self.hashes.push(id_hash(&self.secret, id));
         }
         if key[0] == kind::FIELD || (self.bytes.len() - self.block_start) as u64 >= self.block_bytes
         {

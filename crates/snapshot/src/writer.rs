@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
-use epochwright_engine::{Changes, Epoch, PartitionId, WorkerIndex};
+use epochwright_engine::{Changes, Epoch, PartitionId, Secret, WorkerIndex};
 use parking_lot::Mutex;
 
 use crate::manifest::{Manifest, StackId, Stacks};
@@ -21,6 +21,7 @@ pub struct Writer {
     pub(crate) snapshots: Snapshots,
     view: ViewNumber,
     worker: WorkerIndex,
+    pub(crate) secret: Secret,
     pub(crate) state: Arc<Mutex<State>>,
     pub(crate) cache: Arc<Mutex<Cache>>,
 }
@@ -69,6 +70,7 @@ impl Snapshots {
             snapshots: self.clone(),
             view: view.number,
             worker,
+            secret: view.secret,
             state,
             cache: Arc::default(),
         })
@@ -95,7 +97,8 @@ impl Writer {
     fn encode(self, epoch: Epoch, changes: &[(PartitionId, Changes)]) -> Staged {
         let name = self.name(Origin::Checkpoint { epoch });
         let entry_bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
-        let mut object = SegmentWriter::new(name, &self.snapshots.settings, entry_bytes);
+        let mut object =
+            SegmentWriter::new(name, self.secret, &self.snapshots.settings, entry_bytes);
         for ((kind, partition), entries) in by_stack(changes) {
             entries.into_iter().for_each(|entry| object.push(entry));
             object.end_segment(StackId { partition, kind });

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use epochwright_engine::{
     Action, Application, Batch, BatchWriter, Call, Changes, GatewayId, Input, Lockstep, Partition,
-    Placement, Request, Retention, Unmonitored,
+    Placement, Request, Retention, Secret, Unmonitored,
 };
 
 #[global_allocator]
@@ -90,7 +90,7 @@ impl Worker {
         let entities = entries.into_iter().filter(|(key, _)| key[0] == b'e');
         let count = entities.filter_map(|(key, value)| value.map(|row| rows.put(key, row))).count();
         let load = |id| {
-            let mut partition = Partition::empty(id);
+            let mut partition = Partition::empty(id, Secret::PUBLIC);
             rows.iter().for_each(|(key, row)| partition.restore(key, row.unwrap()).unwrap());
             partition.restore_old_ids(&[], 1);
             partition

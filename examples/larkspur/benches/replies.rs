@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use epochwright_engine::{
     Action, Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Partition,
-    Placement, Request, Retention, Unmonitored, id_hash,
+    Placement, Request, Retention, Secret, Unmonitored, id_hash,
 };
 
 #[global_allocator]
@@ -51,8 +51,9 @@ fn main() {
     let mut loading = Duration::ZERO;
     for id in 0..OWNED {
         let numbers = (id..old_ids).step_by(OWNED as usize);
-        let hashes = Vec::from_iter(numbers.map(|number| id_hash(&number.to_le_bytes())));
-        let (mut partition, began) = (Partition::empty(id), Instant::now());
+        let hashes =
+            Vec::from_iter(numbers.map(|number| id_hash(&Secret::PUBLIC, &number.to_le_bytes())));
+        let (mut partition, began) = (Partition::empty(id, Secret::PUBLIC), Instant::now());
         partition.restore_old_ids(&[&hashes], PARTITIONS);
         loading += began.elapsed();
         engine.install(partition);

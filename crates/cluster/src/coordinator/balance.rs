@@ -68,7 +68,7 @@ impl Balance {
     /// The view after `view`, in which only newcomers take partitions from those who stay.
     pub(super) fn plan(&self, view: &View, members: Vec<Member>) -> View {
         let weights = self.weights(view);
-        let by_count = next_view(Some(view), members.clone(), 0);
+        let by_count = next_view(Some(view), members.clone(), 0, view.secret);
         let by_load = next_view_by_load(view, members, &weights, Takers::Newcomers);
         let keeps_counts = has_equal_counts(&view.placement)
             && !(self.is_busy() && relieves(&by_load, &by_count, &weights));
@@ -81,7 +81,7 @@ impl Balance {
             Imbalance::Load => {
                 next_view_by_load(view, members, &self.weights(view), Takers::Anyone)
             }
-            Imbalance::Counts => next_view(Some(view), members, 0),
+            Imbalance::Counts => next_view(Some(view), members, 0, view.secret),
         }
     }
 

@@ -32,6 +32,8 @@ mod wariness;
 use std::ops::Range;
 use std::time::Duration;
 
+use epochwright_engine::Secret;
+
 use self::ailment::Ailments;
 use self::balance::Balance;
 pub use self::balance::Imbalance;
@@ -52,6 +54,8 @@ const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Settings {
     /// For the first view. Later ones keep its count.
     pub partitions: u32,
+    /// Random. It becomes the cluster's if this coordinator's proposal is the first view.
+    pub secret: Secret,
     /// A view that starts from nothing waits briefly for this many workers.
     pub expected_workers: Option<usize>,
 }
@@ -162,9 +166,12 @@ impl Coordinator {
         }
         let (change, due) = self.pending.as_mut().filter(|(_, due)| *due <= now)?;
         let plan = || match (&change.reason, self.log.view()) {
-            (Reason::Founding, view) | (_, view @ None) => {
-                next_view(view, change.members.clone(), self.settings.partitions)
-            }
+            (Reason::Founding, view) | (_, view @ None) => next_view(
+                view,
+                change.members.clone(),
+                self.settings.partitions,
+                self.settings.secret,
+            ),
             (Reason::Imbalance(imbalance), Some(view)) => self.balance.remedy(view, *imbalance),
             (_, Some(view)) => self.balance.plan(view, change.members.clone()),
         };

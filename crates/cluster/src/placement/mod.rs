@@ -13,17 +13,23 @@ mod by_load;
 
 use std::cmp::Reverse;
 
-use epochwright_engine::{Placement, WorkerIndex};
+use epochwright_engine::{Placement, Secret, WorkerIndex};
 
 pub(crate) use self::by_load::Takers;
 use crate::{Member, View};
 
-/// The view after `previous`, with these members. `partitions` matters only for the first view.
+/// The view after `previous`, with these members. `partitions` and `secret` matter only for the
+/// first view.
 ///
 /// # Panics
 /// If there are no members.
-pub fn next_view(previous: Option<&View>, members: Vec<Member>, partitions: u32) -> View {
-    succeed(previous, members, partitions, |holders, workers| match previous {
+pub fn next_view(
+    previous: Option<&View>,
+    members: Vec<Member>,
+    partitions: u32,
+    secret: Secret,
+) -> View {
+    succeed(previous, members, partitions, secret, |holders, workers| match previous {
         Some(_) => deal(holders, quotas(holders, workers)),
         None => Placement::even(partitions, workers as u16),
     })
@@ -37,7 +43,7 @@ pub(crate) fn next_view_by_load(
     takers: Takers,
 ) -> View {
     let place = |holders: &[_], workers| by_load::deal(holders, workers, weights, takers);
-    succeed(Some(previous), members, 0, place)
+    succeed(Some(previous), members, 0, previous.secret, place)
 }
 
 /// `place` is given the member that holds each partition, if any does, and the number of members.
@@ -45,6 +51,7 @@ fn succeed(
     previous: Option<&View>,
     mut members: Vec<Member>,
     partitions: u32,
+    secret: Secret,
     place: impl FnOnce(&[Option<usize>], usize) -> Placement,
 ) -> View {
     let before = previous.map_or(&[][..], |view| &view.members);
@@ -56,7 +63,8 @@ fn succeed(
         None => vec![None; partitions as usize],
     };
     let placement = place(&holders, members.len());
-    View { number: previous.map_or(0, |view| view.number) + 1, members, placement }
+    let (number, secret) = previous.map_or((1, secret), |view| (view.number + 1, view.secret));
+    View { number, members, placement, secret }
 }
 
 /// Keeps the old order, and puts each newcomer after the others on its host, so that they

@@ -8,7 +8,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, GatewayId, Partition, PartitionId, Recall, Tally, WorkerIndex};
+use epochwright_engine::{
+    Epoch, GatewayId, Partition, PartitionId, Recall, Secret, Tally, WorkerIndex,
+};
 
 use super::{Fill, PeerFrame, Replies, Snapshot};
 use crate::{Checkpoint, Load, Member, StepId, View, ViewNumber};
@@ -41,11 +43,9 @@ pub enum Effect {
     Send(PeerFrame),
     Reply(Replies),
 
-    /// Before the store is next used, make sure that it is no other cluster's. If it is, that use
-    /// finds damage.
-    ClaimStore {
-        cluster: u64,
-    },
+    /// Mark the store as this cluster's, unless it is another's. It outlives the view. Every other
+    /// use of the store finds damage unless the store is marked with the secret of that use's view.
+    ClaimStore(Secret),
     /// Prepare to save, and to compact, this worker's snapshots in `view`.
     OpenSnapshots {
         view: View,

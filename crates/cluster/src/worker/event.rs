@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Found, Partition, Recall};
+use epochwright_engine::{Epoch, Found, Partition, Recall, Secret};
 
 use super::{Lane, PeerFrame, Pressure};
 use crate::{Member, ViewNumber};
@@ -58,6 +58,8 @@ pub enum Event {
     /// A link to this peer is up, for the first time or again. Earlier frames may have been lost.
     Connected(Member),
 
+    /// The store is this cluster's, or why it is not.
+    Claimed(Result<Secret, String>),
     /// Some or all of the partitions of a load.
     Loaded {
         checkpoint: Epoch,

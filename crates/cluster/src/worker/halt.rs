@@ -57,4 +57,7 @@ pub enum Halt {
          the worker again"
     )]
     Snapshot(String),
+
+    #[error("this new log cannot use its store: {0}")]
+    Claim(String),
 }

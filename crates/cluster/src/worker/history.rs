@@ -101,7 +101,7 @@ impl History {
         self.log.last_cut()
     }
 
-    pub(super) fn last_hash(&self) -> u64 {
+    pub(super) fn last_hash(&self) -> u128 {
         self.log.last_hash()
     }
 

@@ -46,7 +46,7 @@ impl Holdings {
             self.base = Some(base);
         }
         let placement = &membership.view.placement;
-        let given_up = cx.engine.join(membership.me, placement.clone());
+        let given_up = cx.engine.join(membership.me, placement.clone(), membership.view.secret);
         discard(cx, given_up);
 
         self.lacking = placement.owned_by(membership.me).collect();
@@ -56,7 +56,7 @@ impl Holdings {
         }
         if cx.history.checkpoint().is_none() {
             for id in std::mem::take(&mut self.lacking) {
-                cx.engine.install(Partition::empty(id));
+                cx.engine.install(Partition::empty(id, membership.view.secret));
             }
             return;
         }

@@ -16,6 +16,8 @@
 //!
 //! - Nothing of an epoch, neither a reply nor a snapshot, leaves until this worker has itself read
 //!   that epoch's cut as counted. An evicted worker therefore has nothing to say.
+//! - A log's first cut is made only once the store is marked as this cluster's. So any cut records
+//!   that, and only a log without one waits for the store.
 //! - A view attempts each epoch once. A worker never enters the same view twice.
 //! - Members of a view have read the same log up to it, so they agree, without talking, on the
 //!   checkpoint and on the cuts to replay.
@@ -52,7 +54,7 @@ mod trail;
 
 use std::time::Duration;
 
-use epochwright_engine::{Engine, Epoch};
+use epochwright_engine::{Engine, Epoch, Secret};
 
 pub use agenda::{PeerFrame, StepFacts};
 pub use backfill::{Fill, Lane};
@@ -98,6 +100,15 @@ pub struct Worker {
     /// Something was missing in this view. That is fatal only if the view is still the newest,
     /// because a newer one may rightly have deleted it.
     doubt: Option<(ViewNumber, Halt)>,
+    claim: StoreClaim,
+}
+
+/// How far this worker has come in claiming the store for a log that has no cut.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StoreClaim {
+    Unasked,
+    Asked(Secret),
+    Made(Secret),
 }
 
 enum Phase {
@@ -135,6 +146,7 @@ impl Worker {
             phase: Phase::CatchingUp { end: None },
             entered: 0,
             doubt: None,
+            claim: StoreClaim::Unasked,
         }
     }
 
@@ -226,6 +238,15 @@ impl Worker {
         let cx = &mut self.context;
         match phase {
             Phase::Called => {
+                let secret = cx.history.view().expect("a view called").secret;
+                if cx.history.last_cut().is_none() && self.claim != StoreClaim::Made(secret) {
+                    if std::mem::replace(&mut self.claim, StoreClaim::Asked(secret))
+                        != StoreClaim::Asked(secret)
+                    {
+                        cx.effects.push_back(Effect::ClaimStore(secret));
+                    }
+                    return Ok((Phase::Called, None));
+                }
                 self.entered = cx.history.view_number();
                 let loading = Loading::begin(cx, &mut self.holdings, &mut self.preloads)?;
                 Ok((Phase::Loading(Box::new(loading)), Some(cx.now.elapsed)))

@@ -127,7 +127,6 @@ impl Preloads {
         let Some(at) = newest.cloned() else { return };
         self.ticket += 1;
         let (ticket, checkpoint) = (self.ticket, at.clone());
-        cx.effects.push_back(Effect::ClaimStore { cluster: cx.history.log().cluster() });
         cx.effects.push_back(Effect::Preload { ticket, checkpoint, partitions: ids.clone() });
         self.current = Some(Preload {
             ids,

@@ -3,7 +3,7 @@
 use super::departure::Departure;
 use super::history::{Entry, History};
 use super::prospect::Prospect;
-use super::{Effect, Event, Halt, Observation, Phase, Pressure, Worker};
+use super::{Effect, Event, Halt, Observation, Phase, Pressure, StoreClaim, Worker};
 use crate::Hold;
 
 impl Worker {
@@ -35,6 +35,9 @@ impl Worker {
                 if membership.is_in(view) =>
             {
                 self.doubt(Halt::InputLog { shard, detail });
+            }
+            (Event::Claimed(claimed), _) => {
+                self.claim = StoreClaim::Made(claimed.map_err(Halt::Claim)?)
             }
             (Event::Loaded { checkpoint, partitions }, _) => {
                 self.holdings.install(cx, checkpoint, partitions);

@@ -42,7 +42,6 @@ impl Loading {
         let view = cx.history.view().expect("a view called").clone();
         check_replayable(cx)?;
         cx.release_trails();
-        cx.effects.push_back(Effect::ClaimStore { cluster: cx.history.log().cluster() });
         let mut membership = Membership::join(cx, view.clone());
         holdings.join(cx, &membership, preloads);
         let from = cx.history.checkpoint().cloned();

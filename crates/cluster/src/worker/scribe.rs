@@ -17,7 +17,7 @@ use crate::{Checkpoint, ControlRecord, Cut, Intent, View, ViewNumber};
 
 pub(super) struct Scribe {
     view: ViewNumber,
-    previous: u64,
+    previous: u128,
     ends: Vec<u64>,
     time: u64,
     most_epochs: u32,

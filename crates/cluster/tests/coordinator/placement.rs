@@ -1,6 +1,7 @@
 //! Placement is fair, and moves no more than it must.
 
 use epochwright_cluster::{Member, View, next_view};
+use epochwright_engine::Secret;
 use proptest::prelude::*;
 
 fn member(number: u8) -> Member {
@@ -18,8 +19,8 @@ fn count(view: &View, member: &Member) -> usize {
 
 #[test]
 fn each_heir_gets_neighbours_among_a_dead_workers_partitions() {
-    let before = next_view(None, (0..8).map(member).collect(), 1024);
-    let after = next_view(Some(&before), (1..8).map(member).collect(), 0);
+    let before = next_view(None, (0..8).map(member).collect(), 1024, Secret::PUBLIC);
+    let after = next_view(Some(&before), (1..8).map(member).collect(), 0, Secret::PUBLIC);
     let orphans = owners(&before).zip(owners(&after)).filter(|(old, _)| **old == member(0));
     let mut heirs = Vec::from_iter(orphans.map(|(_, heir)| heir));
     heirs.dedup();
@@ -32,9 +33,9 @@ proptest! {
         partitions in 1..200_u32,
         memberships in prop::collection::vec(prop::collection::btree_set(0..12_u8, 1..12), 2..6),
     ) {
-        let mut before = next_view(None, vec![member(0)], partitions);
+        let mut before = next_view(None, vec![member(0)], partitions, Secret::PUBLIC);
         for numbers in memberships {
-            let after = next_view(Some(&before), numbers.into_iter().map(member).collect(), 0);
+            let after = next_view(Some(&before), numbers.into_iter().map(member).collect(), 0, Secret::PUBLIC);
             let (all, workers) = (partitions as usize, after.members.len());
             let counts = after.members.iter().map(|member| count(&after, member));
             prop_assert!(counts.clone().all(|count| count - all / workers <= 1));

@@ -7,6 +7,7 @@ use epochwright_cluster::{
     Activity, Condition, ControlLog, ControlRecord, Cut, Effort, Intent, Liveness, Load, Member,
     Service, View,
 };
+use epochwright_engine::Secret;
 
 const TICK: Duration = Duration::from_millis(20);
 const RECOVERY: Duration = Duration::from_millis(300);
@@ -52,7 +53,11 @@ pub(crate) struct Rig {
 
 impl Rig {
     pub(crate) fn empty(expected_workers: usize) -> Self {
-        let settings = Settings { partitions: 1024, expected_workers: Some(expected_workers) };
+        let settings = Settings {
+            partitions: 1024,
+            secret: Secret::PUBLIC,
+            expected_workers: Some(expected_workers),
+        };
         let coordinator = |_| {
             let mut coordinator = Coordinator::new(settings);
             coordinator.open(0..0);

@@ -74,6 +74,7 @@ impl Runner for World {
             ("damage", ["store"]) => self.store.clear(),
             ("garble", []) => self.garbling = None,
             ("garble", [old, new]) => self.garbling = Some((old.to_string(), new.to_string())),
+            ("store", [whose]) => self.is_store_taken = *whose == "taken",
             ("status", []) => self.status(),
             _ => return Err(format!("unknown command {command:?}").into()),
         }
@@ -94,6 +95,7 @@ macro_rules! scenarios {
 
 scenarios! {
     commit_and_checkpoint
+    new_log
     failed_appends
     unconfirmed_replies
     broken_link

@@ -6,11 +6,12 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::key::{EntityKey, TypeTag};
-use crate::{Application, FieldId, Function, FunctionId};
+use crate::{Application, FieldId, Function, FunctionId, Secret};
 
 pub(crate) struct Catalog {
     functions: Vec<(Function, TypeTag)>,
     by_name: HashTable<FunctionId>,
+    pub(crate) secret: Secret,
 }
 
 impl Catalog {
@@ -40,7 +41,7 @@ impl Catalog {
             by_name.insert_unique(hash(&id), id, hash);
         }
         let functions = functions.iter().map(|f| (f.clone(), tag(f))).collect();
-        Self { functions, by_name }
+        Self { functions, by_name, secret: Secret::PUBLIC }
     }
 
     /// A function that clients may call. The gateway that let the call in may be of another version.
@@ -64,7 +65,7 @@ impl Catalog {
     /// The entity that `function` runs on when called with `key`, which is UTF-8.
     pub(crate) fn entity(&self, function: FunctionId, key: &[u8]) -> EntityKey {
         let tag = self.functions.get(usize::from(function.0)).map(|(_, tag)| *tag);
-        EntityKey::new(tag.unwrap_or_default(), key)
+        EntityKey::new(&self.secret, tag.unwrap_or_default(), key)
     }
 }
 

@@ -26,14 +26,13 @@ pub(crate) use execution::{Manner, Need, Run, Touch};
 pub(crate) use footprint::{Footprint, Print};
 pub(crate) use rations::{Rations, Refusal};
 pub(crate) use trace::Trace;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::key::{EntityKey, KeyMap};
 use crate::row::Row;
 use crate::transaction::Transaction;
 use crate::{
-    Abort, Application, FunctionId, Invocation, Json, Monitor, RequestHash, Running, Scope, Stamp,
-    Stop,
+    Abort, Application, FunctionId, Invocation, Json, Monitor, RequestHash, Running, Scope, Secret,
+    Stamp, Stop,
 };
 
 /// The limits on a transaction. Passing one is a final abort, with the code given here.
@@ -203,8 +202,8 @@ pub(crate) fn invoke(
 /// The `draw`th random number that a request sees on one entity. Each entity has a sequence of its
 /// own, so that a transaction's part on it can be run again without the rest.
 pub(crate) fn random(stamp: Stamp, request: RequestHash, entity: u64, draw: u64) -> u64 {
-    let words = [request.short(), entity, draw].map(u64::to_le_bytes);
-    xxh3_64_with_seed(words.as_flattened(), stamp.seed)
+    // Keyed, or the application could work back from these numbers to the hashes of keys.
+    Secret::new(request.0).hash([stamp.seed, entity, draw].map(u64::to_le_bytes).as_flattened())
 }
 
 /// For a function that returns `Pending` although nothing was, having kept one from another run.

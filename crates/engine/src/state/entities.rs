@@ -13,6 +13,7 @@ use std::hint::{black_box, select_unpredictable};
 use super::loose::Loose;
 use super::records::{Record, Records};
 use super::shelf::Shelf;
+use crate::Secret;
 use crate::key::EntityKey;
 use crate::row::Row;
 
@@ -20,6 +21,7 @@ use crate::row::Row;
 const SHELF_BYTES: usize = 128 << 10;
 
 pub(super) struct Entities {
+    pub(super) secret: Secret,
     /// Never empty.
     shelves: Vec<Shelf>,
     shelved_bytes: usize,
@@ -29,13 +31,19 @@ pub(super) struct Entities {
 }
 
 impl Entities {
-    pub(super) fn new(stagger: u32) -> Self {
+    pub(super) fn new(stagger: u32, secret: Secret) -> Self {
         Self {
+            secret,
             shelves: vec![Shelf::default()],
             shelved_bytes: 0,
             loose: Loose::new(stagger),
             unshelved: Records::default(),
         }
+    }
+
+    /// Hashes a stored key.
+    pub(super) fn key(&self, bytes: &[u8]) -> EntityKey {
+        EntityKey::from_bytes(&self.secret, bytes)
     }
 
     /// The length of all keys and fields.
@@ -58,11 +66,11 @@ impl Entities {
         self.shelved_bytes -= shelf.records().live_bytes();
         let record = Record::new(key.bytes(), &row.small)
             .filter(|_| row.large.is_none() && !row.small.is_empty());
-        let first = if record.is_some_and(|record| shelf.put(hash, record)) {
+        let first = if record.is_some_and(|record| shelf.put(&self.secret, hash, record)) {
             self.loose.remove(key);
             true
         } else {
-            shelf.remove(hash, key.bytes());
+            shelf.remove(&self.secret, hash, key.bytes());
             self.loose.write(key, row, generation)
         };
         self.shelved_bytes += shelf.records().live_bytes();
@@ -88,7 +96,7 @@ impl Entities {
     pub(super) fn load(&mut self, key: &[u8], small: &[u8]) {
         match Record::new(key, small).filter(|_| self.shelved_bytes == 0 && !small.is_empty()) {
             Some(record) => _ = self.unshelved.push(record),
-            None => _ = self.write(&EntityKey::from_bytes(key), &Row::of_small(small), 0),
+            None => _ = self.write(&self.key(key), &Row::of_small(small), 0),
         }
     }
 
@@ -99,24 +107,27 @@ impl Entities {
         }
         assert_eq!(self.shelved_bytes, 0, "entities were written in the middle of a load");
         let count = self.unshelved.live_bytes().div_ceil(SHELF_BYTES);
-        let mut dealt = Vec::from_iter((0..count).map(|_| Records::default()));
+        let mut dealt = Vec::from_iter((0..count).map(|_| (Records::default(), Vec::new())));
         std::mem::take(&mut self.unshelved).drain(|record| {
-            let records = &mut dealt[shelf_for(EntityKey::hash_of(record.key), count)];
+            let hash = self.secret.hash(record.key);
+            let (records, hashes) = &mut dealt[shelf_for(hash, count)];
             if Shelf::has_room(records) {
                 records.push(record);
+                hashes.push(hash);
             } else {
-                let (key, row) = (EntityKey::from_bytes(record.key), Row::of_small(record.small));
+                let (key, row) = (self.key(record.key), Row::of_small(record.small));
                 self.loose.write(&key, &row, 0);
             }
         });
-        self.shelved_bytes = dealt.iter().map(Records::live_bytes).sum();
-        self.shelves = dealt.into_iter().map(Shelf::new).collect();
+        self.shelved_bytes = dealt.iter().map(|(records, _)| records.live_bytes()).sum();
+        self.shelves =
+            dealt.into_iter().map(|(records, hashes)| Shelf::new(records, hashes)).collect();
     }
 
     pub(super) fn rows(&self) -> impl Iterator<Item = (EntityKey, Row)> {
         let records = self.shelves.iter().map(Shelf::records).chain([&self.unshelved]);
-        let row = |(_, Record { key, small })| (EntityKey::from_bytes(key), Row::of_small(small));
-        records.flat_map(Records::iter).map(row).chain(self.loose.rows())
+        let row = |(_, Record { key, small })| (self.key(key), Row::of_small(small));
+        records.flat_map(Records::iter).map(row).chain(self.loose.rows(self.secret))
     }
 
     pub(super) fn fingerprint(&self) -> u64 {
@@ -131,12 +142,14 @@ impl Entities {
     fn split(&mut self) {
         let count = self.shelves.len() + 1;
         let old = self.shelves.len() - count.next_power_of_two() / 2;
-        let mut halves: [Records; 2] = Default::default();
+        let mut halves: [(Records, Vec<u64>); 2] = Default::default();
         std::mem::take(&mut self.shelves[old]).into_records().drain(|record| {
-            let moves = shelf_for(EntityKey::hash_of(record.key), count) != old;
-            halves[usize::from(moves)].push(record);
+            let hash = self.secret.hash(record.key);
+            let (records, hashes) = &mut halves[usize::from(shelf_for(hash, count) != old)];
+            records.push(record);
+            hashes.push(hash);
         });
-        let [staying, moving] = halves.map(Shelf::new);
+        let [staying, moving] = halves.map(|(records, hashes)| Shelf::new(records, hashes));
         self.shelves[old] = staying;
         self.shelves.push(moving);
     }
@@ -174,26 +187,27 @@ mod tests {
         let rows = Vec::from_iter(entities.rows().map(|(key, row)| (key.bytes().to_vec(), row)));
         assert_eq!(rows.len(), model.len());
         assert!(BTreeMap::from_iter(rows) == *model);
-        assert!(model.iter().all(|(key, row)| entities.read(&EntityKey::from_bytes(key)) == *row));
+        assert!(model.iter().all(|(key, row)| entities.read(&entities.key(key)) == *row));
         let bytes = model.iter().map(|(key, row)| key.len() + row.bytes());
         assert_eq!(entities.live_bytes(), bytes.sum::<usize>());
     }
 
     fn loaded(model: &BTreeMap<Vec<u8>, Row>) -> Entities {
-        let mut entities = Entities::new(0);
+        let mut entities = Entities::new(0, Secret::PUBLIC);
         model.iter().for_each(|(key, row)| entities.load(key, &row.small));
         entities.shelve();
         for (key, row) in model.iter().filter(|(_, row)| row.large.is_some()) {
-            entities.write(&EntityKey::from_bytes(key), row, 0);
+            entities.write(&entities.key(key), row, 0);
         }
         entities
     }
 
     #[test]
     fn it_holds_what_a_map_does_through_splits_removals_and_loads() {
-        let (mut entities, mut model, dice) = (Entities::new(0), BTreeMap::new(), &mut Dice(1));
+        let (mut entities, mut model, dice) =
+            (Entities::new(0, Secret::PUBLIC), BTreeMap::new(), &mut Dice(1));
         for step in 1..=150_000 {
-            let key = EntityKey::new([1; 4], dice.below(step / 4 + 1).to_string());
+            let key = EntityKey::new(&Secret::PUBLIC, [1; 4], dice.below(step / 4 + 1).to_string());
             assert_eq!(entities.read(&key), model.remove(key.bytes()).unwrap_or_default());
             let mut row = Row::default();
             if dice.below(8) > 0 {
@@ -216,8 +230,10 @@ mod tests {
 
     #[test]
     fn removing_the_newest_first_leaves_no_gaps() {
-        let keys = Vec::from_iter((0..20_000).map(|n| EntityKey::new([1; 4], n.to_string())));
-        let mut entities = Entities::new(0);
+        let keys = Vec::from_iter(
+            (0..20_000).map(|n| EntityKey::new(&Secret::PUBLIC, [1; 4], n.to_string())),
+        );
+        let mut entities = Entities::new(0, Secret::PUBLIC);
         keys.iter().for_each(|key| _ = entities.write(key, &Row::of_small(&[7; 30]), 0));
         keys[100..].iter().rev().for_each(|key| entities.remove_if_last(key));
         let kept = keys[..100].iter().map(|key| (key.bytes().to_vec(), Row::of_small(&[7; 30])));
@@ -227,8 +243,8 @@ mod tests {
 
     #[test]
     fn keys_that_all_pick_one_shelf_overflow_it_without_harm() {
-        let keys = (0u32..).map(|n| EntityKey::new([1; 4], n.to_string()));
-        let (mut entities, mut model) = (Entities::new(0), BTreeMap::new());
+        let keys = (0u32..).map(|n| EntityKey::new(&Secret::PUBLIC, [1; 4], n.to_string()));
+        let (mut entities, mut model) = (Entities::new(0, Secret::PUBLIC), BTreeMap::new());
         for key in keys.filter(|key| key.hash() % 64 == 0).take(20_000) {
             let row = Row::of_small(&[7; 240]);
             entities.write(&key, &row, 0);

@@ -11,9 +11,8 @@
 use std::hint::black_box;
 use std::ops::{Index, Range};
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::remainders::{Remainder, Remainders, sort, value};
+use crate::{RequestHash, Secret};
 
 const CLUSTER_PAGES: usize = 1 << 20;
 /// An [`IdHash`] has 16 bits to pick a page with.
@@ -24,8 +23,8 @@ const VOLUME_PAGES: usize = 32;
 pub type IdHash = [u8; 5];
 
 /// What a snapshot lists beside its replies, so that a partition can be loaded without them.
-pub fn id_hash(id: &[u8]) -> IdHash {
-    shorten(xxh3_64(id))
+pub fn id_hash(secret: &Secret, id: &[u8]) -> IdHash {
+    shorten(RequestHash::of(secret, id).short())
 }
 
 pub(super) fn shorten(hash: u64) -> IdHash {
@@ -223,7 +222,8 @@ mod tests {
 
     #[test]
     fn holds_what_was_loaded_or_inserted_and_not_removed_and_little_else() {
-        let hashes = Vec::from_iter((0..300_000u32).map(|n| id_hash(&n.to_le_bytes())));
+        let hashes =
+            Vec::from_iter((0..300_000u32).map(|n| id_hash(&Secret::PUBLIC, &n.to_le_bytes())));
         let (kept, removed) = hashes.split_at(200_000);
         let mut ids = Ids::default();
         ids.share_among(1024);

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use super::table::{Hashed, Table};
+use crate::Secret;
 use crate::key::EntityKey;
 use crate::row::{LargeFields, Row};
 
@@ -97,8 +98,10 @@ impl Loose {
         }
     }
 
-    pub(super) fn rows(&self) -> impl Iterator<Item = (EntityKey, Row)> {
-        self.table.iter().map(|entity| (EntityKey::from_bytes(entity.parts().0), entity.row()))
+    pub(super) fn rows(&self, secret: Secret) -> impl Iterator<Item = (EntityKey, Row)> {
+        self.table
+            .iter()
+            .map(move |entity| (EntityKey::from_bytes(&secret, entity.parts().0), entity.row()))
     }
 
     fn find(&self, key: &EntityKey) -> Option<usize> {

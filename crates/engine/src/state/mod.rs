@@ -26,7 +26,7 @@ use std::hint::black_box;
 
 use crate::key::EntityKey;
 use crate::row::Row;
-use crate::{PartitionId, Placement, WorkerIndex};
+use crate::{PartitionId, Placement, Secret, WorkerIndex};
 
 /// How many entities or IDs to warm before using them. The cache would hold far more, but each lies
 /// on pages of its own, and the processor remembers the addresses of only a thousand or two.
@@ -36,6 +36,7 @@ pub(crate) const WARMED_AT_ONCE: usize = 64;
 pub(crate) struct State {
     pub(crate) me: WorkerIndex,
     pub(crate) placement: Placement,
+    pub(crate) secret: Secret,
     /// By ID.
     partitions: Vec<Option<Partition>>,
     /// By partition, since it was last taken.
@@ -44,7 +45,13 @@ pub(crate) struct State {
 
 impl State {
     pub(crate) fn new() -> Self {
-        Self { me: 0, placement: Placement::even(0, 1), partitions: Vec::new(), work: Vec::new() }
+        Self {
+            me: 0,
+            placement: Placement::even(0, 1),
+            secret: Secret::PUBLIC,
+            partitions: Vec::new(),
+            work: Vec::new(),
+        }
     }
 
     pub(crate) fn join(&mut self, me: WorkerIndex, placement: Placement) -> Vec<Partition> {
@@ -56,6 +63,7 @@ impl State {
     }
 
     pub(crate) fn install(&mut self, mut partition: Partition) {
+        assert_eq!(partition.entities.secret, self.secret, "a partition of another cluster");
         partition.begin(self.placement.owners.len());
         let id = partition.id() as usize;
         self.partitions.resize_with(self.partitions.len().max(id + 1), || None);

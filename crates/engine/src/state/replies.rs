@@ -124,9 +124,9 @@ impl Replies {
     }
 
     /// Takes back the replies after `mark`, and returns the hashes of their IDs.
-    pub(super) fn truncate(&mut self, mark: Mark) -> Vec<u64> {
+    pub(super) fn truncate(&mut self, mark: Mark, hash: impl Fn(&[u8]) -> u64) -> Vec<u64> {
         assert!(self.start <= mark, "a rollback needs replies that were evicted");
-        let hashes = Vec::from_iter(self.entries(mark.bytes).map(|(id, _)| xxh3_64(id)));
+        let hashes = Vec::from_iter(self.entries(mark.bytes).map(|(id, _)| hash(id)));
         while self.indexes.pop_back_if(|index| index.start >= mark).is_some() {}
         if let Some(index) = self.indexes.back_mut() {
             let (first, kept) = (index.offset(mark.bytes), mark.replies - index.start.replies);
@@ -201,7 +201,9 @@ mod tests {
                     marks.truncate(1 + dice.below(marks.len() as u64 * 4) as usize);
                     let mark = marks[marks.len() - 1];
                     let gone: Vec<([u8; 4], _)> = model.split_off(mark.replies);
-                    assert!(gone.iter().map(|(id, _)| xxh3_64(id)).eq(replies.truncate(mark)));
+                    assert!(
+                        gone.iter().map(|(id, _)| xxh3_64(id)).eq(replies.truncate(mark, xxh3_64))
+                    );
                     assert!(gone.iter().all(|(id, _)| replies.get(xxh3_64(id), id).is_none()));
                 }
                 roll => {

@@ -4,7 +4,7 @@
 //! is why a shelf is small: doing so, or closing the gaps between records, pauses nobody for long.
 
 use super::records::{CHUNK_BYTES, Place, Record, Records};
-use crate::key::EntityKey;
+use crate::Secret;
 
 /// Only keys that were chosen to collide can fill a shelf so far.
 const MOST_BYTES: usize = 4 << 20;
@@ -46,16 +46,17 @@ pub(super) struct Shelf {
 
 impl Default for Shelf {
     fn default() -> Self {
-        Self::new(Records::default())
+        Self::new(Records::default(), [])
     }
 }
 
 impl Shelf {
-    /// The records' keys are all different.
-    pub(super) fn new(records: Records) -> Self {
+    /// The records' keys are all different, and `hashes` are theirs, in order.
+    pub(super) fn new(records: Records, hashes: impl IntoIterator<Item = u64>) -> Self {
         let mut slots: Box<_> = vec![Slot::EMPTY; LEAST_SLOTS + records.count() * 7 / 4].into();
-        records.iter().for_each(|(place, record)| {
-            let hash = EntityKey::hash_of(record.key);
+        let mut hashes = hashes.into_iter();
+        records.iter().for_each(|(place, _)| {
+            let hash = hashes.next().expect("a hash for each record");
             let at = search(&slots, hash, |_| false).expect_err("nothing matches");
             slots[at] = Slot::new(hash, place);
         });
@@ -92,7 +93,7 @@ impl Shelf {
     }
 
     /// Adds or replaces a record. Returns false, having done nothing, if the shelf is full.
-    pub(super) fn put(&mut self, hash: u64, record: Record) -> bool {
+    pub(super) fn put(&mut self, secret: &Secret, hash: u64, record: Record) -> bool {
         let at = match self.find(hash, record.key) {
             Ok((_, place)) if self.records.get(place).len() == record.len() => {
                 self.records.small_mut(place).copy_from_slice(record.small);
@@ -109,15 +110,15 @@ impl Shelf {
             }
         };
         self.slots[at] = Slot::new(hash, self.records.push(record));
-        self.tidy();
+        self.tidy(secret);
         true
     }
 
-    pub(super) fn remove(&mut self, hash: u64, key: &[u8]) {
+    pub(super) fn remove(&mut self, secret: &Secret, hash: u64, key: &[u8]) {
         if let Ok((at, place)) = self.find(hash, key) {
             self.slots[at] = Slot::VACATED;
             self.records.remove(place);
-            self.tidy();
+            self.tidy(secret);
         }
     }
 
@@ -129,15 +130,17 @@ impl Shelf {
         search(&self.slots, hash, |place| self.records.get(place).key == key)
     }
 
-    fn tidy(&mut self) {
+    fn tidy(&mut self, secret: &Secret) {
         let allowed = (self.records.live_bytes() / DEAD_DIVISOR).max(CHUNK_BYTES);
         if self.records.dead_bytes() > allowed {
             let mut kept = Records::default();
             std::mem::take(&mut self.records).drain(|record| _ = kept.push(record));
-            *self = Self::new(kept);
-        } else if self.taken * 5 > self.slots.len() * 4 {
-            *self = Self::new(std::mem::take(&mut self.records));
+            self.records = kept;
+        } else if self.taken * 5 <= self.slots.len() * 4 {
+            return;
         }
+        let hashes = Vec::from_iter(self.records.iter().map(|(_, record)| secret.hash(record.key)));
+        *self = Self::new(std::mem::take(&mut self.records), hashes);
     }
 }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use crate::run::{self, Catalog};
 use crate::{
-    Answer, Application, Call, FieldId, Invocation, Json, RequestHash, Scope, Stamp, Stop, Stored,
+    Answer, Application, Call, FieldId, Invocation, Json, RequestHash, Scope, Secret, Stamp, Stop,
+    Stored,
 };
 
 type Fields = BTreeMap<(Vec<u8>, FieldId), Vec<u8>>;
@@ -20,8 +21,10 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(application: Arc<dyn Application>) -> Self {
-        Self { catalog: Catalog::new(&*application), application, fields: Fields::new() }
+    pub fn new(application: Arc<dyn Application>, secret: Secret) -> Self {
+        let mut catalog = Catalog::new(&*application);
+        catalog.secret = secret;
+        Self { catalog, application, fields: Fields::new() }
     }
 
     /// Runs the next call of the serial order, with its epoch's stamp, and compares the answers.
@@ -33,9 +36,9 @@ impl Oracle {
         answer: &Answer,
     ) -> Result<(), String> {
         let mut serial = Serial {
+            request: RequestHash::of(&self.catalog.secret, id),
             oracle: self,
             stamp,
-            request: RequestHash::of(id),
             written: Fields::new(),
             draws: BTreeMap::new(),
             stack: Vec::new(),

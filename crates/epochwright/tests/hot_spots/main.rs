@@ -5,7 +5,8 @@ pub mod node;
 
 use std::time::Duration;
 
-use epochwright_engine::{RequestHash, Ruling};
+use epochwright_engine::{Partition, Placement, RequestHash, Ruling, Secret};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
 use crate::node::{CLOCK, READ};
@@ -214,11 +215,46 @@ fn a_suspect_runs_only_on_real_state_and_one_set_aside_not_at_all() {
     let mut cluster = Cluster::new();
     let (tried, condemned) =
         (cluster.send("a", "guarded", "{}"), cluster.send("b", "guarded", "{}"));
-    cluster.rulings =
-        vec![(RequestHash::of("0"), Ruling::Trial(2)), (RequestHash::of("1"), Ruling::SetAside)];
+    cluster.rulings = vec![
+        (RequestHash::of(&Secret::PUBLIC, "0"), Ruling::Trial(2)),
+        (RequestHash::of(&Secret::PUBLIC, "1"), Ruling::SetAside),
+    ];
     cluster.epoch();
     assert_eq!(cluster.replies[&tried].0, Err("refused".into()));
     assert_eq!(cluster.replies[&condemned].0, Err("set_aside".into()));
+}
+
+#[test]
+fn a_ruling_spares_an_id_that_was_made_to_collide_under_a_quick_hash() {
+    let twin = concat!(
+        "DJu7RylxoHLSR73IIKMjNhd_t_UNKj1jF5OxzYDAlvX5VDfx08vVEUZLSsSWOM21",
+        "bvC6rxOfOOvfSsW5H2h9Gx5hio3uE6nCmcW0NyRLcO3DvwZ2QqG6ixzVt4fvUrhI"
+    );
+    assert_eq!(xxh3_64(twin.as_bytes()), xxh3_64(b"0"));
+    let mut cluster = Cluster::new();
+    let innocent = cluster.send("a", "add", r#"{"amount":1}"#);
+    cluster.rulings = vec![(RequestHash::of(&Secret::PUBLIC, twin), Ruling::SetAside)];
+    cluster.epoch();
+    assert!(cluster.replies[&innocent].0.is_ok());
+}
+
+/// Keys or IDs that collided in every cluster could be prepared, to make its tables quadratic.
+#[test]
+fn the_secret_decides_where_keys_and_ids_go() {
+    let places = |secret| {
+        let mut cluster = Cluster::of(1);
+        let engine = &mut cluster.engines.engines[0];
+        engine.join(0, Placement::even(64, 1), secret);
+        (0..64).for_each(|id| engine.install(Partition::empty(id, secret)));
+        (0..20).for_each(|key| _ = cluster.send(key, "add", r#"{"amount":1}"#));
+        cluster.epoch();
+        [Partition::live_bytes, Partition::reply_bytes].map(|bytes| {
+            let partitions = cluster.engines.engines[0].partitions();
+            Vec::from_iter(partitions.map(|partition| bytes(partition) > 0))
+        })
+    };
+    let ([keys, ids], [other_keys, other_ids]) = (places(Secret::new(1)), places(Secret::new(2)));
+    assert!(keys != other_keys && ids != other_ids);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Cut, Greeting, Member, View};
 use epochwright_engine::{
     Action, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
-    Position, Reply, Request, Scope, Stop,
+    Position, Reply, Request, Scope, Secret, Stop,
 };
 use epochwright_gateway::{Access, serve};
 use epochwright_link::Links;
@@ -206,7 +206,7 @@ impl Cluster {
         self.change(|state| {
             let number = state.view.as_ref().map_or(1, |view| view.number + 1);
             let placement = Placement { workers: 2, owners: vec![0; 16] };
-            let view = View { number, members, placement };
+            let view = View { number, members, placement, secret: Secret::PUBLIC };
             state.append_control(&ControlRecord::View(view.clone()));
             state.view = Some(view);
             state.hang_up();

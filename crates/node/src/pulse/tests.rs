@@ -2,6 +2,7 @@
 
 use epochwright_cluster::coordinator::Settings;
 use epochwright_cluster::{ControlLog, ControlRecord};
+use epochwright_engine::Secret;
 use epochwright_log::embedded::Server;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -44,7 +45,7 @@ async fn a_dead_worker_is_evicted_although_another_coordinator_is_frozen() {
     let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let coordinators = [&frozen, &listener].map(|l| l.local_addr().unwrap().to_string());
-    let settings = Settings { partitions: 12, expected_workers: Some(3) };
+    let settings = Settings { partitions: 12, secret: Secret::PUBLIC, expected_workers: Some(3) };
     tokio::spawn(crate::coordinator::serve(listener, Links::default(), Arc::clone(&log), settings));
 
     let mut patients = Vec::new();

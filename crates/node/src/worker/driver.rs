@@ -123,7 +123,7 @@ impl Driver {
             Effect::ReadShard { view, shard, from } => self.logs.read_shard(view, shard, from),
             Effect::ExpectShards(shards) => self.logs.expect_shards(shards),
             Effect::PauseShard { shard, paused } => self.logs.pause_shard(shard, paused),
-            Effect::ClaimStore { cluster } => self.storage.claim(cluster),
+            Effect::ClaimStore(secret) => self.storage.claim(secret),
             Effect::OpenSnapshots { view, me, from } => self.storage.open(view, me, from),
             Effect::Save(snapshot) => self.storage.save(snapshot),
             Effect::Recall(recalls) => self.storage.recall(recalls),

@@ -88,11 +88,26 @@ fn a_store_is_never_used_with_another_log() {
         )
     };
     let before = listing();
+    let secrets =
+        [&ours, &theirs].map(|rig| fs::read_to_string(rig.path("store/cluster")).unwrap());
     fs::remove_dir_all(ours.path("store")).unwrap();
     std::os::unix::fs::symlink(theirs.path("store"), ours.path("store")).unwrap();
     let words = ours.last_words("worker-0", &mut ours.command("worker-0"));
     assert!(words.contains("but the log is that of cluster"), "{words}");
     assert_eq!(listing(), before);
+
+    // Neither secret is in that message, nor anywhere else that an operator would look.
+    assert_ne!(secrets[0], secrets[1]);
+    let processes = ours.cluster.manifest().processes.iter();
+    for text in processes.map(|process| ours.log(&process.name)) {
+        assert!(secrets.iter().all(|secret| !text.contains(&secret[..16])), "{text}");
+    }
+
+    // Nor does a log that has had a store take an empty one.
+    fs::remove_file(ours.path("store")).unwrap();
+    let words = ours.last_words("worker-0", &mut ours.command("worker-0"));
+    assert!(words.contains("object cluster is missing"), "{words}");
+    assert!(!ours.path("store/cluster").exists());
 }
 
 fn limit_files(pid: u32, bytes: &str) {

@@ -146,7 +146,8 @@ impl Driver {
                 self.errands.close();
             }
             Effect::Retire(horizon) => self.errands.retire(host, horizon),
-            Effect::ClaimStore { .. } | Effect::ExpectShards(_) | Effect::Discard(_) => {}
+            Effect::ClaimStore(secret) => self.errands.claim(host, secret),
+            Effect::ExpectShards(_) | Effect::Discard(_) => {}
             Effect::Observe(Observation::View(view)) => {
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
             }

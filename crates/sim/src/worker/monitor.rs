@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use epochwright_cluster::Offence;
 use epochwright_engine::testing::Dice;
-use epochwright_engine::{Function, Monitor, RequestHash, Running};
+use epochwright_engine::{Function, Monitor, RequestHash, Running, Secret};
 use parking_lot::Mutex;
 
 /// How a bad call ends its worker.
@@ -19,14 +19,14 @@ pub(crate) enum Vice {
     OnGuesses,
 }
 
-/// By request.
+/// Each with its request's ID, by every hash that the ID may turn out to have.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Vices(BTreeMap<RequestHash, Vice>);
+pub(crate) struct Vices(BTreeMap<RequestHash, (String, Vice)>);
 
 impl Vices {
     /// Gives a few of the first IDs of the first two clients a vice, in one run of four. Half of
     /// those have enough for a storm.
-    pub(crate) fn draw(mut dice: Dice) -> Self {
+    pub(crate) fn draw(mut dice: Dice, secrets: &[Secret]) -> Self {
         use Offence::{Crashed, Killed};
         let count = match dice.below(8) {
             0 => 1 + dice.below(3),
@@ -34,15 +34,16 @@ impl Vices {
             _ => 0,
         };
         let kinds = [Vice::OnGuesses, Vice::Always(Crashed), Vice::Always(Killed)];
-        let vices = (0..count).map(|_| {
+        let vices = (0..count).flat_map(|_| {
             let id = format!("{}-{}", dice.below(2), dice.below(12));
-            (RequestHash::of(&id), kinds[dice.below(3) as usize])
+            let vice = kinds[dice.below(3) as usize];
+            secrets.iter().map(move |secret| (RequestHash::of(secret, &id), (id.clone(), vice)))
         });
         Self(vices.collect())
     }
 
     pub(crate) fn is_fatal(&self, id: &str) -> bool {
-        matches!(self.0.get(&RequestHash::of(id)), Some(Vice::Always(_)))
+        self.0.values().any(|(other, vice)| other == id && matches!(vice, Vice::Always(_)))
     }
 }
 
@@ -77,7 +78,7 @@ impl Monitor for Erratic {
     }
 
     fn enter(&self, running: Running) {
-        let offence = match self.vices.0.get(&running.request) {
+        let offence = match self.vices.0.get(&running.request).map(|(_, vice)| vice) {
             Some(Vice::Always(offence)) => Some(*offence),
             Some(Vice::OnGuesses) if !running.suspect => Some(Offence::Hung),
             _ => None,

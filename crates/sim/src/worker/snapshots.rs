@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use epochwright_cluster::worker::{Event, Fill, Horizon, Lane, Snapshot};
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
-use epochwright_engine::{Partition, PartitionId, Recall, WorkerIndex};
+use epochwright_engine::{Partition, PartitionId, Recall, Secret, WorkerIndex};
 use epochwright_snapshot::{Error, LoadProgress, Snapshots, Values, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -36,6 +36,14 @@ impl Errands {
             saves: None,
             recalls: None,
         }
+    }
+
+    pub(super) fn claim(&self, host: &Host, secret: Secret) {
+        let snapshots = self.snapshots.clone();
+        host.spawn(&host.process.scope, async move |host| {
+            let claimed = persist(&host, async || snapshots.claim(secret).await).await;
+            host.tell(Event::Claimed(claimed.map(|()| secret).map_err(|error| error.to_string())));
+        });
     }
 
     pub(super) fn load(

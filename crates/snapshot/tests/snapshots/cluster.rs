@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochwright_cluster::{Checkpoint, View};
-use epochwright_engine::{Changes, Epoch, Malformed, PartitionId, Placement};
+use epochwright_engine::{Changes, Epoch, Malformed, PartitionId, Placement, Secret};
 use epochwright_snapshot::{
     Error, InlineSpawner, ObjectStore, Settings, Sink, Snapshots, Staged, Writer,
 };
@@ -18,7 +18,7 @@ pub(crate) struct Map(pub BTreeMap<Vec<u8>, Vec<u8>>);
 impl Sink for Map {
     const TAKES_REPLIES: bool = true;
 
-    fn empty(_: PartitionId) -> Self {
+    fn empty(_: PartitionId, _: Secret) -> Self {
         Self::default()
     }
 
@@ -58,7 +58,12 @@ impl Cluster {
         let mut cluster = Self {
             snapshots: Snapshots::new(store.clone(), Arc::new(InlineSpawner), settings),
             store,
-            view: View { number: 0, members: Vec::new(), placement: placement.clone() },
+            view: View {
+                number: 0,
+                members: Vec::new(),
+                placement: placement.clone(),
+                secret: Secret::PUBLIC,
+            },
             writers: Vec::new(),
             epoch: 0,
             state: vec![Map::default(); placement.owners.len()],
@@ -72,7 +77,8 @@ impl Cluster {
     /// Returns the old view's writers. The caller rolls `state` back, if it has moved on.
     pub(crate) fn change_view(&mut self, placement: Placement) -> Vec<Writer> {
         self.changes = vec![Changes::default(); placement.owners.len()];
-        self.view = View { number: self.view.number + 1, members: Vec::new(), placement };
+        self.view =
+            View { number: self.view.number + 1, members: Vec::new(), placement, ..self.view };
         let from = self.announced.last();
         self.epoch = from.map_or(0, |checkpoint| checkpoint.epoch);
         let resume = |me| retry(|| self.snapshots.resume(&self.view, me, from)).unwrap();

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use epochwright_engine::testing::RandomApplication;
-use epochwright_engine::{Engine, Partition, Placement, Unmonitored};
+use epochwright_engine::{Engine, Partition, Placement, Secret, Unmonitored};
 use epochwright_snapshot::{Error, Settings};
 use futures::executor::block_on;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
 
@@ -20,11 +19,11 @@ fn fetch(stored: &[u8], awaited: &[u8]) -> Result<usize, Error> {
     cluster.checkpoint();
 
     let length = u32::try_from(awaited.len()).unwrap();
-    let summary = [&length.to_le_bytes()[..], &xxh3_64(awaited).to_le_bytes()].concat();
-    let mut partition = Partition::empty(0);
+    let summary = [&length.to_le_bytes()[..], blake3::hash(awaited).as_bytes()].concat();
+    let mut partition = Partition::empty(0, Secret::PUBLIC);
     partition.restore(&[b"h", FIELD].concat(), &summary).unwrap();
     let mut engine = Engine::new(Arc::new(RandomApplication::new(1)), Box::new(Unmonitored));
-    engine.join(0, Placement::even(1, 1));
+    engine.join(0, Placement::even(1, 1), Secret::PUBLIC);
     engine.install(partition);
 
     let wanted = Vec::from_iter(engine.absent());

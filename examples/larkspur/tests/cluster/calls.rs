@@ -31,6 +31,16 @@ fn a_call_and_all_that_it_calls_are_one_transaction() {
 }
 
 #[test]
+fn a_call_that_was_made_to_collide_under_a_quick_hash_is_not_taken_for_a_repeat() {
+    // With this key, the encoded call has the same xxh3 as with `ada`.
+    let twin = format!("{:A<97}", "w_u1B-uXfuQggnHvcLxhh4rUwSU5Ay97VPsfvmDr8ZYs0YIN97MB3pvh");
+    let (_dir, cluster) = start(&["--workers", "1"]);
+    let (client, arguments) = (Client::of(&cluster, 0), r#"{"amount":100}"#);
+    client.commit("order", &format!("wallet/{twin}/deposit"), arguments);
+    assert_eq!(client.call("order", "wallet/ada/deposit", arguments).error(), (422, "id_reused"));
+}
+
+#[test]
 fn an_id_has_one_reply_at_every_gateway() {
     let (_dir, cluster) = start(&["--workers", "3"]);
     let (here, there) = (Client::of(&cluster, 0), Client::of(&cluster, 1));

@@ -13,6 +13,7 @@ impl World {
             Effect::Append { .. } => "appends",
             Effect::Save(_) => "saves",
             Effect::Load { .. } => "loads",
+            Effect::ClaimStore(_) => "claims",
             _ => "",
         };
         if self.held.contains(kind) {
@@ -42,6 +43,10 @@ impl World {
                 let from = from.map_or((0, 0), |from| (from.view.number, from.epoch));
                 self.node(name).saving = (view.number, from);
             }
+            Effect::ClaimStore(_) if self.is_store_taken => {
+                self.tell(name, Event::Claimed(Err("it is another cluster's".into())));
+            }
+            Effect::ClaimStore(secret) => self.tell(name, Event::Claimed(Ok(secret))),
             Effect::Save(snapshot) => self.save(name, snapshot),
             Effect::Load { checkpoint, partitions, .. } => {
                 self.load(name, &checkpoint, &partitions)
@@ -85,7 +90,6 @@ impl World {
             Effect::PauseShard { .. }
             | Effect::ExpectShards(_)
             | Effect::CancelLoads
-            | Effect::ClaimStore { .. }
             | Effect::CancelPreload
             | Effect::Fill(_)
             | Effect::EndFills
@@ -175,7 +179,7 @@ impl World {
 
     fn restore(&self, from: &Checkpoint, ids: &[PartitionId]) -> Option<Vec<Partition>> {
         let partitions = ids.iter().map(|&id| {
-            let mut partition = Partition::empty(id);
+            let mut partition = Partition::empty(id, from.view.secret);
             for (key, value) in self.store.get(&(from.view.number, from.epoch, id))? {
                 partition.restore(key, value).unwrap();
             }

@@ -14,9 +14,11 @@ use epochwright_cluster::{
 };
 use epochwright_engine::{
     Action, Application, BatchWriter, Call, Engine, Epoch, GatewayId, Partition, PartitionId,
-    Request, Unmonitored, WorkerIndex,
+    Request, Secret, Unmonitored, WorkerIndex,
 };
 
+/// It decides who answers which call, so another would change the transcripts.
+const SECRET: Secret = Secret::new(1_093_492_367);
 const SHARDS: usize = 2;
 const PARTITIONS: u32 = 4;
 
@@ -28,6 +30,7 @@ pub(crate) struct World {
     pub(crate) held: BTreeSet<String>,
     pub(crate) store: BTreeMap<(ViewNumber, Epoch, PartitionId), Image>,
     pub(crate) garbling: Option<(String, String)>,
+    pub(crate) is_store_taken: bool,
     millis: u64,
     nodes: BTreeMap<String, Node>,
     members: BTreeMap<String, Member>,
@@ -85,13 +88,13 @@ impl World {
 
     pub(crate) fn propose(&mut self, names: &[&str]) {
         let members = names.iter().map(|name| self.members[*name].clone()).collect();
-        let view = next_view(self.decided.view(), members, PARTITIONS);
+        let view = next_view(self.decided.view(), members, PARTITIONS, SECRET);
         self.append(ControlRecord::View(view).encode().into());
     }
 
     pub(crate) fn intend(&mut self, names: &[&str], ready: bool) {
         let members = names.iter().map(|name| self.members[*name].clone()).collect();
-        let view = next_view(self.decided.view(), members, PARTITIONS);
+        let view = next_view(self.decided.view(), members, PARTITIONS, SECRET);
         self.append(ControlRecord::Intent(Intent { view, ready }).encode().into());
     }
 

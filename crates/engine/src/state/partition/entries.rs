@@ -1,14 +1,13 @@
 //! A partition's form in a snapshot, which is a map from bytes to bytes.
 
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::Partition;
 use crate::key::EntityKey;
 use crate::kind::{CARRIED, ENTITY, FIELD, REPLY, SUMMARY};
 use crate::large::{Large, Summary};
 use crate::row::Row;
-use crate::{FieldId, Malformed};
+use crate::{FieldId, Malformed, Secret};
 
 impl Partition {
     /// Takes one live entry of a snapshot. Each key comes once, in ascending order. Large values
@@ -19,15 +18,16 @@ impl Partition {
             return Ok(());
         }
         self.entities.shelve();
+        let secret = self.entities.secret;
         match key {
             [FIELD, rest @ ..] => {
-                let (key, field) = split_field_key(rest)?;
+                let (key, field) = split_field_key(&secret, rest)?;
                 let mut row = self.entities.read(&key);
                 row.set_large(field, Some(Large::Here(value.into())));
                 self.entities.write(&key, &row, 0);
             }
             [SUMMARY, rest @ ..] => {
-                let (key, field) = split_field_key(rest)?;
+                let (key, field) = split_field_key(&secret, rest)?;
                 let mut row = self.entities.read(&key);
                 if row.large(field).is_none() {
                     let large = Large::awaiting(Summary::decode(value)?);
@@ -40,7 +40,7 @@ impl Partition {
                 self.carried =
                     postcard::from_bytes(value).map_err(|_| Malformed("snapshot entry"))?;
             }
-            [REPLY, id @ ..] => self.remember(xxh3_64(id), id, value),
+            [REPLY, id @ ..] => self.remember(self.hash_id(id), id, value),
             _ => return Err(Malformed("snapshot key")),
         }
         Ok(())
@@ -49,6 +49,7 @@ impl Partition {
     /// Takes one change from a later checkpoint, once restored in full and before it is installed.
     pub fn amend(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Malformed> {
         self.entities.shelve();
+        let secret = self.entities.secret;
         let mut edit = |key: EntityKey, change: &dyn Fn(&mut Row)| {
             let mut row = self.entities.read(&key);
             change(&mut row);
@@ -56,11 +57,11 @@ impl Partition {
         };
         match (key, value) {
             ([ENTITY, key @ ..], small) => {
-                let key = EntityKey::from_bytes(key);
+                let key = EntityKey::from_bytes(&secret, key);
                 edit(key, &|row| row.small = SmallVec::from_slice(small.unwrap_or_default()));
             }
             ([FIELD, rest @ ..], None) => {
-                let (key, field) = split_field_key(rest)?;
+                let (key, field) = split_field_key(&secret, rest)?;
                 edit(key, &|row| row.set_large(field, None));
             }
             ([SUMMARY, ..], _) => {}
@@ -93,7 +94,10 @@ pub(super) fn field_key(kind: u8, key: &EntityKey, field: FieldId) -> Vec<u8> {
 }
 
 /// Takes apart what follows the kind in a [`field_key`].
-pub(super) fn split_field_key(rest: &[u8]) -> Result<(EntityKey, FieldId), Malformed> {
+pub(super) fn split_field_key(
+    secret: &Secret,
+    rest: &[u8],
+) -> Result<(EntityKey, FieldId), Malformed> {
     let (key, field) = rest.split_last_chunk().ok_or(Malformed("snapshot key"))?;
-    Ok((EntityKey::from_bytes(key), FieldId(u32::from_le_bytes(*field))))
+    Ok((EntityKey::from_bytes(secret, key), FieldId(u32::from_le_bytes(*field))))
 }

@@ -19,7 +19,7 @@ use crate::key::EntityKey;
 use crate::kind::{CARRIED, FIELD, REPLY};
 use crate::post::{append, read_all};
 use crate::row::{LargeFields, Row};
-use crate::{Absent, Changes, Epoch, PartitionId};
+use crate::{Absent, Changes, Epoch, PartitionId, RequestHash, Secret};
 
 /// What is needed to return to the state at one checkpoint, from the state at the next.
 struct Undo {
@@ -52,10 +52,10 @@ pub struct Partition {
 }
 
 impl Partition {
-    pub fn empty(id: PartitionId) -> Self {
+    pub fn empty(id: PartitionId, secret: Secret) -> Self {
         Self {
             id,
-            entities: Entities::new(id),
+            entities: Entities::new(id, secret),
             replies: Replies::default(),
             ids: Ids::default(),
             carried: Vec::new(),
@@ -169,6 +169,10 @@ impl Partition {
         self.changes.put_kind(REPLY, id, reply);
     }
 
+    fn hash_id(&self, id: &[u8]) -> u64 {
+        RequestHash::of(&self.entities.secret, id).short()
+    }
+
     fn remember(&mut self, hash: u64, id: &[u8], reply: &[u8]) {
         self.replies.insert(hash, id, reply);
         self.ids.insert(shorten(hash));
@@ -219,7 +223,8 @@ impl Partition {
         let mut undone = Vec::from(self.undo.split_off(first));
         self.undo_writes(&undone);
         let undo = undone.swap_remove(0);
-        let hashes = self.replies.truncate(undo.replies);
+        let secret = self.entities.secret;
+        let hashes = self.replies.truncate(undo.replies, |id| RequestHash::of(&secret, id).short());
         for some in hashes.rchunks(WARMED_AT_ONCE) {
             ids::warm(some.iter().map(|hash| (&self.ids, shorten(*hash))));
             some.iter().rev().for_each(|hash| self.ids.remove(shorten(*hash)));
@@ -232,7 +237,7 @@ impl Partition {
         let mut large = undone.iter().flat_map(|undo| &undo.large);
         let entries = undone.iter().flat_map(|undo| read_all::<(&[u8], &[u8], bool)>(&undo.rows));
         let rows = Vec::from_iter(entries.map(|(key, small, has_large)| {
-            (EntityKey::from_bytes(key), small, has_large.then(|| large.next()).flatten())
+            (self.entities.key(key), small, has_large.then(|| large.next()).flatten())
         }));
         // What the writes appended comes off first. Otherwise it would leave gaps to close.
         for is_restoring in [false, true] {

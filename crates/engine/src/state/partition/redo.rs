@@ -3,7 +3,6 @@
 //! They are made like any others, so a rollback can take them back and the next checkpoint has them.
 
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::Partition;
 use super::entries::split_field_key;
@@ -25,12 +24,13 @@ impl Partition {
         let (mut rows, mut replies) = (Vec::new(), Vec::new());
         for entry in parts.iter().flat_map(|part| read_all::<(&[u8], Option<&[u8]>)>(part)) {
             match entry {
-                ([ENTITY, key @ ..], small) => rows.push((EntityKey::from_bytes(key), None, small)),
+                ([ENTITY, key @ ..], small) => rows.push((self.entities.key(key), None, small)),
                 ([FIELD, rest @ ..], large) => {
-                    let (key, field) = split_field_key(rest).expect("a key from an engine");
+                    let (key, field) =
+                        split_field_key(&self.entities.secret, rest).expect("a key from an engine");
                     rows.push((key, Some(field), large));
                 }
-                ([REPLY, id @ ..], Some(reply)) => replies.push((xxh3_64(id), id, reply)),
+                ([REPLY, id @ ..], Some(reply)) => replies.push((self.hash_id(id), id, reply)),
                 // Writing the value notes its summary again.
                 ([SUMMARY, ..], _) => {}
                 _ => unreachable!("an epoch writes nothing else"),

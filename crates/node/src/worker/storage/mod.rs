@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use epochwright_cluster::worker::{Event, Fill, Settings, Snapshot};
 use epochwright_cluster::{Checkpoint, ProgressCounter, View};
-use epochwright_engine::{Partition, PartitionId, Recall, WorkerIndex};
+use epochwright_engine::{Partition, PartitionId, Recall, Secret, WorkerIndex};
 use epochwright_snapshot::{
     Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner, Values,
 };
@@ -30,7 +30,7 @@ const PARTS_AT_ONCE: usize = 2;
 
 pub(super) struct Storage {
     store: Arc<dyn ObjectStore>,
-    snapshots: Claimed,
+    snapshots: Checked,
     inbox: Inbox,
     patience: Patience,
     compaction_rate: f64,
@@ -59,7 +59,7 @@ impl Storage {
         let snapshots =
             Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), Default::default());
         let values = snapshots.values();
-        let snapshots = Claimed { snapshots, cluster: None, claim: Arc::default() };
+        let snapshots = Checked { snapshots, checked: Arc::default() };
         let patience = Patience(settings.retry_pause);
         let (saver, recalls, loads, preload, fills, clean) = Default::default();
         Self {
@@ -97,10 +97,12 @@ impl Storage {
         }
     }
 
-    pub(super) fn claim(&mut self, cluster: u64) {
-        if self.snapshots.cluster.replace(cluster) != Some(cluster) {
-            self.snapshots.claim = Arc::default();
-        }
+    pub(super) fn claim(&mut self, secret: Secret) {
+        let (snapshots, patience) = (self.snapshots.snapshots.clone(), self.patience);
+        self.inbox.detach(|inbox| async move {
+            let claimed = patience.insist(|| snapshots.claim(secret)).await;
+            inbox.tell(Event::Claimed(claimed.map(|()| secret).map_err(|e| e.to_string()))).await;
+        });
     }
 
     pub(super) fn open(&mut self, view: View, me: WorkerIndex, from: Option<Checkpoint>) {
@@ -113,7 +115,7 @@ impl Storage {
             let pace = Pace::new(me, view.placement.workers, compaction_rate);
             let saver = Saver { view, pace, patience, metrics, inbox };
             let serving = async {
-                let snapshots = patience.insist(|| snapshots.get()).await?;
+                let snapshots = patience.insist(|| snapshots.get(&saver.view)).await?;
                 let resume = || snapshots.resume(&saver.view, me, from.as_ref());
                 let writer = patience.insist(resume).await?;
                 tokio::try_join!(saver.run(&writer, queued), saver.recall(&writer, asked))
@@ -160,7 +162,7 @@ impl Storage {
                 let (inbox, progress) = (&inbox, LoadProgress::new(&counter));
                 async move {
                     let load = || async {
-                        let snapshots = progress.attempt(snapshots.get().await?);
+                        let snapshots = progress.attempt(snapshots.get(&from.view).await?);
                         if whole {
                             snapshots.load(from, &part).await
                         } else {
@@ -187,7 +189,7 @@ impl Storage {
         let paced = Arc::new(PacedStore::new(Arc::clone(&self.store), self.fill_rate));
         let slow = Snapshots::new(paced, Arc::new(TokioSpawner), Default::default());
         self.prepare(ticket, async move {
-            patience.insist(|| snapshots.get()).await?;
+            patience.insist(|| snapshots.get(&from.view)).await?;
             patience.insist(|| slow.load_lean(&from, &ids)).await
         });
     }
@@ -198,7 +200,7 @@ impl Storage {
         let progress = LoadProgress::new(&self.progress);
         self.prepare(ticket, async move {
             let ids = Vec::from_iter(held.iter().map(Partition::id));
-            let snapshots = patience.insist(|| snapshots.get()).await?;
+            let snapshots = patience.insist(|| snapshots.get(&to[0].view)).await?;
             let delta = patience
                 .insist(|| async { progress.attempt(snapshots).delta(&to, &ids).await })
                 .await?;
@@ -251,7 +253,8 @@ impl Storage {
         }
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         self.clean = Some(self.inbox.spawn(|_| async move {
-            match async { snapshots.get().await?.clean(&oldest_kept).await }.await {
+            match async { snapshots.get(&oldest_kept.view).await?.clean(&oldest_kept).await }.await
+            {
                 Ok(cleaned) => metrics.cleaned(cleaned.bytes + cleaned.kept_bytes),
                 Err(error) => tracing::warn!(%error, "cannot clean the store for now"),
             }
@@ -261,16 +264,18 @@ impl Storage {
 
 /// Snapshots that cannot be used until the store is known to be this cluster's.
 #[derive(Clone)]
-struct Claimed {
+struct Checked {
     snapshots: Snapshots,
-    cluster: Option<u64>,
-    claim: Arc<OnceCell<()>>,
+    checked: Arc<OnceCell<Secret>>,
 }
 
-impl Claimed {
-    async fn get(&self) -> Result<&Snapshots, Error> {
-        let cluster = self.cluster.expect("a worker claims the store before it uses it");
-        self.claim.get_or_try_init(|| self.snapshots.claim(cluster)).await?;
-        Ok(&self.snapshots)
+impl Checked {
+    async fn get(&self, view: &View) -> Result<&Snapshots, Error> {
+        let ours = view.secret;
+        let check = || async { self.snapshots.check_claim(ours).await.map(|()| ours) };
+        match *self.checked.get_or_try_init(check).await? {
+            theirs if theirs == ours => Ok(&self.snapshots),
+            theirs => Err(Error::Foreign { ours, theirs }),
+        }
     }
 }
