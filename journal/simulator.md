@@ -58,6 +58,30 @@ Two of the next 20,000 seeds were late.
    the third finding again, for a call that is not on trial: its limits double after 256 epochs, and these epochs
    took 100 ms. A call now also earns a round for every 16 epochs. Both seeds then passed, with the other 19,998.
 
+## Hot keys
+
+Batches had at most 12 calls, so in 2,048 seeds no crowd ever formed. We saw that with a temporary counter in every
+branch of the commit rule. One seed in four now adds bursts of up to 600 calls, and one in a hundred of 10,000. A
+burst's calls share a root, a function, both or neither, and most calls between entities go to two hubs.
+
+| times, in 2,048 seeds | before | now |
+|---|--:|--:|
+| a crowd forms | 0 | 3,274 |
+| it disperses | 0 | 1,350 |
+| its pass is postponed | 0 | 11 |
+| repair is cut short | 0 | 11 |
+| the budget for offers runs out | 0 | 37 |
+| a call is rescued from its wait for a ration | 34 | 1,123 |
+
+Another 10,000 seeds also reached a crowd that lasts until draining. None found a wrong reply. Still never reached:
+the serial phase's shedding, and its limit on runs in vain. Both need transactions far longer than these.
+
+**Our first version was wrong.** 34 of 1,840 seeds missed the 30 s in which all calls must finish. In the 11 that we
+traced, commits never stopped, but most calls were shed. The erratic clock makes a call seem to take up to 300 ms, so a
+burst was minutes of work for one entity, and rations refused it as designed. The limit stayed. The overload now ends
+with the faults: after them a whole burst seems to take a second at most. Slow clocks also thinned the bursts before
+repair saw them, so in half of these runs every call is cheap.
+
 ## Would it find a bug?
 
 `cargo xtask mutants` plants each of these in a copy of the sources, and runs seeds from 0.

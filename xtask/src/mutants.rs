@@ -94,7 +94,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a redo goes past the shortest trail",
-        edits: &[("cluster/src/worker/redo.rs", "supply.reach).min()", "supply.reach).max()")],
+        edits: &[("cluster/src/worker/redo.rs", "digests.get(&epoch)", "digests.get(&epoch.min(reach))")],
     },
     Mutant {
         bug: "damaged writes are redone",
@@ -122,7 +122,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a write that repeats a value still in the store counts in the digest",
-        edits: &[("engine/src/row.rs", "summary != old.large(field).map(Large::summary)", "true")],
+        edits: &[("engine/src/row.rs", "absent.is_none_or(|old| Some(old.summary()) != summary)", "true")],
     },
     Mutant {
         bug: "a load that did not fit in memory is never tried again",

@@ -12,6 +12,8 @@ use crate::network::Node;
 use crate::world::World;
 
 pub(crate) const GATEWAYS: usize = 2;
+/// No burst begins after this many, since each call costs the run time.
+const HOT_CALLS_A_RUN: usize = 2000;
 const POLL: Duration = Duration::from_millis(25);
 
 impl World {
@@ -26,6 +28,27 @@ impl World {
             if !self.one_in(3) {
                 self.linger(0..800).await;
             }
+        }
+    }
+
+    /// Sends a few bursts of calls, each in one batch and so to one epoch. A burst's calls share a
+    /// root, a function, both or neither. Most of the calls that they make go to the application's hubs.
+    pub(crate) async fn heat_keys(self: &Rc<Self>, end: Duration) {
+        let (most, mut sent) = (self.shape.hot_calls, 0);
+        let draw = || self.application.random_call(&mut self.dice.borrow_mut());
+        while sent < (4 * most).min(HOT_CALLS_A_RUN) && self.scheduler.now() < end {
+            self.linger(0..1000).await;
+            let (model, size, shared) = (draw(), most - self.below(most / 2), self.below(6));
+            let vary = |OwnedCall { entity, key, function, arguments }| match shared {
+                0 => OwnedCall { entity, function, arguments, ..model.clone() },
+                1 => OwnedCall { arguments, ..model.clone() },
+                2 | 3 => OwnedCall { key, arguments, ..model.clone() },
+                _ => OwnedCall { entity, key, function, arguments },
+            };
+            let question = |n| Question { id: format!("hot-{n}"), call: Some(vary(draw())) };
+            self.count("bursts at a hot key");
+            self.insist((sent..sent + size).map(question).collect()).await;
+            sent += size;
         }
     }
 

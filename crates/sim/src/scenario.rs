@@ -36,6 +36,10 @@ pub(crate) struct Shape {
     pub(crate) exaggeration: u32,
     pub(crate) clients: usize,
     pub(crate) storm: Duration,
+    /// The most calls in a burst at a hot key, or 0 for a run without any.
+    pub(crate) hot_calls: usize,
+    /// No call seems slow, so that whole bursts reach the commit rule and no time budget thins them.
+    pub(crate) has_cheap_calls: bool,
 }
 
 fn pick<T: Copy>(dice: &mut Dice, choices: &[T]) -> T {
@@ -83,6 +87,12 @@ impl Shape {
             exaggeration: pick(dice, &[1, 1000]),
             clients: pick(dice, &[2, 3, 5]),
             storm: millis(dice, &[3000, 5000, 8000]),
+            hot_calls: match dice.below(100) {
+                0 => 10_000,
+                1..25 => pick(dice, &[20, 200, 600]),
+                _ => 0,
+            },
+            has_cheap_calls: dice.below(2) == 0,
         }
     }
 
@@ -102,6 +112,7 @@ pub(crate) async fn play(world: Rc<World>) {
 
     let end = world.shape.storm;
     let clients = join_all((0..world.shape.clients).map(|client| world.act_as_client(client, end)));
+    let clients = join(clients, world.heat_keys(end));
     let faults = async {
         nemesis::rage(&world, end).await;
         nemesis::resize(&world, world.size.get());

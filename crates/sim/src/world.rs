@@ -58,10 +58,14 @@ impl World {
         let mut aside = Dice(seed.rotate_left(32) ^ 1);
         let secrets = [(); 3]
             .map(|()| Secret::new(u128::from(aside.roll()) << 64 | u128::from(aside.roll())));
+        let application = match shape.hot_calls {
+            0 => RandomApplication::new(dice.roll()),
+            _ => RandomApplication::with_hubs(dice.roll()),
+        };
         Self {
             size: shape.workers.into(),
             shape,
-            application: Arc::new(RandomApplication::new(dice.roll())),
+            application: Arc::new(application),
             releases: Releases::default(),
             scheduler: Scheduler::new(spawner),
             dice: dice.into(),

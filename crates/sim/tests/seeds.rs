@@ -33,6 +33,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "crashes in a fill",
         "crashes in a move",
         "cuts ignored",
+        "epochs with 100 checks on one worker",
         "old replies found in the store",
         "preloads that failed",
         "prepared moves",
@@ -55,6 +56,7 @@ fn two_thousand_seeds_keep_every_promise() {
     ] {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
     }
+    assert!(counts.contains_key("epochs with 100 calls in the serial phase"), "{counts:#?}");
     assert!(counts.contains_key("fills overtaken by clean-up"), "{counts:#?}");
     assert!(counts.contains_key("reads of what a newer view had retired"), "{counts:#?}");
 }

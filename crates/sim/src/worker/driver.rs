@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 
 use super::links::Links;
-use super::monitor::Erratic;
+use super::monitor::{Erratic, tick_limit_micros};
 use super::snapshots::Errands;
 use super::{Host, machine_of};
 use crate::log::{Stream, Trimmed};
@@ -60,6 +60,7 @@ impl Driver {
         let Host { world, process } = self.host.clone();
         let scheduler = &world.scheduler;
         loop {
+            process.conduct.lock().tick_limit_micros = tick_limit_micros(&world);
             let wake = match self.worker.advance(self.host.now()) {
                 Ok(wake) => wake,
                 Err(Halt::ReplayOfOtherVersion { epoch, .. }) => return go_back(&world, epoch),
@@ -169,8 +170,16 @@ impl Driver {
                     world.count("recoveries with a replay");
                 }
             }
-            Effect::Observe(Observation::Epoch { tally, .. }) if tally.gathered => {
-                world.count("gathered epochs, on each worker");
+            Effect::Observe(Observation::Epoch { tally, .. }) => {
+                if tally.gathered {
+                    world.count("gathered epochs, on each worker");
+                }
+                if tally.checks >= 100 {
+                    world.count("epochs with 100 checks on one worker");
+                }
+                if tally.serial >= 100 {
+                    world.count("epochs with 100 calls in the serial phase");
+                }
             }
             Effect::Observe(_) => {}
         }

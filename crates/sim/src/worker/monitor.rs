@@ -11,6 +11,8 @@ use epochwright_engine::testing::Dice;
 use epochwright_engine::{Function, Monitor, RequestHash, Running, Secret};
 use parking_lot::Mutex;
 
+use crate::world::World;
+
 /// How a bad call ends its worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Vice {
@@ -53,6 +55,19 @@ impl Vices {
 pub(super) struct Conduct {
     pub(super) last: Option<Running>,
     pub(super) offence: Option<(Running, Offence)>,
+    /// Bounds the clock's ticks, and so what a call seems to cost.
+    pub(super) tick_limit_micros: Option<u64>,
+}
+
+/// A hot key may be overloaded while faults last, with calls that seem to take minutes in all. After
+/// that every call must finish in time, so a whole burst seems to take about a second at most.
+pub(super) fn tick_limit_micros(world: &World) -> Option<u64> {
+    match world.shape.hot_calls as u64 {
+        0 => None,
+        _ if world.shape.has_cheap_calls => Some(10),
+        _ if world.is_stormy() => None,
+        calls => Some(1_000_000 / calls),
+    }
 }
 
 pub(super) struct Erratic {
@@ -72,7 +87,9 @@ impl Erratic {
 
 impl Monitor for Erratic {
     fn elapsed(&self) -> Duration {
-        let tick = Duration::from_micros(self.dice.borrow_mut().below(self.longest_tick_micros));
+        let limit = self.conduct.lock().tick_limit_micros.unwrap_or(u64::MAX);
+        let tick = self.dice.borrow_mut().below(self.longest_tick_micros.min(limit));
+        let tick = Duration::from_micros(tick);
         self.elapsed.update(|elapsed| elapsed + tick);
         self.elapsed.get()
     }
