@@ -4,8 +4,9 @@ mod rig;
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow, ensure};
 use clap::{Args, ValueEnum};
 use epochwright_bench::count;
 use rig::{Rig, Run};
@@ -15,6 +16,7 @@ use crate::chart::{Axis, Chart};
 
 const TRANSFER: &str = "transfer --zipf 0.99 --tight-funds";
 const BYSTANDERS: &str = "transfer --rate 20k";
+const MIXED_NEIGHBOUR: &str = "mixed --rate 5k";
 const VICTIM: &str = "worker-1";
 const P99_LIMIT_MS: f64 = 100.0;
 /// What a search raises or lowers the rate by.
@@ -67,6 +69,10 @@ enum Part {
     Sale,
     /// The same, with a worker that is killed half way through, and that `up` starts again
     SaleWithKill,
+    /// The sale at 100,000, alone and then beside mixed at 5,000
+    SaleBesideMixed,
+    /// Every function on a few hundred entities, at 20,000
+    Mixed,
     /// The highest rate with a p99 of 100 ms and no refusal, as are the next six
     AllBuy,
     ManyPromoters,
@@ -94,7 +100,7 @@ impl Order {
     fn help() -> String {
         let parts = Part::value_variants().iter().filter_map(ValueEnum::to_possible_value);
         let lines = parts.map(|part| {
-            format!("\n{:<16}{}", part.get_name(), part.get_help().cloned().unwrap_or_default())
+            format!("\n{:<19}{}", part.get_name(), part.get_help().cloned().unwrap_or_default())
         });
         format!("PART, or PART@RATE,RATE to measure just those rates\n{}", String::from_iter(lines))
     }
@@ -112,23 +118,31 @@ impl Figures {
             Some(delay) => (format!("{} --step-delay {delay}", self.up), format!("-{delay}")),
             None => (self.up.clone(), String::new()),
         };
-        let results = |order: &Order| self.results.join(format!("{}{suffix}.jsonl", order.name));
+        let results = |name: &str| self.results.join(format!("{name}{suffix}.jsonl"));
         for order in (0..self.rounds).flat_map(|_| &self.parts) {
-            self.measure(order, &|| Rig::start(&up, &results(order)))?;
+            self.measure(order, &|name| Rig::start(&up, &results(name)))?;
         }
         let Some(output) = self.chart.clone() else { return Ok(()) };
-        Chart::new(Axis::Load, "", self.parts.iter().map(results).collect(), output).draw()
+        let files = self.parts.iter().map(|order| results(&order.name));
+        Chart::new(Axis::Load, "", files.collect(), output).draw()
     }
 
+    /// `start` makes a fresh cluster, whose runs are kept under the name that it is given.
     fn measure(
         &self,
         order: &Order,
-        fresh: &dyn Fn() -> anyhow::Result<Rig>,
+        start: &dyn Fn(&str) -> anyhow::Result<Rig>,
     ) -> anyhow::Result<()> {
+        let fresh = || start(&order.name);
         let given = order.rates.first().copied();
         let (workload, target) = match order.part {
             Part::Sale => ("sale", 250_000),
             Part::SaleWithKill => return self.sale_with_kill(&fresh()?, given.unwrap_or(250_000)),
+            Part::SaleBesideMixed => {
+                let rate = given.unwrap_or(100_000);
+                return self.sale_beside_mixed(|| start("sale-alone"), fresh, rate);
+            }
+            Part::Mixed => ("mixed", 20_000),
             Part::AllBuy => ("all-buy", 400_000),
             Part::ManyPromoters => ("all-buy --promoters 1000", 400_000),
             Part::Transfer => (TRANSFER, 250_000),
@@ -149,7 +163,7 @@ impl Figures {
         };
         match (order.part, given) {
             (_, Some(_)) => order.rates.iter().try_for_each(|&rate| at(rate).map(drop)),
-            (Part::Sale, None) => at(target).map(drop),
+            (Part::Sale | Part::Mixed, None) => at(target).map(drop),
             (_, None) => self.search(target, at),
         }
     }
@@ -177,6 +191,35 @@ impl Figures {
         let slow = String::from_iter(slow.map(|(second, p99)| format!(" {second}: {p99:.0} ms;")));
         println!("sale-with-kill {run}");
         println!("longest gap {:.0} ms; seconds with a slow p99:{slow}", run.longest_gap_ms());
+        Ok(())
+    }
+
+    /// Each sale has a fresh cluster. All three loads are checked.
+    fn sale_beside_mixed(
+        &self,
+        first: impl Fn() -> anyhow::Result<Rig>,
+        second: impl Fn() -> anyhow::Result<Rig>,
+        rate: u64,
+    ) -> anyhow::Result<()> {
+        let now = || SystemTime::UNIX_EPOCH.elapsed().map(|time| time.as_secs_f64());
+        let (sale, rig, began) = (format!("sale --rate {rate}"), first()?, now()?);
+        let alone = rig.bench(&sale, self.seconds)?;
+        drop(rig);
+        println!("sale-alone {alone}");
+
+        // The two loads start together, at a time by which the sale should be set up.
+        let rig = second()?;
+        let start = (now()? + (alone.started_at() - began) * 1.5 + 3.0).ceil();
+        let neighbour =
+            rig.disturb(&format!("{MIXED_NEIGHBOUR} --start-at {start}"), self.seconds)?;
+        let beside = rig.bench(&format!("{sale} --start-at {start}"), self.seconds)?;
+        ensure!(
+            beside.started_at() < start + 1.0,
+            "the sale's set-up outlasted its neighbour's start"
+        );
+        neighbour.finish().context(MIXED_NEIGHBOUR)?;
+        println!("sale-beside-mixed {beside}");
+        println!("p99 x{:.2} beside {MIXED_NEIGHBOUR}", beside.p99_ms() / alone.p99_ms());
         Ok(())
     }
 

@@ -98,7 +98,7 @@ impl Rig {
         Ok(Run { report, usage: Usage(samples) })
     }
 
-    /// Starts a load that is neither timed nor checked.
+    /// Starts a load that is not timed. Its check counts only if it is finished.
     pub(super) fn disturb(&self, arguments: &str, seconds: u32) -> anyhow::Result<Load> {
         let mut command = self.command(arguments, seconds);
         Ok(Load(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
@@ -143,6 +143,13 @@ impl Rig {
     }
 }
 
+impl Load {
+    pub(super) fn finish(mut self) -> anyhow::Result<()> {
+        ensure!(self.0.wait()?.success(), "the load failed, or its check did");
+        Ok(())
+    }
+}
+
 impl Drop for Load {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
@@ -152,6 +159,11 @@ impl Drop for Load {
 impl Run {
     pub(super) fn p99_ms(&self) -> f64 {
         number(&self.report["committed"]["p99_ms"])
+    }
+
+    /// In Unix seconds.
+    pub(super) fn started_at(&self) -> f64 {
+        number(&self.report["started_at_unix_ms"]) / 1000.0
     }
 
     pub(super) fn longest_gap_ms(&self) -> f64 {
@@ -211,7 +223,18 @@ impl fmt::Display for Run {
             "{rate}/s: p50 {p50:.1} p99 {p99:.0} p99.9 {p999:.0} worst second {worst:.0} ms, \
              {retried} retried; lag {lag:.0}, append {append:.1} ms, epoch {epoch:.1} ms of {steps:.1} steps, \
              {late:.3}% over 2 epochs; {usage}"
-        )
+        )?;
+        let Some(stages) = report["breakdown"]["stages"].as_array() else { return Ok(()) };
+        let [steps, epochs] = ["share_within_4_steps", "share_within_4_epochs"]
+            .map(|share| 100.0 * number(&report["breakdown"]["epochs"][share]));
+        write!(
+            f,
+            "\n  {steps:.1}% of epochs within 4 steps, {epochs:.3}% finished within 4 epochs; mean ms:"
+        )?;
+        stages.iter().filter(|stage| number(&stage["mean_ms"]) >= 0.05).try_for_each(|stage| {
+            let name = stage["name"].as_str().unwrap_or_default();
+            write!(f, " {name} {:.1}", number(&stage["mean_ms"]))
+        })
     }
 }
 

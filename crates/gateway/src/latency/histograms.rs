@@ -13,12 +13,12 @@ use serde_json::{Value, json};
 
 use super::STAGES;
 
-/// Four for each doubling. Prometheus gets every second bound, to keep its series few.
-const BUCKETS: usize = 68;
+/// Eight for each doubling. Prometheus gets every fourth bound, to keep its series few.
+const BUCKETS: usize = 136;
 
-/// The upper bounds in microseconds, from 0.1 ms to 9 s. The last bucket has none.
+/// The upper bounds in microseconds, from 0.1 ms to 11 s. The last bucket has none.
 static BOUNDS: LazyLock<[u64; BUCKETS - 1]> = LazyLock::new(|| {
-    std::array::from_fn(|index| (125.0 * ((index as f64 - 1.0) / 4.0).exp2()).round() as u64)
+    std::array::from_fn(|index| (125.0 * ((index as f64 - 3.0) / 8.0).exp2()).round() as u64)
 });
 
 /// Counts since the gateway began. Every call is in every stage, if only with no time.
@@ -88,8 +88,8 @@ impl EncodeMetric for Histograms {
         let total = ("total", &calls, stages.iter().map(micros).sum());
         let each = STAGES.iter().zip(&stages).map(|(name, it)| (*name, &it.calls, micros(it)));
         for (name, calls, micros) in each.chain([total]) {
-            let bounds = BOUNDS.iter().skip(1).step_by(2).map(|micros| *micros as f64 / 1e6);
-            let counts = calls.chunks(2).map(|pair| pair.iter().sum());
+            let bounds = BOUNDS.iter().skip(3).step_by(4).map(|micros| *micros as f64 / 1e6);
+            let counts = calls.chunks(4).map(|four| four.iter().sum());
             let buckets = Vec::from_iter(bounds.chain([f64::MAX]).zip(counts));
             encoder.encode_family(&[("stage", name)])?.encode_histogram::<NoLabelSet>(
                 micros as f64 / 1e6,

@@ -2,6 +2,8 @@
 //! of restore times, from the lines of the snapshot crate's `restore` example, and of the sizes that
 //! `cargo xtask large whole-sale` records.
 
+mod stages;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -53,6 +55,8 @@ pub(crate) enum Axis {
     Checkpoints,
     /// Not latency but gigabytes, against time
     Size,
+    /// Where the time went, with two bars for each rate: all calls, and the slowest 1%
+    Stages,
 }
 
 impl Chart {
@@ -63,6 +67,9 @@ impl Chart {
     }
 
     pub(crate) fn draw(&self) -> anyhow::Result<()> {
+        if self.against == Axis::Stages {
+            return stages::draw(&self.files, &self.title, &self.output);
+        }
         let mut lines = Vec::new();
         for file in &self.files {
             let runs =
@@ -72,7 +79,7 @@ impl Chart {
                 ensure!(!points.is_empty(), "{} has no commits, or no --timeline", file.display());
                 let name = file.file_stem().unwrap_or_default().display();
                 let label = match self.against {
-                    Axis::Checkpoints | Axis::Size => name.to_string(),
+                    Axis::Checkpoints | Axis::Size | Axis::Stages => name.to_string(),
                     Axis::Load | Axis::Time => format!("{name}, {latency}"),
                 };
                 lines.push((label, points));
@@ -138,6 +145,7 @@ impl Axis {
             Self::Time => ("seconds", "latency of committed calls, ms"),
             Self::Checkpoints => ("checkpoints", "time of a restore, ms"),
             Self::Size => ("seconds", "GB"),
+            Self::Stages => unreachable!("stages are not drawn as lines"),
         }
     }
 
@@ -167,6 +175,7 @@ impl Axis {
                 .iter()
                 .filter_map(|it| Some((it["at_s"].as_f64()?, it["bytes"].as_f64()? / 1e9)))
                 .collect(),
+            Self::Stages => unreachable!("stages are not drawn as lines"),
         };
         // Of several runs at one rate, the worst is drawn.
         points.sort_by(|a, b| a.0.total_cmp(&b.0).then(b.1.total_cmp(&a.1)));
