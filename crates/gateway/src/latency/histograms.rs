@@ -3,7 +3,7 @@
 //! The library's histogram takes one observation at a time, and these take many calls at once.
 
 use std::fmt;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,10 +16,19 @@ use super::STAGES;
 /// Eight for each doubling. Prometheus gets every fourth bound, to keep its series few.
 const BUCKETS: usize = 136;
 
-/// The upper bounds in microseconds, from 0.1 ms to 11 s. The last bucket has none.
-static BOUNDS: LazyLock<[u64; BUCKETS - 1]> = LazyLock::new(|| {
-    std::array::from_fn(|index| (125.0 * ((index as f64 - 3.0) / 8.0).exp2()).round() as u64)
-});
+/// A float's exponent and the three bits after it number the buckets, so finding one takes no search.
+const SHIFT: u32 = f32::MANTISSA_DIGITS - 1 - 3;
+/// The first bucket also has all shorter times.
+const FIRST: u32 = 96_f32.to_bits() >> SHIFT;
+
+fn bucket(micros: u64) -> usize {
+    (((micros as f32).to_bits() >> SHIFT).saturating_sub(FIRST) as usize).min(BUCKETS - 1)
+}
+
+/// The buckets' upper bounds in microseconds, from 0.1 ms to 11 s. The last bucket has none.
+fn bounds() -> impl Iterator<Item = u64> {
+    (1..BUCKETS as u32).map(|index| f32::from_bits((FIRST + index) << SHIFT) as u64)
+}
 
 /// Counts since the gateway began. Every call is in every stage, if only with no time.
 #[derive(Clone)]
@@ -53,8 +62,7 @@ impl Histograms {
 
     /// Takes the stages of groups of calls, each with its size.
     pub(super) fn add(&self, groups: impl Iterator<Item = ([Duration; STAGES.len()], u64)>) {
-        let (bounds, mut counts) = (&*BOUNDS, self.counts.lock());
-        let bucket = |micros: u64| bounds.partition_point(|bound| *bound < micros);
+        let mut counts = self.counts.lock();
         for (times, calls) in groups {
             let times = times.map(|time| time.as_micros() as u64);
             let total = bucket(times.iter().sum());
@@ -74,7 +82,7 @@ impl Histograms {
         });
         json!({
             "process": self.process,
-            "bounds_micros": BOUNDS[..],
+            "bounds_micros": Vec::from_iter(bounds()),
             "calls": calls[..],
             "stages": Vec::from_iter(stages),
         })
@@ -88,7 +96,7 @@ impl EncodeMetric for Histograms {
         let total = ("total", &calls, stages.iter().map(micros).sum());
         let each = STAGES.iter().zip(&stages).map(|(name, it)| (*name, &it.calls, micros(it)));
         for (name, calls, micros) in each.chain([total]) {
-            let bounds = BOUNDS.iter().skip(3).step_by(4).map(|micros| *micros as f64 / 1e6);
+            let bounds = bounds().skip(3).step_by(4).map(|micros| micros as f64 / 1e6);
             let counts = calls.chunks(4).map(|four| four.iter().sum());
             let buckets = Vec::from_iter(bounds.chain([f64::MAX]).zip(counts));
             encoder.encode_family(&[("stage", name)])?.encode_histogram::<NoLabelSet>(
@@ -109,5 +117,18 @@ impl EncodeMetric for Histograms {
 impl fmt::Debug for Histograms {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.debug_struct("Histograms").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_bound_divides_its_two_buckets() {
+        for (index, bound) in bounds().enumerate() {
+            assert_eq!([bound - 1, bound].map(bucket), [index, index + 1]);
+        }
+        assert_eq!([0, u64::MAX].map(bucket), [0, BUCKETS - 1]);
     }
 }
