@@ -114,7 +114,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the plan does not say which calls were dropped",
-        edits: &[("engine/src/admission.rs", "directions.drops(slot.into())", "maybe_old")],
+        edits: &[("engine/src/admission.rs", "{ directions.drops(slot.into()) }", "{ maybe_old }")],
     },
     Mutant {
         bug: "an ID stays cleared after its call has run",

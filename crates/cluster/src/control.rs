@@ -6,6 +6,7 @@
 //! - A view counts if its number is the next one.
 //! - A cut counts if it was made in the newest view and names the last cut that counted.
 //! - An accusation counts if it is news to the [`Docket`].
+//! - An attempt counts if it was made in the newest view, and is its worker's newest.
 //! - An intent counts if its view would. It decides nothing.
 //! - A hold always counts, and decides nothing either.
 //!
@@ -19,10 +20,11 @@
 //! decides nothing until some record names an anchor that it has seen, and then goes on from that
 //! anchor. The log is trimmed only up to an anchor that has been named.
 
-use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp};
+use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::{Accusation, Docket, Hold, Intent, Rulings, View, ViewNumber};
+use crate::strikes::{Attempts, Strikes};
+use crate::{Accusation, Attempt, Docket, Hold, Intent, Rulings, View, ViewNumber};
 
 const FORMAT: u8 = 1;
 
@@ -85,12 +87,14 @@ pub struct Checkpoint {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every record is a cut")]
 pub enum ControlRecord {
     View(View),
     Cut(Cut),
     Accusation(Accusation),
     Intent(Intent),
     Hold(Hold),
+    Attempt(Attempt),
 }
 
 impl ControlRecord {
@@ -120,6 +124,7 @@ pub struct ControlLog {
     checkpoint: Option<Checkpoint>,
     legacy: Legacy,
     rulings: Rulings,
+    attempts: Attempts,
     /// The offset of the newest anchor, or 0.
     anchor: u64,
     next_offset: u64,
@@ -179,6 +184,10 @@ impl ControlLog {
             ControlRecord::View(view) => {
                 let counts = view.number == self.view_number() + 1;
                 if counts {
+                    if let Some(ended) = &self.view {
+                        let open = std::mem::take(&mut self.attempts);
+                        self.legacy.docket.end_view(ended, view, open);
+                    }
                     self.rulings = self.legacy.docket.rulings(view, self.last_epoch());
                     self.view = Some(view.clone());
                 }
@@ -186,6 +195,10 @@ impl ControlLog {
             }
             ControlRecord::Intent(intent) => intent.view.number == self.view_number() + 1,
             ControlRecord::Hold(_) => true,
+            ControlRecord::Attempt(attempt) => {
+                attempt.view == self.view_number()
+                    && self.legacy.docket.strikes.hear(attempt, &mut self.attempts)
+            }
             ControlRecord::Cut(cut) => {
                 let counts = cut.view == self.view_number() && cut.previous == self.last_hash();
                 if counts {
@@ -205,6 +218,7 @@ impl ControlLog {
             (self.checkpoint, self.legacy) = (cut.checkpoint.clone(), cut.legacy.clone());
             self.anchor = offset;
         }
+        self.legacy.docket.strikes.cut(cut.stamp.time);
         self.last_cut = Some((cut.clone(), cut.hash()));
     }
 
@@ -242,6 +256,15 @@ impl ControlLog {
     /// The newest view's, for a reader that has read that view's own record, as its members have.
     pub fn rulings(&self) -> &Rulings {
         &self.rulings
+    }
+
+    pub(crate) fn strikes(&self) -> &Strikes {
+        &self.legacy.docket.strikes
+    }
+
+    /// That member's newest attempt, with the requests that it may run.
+    pub fn attempt(&self, worker: WorkerIndex) -> Option<&Attempt> {
+        self.attempts.get(&worker)
     }
 
     /// What the cut of `epoch` must pass on, if it announces a checkpoint.

@@ -11,6 +11,9 @@
 //! for a random share that doubles again and again. That blames nobody, and whatever the number of
 //! bad calls, others commit before the next one runs.
 //!
+//! A worker that dies outside application code can accuse no call. That is left to the docket's
+//! [`Strikes`], which start a storm too if they do not help.
+//!
 //! The docket is a function of the control log, and a view's rulings are those of the docket when
 //! the view counted, so its members agree on them without talking. No answer depends on a ruling
 //! being kept: what an epoch did with it is in that epoch's plan, and a lost one is made again.
@@ -21,6 +24,7 @@ use std::time::Duration;
 use epochwright_engine::{Caution, Epoch, FunctionId, RequestHash, Ruling, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
+use crate::strikes::{Attempts, Strikes};
 use crate::{View, ViewNumber};
 
 /// How long a case stays open after its last accusation. Few epochs pass while a call holds the
@@ -71,6 +75,7 @@ pub struct Docket {
     /// Both are of the last accusation.
     alarm_until: Epoch,
     was_hang: bool,
+    pub(crate) strikes: Strikes,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,13 +122,29 @@ impl Docket {
         }
         self.alarm_until = if *on_trial { 0 } else { epoch + ALARM };
         self.was_hang = *offence == Offence::Hung;
+        self.strikes.explain(accusation);
         true
+    }
+
+    /// Strikes the requests of the attempts that are still open, unless a call is known to have
+    /// ended the view, or the next one only adds members.
+    pub(crate) fn end_view(&mut self, ended: &View, next: &View, open: Attempts) {
+        let is_of_view = |case: &Case| case.view == ended.number;
+        let is_certain = |case: &Case| !case.was_killed || case.kills_on_trial > 0;
+        let is_explained = self.cases.values().any(|case| is_of_view(case) && is_certain(case))
+            || next.members.len() > ended.members.len()
+                && ended.members.iter().all(|member| next.members.contains(member));
+        let requests =
+            open.values().flat_map(|it| it.requests.iter().map(|id| (*id, it.requests.len())));
+        let suspects = requests.filter(|(id, _)| !self.cases.get(id).is_some_and(is_of_view));
+        self.strikes.end_view(ended.number, (!is_explained).then(|| suspects.collect()));
     }
 
     /// The cases that are still open at `epoch`.
     pub(crate) fn open_at(&self, epoch: Epoch) -> Self {
         let mut open = self.clone();
         open.cases.retain(|_, case| epoch <= case.expires);
+        open.strikes.expire();
         open
     }
 
@@ -137,12 +158,17 @@ impl Docket {
         };
         let all = self.cases.iter().map(|(id, case)| (*id, ruling(case), case.expires)).collect();
         let respite = match self.cases.len() {
+            ..=1 if self.strikes.sheds() => RESPITE,
             ..=1 => Duration::ZERO,
             _ if self.was_hang => RESPITE_AFTER_HANG,
             _ => RESPITE,
         };
         let is_storm = self.incidents() >= STORM && epoch < self.alarm_until;
-        let doubted = if is_storm { self.accused_functions() } else { Vec::new() };
+        let doubted = match is_storm {
+            true => self.accused_functions(),
+            false if self.strikes.sheds() => vec![None],
+            false => Vec::new(),
+        };
         Rulings { view: view.number, epoch, all, respite, doubted }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use epochwright_cluster::Offence::{Crashed, Hung, Killed};
 use epochwright_cluster::{
-    Accusation, Checkpoint, ControlLog, ControlRecord, Cut, Member, Offence, next_view,
+    Accusation, Attempt, Checkpoint, ControlLog, ControlRecord, Cut, Member, Offence, next_view,
 };
 use epochwright_engine::Ruling::{SetAside, Trial};
 use epochwright_engine::{Caution, Epoch, FunctionId, RequestHash, Ruling, Secret};
@@ -82,6 +82,14 @@ impl Readers {
             checkpoint: Some(Checkpoint { epoch: epoch - 1, view }),
             legacy: self.whole.legacy(epoch),
         })
+    }
+
+    /// Returns how many of the requests the log grants.
+    fn attempt(&mut self, worker: u16, requests: &[u128]) -> usize {
+        let (view, number) = (self.whole.view_number(), self.offset as u32);
+        let requests = requests.iter().copied().map(RequestHash).collect();
+        self.append(&ControlRecord::Attempt(Attempt { view, worker, number, requests }));
+        self.whole.attempt(worker).unwrap().requests.len()
     }
 
     fn trim_at(&mut self, announcement: &ControlRecord) {
@@ -177,4 +185,35 @@ fn workers_that_are_killed_together_make_no_storm() {
     assert_eq!(log.storm(&[4; 8], Killed).doubted, []);
     assert_eq!(log.storm(&[4], Killed).doubted, []);
     assert_ne!(log.storm(&[4], Killed).doubted, []);
+}
+
+/// Ends three views with requests 1 and 2 listed, and says whether they must now take turns.
+fn take_turns_after(mut before_each_view: impl FnMut(&mut Readers)) -> bool {
+    let mut log = Readers::default();
+    log.view(&["a", "b"]);
+    for _ in 0..3 {
+        log.attempt(0, &[1, 2]);
+        before_each_view(&mut log);
+        log.view(&["a", "b"]);
+    }
+    assert_eq!(log.attempt(0, &[1]), 1);
+    let must_wait = log.attempt(1, &[2]) == 0;
+    log.attempt(0, &[]);
+    assert_eq!(log.attempt(1, &[2]), 1);
+    must_wait
+}
+
+#[test]
+fn only_an_open_attempt_in_a_view_that_ends_unexplained_is_struck() {
+    assert!(take_turns_after(|_| {}));
+    assert!(!take_turns_after(|log| _ = log.attempt(0, &[])));
+    assert!(!take_turns_after(|log| log.accuse("a", Crashed, false)));
+}
+
+#[test]
+fn short_views_doubt_every_function_until_a_call_is_accused() {
+    let mut log = Readers::default();
+    (0..4).for_each(|_| assert_eq!(log.storm(&[], Hung).doubted, []));
+    assert_eq!(log.storm(&[], Hung).doubted, [None]);
+    assert_eq!(log.storm(&[4], Hung).doubted, []);
 }

@@ -17,7 +17,9 @@ use crate::request::{ActionKind, CheckedCall, split};
 use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::transaction::{Handle, Identity, Order, PackedTransaction, Route};
 use crate::waiter::{Answers, Fingerprint, MOST_WAITERS, Waiter};
-use crate::{Action, Answer, Batch, Epoch, GatewayId, Request, RequestHash, Reservation};
+use crate::{
+    Action, Answer, Batch, Epoch, GatewayId, Refusal, Refusals, Request, RequestHash, Reservation,
+};
 
 /// A request's place in its epoch's input: its number within its shard, then the shard.
 type Slot = u32;
@@ -28,6 +30,7 @@ struct Arrival<'a> {
     #[serde(with = "serde_bytes")]
     gateway: [u8; 8],
     hash: RequestHash,
+    refusal: Option<Refusal>,
     #[serde(with = "serde_bytes")]
     request: &'a [u8],
 }
@@ -74,17 +77,27 @@ pub(crate) enum Fate<'a> {
 }
 
 /// Sends the requests of one shard to the owners of their IDs.
-pub(crate) fn distribute(shard: u16, batches: &[Batch], state: &State, post: &mut Post) {
-    let shard = u8::try_from(shard).expect("at most 256 shards");
-    let mut slots = (Slot::from(shard)..=Slot::MAX).step_by(256);
+pub(crate) fn distribute(
+    shard: u16,
+    batches: &[Batch],
+    refusals: &Refusals,
+    state: &State,
+    post: &mut Post,
+) {
+    let first = u8::try_from(shard).expect("at most 256 shards");
+    let mut slots = (Slot::from(first)..=Slot::MAX).step_by(256);
     for batch in batches {
         let gateway = batch.gateway().0.to_le_bytes();
         for (Request { id, action, .. }, request) in batch.encoded() {
             let slot = slots.next().expect("at most 64 MiB of a shard in an epoch");
+            let refusal = refusals.get(&(shard, slot as usize / 256)).copied();
             // A check goes last, so that it finds a first attempt that is in the same epoch.
             let slot = if matches!(action, Action::CheckId(_)) { Slot::MAX } else { slot };
             let hash = RequestHash::of(&state.secret, id);
-            post.send(state.owner(hash.short()), &Arrival { slot, gateway, hash, request });
+            post.send(
+                state.owner(hash.short()),
+                &Arrival { slot, gateway, hash, refusal, request },
+            );
         }
     }
 }
@@ -106,6 +119,7 @@ pub(crate) struct Door<'a> {
     pub(crate) repeat_room: &'a Reservation,
     pub(crate) mistake_one_in: u64,
     pub(crate) short_of_memory: bool,
+    pub(crate) skips_repeats: bool,
 }
 
 impl Requests {
@@ -146,11 +160,22 @@ impl Requests {
         let gateway = GatewayId(u64::from_le_bytes(arrival.gateway));
         let waiter = Waiter { gateway, ticket, fingerprint };
 
+        let (replay, runs) = (directions.is_replay(), kind == ActionKind::Run);
+        if let Some(refusal) = arrival.refusal {
+            let is_held = refusal == Refusal::Quarantined;
+            tally.shed += u64::from(is_held);
+            self.replies
+                .send(waiter, if is_held { &Answer::Quarantined } else { &Answer::SendAgain });
+            return self.dropped.extend(runs.then_some(Order::from(slot)));
+        }
+        if door.skips_repeats && (!runs || directions.drops(slot.into())) {
+            return;
+        }
         if let Some(&at) = self.by_id.find(hash, |&at| self.admitted[at as usize].1.id() == id) {
             tally.duplicates += u64::from(call.is_some());
-            return self.admitted[at as usize].1.waiters.push(waiter);
+            let waiters = &mut self.admitted[at as usize].1.waiters;
+            return waiters.extend((!door.skips_repeats).then_some(waiter));
         }
-        let (replay, runs) = (directions.is_replay(), kind == ActionKind::Run);
         let maybe_answered = partition.may_have_answered(hash);
         let maybe_old = maybe_answered && partition.old_ids() > 0
             || hash.checked_rem(door.mistake_one_in) == Some(0);

@@ -13,8 +13,8 @@ use crate::state::State;
 use crate::transaction::Identity;
 use crate::{
     Absent, Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
-    PartitionId, Placement, Progress, Recall, Reservation, Retention, Secret, Tally, WorkerIndex,
-    Writes,
+    PartitionId, Placement, Progress, Recall, RequestHash, Reservation, Retention, Secret, Tally,
+    WorkerIndex, Writes,
 };
 
 /// What an epoch evicts beyond what it has added, while replies are over their budget.
@@ -45,7 +45,9 @@ struct RunningEpoch {
 /// Named for what the step in flight is doing.
 enum Phase {
     /// Requests are going to the owners of their IDs.
-    Distributing,
+    Distributing {
+        skips_repeats: bool,
+    },
     /// New calls are going to the owners of their entities.
     Dispatching(Requests),
     Committing(Requests, Box<Commit>),
@@ -141,6 +143,10 @@ impl Engine {
         &*self.runner.application
     }
 
+    pub fn request_hash(&self, id: &str) -> RequestHash {
+        RequestHash::of(&self.state.secret, id)
+    }
+
     /// Starts an epoch, and takes its first step.
     pub fn begin(&mut self, opening: Opening) -> Outbox {
         assert!(self.running.is_none(), "an epoch began while another was running");
@@ -148,17 +154,18 @@ impl Engine {
         post.facts.stamp = opening.stamp;
         post.facts.short_of_memory = self.short_of_memory;
         for (shard, batches) in &opening.shards {
-            admission::distribute(*shard, batches, &self.state, &mut post);
+            admission::distribute(*shard, batches, &opening.refusals, &self.state, &mut post);
         }
         self.runner.begin_epoch();
         self.experience.contest.abandon();
+        let phase = Phase::Distributing { skips_repeats: opening.skips_repeats };
         let running = RunningEpoch {
             epoch: opening.epoch,
             directions: Directions::new(opening, self.state.placement.workers),
             endings: Vec::new(),
             tally: Tally::default(),
         };
-        self.running = Some((Phase::Distributing, running));
+        self.running = Some((phase, running));
         post.finish()
     }
 
@@ -191,11 +198,12 @@ impl Engine {
         let context =
             &mut Context { state, runner, post: &mut post, experience, directions, endings, tally };
         let phase = match phase {
-            Phase::Distributing => {
+            Phase::Distributing { skips_repeats } => {
                 context.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
                 let (mistake_one_in, short_of_memory) =
                     (retention.mistake_one_in, facts.short_of_memory);
-                let door = Door { recalls, repeat_room, mistake_one_in, short_of_memory };
+                let door =
+                    Door { recalls, repeat_room, mistake_one_in, short_of_memory, skips_repeats };
                 let requests = Requests::admit(*epoch, &parcels, door, context);
                 requests.dispatch(context);
                 commit::choose_approach(requests.admitted(), context);
@@ -258,6 +266,11 @@ impl Engine {
 
     pub fn recalled(&mut self, answers: Vec<Recall>) {
         self.recalls.answered.extend(answers);
+    }
+
+    /// Whether any request waits for the store, or for an epoch to take its answer out.
+    pub fn is_recalling(&self) -> bool {
+        self.recalls.waiters > 0
     }
 
     /// Whether answers from the store are waiting for an epoch to take them out.

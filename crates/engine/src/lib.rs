@@ -58,7 +58,7 @@ pub use description::{Description, Signature};
 pub use engine::Engine;
 pub use large::{Absent, Found};
 pub use lockstep::{Input, Lockstep};
-pub use monitor::{Caution, Monitor, RequestHash, Ruling, Running, Unmonitored};
+pub use monitor::{Caution, Monitor, Refusal, Refusals, RequestHash, Ruling, Running, Unmonitored};
 pub use placement::{PartitionId, Placement, WorkerIndex};
 pub use plan::Plan;
 pub use recall::{Recall, Retention};

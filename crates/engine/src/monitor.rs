@@ -1,5 +1,6 @@
 //! What the engine cannot do for itself about application code: time it, and outlive it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -75,9 +76,23 @@ pub struct Caution {
 impl Caution {
     pub(crate) fn sheds(&self, request: RequestHash, function: FunctionId) -> bool {
         self.doubted.iter().any(|doubted| doubted.is_none_or(|doubted| doubted == function))
-            && xxh3_64_with_seed(&request.0.to_le_bytes(), self.seed).leading_zeros() < self.odds
+            && self.loses_lot(request)
+    }
+
+    pub fn loses_lot(&self, request: RequestHash) -> bool {
+        xxh3_64_with_seed(&request.0.to_le_bytes(), self.seed).leading_zeros() < self.odds
     }
 }
+
+/// Why the reader of a request keeps it out of a new epoch. The owner of its ID only says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    SendAgain,
+    Quarantined,
+}
+
+/// By shard, and by index among the requests that the shard gives to the epoch.
+pub type Refusals = BTreeMap<(u16, usize), Refusal>;
 
 /// Watches application code from outside. `enter` and `leave` are on the hot path.
 pub trait Monitor: Send {

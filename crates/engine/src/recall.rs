@@ -60,7 +60,7 @@ impl Recall {
 #[derive(Default)]
 pub(crate) struct Recalls {
     waiting: BTreeMap<Vec<u8>, BTreeSet<Waiter>>,
-    waiters: usize,
+    pub(crate) waiters: usize,
     pub(crate) unasked: Vec<Recall>,
     pub(crate) answered: Vec<Recall>,
     cleared: BTreeSet<Vec<u8>>,

@@ -37,6 +37,8 @@ pub enum Answer<'a> {
     /// For the gateway alone: it was dropped while its ID was checked, or there was no room for its
     /// reply. Another attempt should fare better.
     SendAgain,
+    /// It was dropped without effect, because workers keep failing and it may be the cause.
+    Quarantined,
 }
 
 /// In a frame, this byte in place of an answer repeats the answer before it.

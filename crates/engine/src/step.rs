@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::Approach;
 use crate::transaction::Order;
-use crate::{Batch, Caution, GatewayId, Plan, RequestHash, Ruling, Sample};
+use crate::{Batch, Caution, GatewayId, Plan, Refusals, RequestHash, Ruling, Sample};
 
 /// Epochs count from 1. Epoch 0 is the empty state before the first.
 pub type Epoch = u64;
@@ -27,6 +27,10 @@ pub struct Opening {
     /// The records of each shard that this worker reads, in order. A shard has exactly one reader,
     /// is numbered below 256, and gives an epoch at most 64 MiB.
     pub shards: Vec<(u16, Vec<Batch>)>,
+    /// Those of the shards' requests that are to be dropped. Empty in a replay.
+    pub refusals: Refusals,
+    /// This replay drops every request that its first run did not admit, without an answer.
+    pub skips_repeats: bool,
     /// The logged plan, on every worker, if this is a replay.
     pub replay: Option<Plan>,
     /// The same on every worker. In a replay they only keep requests from running on guessed state.

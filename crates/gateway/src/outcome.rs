@@ -93,6 +93,12 @@ impl Refusal {
         "a worker is near its memory limit, so the cluster needs more workers or more memory; \
          send this again later, with the same ID",
     );
+    const QUARANTINED: Self = Self::fixed(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "unavailable",
+        "workers keep failing, and this request is held back in case it is the cause; send it \
+         again later, with the same ID",
+    );
     const ID_REUSED: Self = Self::fixed(
         StatusCode::UNPROCESSABLE_ENTITY,
         "id_reused",
@@ -152,6 +158,7 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
         Answer::NotFound => Refusal::NO_SUCH_REQUEST.write(id, out),
         Answer::Unfinished | Answer::SendAgain => Refusal::UNFINISHED.write(id, out),
         Answer::ShortOfMemory => Refusal::SHORT_OF_MEMORY.write(id, out),
+        Answer::Quarantined => Refusal::QUARANTINED.write(id, out),
         Answer::Shed => Refusal::OVERLOADED.write(id, out),
     }
 }

@@ -1,8 +1,9 @@
 //! Faults of the machine that a test can switch on for one process, without privileges.
 //!
 //! SIGUSR1 puts the wall clock back by a year, and SIGUSR2 forward. A limit on the size of files
-//! makes writes fail, as on a full disk.
+//! makes writes fail, as on a full disk. And a function can leave a fault for the runtime to meet.
 
+use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicI64, Ordering};
 
@@ -11,6 +12,16 @@ use nix::libc;
 const YEAR_SECONDS: i64 = 365 * 24 * 3600;
 
 static SHIFT_SECONDS: AtomicI64 = AtomicI64::new(0);
+
+thread_local! {
+    static IS_DOOMED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Has the process killed when this thread next reads the wall clock, which the engine's thread does
+/// between two steps.
+pub(crate) fn doom() {
+    IS_DOOMED.set(true);
+}
 
 pub(crate) fn rig() {
     extern "C" fn jump(signal: c_int) {
@@ -30,6 +41,9 @@ pub(crate) fn rig() {
 unsafe extern "C" fn clock_gettime(clock: libc::clockid_t, time: *mut libc::timespec) -> c_int {
     // SAFETY: the caller passes a place to write the time.
     unsafe {
+        if clock == libc::CLOCK_REALTIME && IS_DOOMED.get() {
+            libc::raise(libc::SIGKILL);
+        }
         let status = libc::syscall(libc::SYS_clock_gettime, clock, time);
         if status == 0 && clock == libc::CLOCK_REALTIME {
             (*time).tv_sec += SHIFT_SECONDS.load(Ordering::Relaxed);

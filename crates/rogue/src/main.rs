@@ -72,6 +72,7 @@ fn indulge(vice: &str) {
         // SAFETY: none. That is the point.
         "fault" => unsafe { black_box(std::ptr::dangling_mut::<u64>()).write_volatile(1) },
         "kill" => raise(Signal::SIGKILL).unwrap(),
+        "poison" => machine::doom(),
         _ => panic!("no such vice"),
     }
 }

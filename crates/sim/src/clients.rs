@@ -9,6 +9,7 @@ use epochwright_engine::{Action, Answer, BatchWriter, GatewayId, Reply, Request}
 use crate::judge::Question;
 use crate::log::Stream;
 use crate::network::Node;
+use crate::poison;
 use crate::world::World;
 
 pub(crate) const GATEWAYS: usize = 2;
@@ -61,6 +62,10 @@ impl World {
             for (question, tickets) in &mut open {
                 let ticket = self.judge.borrow_mut().sent(question);
                 tickets.push(ticket);
+                self.poison
+                    .tickets
+                    .borrow_mut()
+                    .extend((question.id == poison::ID).then_some(ticket));
                 let call = question.call.as_ref().map(OwnedCall::borrow);
                 let action = call.map_or(Action::Lookup, Action::Run);
                 batch.push(&Request { ticket, id: &question.id, action });
@@ -73,6 +78,12 @@ impl World {
                 self.scheduler.sleep(POLL).await;
                 let judge = self.judge.borrow();
                 open.retain(|(_, tickets)| !tickets.iter().any(|t| judge.is_answered(*t)));
+                let mut newest = open.iter().filter_map(|(_, tickets)| tickets.last());
+                if let Some(asked) = &*self.poison.asked_again.borrow()
+                    && newest.any(|ticket| asked.contains(ticket))
+                {
+                    break;
+                }
             }
         }
     }
@@ -94,11 +105,16 @@ impl World {
                 Answer::Shed => "replies: shed",
                 Answer::ShortOfMemory => "replies: short of memory",
                 Answer::SendAgain => "replies: send again",
+                Answer::Quarantined => "replies: quarantined",
             });
             if let Err(broken) = self.judge.borrow_mut().replied(&reply) {
                 self.fail(broken);
             }
-            let dropped = [Answer::Shed, Answer::ShortOfMemory, Answer::SendAgain];
+            if let Some(asked) = &mut *self.poison.asked_again.borrow_mut() {
+                asked.extend((reply.answer == Answer::SendAgain).then_some(reply.ticket));
+            }
+            let dropped =
+                [Answer::Shed, Answer::ShortOfMemory, Answer::SendAgain, Answer::Quarantined];
             tickets.extend((!dropped.contains(&reply.answer)).then_some(reply.ticket));
         }
         let world = Rc::clone(self);
@@ -111,7 +127,8 @@ impl World {
         let call = Some(self.application.random_call(&mut self.dice.borrow_mut()));
         // Mostly a recent one, which may still be running.
         let choose = |count: usize| count - 1 - self.below(count.min(1 << self.below(10)));
-        match (self.below(10), self.judge.borrow().earlier(choose).cloned()) {
+        let (roll, earlier) = (self.below(10), self.judge.borrow().earlier(choose).cloned());
+        match (roll, earlier.filter(|it| it.id != poison::ID)) {
             (0, Some(repeated)) => repeated,
             (1, Some(Question { id, .. })) => Question { id, call },
             (2, Some(Question { id, .. })) => Question { id, call: None },

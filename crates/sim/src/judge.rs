@@ -83,7 +83,8 @@ impl Judge {
                 return Err(format!("{id} was not found after its final reply"));
             }
             (Answer::NotFound | Answer::Unfinished, None)
-            | (Answer::Shed | Answer::ShortOfMemory | Answer::SendAgain, Some(_)) => {}
+            | (Answer::Shed | Answer::ShortOfMemory, Some(_))
+            | (Answer::SendAgain | Answer::Quarantined, _) => {}
             (answer, _) => {
                 return Err(format!("{answer:?} is no answer to {:?}", attempt.question));
             }
@@ -104,6 +105,12 @@ impl Judge {
     pub(crate) fn earlier(&self, choose: impl FnOnce(usize) -> usize) -> Option<&Question> {
         let count = Some(self.attempts.len()).filter(|count| *count > 0)?;
         Some(&self.attempts[choose(count)].question)
+    }
+
+    /// The IDs of the calls that have no final reply.
+    pub(crate) fn unanswered(&self) -> impl Iterator<Item = &str> {
+        let open = self.ids.iter().filter(|(_, it)| !it.calls.is_empty() && it.reply.is_none());
+        open.map(|(id, _)| id.as_str())
     }
 
     /// Every call that got a final reply.

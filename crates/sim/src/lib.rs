@@ -20,6 +20,7 @@ mod judge;
 mod log;
 mod nemesis;
 mod network;
+mod poison;
 mod scenario;
 mod scheduler;
 #[cfg(test)]
@@ -41,6 +42,7 @@ use futures::executor::LocalPool;
 use parking_lot::Mutex;
 
 pub use crate::census::{Census, census};
+pub use crate::poison::poison;
 use crate::world::World;
 
 /// How often each notable thing happened, so that a run that tests nothing can be seen to.
@@ -96,6 +98,11 @@ pub struct Survey {
 
 /// Runs seeds on every core, until they run out or `most_failures` have failed.
 pub fn survey(seeds: Range<u64>, most_failures: usize) -> Survey {
+    survey_of(run, seeds, most_failures)
+}
+
+/// The same for another kind of run.
+pub fn survey_of(run: fn(u64, bool) -> Run, seeds: Range<u64>, most_failures: usize) -> Survey {
     let (seeds, survey) = (Mutex::new(seeds), Mutex::new(Survey::default()));
     let enough = AtomicBool::new(false);
     let next = || seeds.lock().next().filter(|_| !enough.load(Ordering::Relaxed));

@@ -142,6 +142,10 @@ impl World {
                     "accusations"
                 });
             }
+            ControlRecord::Attempt(attempt) => {
+                self.trace(format_args!("{from:?}: {attempt:?} {verdict}"));
+                self.count("attempts");
+            }
             ControlRecord::Intent(_) | ControlRecord::Hold(_) => {}
             ControlRecord::Cut(cut) => {
                 let (view, epoch, ends) = (cut.view, cut.epoch, &cut.ends);

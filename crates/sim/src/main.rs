@@ -20,9 +20,15 @@ enum Command {
         /// Stop once this many have failed
         #[arg(long, default_value_t = 10)]
         most_failures: usize,
+        #[command(flatten)]
+        kind: Kind,
     },
     /// Run one seed, and print what happens
-    Trace { seed: u64 },
+    Trace {
+        seed: u64,
+        #[command(flatten)]
+        kind: Kind,
+    },
     /// Run one large cluster without faults, and count what its workers send
     Census {
         workers: usize,
@@ -32,15 +38,29 @@ enum Command {
     },
 }
 
+#[derive(clap::Args)]
+struct Kind {
+    /// Add a request that kills workers outside application code
+    #[arg(long)]
+    poison: bool,
+}
+
+impl Kind {
+    fn run(&self) -> fn(u64, bool) -> epochwright_sim::Run {
+        if self.poison { epochwright_sim::poison } else { epochwright_sim::run }
+    }
+}
+
 fn main() -> ExitCode {
     let failures = match Command::parse() {
-        Command::Run { first, seeds, most_failures } => {
-            let survey = epochwright_sim::survey(first..first + seeds, most_failures);
+        Command::Run { first, seeds, most_failures, kind } => {
+            let survey =
+                epochwright_sim::survey_of(kind.run(), first..first + seeds, most_failures);
             survey.counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
             Vec::from_iter(survey.failures)
         }
-        Command::Trace { seed } => {
-            Vec::from_iter(epochwright_sim::run(seed, true).failure.map(|failure| (seed, failure)))
+        Command::Trace { seed, kind } => {
+            Vec::from_iter(kind.run()(seed, true).failure.map(|failure| (seed, failure)))
         }
         Command::Census { workers, each } => {
             let census = epochwright_sim::census(workers, workers.div_ceil(each.get()));

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::judge::Judge;
 use crate::log::Log;
 use crate::network::Network;
+use crate::poison::Poison;
 use crate::scenario::Shape;
 use crate::scheduler::Scheduler;
 use crate::store::Objects;
@@ -41,6 +42,7 @@ pub(crate) struct World {
     /// One for each coordinator. The first view that counts decides which is the cluster's.
     pub(crate) secrets: [Secret; 3],
     pub(crate) vices: worker::Vices,
+    pub(crate) poison: Poison,
     /// By machine: what its next worker will find.
     pub(crate) breadcrumbs: RefCell<BTreeMap<usize, Accusation>>,
     /// Those whose redo was handed damaged writes.
@@ -77,6 +79,7 @@ impl World {
             coordinators: RefCell::default(),
             secrets,
             vices: worker::Vices::draw(Dice(!seed), &secrets),
+            poison: Poison::default(),
             breadcrumbs: RefCell::default(),
             damaged_views: RefCell::default(),
             trace,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use epochwright_sim::{Counts, census, run, survey};
+use epochwright_sim::{Counts, census, poison, run, survey, survey_of};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -59,6 +59,23 @@ fn two_thousand_seeds_keep_every_promise() {
     assert!(counts.contains_key("epochs with 100 calls in the serial phase"), "{counts:#?}");
     assert!(counts.contains_key("fills overtaken by clean-up"), "{counts:#?}");
     assert!(counts.contains_key("reads of what a newer view had retired"), "{counts:#?}");
+}
+
+fn contain_poison(seeds: Range<u64>) {
+    let survey = survey_of(poison, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    println!("{:#?}", survey.counts);
+}
+
+#[test]
+fn input_that_kills_workers_is_quarantined() {
+    contain_poison(0..16);
+}
+
+#[test]
+#[ignore = "slow: two hundred clusters"]
+fn two_hundred_more_seeds_quarantine_it() {
+    contain_poison(16..216);
 }
 
 #[test]

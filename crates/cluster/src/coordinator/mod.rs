@@ -116,7 +116,9 @@ impl Coordinator {
             return;
         }
         match record {
-            ControlRecord::Accusation(_) | ControlRecord::Hold(_) => return,
+            ControlRecord::Accusation(_) | ControlRecord::Attempt(_) | ControlRecord::Hold(_) => {
+                return;
+            }
             ControlRecord::Intent(intent) => return self.moves.read(now, intent),
             ControlRecord::View(view) => {
                 self.moves = Moves::default();

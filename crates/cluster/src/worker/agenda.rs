@@ -32,6 +32,8 @@ pub(super) struct Agenda {
     pub(super) busy_permille: u32,
     /// Some worker holds too much unsaved state, so the next epoch takes no input.
     pub(super) full: bool,
+    /// Some worker has requests that wait for the store.
+    pub(super) recalling: bool,
 }
 
 impl Merge for StepFacts {
@@ -45,5 +47,6 @@ impl Merge for StepFacts {
         ours.held += theirs.held;
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
+        ours.recalling |= theirs.recalling;
     }
 }

@@ -69,6 +69,10 @@ impl Replies {
     pub fn epoch(&self) -> Epoch {
         self.1
     }
+
+    pub fn frames(&self) -> impl Iterator<Item = &Bytes> {
+        self.0.iter().map(|(_, frame)| frame)
+    }
 }
 
 impl IntoIterator for Replies {

@@ -1,6 +1,6 @@
 //! What every phase of a worker works with.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use epochwright_engine::{Engine, Epoch};
@@ -11,7 +11,7 @@ use super::prospect::Prospect;
 use super::trail::Trails;
 use super::{Effect, Identity, Now, Pressure, Settings, StepFacts};
 use crate::exchange::Mailbox;
-use crate::{ProgressCounter, version_hash};
+use crate::{ProgressCounter, ViewNumber, version_hash};
 
 pub(super) struct Context {
     pub(super) identity: Identity,
@@ -25,6 +25,8 @@ pub(super) struct Context {
     pub(super) prospect: Option<Prospect>,
     /// When the last [`Hold`](crate::Hold) that binds this version lapses.
     pub(super) held_until: Duration,
+    /// When this worker began to run new epochs in each of its recent views.
+    pub(super) running_since: BTreeMap<ViewNumber, Duration>,
     pub(super) meter: Meter,
     pub(super) progress: ProgressCounter,
     pub(super) pressure: Pressure,
@@ -50,6 +52,7 @@ impl Context {
             history: History::default(),
             prospect: None,
             held_until: Duration::ZERO,
+            running_since: BTreeMap::new(),
             meter: Meter::default(),
             progress,
             pressure: Pressure::Low,

@@ -57,7 +57,7 @@ impl History {
         let cut = match record {
             ControlRecord::Cut(cut) => cut,
             ControlRecord::View(_) => return Entry::View,
-            ControlRecord::Accusation(_) => return Entry::Other,
+            ControlRecord::Accusation(_) | ControlRecord::Attempt(_) => return Entry::Other,
             ControlRecord::Intent(intent) => return Entry::Intent(intent.clone()),
             ControlRecord::Hold(hold) => return Entry::Hold(*hold),
         };

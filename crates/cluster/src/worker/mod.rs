@@ -48,6 +48,7 @@ mod recovery;
 mod redo;
 mod room;
 mod running;
+mod screening;
 mod scribe;
 mod settings;
 mod trail;
@@ -117,7 +118,7 @@ enum Phase {
         end: Option<u64>,
     },
     Spare,
-    /// A member of a view that it has entered before, and so cannot enter again.
+    /// A member of a view that it has entered before or given up, and so cannot enter again.
     Stranded,
     Called,
     Loading(Box<Loading>),
@@ -255,6 +256,10 @@ impl Worker {
             Phase::Replaying(replaying) => replaying.advance(cx),
             Phase::Running(mut running) => {
                 let wake = running.advance(cx)?;
+                if running.has_given_up() {
+                    cx.effects.push_back(Effect::LeaveView);
+                    return Ok((Phase::Stranded, None));
+                }
                 Ok((Phase::Running(running), wake))
             }
             idle => Ok((idle, None)),

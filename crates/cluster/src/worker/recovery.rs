@@ -11,6 +11,7 @@ use super::membership::{Membership, Turn};
 use super::preload::Preloads;
 use super::redo::Redo;
 use super::running::Running;
+use super::screening::silences_replay;
 use super::{Context, Effect, Halt, Observation, Phase, RecoveryTimes, Wake};
 
 pub(super) struct Loading {
@@ -163,8 +164,9 @@ impl Replaying {
         let Some(shards) = self.membership.intake.take_until(cx, &ends) else { return false };
         let stamp = (self.membership.me == 0).then_some(stamp);
         let rulings = cx.history.log().rulings().in_force(epoch);
+        let (replay, skips_repeats) = (Some(plan), silences_replay(cx));
         let opening =
-            Opening { epoch, stamp, shards, replay: Some(plan), rulings, ..Opening::default() };
+            Opening { epoch, stamp, shards, replay, skips_repeats, rulings, ..Opening::default() };
         self.membership.begin(cx, opening, Agenda::default());
         true
     }
@@ -187,6 +189,9 @@ impl Replaying {
             }
             let (logged, found) = (counted.cut().digest, report.digest);
             return Err(Halt::Diverged { epoch, last: self.last, logged, found });
+        }
+        if silences_replay(cx) {
+            return Ok(());
         }
         // A worker that died may not have sent these. Gateways ignore those they have had.
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, None);

@@ -16,6 +16,7 @@ use super::confirm::{Taken, Unconfirmed};
 use super::membership::{Membership, Turn};
 use super::meter::Meter;
 use super::prospect::Prospect;
+use super::screening::{Screening, Share};
 use super::scribe::Scribe;
 use super::{Context, Effect, Halt, Observation, Wake};
 use crate::Checkpoint;
@@ -34,6 +35,7 @@ pub(super) struct Running {
     /// On worker 0.
     scribe: Option<Scribe>,
     cadence: Cadence,
+    screening: Screening,
     /// Each with the time when it finished.
     unconfirmed: VecDeque<(Unconfirmed, Duration)>,
     /// The size of their replies.
@@ -70,6 +72,7 @@ impl Running {
         cadence.note_time(replay + spared);
         Self {
             scribe: (membership.me == 0).then(|| Scribe::new(cx)),
+            screening: Screening::new(cx, membership.view.number, membership.me),
             membership,
             cadence,
             unconfirmed: VecDeque::new(),
@@ -95,6 +98,10 @@ impl Running {
         }
     }
 
+    pub(super) fn has_given_up(&self) -> bool {
+        self.scribe.as_ref().is_some_and(|scribe| scribe.has_given_up)
+    }
+
     pub(super) fn advance(&mut self, cx: &mut Context) -> Result<Wake, Halt> {
         if self.confirm(cx)? {
             // Replies do not wait behind a step.
@@ -104,7 +111,8 @@ impl Running {
         self.cadence.hurried = cx.prospect.as_ref().is_some_and(|it| it.ready_for(now).is_some())
             || (cx.is_held() && !self.cadence.is_settled());
         let retry = self.scribe.as_mut().and_then(|scribe| scribe.advance(cx));
-        Ok([retry, self.execute(cx)?].into_iter().flatten().min())
+        let listing = self.screening.advance(cx, self.membership.epoch());
+        Ok([retry, listing, self.execute(cx)?].into_iter().flatten().min())
     }
 
     /// Lets out the results of the epochs whose cuts have been read. Says whether there were any.
@@ -154,9 +162,12 @@ impl Running {
         // Cuts that come faster than the log takes them only wait for each other.
         let gap = (self.usual_wait / 2).clamp(settings.epoch_gap, settings.epoch_gap * 4);
         let soonest = self.last_start + gap;
-        let has_input = self.takes_input(cx) && !self.membership.intake.is_empty();
+        let running_for = cx.now.elapsed.saturating_sub(self.began);
+        let has_input =
+            self.takes_input(cx) && self.screening.has_input(cx, &self.membership, running_for);
         if has_input
             || self.streaming
+            || self.screening.needs_epoch(self.membership.epoch())
             || cx.engine.has_recalled()
             || self.carried > 0
             || (self.said_full && !self.is_full(cx))
@@ -183,10 +194,11 @@ impl Running {
     fn begin_epoch(&mut self, cx: &mut Context) {
         let (now, epoch) = (cx.now.elapsed, self.membership.epoch() + 1);
         let first = self.scribe.is_some();
-        let (shards, ends) = if self.takes_input(cx) {
-            self.membership.intake.take_share(cx)
+        let running_for = now.saturating_sub(self.began);
+        let Share { input: shards, ends, refusals } = if self.takes_input(cx) {
+            self.screening.take(cx, &mut self.membership, running_for)
         } else {
-            Default::default()
+            Share::default()
         };
         self.last_start = now;
         self.said_full = self.is_full(cx);
@@ -198,12 +210,14 @@ impl Running {
             held: cx.is_held().into(),
             saved: self.cadence.tell().into(),
             full: self.said_full,
+            recalling: cx.engine.is_recalling(),
         };
         let stamp = self.scribe.as_mut().map(|scribe| scribe.stamp(cx, epoch));
         let rulings = cx.history.log().rulings().in_force(epoch);
-        let mut caution = cx.history.log().rulings().caution(epoch, now.saturating_sub(self.began));
+        let mut caution = cx.history.log().rulings().caution(epoch, running_for);
         caution.adjourns |= now < self.began;
-        let opening = Opening { epoch, stamp, shards, replay: None, rulings, caution };
+        let opening =
+            Opening { epoch, stamp, shards, refusals, rulings, caution, ..Opening::default() };
         self.membership.begin(cx, opening, agenda);
     }
 
@@ -238,6 +252,7 @@ impl Running {
             Taken { changes: cx.engine.checkpoint(epoch), leeway }
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
+        self.screening.epoch_finished(cx, epoch, report.carried > 0, agenda.recalling);
         self.streaming = agenda.ends.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);

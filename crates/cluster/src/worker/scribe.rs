@@ -30,6 +30,8 @@ pub(super) struct Scribe {
     /// Preloads follow every checkpoint from the one that was newest when they began, so the store
     /// is cleaned only up to this one, until then. They need nothing of the logs.
     spared: Option<(Checkpoint, Duration)>,
+    /// A cut was too large for the log. Only a new view can run its epoch again, with less input.
+    pub(super) has_given_up: bool,
 }
 
 impl Scribe {
@@ -47,6 +49,7 @@ impl Scribe {
             retry_at: None,
             retiring: None,
             spared: None,
+            has_given_up: false,
         }
     }
 
@@ -87,6 +90,11 @@ impl Scribe {
         };
         self.previous = cut.hash();
         let record = Bytes::from(ControlRecord::Cut(cut).encode());
+        if record.len() > cx.settings.record_bytes {
+            tracing::error!(epoch, bytes = record.len(), "a cut is too large, so this view ends");
+            self.has_given_up = true;
+            return;
+        }
         if self.retry_at.is_none() {
             cx.effects.push_back(self.effect(&record));
         }

@@ -21,6 +21,11 @@ pub struct Settings {
     pub unconfirmed_epochs: usize,
     /// It also stops while the replies of those epochs take more than this.
     pub unconfirmed_bytes: usize,
+    /// How long a view lists all of its input before running it, after views that ended early. It
+    /// must outlast such a view. At zero, no input is ever struck.
+    pub screening: Duration,
+    /// The largest record that the control log takes.
+    pub record_bytes: usize,
     /// The time between checkpoints while there are changes. It is about what a recovery redoes.
     pub checkpoint_gap: Duration,
     /// The same without changes, so that the empty cuts can be trimmed.
@@ -66,6 +71,8 @@ impl Default for Settings {
             read_ahead_bytes: 16 << 20,
             unconfirmed_epochs: 64,
             unconfirmed_bytes: 64 << 20,
+            screening: Duration::from_secs(3),
+            record_bytes: usize::MAX,
             checkpoint_gap: Duration::from_millis(500),
             idle_checkpoint_gap: Duration::from_secs(30),
             handover_gap: Duration::from_millis(25),

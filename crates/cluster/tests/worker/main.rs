@@ -4,7 +4,7 @@
 //!
 //! | command | meaning |
 //! |---|---|
-//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=]` | start workers, as new incarnations |
+//! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [screening-ms=]` | start workers, as new incarnations |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `intend W.. [ready=]` | append an intent for that view |
 //! | `make-way VERSION` | append a hold on all other versions |
@@ -43,6 +43,11 @@ impl Runner for World {
                 let settings = Settings {
                     idle_epoch_gap: Duration::from_secs(10),
                     unconfirmed_epochs: 3,
+                    // Scenarios take milliseconds, so every view in them is a short one.
+                    screening: Duration::from_millis(
+                        arguments.lookup_parse("screening-ms")?.unwrap_or(0),
+                    ),
+                    record_bytes: arguments.lookup_parse("record")?.unwrap_or(usize::MAX),
                     unconfirmed_bytes: arguments.lookup_parse("unconfirmed")?.unwrap_or(usize::MAX),
                     unsaved_bytes: arguments.lookup_parse("unsaved")?.unwrap_or(usize::MAX),
                     unsaved_time: arguments
@@ -97,6 +102,8 @@ scenarios! {
     commit_and_checkpoint
     new_log
     failed_appends
+    oversized_cut
+    screening
     unconfirmed_replies
     broken_link
     dead_worker

@@ -66,6 +66,7 @@ impl WorkerArgs {
     pub(super) fn settings(&self) -> Settings {
         let mut settings =
             Settings { accept_replay_through: self.accept_replay_through, ..Settings::default() };
+        settings.record_bytes = epochwright_log::MAX_RECORD_BYTES;
         settings.retention.reply_bytes = self.memory.reply_bytes();
         settings.checkpoint_gap = self.checkpoint_gap.unwrap_or(settings.checkpoint_gap);
         settings.compaction_rate =

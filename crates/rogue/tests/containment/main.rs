@@ -2,5 +2,6 @@
 
 mod bad_calls;
 mod damage;
+mod poison;
 mod replays;
 mod rig;

@@ -18,6 +18,7 @@ use super::monitor::{Erratic, tick_limit_micros};
 use super::snapshots::Errands;
 use super::{Host, machine_of};
 use crate::log::{Stream, Trimmed};
+use crate::poison::{self, Kind};
 use crate::scheduler::Scope;
 use crate::upgrade::go_back;
 use crate::world::World;
@@ -70,7 +71,18 @@ impl Driver {
             if let Some((running, offence)) = offence {
                 return world.start_afresh(&process, running, offence);
             }
+            let ran = std::mem::take(&mut process.conduct.lock().requests);
+            if world.poison.kind.get() == Kind::AfterRunning
+                && ran.contains(&self.worker.engine().request_hash(poison::ID))
+            {
+                return world.poison_worker(&process);
+            }
             while let Some(effect) = self.worker.next_effect() {
+                if let Effect::Reply(replies) = &effect
+                    && replies.frames().any(|frame| world.poison.is_in(frame))
+                {
+                    return world.poison_worker(&process);
+                }
                 self.carry_out(effect);
             }
             process.condition.set(self.worker.condition());

@@ -161,11 +161,24 @@ impl World {
 
     /// Ends a worker that a call has hung or killed, and starts it again.
     fn start_afresh(self: &Rc<Self>, process: &Process, running: Running, offence: Offence) {
-        let (world, index) = (Rc::clone(self), machine_of(&process.member));
         process.conduct.lock().last = Some(running).filter(|_| offence == Offence::Killed);
         if offence != Offence::Killed {
             self.accuse(process.node, process.accusation(running, offence));
         }
+        self.restart(process);
+    }
+
+    /// Ends a worker with no word of why, and starts it again.
+    fn poison_worker(self: &Rc<Self>, process: &Process) {
+        self.poison.deaths.update(|deaths| deaths + 1);
+        self.count("deaths by poison");
+        self.trace(format_args!("{:?}: is poisoned", process.node));
+        process.conduct.lock().last = None;
+        self.restart(process);
+    }
+
+    fn restart(self: &Rc<Self>, process: &Process) {
+        let (world, index) = (Rc::clone(self), machine_of(&process.member));
         self.kill_worker(index, true);
         self.scheduler.after(self.millis(0..100), move || {
             if index < world.size.get() {

@@ -55,6 +55,7 @@ impl Vices {
 pub(super) struct Conduct {
     pub(super) last: Option<Running>,
     pub(super) offence: Option<(Running, Offence)>,
+    pub(super) requests: Vec<RequestHash>,
     /// Bounds the clock's ticks, and so what a call seems to cost.
     pub(super) tick_limit_micros: Option<u64>,
 }
@@ -102,6 +103,7 @@ impl Monitor for Erratic {
         };
         let mut conduct = self.conduct.lock();
         conduct.last = Some(running);
+        conduct.requests.push(running.request);
         conduct.offence = conduct.offence.or(offence.map(|offence| (running, offence)));
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
-use epochwright_cluster::{Checkpoint, ControlRecord, Intent};
+use epochwright_cluster::{Attempt, Checkpoint, ControlRecord, Intent};
 use epochwright_engine::{Answer, Partition, PartitionId, Reply};
 
 use super::World;
@@ -110,6 +110,9 @@ impl World {
                 format!("view {}, owners {}", view.number, owners.join(" "))
             }
             ControlRecord::Accusation(accusation) => format!("{accusation:?}"),
+            ControlRecord::Attempt(Attempt { worker, requests, .. }) => {
+                format!("worker {worker} attempts {} requests", requests.len())
+            }
             ControlRecord::Intent(Intent { view, ready }) => {
                 format!("intent for view {}{}", view.number, if ready { ", ready" } else { "" })
             }

@@ -1,0 +1,194 @@
+//! Input that kills workers outside application code, where no worker can name the call.
+//!
+//! Such input stays in the log, so it kills each view that takes over, soon after the recovery. The
+//! control log shows that, whatever the cause and even if every disk is lost: views end early, one
+//! after another. The next view then *screens* its input. A reader of the input log lists the requests
+//! that it is about to run in an [`Attempt`], reads that back, and closes it once they have run.
+//!
+//! A view that ends with an attempt open gives each of its requests a *strike*. Those are refused for
+//! a while, so that others commit, and are then attempted in smaller groups, and at last alone. The
+//! innocent finish on the way. A request that is struck alone is *quarantined*, for longer each time.
+//!
+//! A strike is never a verdict, because a worker may have died of something else. It only delays a
+//! request that no counted cut covers, with `retry` for an answer. Readers need not agree on strikes,
+//! since the epoch's plan records which calls were not admitted.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochwright_engine::{RequestHash, WorkerIndex};
+use serde::{Deserialize, Serialize};
+
+use crate::{Accusation, Offence, ViewNumber};
+
+/// A view is short if its cuts span less than this, and are fewer than that.
+const SHORT_VIEW: Duration = Duration::from_secs(2);
+const SHORT_VIEW_CUTS: u32 = 4096;
+/// One machine's failure can take two evictions, and so make one short view.
+const SHORT_VIEWS_TO_SCREEN: u8 = 2;
+/// By then strikes have not helped, so new bad input keeps coming, or it was admitted earlier.
+const SHORT_VIEWS_TO_SHED: u8 = 4;
+/// How long a struck request is refused. It outlasts a short view, which ends the screening.
+const MIN_DELAY: Duration = Duration::from_millis(2500);
+const MAX_DELAY: Duration = Duration::from_secs(160);
+/// Strikes are forgotten this long after four times their delay.
+const MEMORY: Duration = Duration::from_secs(60);
+/// The most requests with no strike in one attempt.
+pub(crate) const MAX_GROUP: usize = 4096;
+/// Each strike splits a group into this many, so that the innocent need few attempts to finish.
+const SPLIT: usize = 8;
+/// The least size of a group after one strike, and after two. Those may well be by chance.
+const MIN_GROUPS: [usize; 2] = [32, 4];
+/// Few enough for a cut.
+const MAX_STRUCK: usize = 32_768;
+
+/// The requests that one worker is about to run. It replaces that worker's last, so an empty one
+/// closes it. It may be appended any number of times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub view: ViewNumber,
+    pub worker: WorkerIndex,
+    /// From 1 in each view.
+    pub number: u32,
+    pub requests: BTreeSet<RequestHash>,
+}
+
+/// Each member's newest attempt.
+pub(crate) type Attempts = BTreeMap<WorkerIndex, Attempt>;
+
+/// Times are the cluster's, in microseconds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Strikes {
+    struck: BTreeMap<RequestHash, Struck>,
+    /// How many views in a row were short, and ended for no known reason.
+    short_views: u8,
+    /// This view's cuts: how many, and the times of the first and the last.
+    cuts: u32,
+    first_cut: u64,
+    last_cut: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Struck {
+    pub(crate) strikes: u8,
+    strikes_alone: u8,
+    /// How many such requests one attempt may hold.
+    pub(crate) group: usize,
+    /// The view whose end gave it the last.
+    pub(crate) view: ViewNumber,
+    /// The time of the first cut after the last strike, so that a recovery is no part of the delay.
+    since: Option<u64>,
+}
+
+impl Struck {
+    /// The request was in an attempt of `size`, which `view` left open.
+    fn strike(&mut self, view: ViewNumber, size: usize) {
+        self.strikes_alone = self.strikes_alone.saturating_add(self.runs_alone().into());
+        let size = if self.strikes == 0 { size } else { size.min(self.group) };
+        let least = MIN_GROUPS.get(usize::from(self.strikes)).unwrap_or(&1);
+        (self.group, self.strikes) =
+            (size.div_ceil(SPLIT).max(*least), self.strikes.saturating_add(1));
+        (self.view, self.since) = (view, None);
+    }
+
+    pub(crate) fn delay(&self) -> Duration {
+        (MIN_DELAY * 4u32.pow(self.strikes_alone.min(8).into())).min(MAX_DELAY)
+    }
+
+    fn runs_alone(&self) -> bool {
+        self.group == 1
+    }
+
+    pub(crate) fn is_quarantined(&self) -> bool {
+        self.strikes_alone > 0
+    }
+
+    fn age(&self, now: u64) -> Duration {
+        Duration::from_micros(self.since.map_or(0, |since| now.saturating_sub(since)))
+    }
+}
+
+impl Strikes {
+    /// Says whether the attempt counts. Only one worker at a time may run a request alone, or an
+    /// innocent one would share its strike. The log takes such requests out of the others' attempts.
+    pub(crate) fn hear(&self, attempt: &Attempt, open: &mut Attempts) -> bool {
+        if open.get(&attempt.worker).is_some_and(|last| last.number >= attempt.number) {
+            return false;
+        }
+        open.remove(&attempt.worker);
+        let runs_alone = |request: &RequestHash| self.of(request).is_some_and(Struck::runs_alone);
+        let mut attempt = attempt.clone();
+        if attempt.requests.iter().any(runs_alone)
+            && open.values().flat_map(|other| &other.requests).any(runs_alone)
+        {
+            attempt.requests.retain(|request| !runs_alone(request));
+        }
+        open.insert(attempt.worker, attempt);
+        true
+    }
+
+    pub(crate) fn cut(&mut self, time: u64) {
+        if self.cuts == 0 {
+            self.first_cut = time;
+            self.struck.values_mut().for_each(|it| it.since = it.since.or(Some(time)));
+        }
+        (self.cuts, self.last_cut) = (self.cuts.saturating_add(1), time);
+    }
+
+    /// `suspects` were in open attempts, of those sizes. They are `None` if the view's end has a known
+    /// reason.
+    pub(crate) fn end_view(
+        &mut self,
+        view: ViewNumber,
+        suspects: Option<BTreeMap<RequestHash, usize>>,
+    ) {
+        let span = Duration::from_micros(self.last_cut.saturating_sub(self.first_cut));
+        let cuts = std::mem::take(&mut self.cuts);
+        let is_short = cuts == 0 || (span < SHORT_VIEW && cuts < SHORT_VIEW_CUTS);
+        let more = u8::from(suspects.is_some());
+        self.short_views = if is_short { self.short_views.saturating_add(more) } else { 0 };
+        for (request, size) in suspects.into_iter().flatten() {
+            self.struck.entry(request).or_default().strike(view, size);
+        }
+        if self.struck.len() > MAX_STRUCK {
+            let mut all = Vec::from_iter(std::mem::take(&mut self.struck));
+            all.sort_by_key(|(_, it)| (Reverse(it.strikes), it.age(self.last_cut)));
+            self.struck = all.into_iter().take(MAX_STRUCK).collect();
+        }
+    }
+
+    /// A call has been accused. If that is more than a guess, it explains the views that ended early.
+    pub(crate) fn explain(&mut self, accusation: &Accusation) {
+        self.struck.remove(&accusation.request);
+        if accusation.offence != Offence::Killed || accusation.on_trial {
+            self.short_views = 0;
+            self.struck.retain(|_, it| it.view != accusation.view || it.is_quarantined());
+        }
+    }
+
+    pub(crate) fn expire(&mut self) {
+        self.struck.retain(|_, it| it.age(self.last_cut) < 4 * it.delay() + MEMORY);
+    }
+
+    pub(crate) fn of(&self, request: &RequestHash) -> Option<&Struck> {
+        self.struck.get(request)
+    }
+
+    /// The worker's own measure of the wait also ends it, since the cluster's time can stand still.
+    pub(crate) fn refuses(&self, struck: &Struck, waited: Duration) -> bool {
+        struck.age(self.last_cut).max(waited) < struck.delay()
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.struck.len()
+    }
+
+    pub(crate) fn screens(&self) -> bool {
+        self.short_views >= SHORT_VIEWS_TO_SCREEN
+    }
+
+    pub(crate) fn sheds(&self) -> bool {
+        self.short_views >= SHORT_VIEWS_TO_SHED
+    }
+}

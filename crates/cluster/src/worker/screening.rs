@@ -1,0 +1,262 @@
+//! A reader's part in [`strikes`](crate::strikes): which requests it refuses, and which it lists in
+//! an attempt before they run. While no view has ended early, input passes through untouched.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochwright_engine::{Batch, Epoch, Refusal, Refusals, Request, RequestHash, WorkerIndex};
+
+use super::intake::Input;
+use super::membership::Membership;
+use super::{Context, Effect, Wake};
+use crate::strikes::{MAX_GROUP, Struck};
+use crate::{Attempt, ControlRecord, ViewNumber};
+
+/// An attempt stays open for this many epochs after its cut, in which its replies are sent.
+const WATCHED_EPOCHS: Epoch = 2;
+/// Its requests may be among those that are deferred, or that wait for the store. It waits for
+/// those too, up to these limits.
+const DEFERRED_EPOCHS: Epoch = 16;
+const STORE_TIMEOUT: Duration = Duration::from_secs(1);
+/// For an attempt to appear in the log, before it is appended again.
+const APPEND_TIMEOUT: Duration = Duration::from_millis(250);
+const REMEMBERED_VIEWS: ViewNumber = 256;
+
+/// What this worker gives to one epoch.
+#[derive(Default)]
+pub(super) struct Share {
+    pub(super) input: Input,
+    pub(super) ends: Vec<(u16, u64)>,
+    pub(super) refusals: Refusals,
+}
+
+/// A request's shard, and its index among that shard's requests in one epoch.
+type Place = (u16, usize);
+
+enum Stage {
+    Closed,
+    /// The share waits until its attempt has been read back.
+    Listed(Share, Vec<(Place, RequestHash)>),
+    /// Until the cut of this epoch counts.
+    Running(Epoch),
+    Watched {
+        until: Epoch,
+    },
+}
+
+pub(super) struct Screening {
+    stage: Stage,
+    /// The epoch that the last attempt began in, and when.
+    began: (Epoch, Duration),
+    /// The newest, and when it is to be appended if the log does not have it by then.
+    attempt: Attempt,
+    append_at: Duration,
+    reported: BTreeSet<RequestHash>,
+}
+
+impl Screening {
+    pub(super) fn new(cx: &mut Context, view: ViewNumber, worker: WorkerIndex) -> Self {
+        cx.running_since.retain(|earlier, _| view - earlier < REMEMBERED_VIEWS);
+        cx.running_since.insert(view, cx.now.elapsed);
+        let strikes = cx.history.log().strikes();
+        if screens_all(cx, Duration::ZERO) {
+            tracing::warn!(
+                view,
+                suspects = strikes.len(),
+                "workers keep failing just after a recovery, so input is screened in case it is the \
+                 cause"
+            );
+        }
+        Self {
+            stage: Stage::Closed,
+            began: Default::default(),
+            attempt: Attempt { view, worker, number: 0, requests: BTreeSet::new() },
+            append_at: Duration::ZERO,
+            reported: BTreeSet::new(),
+        }
+    }
+
+    /// Takes note of what `epoch` left unfinished, in the whole cluster.
+    pub(super) fn epoch_finished(
+        &mut self,
+        cx: &Context,
+        epoch: Epoch,
+        deferred: bool,
+        recalling: bool,
+    ) {
+        if matches!(self.stage, Stage::Running(_) | Stage::Watched { .. })
+            && (deferred && epoch < self.began.0 + DEFERRED_EPOCHS
+                || recalling && cx.now.elapsed < self.began.1 + STORE_TIMEOUT)
+        {
+            self.stage = Stage::Running(epoch + 1);
+        }
+    }
+
+    /// Moves the attempt on. `finished` is the last epoch.
+    pub(super) fn advance(&mut self, cx: &mut Context, finished: Epoch) -> Wake {
+        let counted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
+        match self.stage {
+            Stage::Running(epoch) if epoch <= counted => {
+                self.stage = Stage::Watched { until: finished + WATCHED_EPOCHS };
+            }
+            Stage::Watched { until } if until <= finished => {
+                self.stage = Stage::Closed;
+                self.list(BTreeSet::new());
+            }
+            _ => {}
+        }
+        if self.attempt.number == 0 || self.logged(cx).is_some() {
+            return None;
+        }
+        if self.append_at <= cx.now.elapsed {
+            self.append_at = cx.now.elapsed + APPEND_TIMEOUT;
+            let record = ControlRecord::Attempt(self.attempt.clone()).encode().into();
+            // No round of cuts has this number, so a failure is ignored.
+            cx.effects.push_back(Effect::Append {
+                view: self.attempt.view,
+                attempt: u32::MAX,
+                record,
+            });
+        }
+        Some(self.append_at)
+    }
+
+    /// Whether an epoch must run, even without input, before the attempt can be closed.
+    pub(super) fn needs_epoch(&self, finished: Epoch) -> bool {
+        match self.stage {
+            Stage::Running(epoch) | Stage::Watched { until: epoch } => finished < epoch,
+            Stage::Closed | Stage::Listed(..) => false,
+        }
+    }
+
+    pub(super) fn has_input(
+        &self,
+        cx: &Context,
+        membership: &Membership,
+        running_for: Duration,
+    ) -> bool {
+        match self.stage {
+            Stage::Listed(..) => self.logged(cx).is_some(),
+            Stage::Running(_) | Stage::Watched { .. } if screens_all(cx, running_for) => false,
+            _ => !membership.intake.is_empty(),
+        }
+    }
+
+    /// The next epoch's share. It is empty if the input must be listed first.
+    pub(super) fn take(
+        &mut self,
+        cx: &mut Context,
+        membership: &mut Membership,
+        running_for: Duration,
+    ) -> Share {
+        if !self.has_input(cx, membership, running_for) {
+            return Share::default();
+        }
+        let epoch = membership.epoch() + 1;
+        if let Stage::Listed(share, listed) = &mut self.stage {
+            let (mut share, listed) = (std::mem::take(share), std::mem::take(listed));
+            let granted = &self.logged(cx).expect("it has been read back").requests;
+            let denied = listed.iter().filter(|(_, request)| !granted.contains(request));
+            share.refusals.extend(denied.map(|(place, _)| (*place, Refusal::SendAgain)));
+            (self.stage, self.began) = (Stage::Running(epoch), (epoch, cx.now.elapsed));
+            return share;
+        }
+        let (input, ends) = membership.intake.take_share(cx);
+        let mut share = Share { input, ends, refusals: Refusals::new() };
+        let listed = self.sort_out(cx, epoch, running_for, &mut share);
+        if listed.is_empty() {
+            return share;
+        }
+        self.list(listed.iter().map(|(_, request)| *request).collect());
+        self.stage = Stage::Listed(share, listed);
+        Share::default()
+    }
+
+    /// Notes the share's refusals, and returns the requests that may run only in an attempt.
+    fn sort_out(
+        &mut self,
+        cx: &Context,
+        epoch: Epoch,
+        running_for: Duration,
+        share: &mut Share,
+    ) -> Vec<(Place, RequestHash)> {
+        let (log, mut listed) = (cx.history.log(), Vec::new());
+        let (strikes, screens_all) = (log.strikes(), screens_all(cx, running_for));
+        if strikes.len() == 0 && !screens_all {
+            return listed;
+        }
+        let caution = log.rulings().caution(epoch, running_for);
+        let draws_lots = strikes.sheds() && caution.doubted.contains(&None);
+        let mut new_room = MAX_GROUP;
+        let mut struck_room = if matches!(self.stage, Stage::Closed) { MAX_GROUP } else { 0 };
+        for (shard, batches) in &share.input {
+            for (index, request) in batches.iter().flat_map(Batch::requests).enumerate() {
+                let (place, hash) = ((*shard, index), cx.engine.request_hash(request.id));
+                let (room, need) = match strikes.of(&hash) {
+                    Some(struck) if strikes.refuses(struck, waited(cx, struck)) => {
+                        self.report(&request, hash, struck);
+                        share.refusals.insert(place, Refusal::Quarantined);
+                        continue;
+                    }
+                    _ if draws_lots && caution.loses_lot(hash) => {
+                        share.refusals.insert(place, Refusal::Quarantined);
+                        continue;
+                    }
+                    Some(struck) => (&mut struck_room, MAX_GROUP / struck.group),
+                    None if screens_all => (&mut new_room, 1),
+                    None => continue,
+                };
+                if let Some(left) = room.checked_sub(need) {
+                    *room = left;
+                    listed.push((place, hash));
+                } else {
+                    share.refusals.insert(place, Refusal::SendAgain);
+                }
+            }
+        }
+        listed
+    }
+
+    fn report(&mut self, request: &Request<'_>, hash: RequestHash, struck: &Struck) {
+        if struck.is_quarantined() && self.reported.insert(hash) {
+            let call = request.action.call();
+            let call = call.map(|call| format!("{}/{}/{}", call.entity, call.key, call.function));
+            tracing::error!(
+                id = ?request.id,
+                call = ?call.as_deref().unwrap_or("a lookup"),
+                failures = struck.strikes,
+                delay = ?struck.delay(),
+                "quarantined a request: a worker failed each time that it ran, also when it ran \
+                 alone, and no function was to blame. It gets `retry` until the delay is over, and \
+                 is then tried again. Look for the cause in the failed workers' logs"
+            );
+        }
+    }
+
+    fn list(&mut self, requests: BTreeSet<RequestHash>) {
+        self.attempt = Attempt { number: self.attempt.number + 1, requests, ..self.attempt };
+        self.append_at = Duration::ZERO;
+    }
+
+    /// The newest attempt, as the log has granted it.
+    fn logged<'a>(&self, cx: &'a Context) -> Option<&'a Attempt> {
+        cx.history.log().attempt(self.attempt.worker).filter(|it| it.number == self.attempt.number)
+    }
+}
+
+/// While input is suspected of killing workers, a replay does only what the state needs, and
+/// answers nobody. Gateways send again what they lack, and that can be screened.
+pub(super) fn silences_replay(cx: &Context) -> bool {
+    screens_all(cx, Duration::ZERO) || cx.history.log().strikes().len() > 0
+}
+
+/// The time since this worker first ran after the last strike.
+fn waited(cx: &Context, struck: &Struck) -> Duration {
+    let first = cx.running_since.range(struck.view + 1..).next();
+    first.map_or(Duration::ZERO, |(_, since)| cx.now.elapsed - *since)
+}
+
+/// For a view that has been taking input for so long.
+fn screens_all(cx: &Context, running_for: Duration) -> bool {
+    cx.history.log().strikes().screens() && running_for < cx.settings.screening
+}

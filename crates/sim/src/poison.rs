@@ -1,0 +1,129 @@
+//! A request that kills workers outside application code, from a client that never stops sending it.
+//!
+//! The run has the usual load and faults. The poison comes in one record with innocent calls, and
+//! after a restart of everything it must still be held back. At last the bug is fixed, and the request
+//! must then be answered like any other.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use epochwright_engine::{Answer, Reply};
+use futures::future::{join, join_all};
+
+use crate::judge::Question;
+use crate::world::World;
+use crate::{Run, nemesis, scenario, worker};
+
+pub(crate) const ID: &str = "poison";
+/// The longest time that another client may wait, after the faults.
+const RESUMPTION: Duration = Duration::from_secs(30);
+/// For the innocent calls to finish, and for the deaths to become rare.
+const NARROWING: Duration = Duration::from_secs(60);
+const WATCH: Duration = Duration::from_secs(30);
+/// One as a delay ends, and one more if the next is short too.
+const MAX_LATE_DEATHS: u32 = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Kind {
+    #[default]
+    Harmless,
+    /// It kills each worker that has just run it.
+    AfterRunning,
+    /// It kills each worker that is about to send its final reply, so only after its cut has counted.
+    BeforeReplying,
+}
+
+#[derive(Default)]
+pub(crate) struct Poison {
+    pub(crate) kind: Cell<Kind>,
+    pub(crate) deaths: Cell<u32>,
+    pub(crate) tickets: RefCell<Vec<u64>>,
+    /// The tickets that were told to come again. Narrowing takes many rounds of that, so in these
+    /// runs clients obey at once, as a gateway does. `None` in other runs.
+    pub(crate) asked_again: RefCell<Option<BTreeSet<u64>>>,
+}
+
+impl Poison {
+    pub(crate) fn is_in(&self, replies: &[u8]) -> bool {
+        let is_poison = |reply: Reply<'_>| {
+            matches!(reply.answer, Answer::Committed { .. } | Answer::Aborted { .. })
+                && self.tickets.borrow().contains(&reply.ticket)
+        };
+        self.kind.get() == Kind::BeforeReplying && Reply::read_all(replies).flatten().any(is_poison)
+    }
+}
+
+/// Runs one seed. `trace` prints what happens.
+pub fn poison(seed: u64, trace: bool) -> Run {
+    let reshape = |world: &mut World| {
+        world.vices = worker::Vices::default();
+        world.shape.settings.retention.repeat_bytes = [1, 200, 1 << 20][world.below(3)];
+        world.poison.asked_again.replace(Some(BTreeSet::new()));
+        world.poison.kind.set([Kind::AfterRunning, Kind::BeforeReplying][seed as usize % 2]);
+    };
+    crate::simulate(seed, trace, reshape, play)
+}
+
+async fn play(world: Rc<World>) {
+    world.trace(format_args!("{:?}", world.shape));
+    nemesis::resize(&world, world.shape.workers);
+    (0..world.shape.coordinators).for_each(|index| world.start_coordinator(index));
+
+    let innocent = (0..[0, 3, 40][world.below(3)]).map(|n| format!("beside-{n}"));
+    let mut batch = Vec::from_iter(innocent.chain([ID.to_owned()]).map(|id| Question {
+        id,
+        call: Some(world.application.random_call(&mut world.dice.borrow_mut())),
+    }));
+    let place = world.below(batch.len());
+    batch.rotate_right(place);
+    let rogue = async {
+        world.linger(0..3000).await;
+        world.insist(batch).await;
+    };
+    join(rogue, watch(&world)).await;
+    scenario::settle(&world).await;
+    scenario::audit(&world).await;
+    scenario::conclude(&world).await;
+}
+
+async fn watch(world: &Rc<World>) {
+    let end = world.shape.storm + NARROWING;
+    let clients =
+        (0..world.shape.clients).map(|client| world.act_as_client(client, world.shape.storm));
+    let clients = join_all(clients);
+    let faults = async {
+        nemesis::rage(world, world.shape.storm).await;
+        nemesis::resize(world, world.size.get());
+        world.scheduler.spawn(demand_commits(Rc::clone(world), end));
+    };
+    join(clients, faults).await;
+    world.scheduler.sleep(end.saturating_sub(world.scheduler.now())).await;
+    if let Some(id) = world.judge.borrow().unanswered().find(|id| *id != ID) {
+        world.fail(format!("the innocent {id} is still held back"));
+    }
+
+    let before = world.poison.deaths.get();
+    nemesis::restart_all(world).await;
+    world.scheduler.sleep(WATCH).await;
+    let late = world.poison.deaths.get() - before;
+    if before == 0 || late > MAX_LATE_DEATHS {
+        world.fail(format!("the poison killed {before} workers, and {late} after a restart"));
+    }
+    world.poison.kind.set(Kind::Harmless);
+    let stuck = Rc::clone(world);
+    world.scheduler.after(20 * WATCH, move || stuck.fail("the quarantine never ended".into()));
+}
+
+/// Sends one new call after another until `end`.
+async fn demand_commits(world: Rc<World>, end: Duration) {
+    for number in (0..).take_while(|_| world.scheduler.now() + RESUMPTION < end) {
+        let call = Some(world.application.random_call(&mut world.dice.borrow_mut()));
+        let answered = world.insist(vec![Question { id: format!("bystander-{number}"), call }]);
+        if world.scheduler.timeout(RESUMPTION, answered).await.is_none() {
+            world.fail("commits did not resume".into());
+        }
+        world.linger(0..1000).await;
+    }
+}
