@@ -89,8 +89,8 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/trail.rs", "it.cut().view == author.0", "true")],
     },
     Mutant {
-        bug: "a redo ends on an epoch that carried calls",
-        edits: &[("cluster/src/worker/trail.rs", "!leg.is_clean || ", "")],
+        bug: "a redo forgets the deferred calls",
+        edits: &[("engine/src/state/partition/redo.rs", "deferred = calls", "deferred = calls.and(None)")],
     },
     Mutant {
         bug: "a redo goes past the shortest trail",
@@ -114,7 +114,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the plan does not say which calls were dropped",
-        edits: &[("engine/src/admission.rs", "{ directions.drops(slot.into()) }", "{ maybe_old }")],
+        edits: &[("engine/src/admission.rs", "{ directions.drops(order) }", "{ maybe_old }")],
     },
     Mutant {
         bug: "an ID stays cleared after its call has run",

@@ -44,6 +44,7 @@ const LONGEST_ODDS: f64 = 20.0;
 const KILLS_TO_CONVICT: u8 = 3;
 /// More than the lines of a batch, and few enough for a cut.
 const MOST_CASES: usize = 16_384;
+const MAX_CONVICTED: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Offence {
@@ -72,6 +73,9 @@ pub struct Accusation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Docket {
     cases: BTreeMap<RequestHash, Case>,
+    /// The closed cases that were proven, oldest first. A repeat starts to run before its ID is
+    /// checked, so without a ruling each would kill a worker again.
+    convicted: Vec<RequestHash>,
     /// Both are of the last accusation.
     alarm_until: Epoch,
     was_hang: bool,
@@ -143,7 +147,9 @@ impl Docket {
     /// The cases that are still open at `epoch`.
     pub(crate) fn open_at(&self, epoch: Epoch) -> Self {
         let mut open = self.clone();
-        open.cases.retain(|_, case| epoch <= case.expires);
+        let closed = open.cases.extract_if(.., |_, case| epoch > case.expires);
+        open.convicted.extend(closed.filter(|(_, case)| case.is_proven).map(|(id, _)| id));
+        open.convicted.drain(..open.convicted.len().saturating_sub(MAX_CONVICTED));
         open.strikes.expire();
         open
     }
@@ -151,12 +157,15 @@ impl Docket {
     /// For a view that follows the cut of `epoch`.
     pub(crate) fn rulings(&self, view: &View, epoch: Epoch) -> Rulings {
         let ruling = |case: &Case| {
-            // The last worker runs the serial phase anyway.
+            // The last worker runs the serial lane anyway.
             let other = view.members.iter().rposition(|member| member.name != case.accuser);
             let trial = Ruling::Trial(other.unwrap_or(0) as WorkerIndex);
             if case.is_proven { Ruling::SetAside } else { trial }
         };
-        let all = self.cases.iter().map(|(id, case)| (*id, ruling(case), case.expires)).collect();
+        let expires = |case: &Case| if case.is_proven { Epoch::MAX } else { case.expires };
+        let open = self.cases.iter().map(|(id, case)| (*id, ruling(case), expires(case)));
+        let closed = self.convicted.iter().map(|id| (*id, Ruling::SetAside, Epoch::MAX));
+        let all = open.chain(closed).collect();
         let respite = match self.cases.len() {
             ..=1 if self.strikes.sheds() => RESPITE,
             ..=1 => Duration::ZERO,

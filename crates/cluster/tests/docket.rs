@@ -153,6 +153,17 @@ fn a_case_outlives_a_trim_and_then_expires() {
 }
 
 #[test]
+fn a_call_that_was_set_aside_stays_so_after_its_case_has_closed() {
+    let mut log = accused(&["a", "b"], "a");
+    log.view(&["a", "b"]);
+    log.accuse("b", Crashed, true);
+    assert_eq!(log.view(&["a"]), Some(SetAside));
+    assert_eq!(log.ruling(5000), Some(SetAside));
+    log.trim_at(&log.announcement(5000));
+    assert_eq!(log.view(&["a"]), Some(SetAside));
+}
+
+#[test]
 fn all_readers_lose_an_accusation_that_overtakes_an_announcement() {
     let mut log = Readers::default();
     log.view(&["a"]);

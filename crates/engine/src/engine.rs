@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
-use crate::admission::{self, Door, Requests};
-use crate::closing::{self, Ending};
-use crate::commit::{self, Commit, Experience};
+use bytes::Bytes;
+
+use crate::admission::{Door, Requests};
+use crate::closing::{self, Closing};
+use crate::commit::{self, Commit, Loans, Policy, Said};
+use crate::dispatch::{self, Dispatched};
 use crate::plan::Directions;
 use crate::post::Post;
 use crate::recall::Recalls;
 use crate::run::Runner;
 use crate::state::State;
-use crate::transaction::Identity;
+use crate::transaction::{Lane, Order};
 use crate::{
-    Absent, Application, Changes, Epoch, EpochReport, Inbox, Monitor, Opening, Outbox, Partition,
-    PartitionId, Placement, Progress, Recall, RequestHash, Reservation, Retention, Secret, Tally,
-    WorkerIndex, Writes,
+    Absent, Application, Changes, Epoch, EpochReport, Facts, Inbox, Monitor, Opening, Outbox,
+    Partition, PartitionId, Placement, Progress, Recall, RequestHash, Reservation, Retention,
+    Secret, Tally, WorkerIndex, Writes,
 };
 
 /// What an epoch evicts beyond what it has added, while replies are over their budget.
@@ -25,7 +28,9 @@ const CATCH_UP_BYTES: usize = 32 << 10;
 pub struct Engine {
     state: State,
     runner: Runner,
-    experience: Experience,
+    policy: Policy,
+    /// The copies that the next epoch needs.
+    loans: Loans,
     retention: Retention,
     /// The memory that recent replies took after the last epoch.
     reply_bytes: usize,
@@ -38,36 +43,16 @@ pub struct Engine {
 struct RunningEpoch {
     epoch: Epoch,
     directions: Directions,
-    endings: Vec<(Identity, Ending)>,
+    requests: Requests,
+    /// The calls that were not admitted, in the whole cluster.
+    cancelled: Vec<Order>,
     tally: Tally,
 }
 
 /// Named for what the step in flight is doing.
 enum Phase {
-    /// Requests are going to the owners of their IDs.
-    Distributing {
-        skips_repeats: bool,
-    },
-    /// New calls are going to the owners of their entities.
-    Dispatching(Requests),
-    Committing(Requests, Box<Commit>),
-    /// Outcomes are going back to the owners of their IDs.
-    Closing(Requests),
-}
-
-impl Phase {
-    /// Ends a step of the commit rule, with an offer to close if this worker has one.
-    fn committing(
-        epoch: Epoch,
-        requests: Requests,
-        mut commit: Box<Commit>,
-        context: &mut Context,
-    ) -> Self {
-        if let Some(forecast) = commit.forecast(&context.post.facts) {
-            closing::offer(epoch, forecast, &requests.dropped, context);
-        }
-        Self::Committing(requests, commit)
-    }
+    Dispatching { skips_repeats: bool },
+    Committing(Box<Commit>),
 }
 
 /// What a phase works with during one step.
@@ -75,10 +60,8 @@ pub(crate) struct Context<'a> {
     pub(crate) state: &'a mut State,
     pub(crate) runner: &'a mut Runner,
     pub(crate) post: &'a mut Post,
-    pub(crate) experience: &'a mut Experience,
+    pub(crate) policy: &'a mut Policy,
     pub(crate) directions: &'a Directions,
-    /// The transactions whose fate this worker has decided.
-    pub(crate) endings: &'a mut Vec<(Identity, Ending)>,
     pub(crate) tally: &'a mut Tally,
 }
 
@@ -91,7 +74,8 @@ impl Engine {
         Self {
             state: State::new(),
             runner,
-            experience: Experience::default(),
+            policy: Policy::default(),
+            loans: Loans::default(),
             retention: Retention::default(),
             reply_bytes: 0,
             recalls: Recalls::default(),
@@ -119,7 +103,7 @@ impl Engine {
         placement: Placement,
         secret: Secret,
     ) -> Vec<Partition> {
-        self.recalls = Recalls::new(&self.retention);
+        (self.recalls, self.loans) = (Recalls::new(&self.retention), Loans::default());
         (self.state.secret, self.runner.catalog.secret) = (secret, secret);
         self.state.join(me, placement)
     }
@@ -148,24 +132,36 @@ impl Engine {
     }
 
     /// Starts an epoch, and takes its first step.
-    pub fn begin(&mut self, opening: Opening) -> Outbox {
+    pub fn begin(&mut self, mut opening: Opening) -> Outbox {
         assert!(self.running.is_none(), "an epoch began while another was running");
-        let mut post = Post::new(self.state.placement.workers);
+        let Self { state, runner, policy, .. } = self;
+        let directions = Directions::new(&mut opening, state.placement.workers);
+        let (mut post, mut tally) = (Post::new(state.placement.workers), Tally::default());
         post.facts.stamp = opening.stamp;
         post.facts.short_of_memory = self.short_of_memory;
-        for (shard, batches) in &opening.shards {
-            admission::distribute(*shard, batches, &opening.refusals, &self.state, &mut post);
-        }
-        self.runner.begin_epoch();
-        self.experience.contest.abandon();
-        let phase = Phase::Distributing { skips_repeats: opening.skips_repeats };
-        let running = RunningEpoch {
-            epoch: opening.epoch,
-            directions: Directions::new(opening, self.state.placement.workers),
-            endings: Vec::new(),
-            tally: Tally::default(),
+        runner.begin_epoch();
+        let cx = &mut Context {
+            state,
+            runner,
+            post: &mut post,
+            policy,
+            directions: &directions,
+            tally: &mut tally,
         };
-        self.running = Some((phase, running));
+        for (shard, batches) in &opening.shards {
+            dispatch::send_input(*shard, batches, &opening.refusals, cx);
+        }
+        let requests = Requests::resume(&self.repeat_room, cx);
+        let mut loans = std::mem::take(&mut self.loans);
+        for (key, need) in
+            directions.hints().filter(|(key, _)| cx.state.owner(key.hash()) == cx.state.me)
+        {
+            loans.ask(Lane::Serial, cx.state.me, key, need);
+        }
+        dispatch::send_copies(loans, cx);
+        let (epoch, cancelled) = (opening.epoch, Vec::new());
+        let running = RunningEpoch { epoch, directions, requests, cancelled, tally };
+        self.running = Some((Phase::Dispatching { skips_repeats: opening.skips_repeats }, running));
         post.finish()
     }
 
@@ -177,74 +173,84 @@ impl Engine {
         })
     }
 
-    /// Those of them that the next step needs. A new epoch does without, and carries the
-    /// transactions that read them. In a replay they must arrive before the step is taken.
+    /// Those of them that transactions are asking for. A new epoch does without, and defers those
+    /// transactions. In a replay they must arrive before the step is taken.
     pub fn lacks(&self, inbox: &Inbox) -> Vec<(PartitionId, Absent)> {
-        let Some((Phase::Committing(..), _)) = self.running else { return Vec::new() };
-        let lacking = commit::large_fetches(&inbox.parcels).flat_map(|key| {
+        let Some((Phase::Committing(_), running)) = &self.running else { return Vec::new() };
+        let is_replay = running.directions.is_replay();
+        let offers = if is_replay { Vec::new() } else { commit::offers(&inbox.parcels) };
+        let keys = commit::large_fetches(&inbox.parcels).chain(closing::large_fetches(&offers));
+        let lacking = keys.flat_map(|key| {
             let partition = self.state.partition(key.hash());
             partition.absent_from(&key).into_iter().map(|absent| (partition.id(), absent))
         });
         lacking.collect()
     }
 
-    pub fn step(&mut self, inbox: Inbox) -> Progress {
+    pub fn step(&mut self, Inbox { parcels, facts }: Inbox) -> Progress {
         let (phase, mut running) = self.running.take().expect("a running epoch");
-        let RunningEpoch { epoch, directions, endings, tally } = &mut running;
-        let Self { state, runner, experience, recalls, repeat_room, retention, .. } = self;
-        let Inbox { parcels, facts } = inbox;
+        let RunningEpoch { epoch, directions, requests, cancelled, tally } = &mut running;
+        let Self { state, runner, policy, recalls, retention, .. } = self;
         let mut post = Post::new(state.placement.workers);
         tally.steps += 1;
-        let context =
-            &mut Context { state, runner, post: &mut post, experience, directions, endings, tally };
-        let phase = match phase {
-            Phase::Distributing { skips_repeats } => {
-                context.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
+        cancelled.extend(&facts.cancelled);
+        let cx = &mut Context { state, runner, post: &mut post, policy, directions, tally };
+        let (mut commit, said) = match phase {
+            Phase::Dispatching { skips_repeats } => {
+                cx.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
+                let Dispatched { arrivals, transactions, copies } = dispatch::receive(&parcels);
                 let (mistake_one_in, short_of_memory) =
                     (retention.mistake_one_in, facts.short_of_memory);
-                let door =
-                    Door { recalls, repeat_room, mistake_one_in, short_of_memory, skips_repeats };
-                let requests = Requests::admit(*epoch, &parcels, door, context);
-                requests.dispatch(context);
-                commit::choose_approach(requests.admitted(), context);
-                Phase::Dispatching(requests)
+                requests.admit(
+                    &arrivals,
+                    Door { recalls, mistake_one_in, short_of_memory, skips_repeats },
+                    cx,
+                );
+                let (commit, said) = Commit::start(&transactions, &copies, cx);
+                (Box::new(commit), said)
             }
-            Phase::Dispatching(requests) => {
-                let commit = Box::new(Commit::start(*epoch, &parcels, &facts, context));
-                Phase::committing(*epoch, requests, commit, context)
+            Phase::Committing(commit) if commit.is_over(&facts, cx) => {
+                return self.finish(running, *commit, &commit::offers(&parcels), &facts);
             }
-            Phase::Committing(requests, mut commit) => {
-                if commit.step(&parcels, &facts, context) {
-                    if facts.offers == context.state.placement.workers {
-                        let (parcels, tally) = (commit::offered(&parcels), running.tally);
-                        return self.finish(requests, Inbox { parcels, facts }, tally);
-                    }
-                    closing::report_dropped(&requests.dropped, context.post);
-                    Phase::Closing(requests)
-                } else {
-                    Phase::committing(*epoch, requests, commit, context)
-                }
-            }
-            Phase::Closing(requests) => {
-                return self.finish(requests, Inbox { parcels, facts }, running.tally);
+            Phase::Committing(mut commit) => {
+                let said = commit.step(&parcels, &facts, cx);
+                (commit, said)
             }
         };
-        self.running = Some((phase, running));
+        if said == Said::Nothing {
+            cx.post.facts.quiet = 1;
+            if !commit.has_remainder(cx) {
+                closing::offer(*epoch, &mut commit, cx);
+            }
+        }
+        self.running = Some((Phase::Committing(commit), running));
         Progress::Continue(post.finish())
     }
 
-    fn finish(&mut self, requests: Requests, closing: Inbox, tally: Tally) -> Progress {
-        let Inbox { parcels, facts } = closing;
-        let (fates, plan) = closing::receive(&parcels);
+    fn finish(
+        &mut self,
+        RunningEpoch { requests, cancelled, mut tally, .. }: RunningEpoch,
+        mut commit: Commit,
+        offers: &[Bytes],
+        facts: &Facts,
+    ) -> Progress {
+        let stamp = self.runner.stamp;
+        closing::count(&mut commit, &mut tally);
+        tally.samples = commit.sample(stamp.seed);
+        self.state.write(commit.rows());
+        let logged = if self.state.me == 0 { &cancelled[..] } else { &[] };
+        let Closing { fates, loans, plan } = closing::receive(offers, logged);
+        self.loans = loans;
         let replies = requests.close(fates, &mut self.state);
         self.evict_replies();
-        self.experience.contest.score(self.runner.monitor.elapsed(), tally.steps);
+        let Facts { digest, finished, carried, most_epochs, .. } = *facts;
         Progress::Finished(EpochReport {
-            stamp: self.runner.stamp,
-            digest: facts.digest,
+            stamp,
+            digest,
             plan,
-            carried: facts.carried,
-            most_epochs: facts.most_epochs,
+            finished,
+            carried,
+            most_epochs,
             replies,
             tally,
         })
@@ -295,7 +301,7 @@ impl Engine {
     /// that was installed with no checkpoint up to `epoch` since returns to its installed state.
     pub fn roll_back(&mut self, epoch: Epoch) {
         self.running = None;
-        self.recalls = Recalls::new(&self.retention);
+        (self.recalls, self.loans) = (Recalls::new(&self.retention), Loans::default());
         self.state.partitions_mut().for_each(|partition| partition.roll_back(epoch));
     }
 
@@ -305,7 +311,7 @@ impl Engine {
     }
 
     /// Takes a partition through the epochs that wrote `parts` of their [`Writes`], in order,
-    /// without running them. The last of those epochs must have carried nothing.
+    /// without running them.
     pub fn redo(&mut self, id: PartitionId, parts: &[&[u8]]) {
         let partition = self.state.partitions_mut().find(|partition| partition.id() == id);
         partition.expect("an installed partition").redo(parts);

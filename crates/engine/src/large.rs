@@ -13,8 +13,8 @@ use crate::Malformed;
 pub(crate) enum Large {
     Here(Arc<[u8]>),
     Restored(Arc<Cell>),
-    /// In a copy of a row that was sent without it.
-    Elsewhere,
+    /// In a copy of a row that was sent without it. Only its length is known.
+    Elsewhere(u32),
 }
 
 #[derive(Debug)]
@@ -58,7 +58,7 @@ impl Large {
         match self {
             Self::Here(value) => Some(value),
             Self::Restored(cell) => cell.value.get(),
-            Self::Elsewhere => None,
+            Self::Elsewhere(_) => None,
         }
     }
 
@@ -66,7 +66,7 @@ impl Large {
         match self {
             Self::Here(value) => value.len(),
             Self::Restored(cell) => cell.summary.bytes as usize,
-            Self::Elsewhere => 0,
+            Self::Elsewhere(bytes) => *bytes as usize,
         }
     }
 
@@ -75,7 +75,7 @@ impl Large {
         match self {
             Self::Here(value) => Summary::of(value),
             Self::Restored(cell) => cell.summary,
-            Self::Elsewhere => unreachable!("an owner's rows leave nothing out"),
+            Self::Elsewhere(_) => unreachable!("an owner's rows leave nothing out"),
         }
     }
 
@@ -91,7 +91,7 @@ impl Large {
 impl PartialEq for Large {
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Elsewhere, Self::Elsewhere) => true,
+            (Self::Elsewhere(a), Self::Elsewhere(b)) => a == b,
             (Self::Restored(a), Self::Restored(b)) if Arc::ptr_eq(a, b) => true,
             _ => self.value().zip(other.value()).is_some_and(|(a, b)| Arc::ptr_eq(a, b) || a == b),
         }

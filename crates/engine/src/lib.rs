@@ -3,10 +3,10 @@
 //! Each worker has one [`Engine`], and all of them run an epoch together, in *steps*: an engine
 //! takes an [`Inbox`], and returns an [`Outbox`] with a parcel for every worker. In an epoch
 //!
-//! 1. each request goes to the owner of its ID, which admits it only once (`admission`);
-//! 2. each admitted call goes to the owner of its entity, and runs there (`run`);
+//! 1. each call goes to the owner of its entity, and to the owner of its ID (`dispatch`);
+//! 2. the one runs it (`run`), and the other cancels it unless it is new (`admission`);
 //! 3. the workers arrive at the outcome of one serial order (`commit`);
-//! 4. owners write their entities (`state`), and each outcome returns to its ID (`closing`).
+//! 4. owners write their entities (`state`), and each outcome goes to its ID (`closing`).
 //!
 //! Invariants:
 //!
@@ -23,6 +23,7 @@ mod changes;
 mod closing;
 mod commit;
 mod description;
+mod dispatch;
 mod engine;
 mod key;
 pub mod kind;

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::transaction::Order;
 use crate::{Facts, Outbox, WorkerIndex};
 
 const USUAL_PARCEL_BYTES: usize = 2 << 10;
@@ -27,9 +26,8 @@ impl Post {
         append(parcel, message);
     }
 
-    /// Tells every worker that this transaction's outcome is still open after this step.
-    pub(crate) fn unsettled(&mut self, order: Order) {
-        self.facts.unsettled = Some(self.facts.unsettled.map_or(order, |first| first.min(order)));
+    pub(crate) fn is_empty(&self) -> bool {
+        self.parcels.iter().all(Vec::is_empty) && self.facts == Facts::default()
     }
 
     pub(crate) fn finish(self) -> Outbox {
@@ -42,17 +40,6 @@ pub(crate) fn messages<'a, M: Deserialize<'a>>(
     parcels: &'a [Bytes],
 ) -> impl Iterator<Item = (WorkerIndex, M)> {
     (0..).zip(parcels).flat_map(|(from, parcel)| read_all(parcel).map(move |item| (from, item)))
-}
-
-/// Every message of a step, in order of `key`.
-pub(crate) fn sorted<'a, M: Deserialize<'a>, K: Ord>(
-    parcels: &'a [Bytes],
-    key: impl FnMut(&M) -> K,
-) -> Vec<M> {
-    let mut all = Vec::with_capacity(likely_messages(parcels));
-    parcels.iter().for_each(|parcel| all.extend(read_all::<M>(parcel)));
-    all.sort_by_key(key);
-    all
 }
 
 /// A guess at how much room to reserve.

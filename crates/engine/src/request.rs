@@ -33,6 +33,13 @@ pub(crate) struct CheckedCall<'a> {
     pub(crate) arguments: &'a [u8],
 }
 
+impl<'a> From<Call<'a>> for CheckedCall<'a> {
+    fn from(Call { entity, key, function, arguments }: Call<'a>) -> Self {
+        let [entity, key, function] = [entity, key, function].map(str::as_bytes);
+        Self { entity, key, function, arguments }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request<'a> {
     /// The gateway's own number for this attempt, which comes back with the reply.

@@ -150,7 +150,8 @@ impl Row {
     pub(crate) fn pack(&self, known: &Self) -> PackedRow<'_> {
         let large = self.large_fields().iter().map(|(field, value)| {
             let is_new = |value: &&Arc<[u8]>| !matches!(known.get(*field), Value::Large(old) if Arc::ptr_eq(old, value));
-            (*field, value.value().filter(is_new).map(|value| serde_bytes::Bytes::new(value)))
+            let sent = value.value().filter(is_new).map(|value| serde_bytes::Bytes::new(value));
+            (*field, value.bytes() as u32, sent)
         });
         PackedRow { small: &self.small, large: large.collect() }
     }
@@ -158,7 +159,7 @@ impl Row {
     /// Takes the large values that were left out from `known`, where it has them.
     pub(crate) fn filled_from(mut self, known: &Self) -> Self {
         for (field, value) in known.large_fields() {
-            if let Some(Large::Elsewhere) = self.large(*field) {
+            if let Some(Large::Elsewhere(_)) = self.large(*field) {
                 self.set_large(*field, Some(value.clone()));
             }
         }
@@ -186,13 +187,13 @@ pub(crate) struct PackedRow<'a> {
     #[serde(with = "serde_bytes")]
     small: &'a [u8],
     #[serde(borrow)]
-    large: Vec<(FieldId, Option<&'a serde_bytes::Bytes>)>,
+    large: Vec<(FieldId, u32, Option<&'a serde_bytes::Bytes>)>,
 }
 
 impl PackedRow<'_> {
     pub(crate) fn unpack(&self) -> Row {
-        let large = self.large.iter().map(|&(field, value)| {
-            (field, value.map_or(Large::Elsewhere, |value| Large::Here(value[..].into())))
+        let large = self.large.iter().map(|&(field, bytes, value)| {
+            (field, value.map_or(Large::Elsewhere(bytes), |value| Large::Here(value[..].into())))
         });
         let large = (!self.large.is_empty()).then(|| Arc::new(large.collect()));
         Row { small: SmallVec::from_slice(self.small), large }

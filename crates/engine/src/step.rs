@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::commit::Approach;
+use crate::commit::Failure;
 use crate::transaction::Order;
-use crate::{Batch, Caution, GatewayId, Plan, Refusals, RequestHash, Ruling, Sample};
+use crate::{Batch, Caution, FunctionId, GatewayId, Plan, Refusals, RequestHash, Ruling, Sample};
 
 /// Epochs count from 1. Epoch 0 is the empty state before the first.
 pub type Epoch = u64;
@@ -39,25 +39,26 @@ pub struct Opening {
     pub caution: Caution,
 }
 
-/// The small things that every worker must know after a step.
+/// What every worker must know after a step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts {
     pub(crate) stamp: Option<Stamp>,
-    /// Worker 0's choice for this epoch.
-    pub(crate) approach: Approach,
-    /// The first transaction whose outcome is still open.
-    pub(crate) unsettled: Option<Order>,
-    /// Some transaction is waiting for the serial phase.
-    pub(crate) serial: bool,
-    /// Some visit did not stand.
-    pub(crate) corrected: bool,
-    /// Some transaction asked for a copy of an entity.
-    pub(crate) fetched: bool,
+    /// The calls that were not admitted.
+    pub(crate) cancelled: Vec<Order>,
+    /// The transactions whose visits did not stand.
+    pub(crate) failures: Vec<Failure>,
+    /// The functions that failed late.
+    pub(crate) blamed: Vec<FunctionId>,
+    /// In a replay, the first transaction that the optimistic lanes cannot finish.
+    pub(crate) end: Option<Order>,
+    /// The serial lane is waiting for copies.
+    pub(crate) serial_busy: bool,
     /// Some worker is near its memory limit.
     pub(crate) short_of_memory: bool,
-    /// How many workers have offered to close the epoch in this step.
-    pub(crate) offers: u16,
+    /// How many workers had nothing to say. What follows is of their offers.
+    pub(crate) quiet: u16,
     pub(crate) digest: u64,
+    pub(crate) finished: u64,
     pub(crate) carried: u64,
     pub(crate) most_epochs: u32,
 }
@@ -66,14 +67,15 @@ impl Facts {
     /// Order and grouping do not matter, but each worker's facts must be merged exactly once.
     pub fn merge(&mut self, other: &Self) {
         self.stamp = self.stamp.or(other.stamp);
-        self.approach = self.approach.max(other.approach);
-        self.unsettled = self.unsettled.into_iter().chain(other.unsettled).min();
-        self.serial |= other.serial;
-        self.corrected |= other.corrected;
-        self.fetched |= other.fetched;
+        self.cancelled.extend(&other.cancelled);
+        self.failures.extend(&other.failures);
+        self.blamed.extend(&other.blamed);
+        self.end = self.end.into_iter().chain(other.end).min();
+        self.serial_busy |= other.serial_busy;
         self.short_of_memory |= other.short_of_memory;
-        self.offers += other.offers;
+        self.quiet += other.quiet;
         self.digest = self.digest.wrapping_add(other.digest);
+        self.finished += other.finished;
         self.carried += other.carried;
         self.most_epochs = self.most_epochs.max(other.most_epochs);
     }
@@ -110,6 +112,8 @@ pub struct EpochReport {
     pub digest: u64,
     /// Complete only on worker 0.
     pub plan: Plan,
+    /// Transactions, in the whole cluster, that got their final reply.
+    pub finished: u64,
     /// Transactions, in the whole cluster, that need another epoch even if no input comes.
     pub carried: u64,
     /// The most epochs that a transaction finished in this one took, in the whole cluster.
@@ -133,10 +137,8 @@ pub struct Tally {
     pub runs: u64,
     /// Runs of one entity's part of a transaction, by its owner.
     pub checks: u64,
-    /// Transactions that finished in the serial phase.
+    /// Transactions that finished in the serial lane.
     pub serial: u64,
-    /// The epoch skipped repair.
-    pub gathered: bool,
     /// How many transactions took 1, 2, ... epochs. The last entry also counts all longer ones.
     pub epochs_to_finish: [u64; 8],
     pub samples: Vec<Sample>,

@@ -3,57 +3,78 @@
 use serde::{Deserialize, Serialize};
 
 use crate::key::{EntityKey, KeyRef};
-use crate::{FunctionId, Invocation, Json, RequestHash, WorkerIndex};
+use crate::{FunctionId, Invocation, Json, RequestHash};
 
-/// A transaction's name within an epoch, and its priority: lower goes first. It follows from the
-/// request's place in the log alone, and is negative for one that an earlier epoch carried over.
-pub(crate) type Order = i64;
+/// A request's place in its epoch's input: its number within its shard, then the shard.
+pub(crate) type Slot = u32;
 
-/// Above every [`Order`].
-pub(crate) const AFTER_ALL: Order = 1 << 32;
-
-/// An entry in some worker's table for this epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Handle {
-    pub(crate) worker: WorkerIndex,
-    pub(crate) index: u32,
+/// Where a transaction runs in an epoch. The lanes take effect in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    /// It was deferred, and runs on the serial worker, with copies of all its entities.
+    Serial,
+    /// It was deferred, and runs at the owner of its root again, with copies of what it touched.
+    Retry,
+    /// It has just come from the log, and runs at the owner of its root.
+    New,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Identity {
-    pub(crate) order: Order,
-    pub(crate) request: RequestHash,
-    /// Its entry at the owner of its request ID.
-    pub(crate) home: Handle,
-}
+/// A transaction's name within an epoch, and its place in the serial order: by lane, then oldest
+/// first, then by slot. It follows from the logs alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Order(pub(crate) i64);
 
-impl Identity {
-    /// How many earlier epochs have carried it over.
-    pub(crate) fn age(&self) -> u32 {
-        -self.order.div_euclid(AFTER_ALL) as u32
+impl Order {
+    pub(crate) const END: Self = Self(i64::MAX);
+    /// Small enough that a position is exact as a JSON number in any language.
+    const LANE: i64 = 1 << 52;
+    /// A transaction of this age cannot be deferred again.
+    pub(crate) const MAX_AGE: u32 = (Self::LANE >> Slot::BITS) as u32 - 1;
+
+    pub(crate) fn new(slot: Slot) -> Self {
+        Self(slot.into())
+    }
+
+    /// Its place in the next epoch, if it is deferred to `lane`.
+    pub(crate) fn deferred(self, lane: Lane) -> Self {
+        assert!(self.age() < Self::MAX_AGE && lane != Lane::New);
+        let age = i64::from(self.age() + 1);
+        let ahead = if lane == Lane::Serial { Self::LANE } else { 0 };
+        Self(i64::from(self.0 as Slot) - (age << Slot::BITS) - ahead)
+    }
+
+    /// How many epochs have deferred it.
+    pub(crate) fn age(self) -> u32 {
+        (-(self.0 >> Slot::BITS) % (Self::LANE >> Slot::BITS)) as u32
+    }
+
+    pub(crate) fn lane(self) -> Lane {
+        match self.0 {
+            0.. => Lane::New,
+            order if order >= -Self::LANE => Lane::Retry,
+            _ => Lane::Serial,
+        }
     }
 }
 
-/// How an epoch is to treat a transaction.
+/// How a deferred transaction has fared so far. It only steers the policy, and may be lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Route {
-    /// Repair first, and the serial phase if that does not settle it.
-    #[default]
-    Ordinary,
-    /// Straight to the serial phase.
-    Serial,
+pub(crate) struct Record {
+    /// The most entities that one of its runs has had.
+    pub(crate) reach: u32,
+    /// The epochs in which it lacked copies, and got no further than before.
+    pub(crate) stalls: u32,
+    /// The epochs in which it waited for a time budget, or for the store.
+    pub(crate) waits: u32,
 }
 
 #[derive(Debug)]
 pub(crate) struct Transaction {
-    pub(crate) identity: Identity,
-    pub(crate) route: Route,
-    /// It may have hung or killed a worker, so it must not run on guessed state.
-    pub(crate) suspect: bool,
-    /// Its place in the serial order, if a replay dictates one.
-    pub(crate) rank: Option<i64>,
+    pub(crate) order: Order,
+    pub(crate) request: RequestHash,
+    pub(crate) record: Record,
     pub(crate) root: EntityKey,
-    function: FunctionId,
+    pub(crate) function: FunctionId,
     arguments: Json,
 }
 
@@ -63,20 +84,25 @@ impl Transaction {
         Invocation { function: *function, key: root.name(), arguments, result_used: true }
     }
 
+    /// About the memory that it takes while it is deferred.
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Self>() + self.root.bytes().len() + self.arguments.len()
+    }
+
     pub(crate) fn pack(&self) -> PackedTransaction<'_> {
-        let Self { identity, route, suspect, rank, function, .. } = *self;
+        let Self { order, request, record, function, .. } = *self;
         let (root, arguments) = (self.root.as_ref(), &self.arguments[..]);
-        PackedTransaction { identity, route, suspect, rank, root, function, arguments }
+        PackedTransaction { order, request, record, root, function, arguments }
     }
 }
 
 /// A transaction on its way to the worker that will run it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct PackedTransaction<'a> {
-    pub(crate) identity: Identity,
-    pub(crate) route: Route,
-    pub(crate) suspect: bool,
-    pub(crate) rank: Option<i64>,
+    pub(crate) order: Order,
+    pub(crate) request: RequestHash,
+    pub(crate) record: Record,
+    #[serde(borrow)]
     pub(crate) root: KeyRef<'a>,
     pub(crate) function: FunctionId,
     #[serde(with = "serde_bytes")]
@@ -85,14 +111,32 @@ pub(crate) struct PackedTransaction<'a> {
 
 impl PackedTransaction<'_> {
     pub(crate) fn unpack(&self) -> Transaction {
-        Transaction {
-            identity: self.identity,
-            route: self.route,
-            suspect: self.suspect,
-            rank: self.rank,
-            root: self.root.to_key(),
-            function: self.function,
-            arguments: Json::from_slice(self.arguments),
+        let Self { order, request, record, root, function, arguments } = *self;
+        let (root, arguments) = (root.to_key(), Json::from_slice(arguments));
+        Transaction { order, request, record, root, function, arguments }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_order_is_by_lane_then_age_then_slot() {
+        let (first, last) = (Order::new(0), Order::new(Slot::MAX));
+        let orders = [
+            (last.deferred(Lane::Retry).deferred(Lane::Serial), Lane::Serial, 2),
+            (first.deferred(Lane::Serial), Lane::Serial, 1),
+            (last.deferred(Lane::Serial), Lane::Serial, 1),
+            (last.deferred(Lane::Serial).deferred(Lane::Retry), Lane::Retry, 2),
+            (first.deferred(Lane::Retry), Lane::Retry, 1),
+            (last.deferred(Lane::Retry), Lane::Retry, 1),
+            (first, Lane::New, 0),
+            (last, Lane::New, 0),
+        ];
+        assert!(orders.is_sorted_by(|a, b| a.0 < b.0));
+        for (order, lane, age) in orders {
+            assert_eq!((order.lane(), order.age()), (lane, age));
         }
     }
 }

@@ -56,7 +56,7 @@ fn two_thousand_seeds_keep_every_promise() {
     ] {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
     }
-    assert!(counts.contains_key("epochs with 100 calls in the serial phase"), "{counts:#?}");
+    assert!(counts.contains_key("epochs with 100 calls in the serial lane"), "{counts:#?}");
     assert!(counts.contains_key("fills overtaken by clean-up"), "{counts:#?}");
     assert!(counts.contains_key("reads of what a newer view had retired"), "{counts:#?}");
 }

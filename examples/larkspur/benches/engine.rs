@@ -111,6 +111,15 @@ fn workloads(calls: u64) -> Vec<Workload> {
         transfers("transfer-uniform", 200, 0.0),
         transfers("transfer-zipf-ample", 1_000_000_000, 0.99),
         transfers("transfer-zipf-tight", 100, 0.99),
+        Workload { name: "mixed", setup: Box::new(mixed_setup(calls)), call: Box::new(mixed) },
+        Workload {
+            name: "sale-beside-mixed",
+            setup: Box::new(fans().chain(seats(calls + 5_000, 1)).chain(mixed_setup(calls / 20))),
+            call: Box::new(move |n, dice| match n % 20 {
+                0 => mixed(n / 20, dice),
+                _ => buy(n + dice.below(5_000), dice),
+            }),
+        },
         // A truly serial chain beside ordinary purchases: one cent, passed from hand to hand.
         Workload {
             name: "relay",
@@ -124,6 +133,57 @@ fn workloads(calls: u64) -> Vec<Workload> {
             }),
         },
     ]
+}
+
+/// Every few hundred calls, `mixed` moves to a new show: some seats, a floor and a section.
+const SHOW_CALLS: u64 = 500;
+const SHOW_SEATS: u64 = 64;
+const MIXED_FANS: u64 = 200;
+
+fn mixed_setup(calls: u64) -> impl Iterator<Item = Line> {
+    let offer = r#""price":2500,"promoter":"m""#;
+    let funds = |n| format!(r#"{{"amount":{}}}"#, 1 + n % 10 * 5_000);
+    let shows = 0..calls.div_ceil(SHOW_CALLS);
+    let seats = (0..shows.end * SHOW_SEATS + 16)
+        .map(move |n| ("seat", format!("m{n}"), "list", format!("{{{offer}}}")));
+    let floors = (shows.clone())
+        .map(move |n| ("floor", format!("m{n}"), "open", format!(r#"{{"capacity":15,{offer}}}"#)));
+    let sections = shows.map(|n| {
+        let seats = Vec::from_iter((0..20).map(|i| format!("m{}", n * SHOW_SEATS + i * 3)));
+        ("section", format!("m{n}"), "open", format!(r#"{{"seats":{seats:?}}}"#))
+    });
+    let fans = (0..MIXED_FANS).map(move |n| ("wallet", format!("m{n}"), "deposit", funds(n)));
+    fans.chain(seats).chain(floors).chain(sections)
+}
+
+/// Much like the workload of that name in `larkspur bench`: every function, on few entities.
+fn mixed(n: u64, dice: &mut Dice) -> Line {
+    let (show, key) = (n / SHOW_CALLS, |n: u64| format!("m{n}"));
+    let seat = show * SHOW_SEATS + dice.below(SHOW_SEATS);
+    let (wallet, to) = (dice.below(MIXED_FANS), key(dice.below(MIXED_FANS)));
+    let fan = format!(r#""fan":"m{}""#, (seat + dice.below(2)) % MIXED_FANS);
+    let payment = |amount| format!(r#"{{"amount":{amount},"to":"{to}"}}"#);
+    let keys = |first, count| Vec::from_iter((first..first + count).map(key));
+    match dice.below(100) {
+        0..20 => ("seat", key(seat), "purchase", format!("{{{fan}}}")),
+        20..34 => ("seat", key(seat), "refund", format!("{{{fan}}}")),
+        34..46 => ("wallet", key(wallet), "transfer", payment(1 + dice.below(20_000))),
+        46..48 => ("wallet", key(wallet), "deposit", r#"{"amount":10000}"#.into()),
+        48..55 => ("promoter", "m".into(), "payout", payment(1 + dice.below(60_000))),
+        55..60 => ("floor", key(show), "purchase", format!(r#"{{"fan":"{to}"}}"#)),
+        60..65 => ("section", key(show), "best_available", format!(r#"{{"fan":"{to}"}}"#)),
+        65..70 => {
+            let seats = keys(seat, dice.below(5));
+            ("order", key(n), "place", format!(r#"{{{fan},"seats":{seats:?}}}"#))
+        }
+        70..73 => {
+            let wallets = keys(wallet, dice.below(30));
+            ("report", key(n), "total", format!(r#"{{"promoters":["m"],"wallets":{wallets:?}}}"#))
+        }
+        73..82 => ("wallet", key(wallet), "get", "{}".into()),
+        82..84 => ("promoter", "m".into(), "get", "{}".into()),
+        _ => ("seat", key(seat), "get", "{}".into()),
+    }
 }
 
 thread_local! {
@@ -204,14 +264,21 @@ fn measure(workload: Workload, workers: u16, size: u64) {
     let reports = Vec::from_iter(epochs.iter().map(|epoch| &epoch.reports));
     let tallies = || reports.iter().copied().flatten().map(|report| &report.tally);
     let finished = tallies().map(|tally| tally.committed + tally.aborted).sum::<u64>() as f64;
+    let epochs_to_finish: [u64; 8] =
+        std::array::from_fn(|at| tallies().map(|tally| tally.epochs_to_finish[at]).sum());
     println!(
-        "{:20} {:8.1}% {:6.1} {:6.2} {:7.2} {:6.1}% {:7} {:8.2} {:12.2} {:9.1}",
+        "{:20} {:8.1}% {:6.2} {:7.1}% {:6.2} {:7.2} {:6.1}% {:7.2} {:8.2}% {:5} {:8.2} {:12.2} {:9.1}",
         workload.name,
         100.0 * finished / (EPOCHS * size) as f64,
         reports.iter().map(|epoch| f64::from(epoch[0].tally.steps)).sum::<f64>() / EPOCHS as f64,
+        100.0 * reports.iter().filter(|epoch| epoch[0].tally.steps <= 4).count() as f64
+            / EPOCHS as f64,
         tallies().map(|tally| tally.runs).sum::<u64>() as f64 / finished,
         tallies().map(|tally| tally.checks).sum::<u64>() as f64 / finished,
         100.0 * tallies().map(|tally| tally.serial).sum::<u64>() as f64 / finished,
+        (1..).zip(epochs_to_finish).map(|(epochs, calls)| epochs * calls).sum::<u64>() as f64
+            / finished,
+        100.0 * epochs_to_finish[..4].iter().sum::<u64>() as f64 / finished,
         reports.iter().map(|epoch| epoch[0].most_epochs).max().unwrap_or(0),
         median(|epoch| epoch.total) * 1e6 / size as f64,
         median(|epoch| epoch.critical) * 1e6 / size as f64,
@@ -225,7 +292,7 @@ fn main() {
     let workers = arguments.first().map_or(8, |n| n.parse().expect("a number of workers"));
     let size = arguments.get(1).map_or(2_500, |n| n.parse().expect("a number of calls"));
     println!(
-        "workload              finished  steps   runs  checks  serial  epochs   CPU µs  critical µs  epoch ms"
+        "workload              finished  steps  up to 4   runs  checks  serial  epochs   up to 4  most   CPU µs  critical µs  epoch ms"
     );
     for workload in workloads(EPOCHS * size) {
         if arguments.get(2).is_none_or(|name| name.split(',').any(|name| workload.name == name)) {

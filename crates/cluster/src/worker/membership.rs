@@ -72,10 +72,10 @@ impl Membership {
 
     /// Adds the epoch that has just finished to this worker's trail.
     pub(super) fn leave_trail(&self, cx: &mut Context, report: &EpochReport, took: Duration) {
-        let (writes, is_clean) = (cx.engine.take_writes(), report.carried == 0);
+        let writes = cx.engine.take_writes();
         let digest = Digest::new(self.view.number, self.epoch, report.digest);
         let digest = digest.of_leg(self.me, &writes);
-        let leg = Leg { epoch: self.epoch, writes, digest, is_clean, took };
+        let leg = Leg { epoch: self.epoch, writes, digest, took };
         cx.trails.extend((self.view.number, self.me), leg);
     }
 

@@ -48,6 +48,8 @@ pub(super) struct Running {
     usual_wait: Duration,
     /// The transactions that the last epoch left to the next, in the whole cluster.
     carried: u64,
+    /// They are enough to show in the p99, so the next epoch should not wait for the log.
+    is_hurried: bool,
     /// The last epoch was long and several shards gave it input, so more has probably come since.
     streaming: bool,
     /// Whether this worker, and whether any, said in the last epoch that it is full.
@@ -81,6 +83,7 @@ impl Running {
             last_start: cx.now.elapsed,
             usual_wait: Duration::ZERO,
             carried,
+            is_hurried: false,
             streaming: false,
             said_full: false,
             anyone_full: false,
@@ -161,7 +164,7 @@ impl Running {
         }
         // Cuts that come faster than the log takes them only wait for each other.
         let gap = (self.usual_wait / 2).clamp(settings.epoch_gap, settings.epoch_gap * 4);
-        let soonest = self.last_start + gap;
+        let soonest = self.last_start + if self.is_hurried { settings.epoch_gap } else { gap };
         let running_for = cx.now.elapsed.saturating_sub(self.began);
         let has_input =
             self.takes_input(cx) && self.screening.has_input(cx, &self.membership, running_for);
@@ -253,6 +256,7 @@ impl Running {
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
         self.screening.epoch_finished(cx, epoch, report.carried > 0, agenda.recalling);
+        self.is_hurried = report.carried * 200 > report.finished;
         self.streaming = agenda.ends.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);

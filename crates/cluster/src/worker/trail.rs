@@ -25,8 +25,6 @@ pub(super) struct Leg {
     pub(super) writes: Writes,
     /// From [`Digest::of_leg`], when they were made.
     pub(super) digest: u64,
-    /// The epoch carried nothing over, so its writes are all that it left behind.
-    pub(super) is_clean: bool,
     /// About how long a replay of it would take.
     pub(super) took: Duration,
 }
@@ -132,13 +130,13 @@ impl Trails {
         }
     }
 
-    /// The legs that lead from the newest checkpoint, through epochs that counted, to a clean one.
+    /// The legs that lead from the newest checkpoint through epochs that counted.
     pub(super) fn usable(&self, author: Author, history: &History) -> Vec<&Leg> {
         let counts = |epoch| history.counted(epoch).is_some_and(|it| it.cut().view == author.0);
         let all = self.by_author.get(&author).into_iter().flat_map(|trail| &trail.legs);
         let unbroken = all.zip(history.base() + 1..).take_while(|(leg, epoch)| leg.epoch == *epoch);
         let mut legs = Vec::from_iter(unbroken.map(|(leg, _)| leg));
-        while legs.pop_if(|leg| !leg.is_clean || !counts(leg.epoch)).is_some() {}
+        while legs.pop_if(|leg| !counts(leg.epoch)).is_some() {}
         legs
     }
 }

@@ -1,147 +1,225 @@
-//! One transaction during repair, at the worker that runs it.
+//! One transaction in one epoch, at the worker that runs it.
+//!
+//! A run that lacks an entity cannot finish, but it shows what the transaction will need next time.
+//! Its writes go to a scratch pad, on which those behind it *scout*: the second buyer in a queue
+//! then asks for the second seat, and not for the first one too.
 
-use super::repair::Stage;
-use super::timelines::{PackedVisit, Timelines, Visitor};
-use super::{Copies, Message};
+use super::budget::{Budget, Payer};
+use super::policy::{self, Setback};
 use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap};
+use crate::key::{EntityKey, KeyMap, KeyRef};
+use crate::plan::Direction;
 use crate::row::Row;
-use crate::run::{Footprint, Manner, Outcome, Print, Refusal, Run, Touch};
+use crate::run::{Footprint, Manner, Need, Outcome, Run};
 use crate::state::{State, Work};
-use crate::transaction::{Handle, Identity, Order, Transaction};
+use crate::transaction::{Lane, PackedTransaction, Transaction};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Status {
-    Running,
-    /// For the serial phase.
-    Withdrawn,
-    Refused(Refusal),
-    AwaitsStore,
+#[derive(Debug, PartialEq)]
+pub(crate) enum Status {
+    Ready,
+    /// In the optimistic lanes this holds only as long as its visits stand.
+    Finished(Outcome),
+    Deferred(Lane),
+    Shed,
+    SetAside,
+    /// Its fate is not this worker's to tell: it was not admitted, or was handed over.
+    Elsewhere,
 }
 
-/// A transaction that runs here.
-pub(super) struct Attempt {
-    pub(super) transaction: Transaction,
-    pub(super) status: Status,
-    /// Of its latest run. While it is `Running`, the owners have a visit for each of these traces.
-    pub(super) footprint: Footprint,
-    /// `None` until a run has had all that it needs.
-    pub(super) outcome: Option<Outcome>,
-    pub(super) corrections: KeyMap<Correction>,
-    pub(super) queued: bool,
+pub(crate) struct Attempt {
+    pub(crate) transaction: Transaction,
+    pub(crate) status: Status,
+    /// What it touched, where the next epoch or the plan may need that.
+    pub(crate) footprint: Footprint,
+    /// It finished in the epoch that this one replays.
+    pub(super) must_finish: bool,
+    /// It may have hung or killed a worker, so it must not run on guessed state.
+    pub(super) is_suspect: bool,
 }
 
-pub(super) struct Correction {
-    pub(super) row: Row,
-    /// The owner is waiting for a new visit, even one that is the same as the last.
-    pub(super) unanswered: bool,
+/// Where a lane finds its entities.
+pub(super) trait View: FnMut(&EntityKey, &State) -> Option<Row> {}
+
+impl<F: FnMut(&EntityKey, &State) -> Option<Row>> View for F {}
+
+/// What the transactions that could not finish would have written.
+pub(super) type Scratch = KeyMap<Row>;
+
+/// What kept a run from finishing.
+#[derive(Default)]
+pub(super) struct Lack {
+    reach: u32,
+    is_too_large: bool,
+    /// An entity whose large value it lacks.
+    pub(super) value: Option<EntityKey>,
+}
+
+impl Lack {
+    /// `is_final` says of an entity whether its owner had no more to give.
+    pub(super) fn setback(&self, is_final: impl Fn(&EntityKey) -> bool) -> Setback {
+        match self {
+            Self { is_too_large: true, .. } => Setback::TooLarge,
+            Self { value: Some(key), .. } if is_final(key) => Setback::AwaitsStore,
+            Self { reach, .. } => Setback::Lacks { reach: *reach },
+        }
+    }
 }
 
 impl Attempt {
-    pub(super) fn finished(&self) -> Option<(&Identity, &Outcome)> {
-        let outcome = self.outcome.as_ref().filter(|_| self.status == Status::Running)?;
-        Some((&self.transaction.identity, outcome))
+    pub(super) fn new(packed: &PackedTransaction, cx: &Context) -> Self {
+        let transaction = packed.unpack();
+        let status = match cx.directions.direct(&transaction) {
+            Direction::Run => Status::Ready,
+            Direction::Defer(lane) => policy::defer(transaction.order, lane),
+            Direction::Shed => Status::Shed,
+            Direction::SetAside => Status::SetAside,
+            Direction::Drop => Status::Elsewhere,
+        };
+        let must_finish = cx.directions.is_replay() && status == Status::Ready;
+        let is_suspect = cx.directions.suspects(transaction.request);
+        Self { transaction, status, footprint: Footprint::default(), must_finish, is_suspect }
     }
 
-    /// Runs it on the best guesses that this worker has, unless it comes to an entity that has had
-    /// its ration. Nobody learns of the run until it is adopted.
-    pub(super) fn rerun(
+    pub(super) fn payer(&self) -> Payer {
+        let Transaction { root, function, order, .. } = &self.transaction;
+        Payer { entity: root.hash(), function: *function, lane: order.lane() }
+    }
+
+    /// The entities to copy for its next run.
+    pub(crate) fn wants(&self) -> impl Iterator<Item = (KeyRef<'_>, Need)> {
+        let root =
+            (self.footprint.bytes() == 0).then(|| (self.transaction.root.as_ref(), Need::Row));
+        self.footprint.iter().chain(root)
+    }
+
+    /// The lane in which the next epoch needs copies of those. If it has aborted, the transactions
+    /// that were behind it will take its place.
+    pub(crate) fn wanted_in(&self) -> Option<Lane> {
+        match self.status {
+            Status::Deferred(lane) => Some(lane),
+            Status::Finished(Err(_)) if self.footprint.bytes() > 0 => Some(Lane::Retry),
+            _ => None,
+        }
+    }
+
+    /// The entities that the plan should name.
+    pub(crate) fn hints(&self) -> Option<&Footprint> {
+        let has_run = matches!(self.status, Status::Finished(_)) && !self.must_finish;
+        (has_run && policy::needs_hints(&self.transaction)).then_some(&self.footprint)
+    }
+
+    pub(super) fn set_back(&mut self, setback: Setback, cx: &mut Context) {
+        self.status = match self.must_finish {
+            true => Status::Ready,
+            false => cx.policy.decide(&mut self.transaction, setback),
+        };
+    }
+
+    /// Runs it once.
+    pub(super) fn run(
         &self,
-        stage: Stage,
-        timelines: &mut Timelines,
-        copies: &Copies,
-        context: &mut Context,
-    ) -> Result<Run, Refusal> {
-        let Context { state, runner, tally, .. } = context;
+        manner: Manner,
+        view: &mut impl View,
+        budget: &mut Budget,
+        cx: &mut Context,
+    ) -> Run {
+        let Context { state, runner, tally, .. } = cx;
+        let manner = if self.is_suspect { Manner::Careful } else { manner };
+        let on_trial = self.is_suspect && !self.must_finish;
+        let run = runner.run(&self.transaction, manner, on_trial, |key| view(key, state));
+        budget.charge(self.payer(), runner.monitor.elapsed(), run.output);
         state.charge(self.transaction.root.hash(), Work::Run);
         tally.runs += 1;
-        let mut refused = None;
-        let run = runner.run(&self.transaction, Manner::Optimistic, false, |key, rations| {
-            let is_newcomer =
-                || !self.footprint.prints().any(|old| old.held && old.key == key.as_ref());
-            if stage != Stage::Replaying && rations.is_exhausted(key) && is_newcomer() {
-                refused = refused.or_else(|| rations.refuse(key));
-                None
-            } else if state.owns(key) {
-                let timeline = timelines.open(key.as_ref(), state);
-                Some(timelines.read(timeline, self.transaction.identity.order).clone())
-            } else {
-                copies.read(key, self.corrections.get(key).map(|correction| &correction.row))
+        run
+    }
+
+    /// Runs it to its end, or else finds out what it will need.
+    pub(super) fn try_run(
+        &mut self,
+        manner: Manner,
+        view: &mut impl View,
+        scratch: &mut Scratch,
+        budget: &mut Budget,
+        cx: &mut Context,
+    ) -> Result<Run, Lack> {
+        self.footprint = Footprint::default();
+        let may_scout = !self.is_suspect && scratch.len() > 0;
+        // Behind another on the same root, its real run would most likely only repeat that one's.
+        let scouts_first =
+            may_scout && !self.must_finish && scratch.get(&self.transaction.root).is_some();
+        let mut lack = Lack::default();
+        if scouts_first && !self.scout(manner, view, scratch, &mut lack, budget, cx) {
+            return Err(lack);
+        }
+        let run = self.run(manner, view, budget, cx);
+        if run.outcome.is_some() {
+            self.footprint = Footprint::default();
+            if policy::needs_hints(&self.transaction) {
+                self.footprint.add(&run);
             }
-        });
-        refused.map_or(Ok(run), Err)
+            return Ok(run);
+        }
+        let is_behind = may_scout && run.touches.iter().any(|(key, _)| scratch.get(key).is_some());
+        self.learn(run, (!is_behind).then_some(&mut *scratch), &mut lack, cx);
+        if is_behind && !scouts_first {
+            self.scout(manner, view, scratch, &mut lack, budget, cx);
+        }
+        Err(lack)
     }
 
-    pub(super) fn needs_another_round(&self, run: &Run, state: &State) -> bool {
-        let (old, mut touches) = (self.footprint.by_key(), run.touches.iter());
-        run.outcome.is_none()
-            || touches.any(|(key, touch)| {
-                !state.owns(key) && self.must_visit(run, key, &touch.trace, &old)
-            })
+    /// Runs it on the scratch pad, only to learn its footprint. Says whether it lacked nothing.
+    pub(super) fn scout(
+        &mut self,
+        manner: Manner,
+        view: &mut impl View,
+        scratch: &mut Scratch,
+        lack: &mut Lack,
+        budget: &mut Budget,
+        cx: &mut Context,
+    ) -> bool {
+        assert!(!self.is_suspect, "a suspect ran on guessed state");
+        let view = &mut |key: &EntityKey, state: &State| {
+            scratch.get(key).cloned().or_else(|| view(key, state))
+        };
+        let run = self.run(manner, view, budget, cx);
+        let is_complete = run.outcome.is_some();
+        self.learn(run, Some(scratch), lack, cx);
+        is_complete
     }
 
-    /// Makes `run` the latest, and tells the owners where it differs from the one before.
-    pub(super) fn adopt(
+    /// In a replay, scouts for one that the plan defers, so that the next epoch has its copies.
+    pub(super) fn look_ahead(
+        &mut self,
+        manner: Manner,
+        view: &mut impl View,
+        scratch: &mut Scratch,
+        budget: &mut Budget,
+        cx: &mut Context,
+    ) {
+        let is_deferred = cx.directions.is_replay() && matches!(self.status, Status::Deferred(_));
+        if is_deferred && !self.is_suspect && budget.has_room(self.payer()) {
+            self.scout(manner, view, scratch, &mut Lack::default(), budget, cx);
+        }
+    }
+
+    /// Keeps what a run that does not count has shown.
+    pub(super) fn learn(
         &mut self,
         run: Run,
-        index: u32,
-        timelines: &mut Timelines,
-        context: &mut Context,
+        scratch: Option<&mut Scratch>,
+        lack: &mut Lack,
+        cx: &mut Context,
     ) {
-        let Context { state, post, .. } = context;
-        let Identity { order, request, .. } = self.transaction.identity;
-        let attempt = Handle { worker: state.me, index };
-        let visitor = Visitor { order, request, attempt, aborted: run.aborted() };
-        let old = self.footprint.by_key();
-        for (key, Touch { copy, trace, .. }) in run.touches.iter() {
-            let owner = state.owner(key.hash());
-            if owner == state.me {
-                let timeline = timelines.open(key.as_ref(), state);
-                timelines.put(timeline, visitor, trace, copy.as_ref().map(|copy| &copy.row));
-            } else if self.must_visit(&run, key, trace, &old) {
-                post.send(owner, &Message::Visit(key.as_ref(), PackedVisit { visitor, trace }));
-                post.unsettled(order);
-            }
+        self.footprint.add(&run);
+        if let Some(scratch) = scratch {
+            run.writes().for_each(|(key, row)| scratch.set(key, row.clone()));
         }
-        retract(order, &old, &run, timelines, context);
-        self.corrections.values_mut().for_each(|correction| correction.unanswered = false);
-        (self.footprint, self.outcome) = context.runner.retire(run);
-    }
-
-    /// Takes back all the visits of its latest run.
-    pub(super) fn retract(&self, timelines: &mut Timelines, context: &mut Context) {
-        let order = self.transaction.identity.order;
-        retract(order, &self.footprint.by_key(), &Run::default(), timelines, context);
-    }
-
-    /// Whether the entity's owner, which is another worker, lacks this visit of `run`.
-    fn must_visit(&self, run: &Run, key: &EntityKey, trace: &[u8], old: &KeyMap<Print>) -> bool {
-        let same_as_before = matches!(self.outcome, Some(Err(_))) == run.aborted()
-            && old.get(key).is_some_and(|old| old.trace == trace)
-            && self.corrections.get(key).is_none_or(|correction| !correction.unanswered);
-        !trace.is_empty() && !same_as_before
-    }
-}
-
-/// Takes back the visits that the `old` run made and `new` does not.
-fn retract(
-    order: Order,
-    old: &KeyMap<Print>,
-    new: &Run,
-    timelines: &mut Timelines,
-    context: &mut Context,
-) {
-    let Context { state, post, .. } = context;
-    for (key, old) in old.iter() {
-        let again = new.touches.get(key);
-        if state.owns(key) {
-            if again.is_none() {
-                let timeline = timelines.open(key.as_ref(), state);
-                timelines.retract(timeline, order);
-            }
-        } else if !old.trace.is_empty() && again.is_none_or(|touch| touch.trace.is_empty()) {
-            post.send(state.owner(key.hash()), &Message::Retract(key.as_ref(), order));
-            post.unsettled(order);
+        let reach = run.touches.iter().filter(|(_, touch)| touch.copy.is_some()).count();
+        lack.reach = lack.reach.max(reach as u32);
+        lack.is_too_large |= run.is_too_large() && self.transaction.order.lane() != Lane::Serial;
+        if let Some((key, _)) = run.touches.iter().find(|(_, touch)| touch.lacks_value) {
+            lack.value = Some(key.clone());
         }
+        cx.runner.discard(run);
     }
 }

@@ -1,83 +1,146 @@
-//! One worker's copies of other workers' entities.
+//! Copies of entities for deferred transactions: what owners lend, and what a lane holds.
+//!
+//! They are asked for in an epoch's last step and sent in the next epoch's first, so they cost no
+//! step and show each entity exactly as that epoch finds it.
 
-use super::Message;
-use crate::engine::Context;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::WorkerIndex;
 use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::row::{PackedRow, Row};
-use crate::run::{Need, Run};
+use crate::run::Need;
+use crate::state::{State, WARMED_AT_ONCE};
+use crate::transaction::Lane;
 
-#[derive(Default)]
-struct Copy {
-    row: Row,
-    /// As the serial phase has left it, if that has changed it.
-    written: Option<Row>,
-    asked: Option<Need>,
-    received: Option<Need>,
+/// The large values that a worker lends when an epoch begins, shared equally by the borrowers. So
+/// none receives more either. A transaction that goes without ends up in the serial lane's rounds.
+const MAX_LENT_BYTES: usize = 128 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Copy<'a> {
+    pub(super) lane: Lane,
+    #[serde(borrow)]
+    key: KeyRef<'a>,
+    /// With [`Need::LargeFields`], a value that the row lacks is still in the store.
+    need: Need,
+    row: PackedRow<'a>,
 }
 
-#[derive(Default)]
-pub(super) struct Copies(KeyMap<Copy>);
+impl<'a> Copy<'a> {
+    pub(super) fn of(lane: Lane, key: &'a EntityKey, need: Need, row: &'a Row) -> Self {
+        let row = match need {
+            Need::Row => row.pack(row),
+            Need::LargeFields => row.pack(&Row::default()),
+        };
+        Self { lane, key: key.as_ref(), need, row }
+    }
+}
 
-impl Copies {
-    /// The entity as `newer` has it, if that is known, and otherwise as it was last written or sent.
-    pub(super) fn read(&self, key: &EntityKey, newer: Option<&Row>) -> Option<Row> {
-        let copy = self.0.get(key).filter(|copy| copy.received.is_some());
-        let (newer, copy) =
-            (newer.or(copy.and_then(|copy| copy.written.as_ref())), copy.map(|copy| &copy.row));
-        match (newer, copy) {
-            (Some(newer), Some(copy)) => Some(newer.clone().filled_from(copy)),
-            _ => newer.or(copy).cloned(),
+/// What an owner has been asked for. The serial lane goes by `None`, since its worker may change.
+#[derive(Default)]
+pub(crate) struct Loans(BTreeMap<Option<WorkerIndex>, KeyMap<Need>>);
+
+impl Loans {
+    pub(crate) fn ask(&mut self, lane: Lane, from: WorkerIndex, key: KeyRef, need: Need) {
+        let asked = self.0.entry((lane != Lane::Serial).then_some(from)).or_default();
+        match asked.find_ref(key) {
+            Some(at) => asked[at] = asked[at].max(need),
+            None => drop(asked.push(key.to_key(), need)),
         }
     }
 
-    pub(super) fn write(&mut self, key: &EntityKey, row: &Row) {
-        let at = self.0.find(key).expect("it was read before it was written");
-        self.0[at].written = Some(row.clone());
+    pub(super) fn for_serial_lane(&self) -> impl Iterator<Item = (&EntityKey, Need)> {
+        self.0.get(&None).into_iter().flat_map(KeyMap::iter).map(|(key, need)| (key, *need))
     }
 
-    /// Sends those that were written back to their owners.
-    pub(super) fn give_back(&self, context: &mut Context) {
-        for (key, Copy { row, written, .. }) in self.0.iter() {
-            if let Some(written) = written {
-                let message = Message::Return(key.as_ref(), written.pack(row));
-                context.post.send(context.state.owner(key.hash()), &message);
+    /// Sends them all, as the last epoch left them. Returns those that went to the serial lane.
+    pub(crate) fn lend(
+        mut self,
+        serial_worker: WorkerIndex,
+        state: &State,
+        mut send: impl FnMut(WorkerIndex, Copy),
+    ) -> KeyMap<Need> {
+        // A worker reads its own entities without copies.
+        for (borrower, asked) in self.0.iter().filter(|(it, _)| **it != Some(state.me)) {
+            let lane = if borrower.is_some() { Lane::Retry } else { Lane::Serial };
+            let mut room = MAX_LENT_BYTES / usize::from(state.placement.workers);
+            for (at, (key, need)) in asked.iter().enumerate() {
+                if at.is_multiple_of(WARMED_AT_ONCE) {
+                    let next = at..asked.len().min(at + WARMED_AT_ONCE);
+                    state.warm(next.map(|at| asked.key(at).hash()));
+                }
+                let row = state.read(key);
+                let need = if row.bytes() <= room { *need } else { Need::Row };
+                room -= if need == Need::LargeFields { row.bytes() } else { 0 };
+                send(borrower.unwrap_or(serial_worker), Copy::of(lane, key, need, &row));
             }
         }
-    }
-
-    pub(super) fn has(&self, key: &EntityKey, need: Need) -> bool {
-        self.0.get(key).is_some_and(|copy| copy.received >= Some(need))
-    }
-
-    /// Whether `run` stopped for a large value that its owner does not have either.
-    pub(super) fn awaits_store(&self, run: &Run) -> bool {
-        run.outcome.is_none()
-            && run.needs().any(|(key, need)| need == Need::LargeFields && self.has(key, need))
-    }
-
-    /// Asks the owner, unless that has been done.
-    pub(super) fn fetch(&mut self, key: &EntityKey, need: Need, context: &mut Context) {
-        let at = self.0.find_or_push(key, Copy::default);
-        if self.0[at].asked.max(self.0[at].received) < Some(need) {
-            self.0[at].asked = Some(need);
-            context.post.facts.fetched = true;
-            context.post.send(context.state.owner(key.hash()), &Message::Fetch(key.as_ref(), need));
-        }
-    }
-
-    pub(super) fn receive(&mut self, key: KeyRef, need: Need, row: &PackedRow) {
-        let at = self.0.find_or_push(&key.to_key(), Copy::default);
-        if self.0[at].received < Some(need) {
-            (self.0[at].row, self.0[at].received) = (row.unpack(), Some(need));
-        }
+        self.0.remove(&None).unwrap_or_default()
     }
 }
 
-/// An owner's answer to a `Fetch`.
-pub(super) fn copy<'a>(key: &'a EntityKey, need: Need, row: &'a Row) -> Message<'a> {
-    let packed = match need {
-        Need::Row => row.pack(row),
-        Need::LargeFields => row.pack(&Row::default()),
-    };
-    Message::Copy(key.as_ref(), need, packed)
+/// One of the states that a lane's copies have had.
+pub(super) type Version = u32;
+
+struct Held {
+    need: Need,
+    received: Version,
+    /// As the lane's own transactions have left it.
+    current: Version,
+}
+
+#[derive(Default)]
+pub(super) struct Copies {
+    table: KeyMap<Held>,
+    rows: Vec<Row>,
+}
+
+impl Copies {
+    pub(super) fn receive(&mut self, Copy { key, need, row, .. }: &Copy) {
+        let (need, received) = (*need, self.add(row.unpack()));
+        let Some(at) = self.table.find_ref(*key) else {
+            self.table.push(key.to_key(), Held { need, received, current: received });
+            return;
+        };
+        // It comes again with its large values, and the lane may have written it meanwhile.
+        let Held { current, received: earlier, .. } = self.table[at];
+        let filled = self.row(current).clone().filled_from(self.row(received));
+        let current = if current == earlier { received } else { self.add(filled) };
+        self.table[at] = Held { need, received, current };
+    }
+
+    pub(super) fn version(&self, key: &EntityKey) -> Option<Version> {
+        self.table.get(key).map(|held| held.current)
+    }
+
+    pub(super) fn row(&self, version: Version) -> &Row {
+        &self.rows[version as usize]
+    }
+
+    pub(super) fn read(&self, key: &EntityKey) -> Option<Row> {
+        self.version(key).map(|version| self.row(version).clone())
+    }
+
+    pub(super) fn write(&mut self, key: &EntityKey, row: Row) {
+        let at = self.table.find(key).expect("it was read before it was written");
+        self.table[at].current = self.add(row);
+    }
+
+    /// Whether its owner has sent all that it has for this need.
+    pub(super) fn has(&self, key: KeyRef, need: Need) -> bool {
+        self.table.find_ref(key).is_some_and(|at| self.table[at].need >= need)
+    }
+
+    /// Those that were written, without the large values that their owners have.
+    pub(super) fn written(&self) -> impl Iterator<Item = (&EntityKey, PackedRow<'_>)> {
+        let written = self.table.iter().filter(|(_, held)| held.current != held.received);
+        written.map(|(key, held)| (key, self.row(held.current).pack(self.row(held.received))))
+    }
+
+    fn add(&mut self, row: Row) -> Version {
+        self.rows.push(row);
+        self.rows.len() as Version - 1
+    }
 }

@@ -1,104 +1,88 @@
-//! The commit rule: repair, and a serial phase for what repair leaves.
+//! The commit rule: run optimistically, check by running again, and defer what does not stand.
 //!
-//! The goal is the outcome of running the epoch's transactions one at a time, in order.
+//! The goal is the outcome of running an epoch's transactions one at a time, in [`Order`], in a
+//! small and fixed number of steps. A step makes every worker wait for the slowest, so a hard
+//! transaction may not ask for more of them. It is *deferred* to the next epoch instead.
 //!
-//! **Repair.** Each transaction runs at the owner of its root, optimistically, and sends every other
-//! entity's owner a trace of its visit there. An owner keeps a timeline of each entity's visits, in
-//! order, and runs each again on the state that the one before left. It does not ask whether the
-//! state differs from what the transaction saw, only whether the entity would have *said* anything
-//! different. If not, the visit stands, with its new state: a thousand credits to one account pass
-//! in one local loop (see [`crowd`]). If so, the transaction is sent the right state and runs
-//! again.
+//! **Run.** A transaction runs at the owner of its root. It assumes that a call whose result it does
+//! not use simply returns, and sends the callee's owner a trace of that *visit*.
 //!
-//! When a step sends nothing, every visit stands, and by induction over the order the outcome is the
-//! serial one. More generally, it is so for all transactions before the first unsettled one.
+//! **Check.** Each owner makes a *pass* over the visits to its entities, in order, and runs each on
+//! the state that the one before left. As in Aria (Lu et al., 2020), owners decide alone and all at
+//! once. As in transaction repair (Veldhuizen, 2014), a changed state is not yet a conflict: a visit
+//! *stands* if the entity would have said the same. So a thousand credits to one account all stand.
+//! A visit that does not is announced to everyone, and in the next pass every owner leaves that
+//! transaction out. When a pass announces nothing, the outcome is the serial one, by induction over
+//! the order. Leaving one transaction out can fail another, so [`Policy`] makes that rare, and after
+//! [`MAX_PASSES`] everything from the first failure on is deferred at once.
 //!
-//! **Draining.** A truly serial chain advances only one transaction a round. So after a few rounds,
-//! a transaction that would need another one withdraws instead, and after a few more, everything
-//! from the first unsettled transaction on is withdrawn at once. That bounds repair's steps.
+//! **Defer.** A deferred transaction goes before all new ones, with copies of the entities that it
+//! touched, much as after a reconnaissance query in Calvin (Thomson et al., 2012). At first it runs
+//! at its root again. If it keeps conflicting it moves to the [serial lane](serial), which one
+//! worker runs ahead of everything else, and in the same steps. Nothing can conflict with it there.
 //!
-//! **The serial phase.** One worker gets the withdrawn transactions and copies of their entities,
-//! runs them after all the others at the speed of memory, and sends the entities back. Only a
-//! transaction that keeps needing more entities is carried to the next epoch.
+//! ```text
+//! step  new: Ada buys seat 1, Bob too       deferred: Cy's transfer, in the serial lane
+//!  1    the calls go to the seat's owner    the call and both wallets go to the serial worker
+//!  2    Ada's purchase runs, and visits     the transfer runs, and the wallets go back
+//!       wallet, promoter and ticket.
+//!       Bob's aborts: sold
+//!  3    Ada's debit aborts: announced
+//!  4    Ada's credit and ticket are left out. Bob's purchase runs again, finds the seat free and
+//!       would need visits of its own, so it is deferred. Nobody announces anything: the end
+//! ```
 //!
-//! **Gathering.** Where repair keeps taking many rounds, an epoch may skip it: every transaction that
-//! needs a second worker goes to the serial phase after its first run. See [`approach`].
-//!
-//! **Absent values.** A run that lacks a large value fetches it from its owner, even if that is its
-//! own worker. If the answer lacks it too, it is still in the store, and the transaction is carried.
-//!
-//! Everything here but the order is a heuristic, and may depend on placement and clocks: who was
-//! moved in the order goes into the [`Plan`](crate::Plan).
+//! Only the order matters to the outcome. Who is deferred may depend on placement and on clocks,
+//! since it goes into the [`Plan`](crate::Plan). A replay may defer nobody else, so it hands whatever
+//! it could not finish to the serial worker, which takes as many steps as that needs.
 
-mod approach;
 mod attempt;
+mod budget;
 mod copies;
-mod crowd;
-mod queue;
-mod repair;
+mod entities;
+mod failures;
+mod optimistic;
+mod pass;
+mod policy;
 mod serial;
-mod timelines;
 
-pub(crate) use approach::Approach;
-use approach::Contest;
+pub(crate) use attempt::{Attempt, Status};
 use bytes::Bytes;
-use copies::Copies;
-use queue::Queue;
-use repair::{Repair, Stage};
+pub(crate) use copies::{Copy, Loans};
+use entities::Entities;
+pub(crate) use failures::Failure;
+use optimistic::{Optimistic, PackedVisit};
+use pass::Rules;
+pub(crate) use policy::Policy;
 use serde::{Deserialize, Serialize};
 use serial::Serial;
-use timelines::Timelines;
 
-use crate::closing::{Ending, close, report_hints};
 use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap, KeyRef};
-use crate::post::{Post, messages};
+use crate::key::{EntityKey, KeyRef};
+use crate::post::{Post, likely_messages, messages};
 use crate::row::{PackedRow, Row};
-use crate::run::{Footprint, Need, Outcome, Refusal};
-use crate::transaction::{Identity, Order, PackedTransaction, Route, Transaction};
-use crate::{Epoch, Facts, WorkerIndex};
+use crate::run::Need;
+use crate::transaction::{Lane, Order, PackedTransaction};
+use crate::{Abort, Facts, Sample, WorkerIndex};
 
-/// A round is two steps: visits out, corrections back.
-const REPAIR_STEPS: u32 = 12;
-const DRAIN_STEPS: u32 = 6;
-
-/// When a long run is given up, each transaction behind it may make the same run, also in vain, as
-/// all do that scan from one cursor. After this many entities, the rest give up without running.
-const MOST_TOUCHES_IN_VAIN: usize = 2 << 10;
-
-/// The most transactions and entities that a worker goes through in an epoch to make offers. With
-/// more than this, a step costs less than an offer that is made in vain.
-const OFFER_BUDGET: usize = 6 << 10;
-
-/// An epoch with more calls, as in a large cluster's backlog, always begins with repair. For one
-/// worker to run them all, even once as a challenge, would stop everyone for seconds.
-const MOST_TO_GATHER: usize = 32_000;
-
-/// The most epochs that a transaction waits behind others before it is shed.
-const MOST_EPOCHS_WAITING: u32 = 128;
-/// Longer than a full backlog takes to clear, at one ration an epoch.
-const EPOCHS_BEFORE_RESCUE: u32 = 48;
-/// The most epochs that a transaction waits for the store before it is shed: a second or more.
-const MOST_EPOCHS_FOR_STORE: u32 = 512;
+/// With the step that dispatches, the step that runs and a last pass, an epoch has at most seven.
+const MAX_PASSES: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 enum Message<'a> {
-    /// To an entity's owner. It replaces the transaction's earlier visit there.
-    Visit(#[serde(borrow)] KeyRef<'a>, #[serde(borrow)] timelines::PackedVisit<'a>),
-    Retract(KeyRef<'a>, Order),
-    /// To a transaction whose visit does not stand: the row that it should have found.
-    Correction(KeyRef<'a>, u32, PackedRow<'a>),
-    /// To a transaction whose visit was turned away.
-    Refused(u32, Refusal),
-    /// To an entity's owner: asks for a copy of it, as the phase found it.
+    /// To an entity's owner.
+    Visit(#[serde(borrow)] PackedVisit<'a>),
+    /// To the worker that ran a transaction: one of its visits aborts, with this code and message.
+    Aborted(Order, &'a str, &'a str),
+    /// To an entity's owner: the serial worker wants a copy.
     Fetch(KeyRef<'a>, Need),
-    Copy(KeyRef<'a>, Need, PackedRow<'a>),
-    /// A parcel of the closing step, sent early.
-    Offer(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// To the serial worker.
-    Withdrawn(PackedTransaction<'a>),
+    Copy(Copy<'a>),
     /// From the serial worker: an entity as it leaves it.
     Return(KeyRef<'a>, PackedRow<'a>),
+    /// To the serial worker, in a replay: a transaction that has yet to finish.
+    Unfinished(PackedTransaction<'a>),
+    /// A parcel for [`closing`](crate::closing), which counts if every worker sends its own.
+    Offer(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// The entities whose large values these parcels ask for.
@@ -109,182 +93,192 @@ pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = EntityKey
     })
 }
 
-/// Has worker 0 tell the others how to commit, in the step before they start.
-/// `admitted` is its own share of the epoch's calls.
-pub(crate) fn choose_approach(admitted: usize, context: &mut Context) {
-    let calls = admitted * usize::from(context.state.placement.workers);
-    if context.state.me == 0 && !context.directions.is_replay() && calls <= MOST_TO_GATHER {
-        let now = context.runner.monitor.elapsed();
-        context.post.facts.approach = context.experience.contest.choose(now);
-    }
-}
-
 pub(crate) fn send_offer(to: WorkerIndex, parcel: &[u8], post: &mut Post) {
     post.send(to, &Message::Offer(parcel));
 }
 
-/// The closing step's parcels, out of a step in which every worker made an offer.
-pub(crate) fn offered(parcels: &[Bytes]) -> Vec<Bytes> {
-    let offers = messages(parcels).filter_map(|(from, message)| match message {
-        Message::Offer(parcel) => Some(parcels[usize::from(from)].slice_ref(parcel)),
-        _ => None,
-    });
-    offers.collect()
-}
-
-/// One worker's part of the outcome, should repair end now.
-pub(crate) struct Forecast<'a> {
-    pub(crate) outcomes: Vec<(&'a Identity, &'a Outcome)>,
-    /// Of its entities.
-    pub(crate) digest: u64,
-}
-
-fn wait_for_store(identity: &Identity, context: &Context) -> Ending {
-    assert!(!context.directions.is_replay(), "a replay took a step before its values had arrived");
-    match identity.age() {
-        ..MOST_EPOCHS_FOR_STORE => Ending::Carried(Route::Ordinary),
-        _ => Ending::Shed,
-    }
-}
-
-/// What becomes of a transaction that came to an entity after it had had its ration.
-///
-/// A ration can go to runs that are turned away elsewhere, so that nobody finishes. So the oldest
-/// of a worker's is rescued: it goes straight to the next serial phase, and is not rationed there.
-fn turn_away(identity: &Identity, refusal: Refusal, has_rescued: &mut bool) -> Ending {
-    match (identity.age(), refusal) {
-        (EPOCHS_BEFORE_RESCUE.., _) if !std::mem::replace(has_rescued, true) => {
-            Ending::Carried(Route::Serial)
+/// The offers among these parcels, by sender.
+pub(crate) fn offers(parcels: &[Bytes]) -> Vec<Bytes> {
+    let mut offers = vec![Bytes::new(); parcels.len()];
+    for (offer, parcel) in offers.iter_mut().zip(parcels) {
+        // A worker that offers sends nothing else.
+        if let Ok(Message::Offer(offered)) = postcard::from_bytes(parcel) {
+            *offer = parcel.slice_ref(offered);
         }
-        (..MOST_EPOCHS_WAITING, Refusal::Wait) => Ending::Carried(Route::Ordinary),
-        _ => Ending::Shed,
     }
+    offers
 }
 
-/// An entity that this worker owns and the epoch has touched.
-struct Settled {
-    /// As the epoch found it.
-    base: Row,
-    row: Row,
-}
-
-/// What one epoch's commit leaves to the next. It is only ever used for guessing.
-#[derive(Default)]
-pub(crate) struct Experience {
-    /// What each transaction that was carried over had touched, so that one round can fetch it all.
-    footprints: Vec<Footprint>,
-    /// The first round made corrections.
-    corrected: bool,
-    pub(crate) contest: Contest,
-}
-
+/// One worker's part in committing one epoch.
 pub(crate) struct Commit {
-    epoch: Epoch,
     phase: Phase,
-    offer_budget: usize,
+    entities: Entities,
+    optimistic: Optimistic,
+    serial: Serial,
 }
 
+#[derive(Clone, Copy)]
 enum Phase {
-    Repair { repair: Repair, steps: u32 },
-    Serial { serial: Serial, entities: KeyMap<Settled> },
+    /// Visits wait for the serial lane, which comes before them.
+    Running,
+    /// So many passes have been made.
+    Checking(u32),
+    /// The serial worker finishes what a replay has left.
+    Finishing,
 }
 
-impl Phase {
-    /// Starts from the entities as the transactions before `end` leave them.
-    fn serial(
-        timelines: &Timelines,
-        end: Order,
-        withdrawn: Vec<(Transaction, Footprint)>,
-        context: &mut Context,
-    ) -> Self {
-        let mut entities = KeyMap::with_capacity(2 * timelines.len());
-        for (key, base, row) in timelines.rows(end) {
-            entities.push(key.clone(), Settled { base: base.clone(), row: row.clone() });
-        }
-        Self::Serial { serial: Serial::start(withdrawn, context), entities }
-    }
+/// What a worker has to say after a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Said {
+    /// If every worker says this, the epoch is over.
+    Nothing,
+    Something,
 }
 
 impl Commit {
-    /// Takes the transactions whose roots this worker owns, and runs them for the first time.
+    /// Runs the transactions that were sent to this worker.
     pub(crate) fn start(
-        epoch: Epoch,
-        parcels: &[Bytes],
-        facts: &Facts,
-        context: &mut Context,
-    ) -> Self {
-        let mut repair = Repair::new(parcels, context.state);
-        let phase = match facts.approach {
-            Approach::Repair => {
-                repair.step(&[], 0, Self::stage(0, context), context);
-                Phase::Repair { repair, steps: 1 }
-            }
-            // No worker sends a visit, so each knows by itself that repair is over.
-            Approach::Gather => {
-                repair.step(&[], 0, Stage::Draining, context);
-                let (timelines, withdrawn) = repair.settle(None, context);
-                context.tally.gathered = true;
-                Phase::serial(&timelines, Order::MAX, withdrawn, context)
-            }
+        transactions: &[PackedTransaction],
+        copies: &[Copy],
+        cx: &mut Context,
+    ) -> (Self, Said) {
+        assert!(transactions.is_sorted_by(|a, b| a.order < b.order), "two share a place");
+        let (serial, optimistic) = transactions
+            .split_at(transactions.partition_point(|it| it.order.lane() == Lane::Serial));
+        let mut commit = Self {
+            phase: Phase::Running,
+            entities: Entities::for_transactions(optimistic.len()),
+            optimistic: Optimistic::default(),
+            serial: Serial::default(),
         };
-        let offer_budget = if context.state.placement.workers > 1 { OFFER_BUDGET } else { 0 };
-        Self { epoch, phase, offer_budget }
-    }
-
-    /// Returns whether it has closed the epoch.
-    pub(crate) fn step(&mut self, parcels: &[Bytes], facts: &Facts, context: &mut Context) -> bool {
-        match &mut self.phase {
-            Phase::Repair { repair, steps } => {
-                if *steps == 2 {
-                    context.experience.corrected = facts.corrected;
-                }
-                if *steps > 1 && facts.fetched {
-                    context.experience.contest.note_exploring();
-                }
-                if facts.unsettled.is_some() && *steps < REPAIR_STEPS + DRAIN_STEPS {
-                    repair.step(parcels, *steps, Self::stage(*steps, context), context);
-                    *steps += 1;
-                    return false;
-                }
-                let (timelines, withdrawn) =
-                    std::mem::take(repair).settle(facts.unsettled, context);
-                let end = facts.unsettled.unwrap_or(Order::MAX);
-                if facts.unsettled.is_none() && !facts.serial {
-                    close(self.epoch, timelines.rows(end), facts, context);
-                    return true;
-                }
-                self.phase = Phase::serial(&timelines, end, withdrawn, context);
-                false
-            }
-            Phase::Serial { serial, entities } => {
-                serial.step(parcels, entities, context);
-                if facts.unsettled.is_none() {
-                    let rows = entities.iter().map(|(key, Settled { base, row })| (key, base, row));
-                    close(self.epoch, rows, facts, context);
-                    report_hints(std::mem::take(&mut serial.hints), context.post);
-                }
-                facts.unsettled.is_none()
+        for copy in copies {
+            match copy.lane {
+                Lane::Serial => commit.serial.copies.receive(copy),
+                _ => commit.optimistic.copies.receive(copy),
             }
         }
+        serial.iter().for_each(|packed| commit.serial.enqueue(packed, cx));
+        commit.serial.step(cx);
+        commit.optimistic.run(optimistic, &mut commit.entities, cx);
+        let said = commit.said(cx);
+        (commit, said)
     }
 
-    /// `said` is this worker's part of the step. There is no forecast if that keeps repair going.
-    pub(crate) fn forecast(&mut self, said: &Facts) -> Option<Forecast<'_>> {
-        let Phase::Repair { repair, .. } = &self.phase else { return None };
-        if said.unsettled.is_some() || said.serial {
-            return None;
+    /// Whether the step that brought `facts` was the last.
+    pub(crate) fn is_over(&self, facts: &Facts, cx: &Context) -> bool {
+        facts.quiet == cx.state.placement.workers && !self.has_remainder(cx)
+    }
+
+    pub(crate) fn step(&mut self, parcels: &[Bytes], facts: &Facts, cx: &mut Context) -> Said {
+        self.receive(parcels, cx);
+        self.optimistic.hear(facts);
+        cx.policy.blame(&facts.blamed);
+        self.serial.step(cx);
+        match self.phase {
+            Phase::Running if facts.serial_busy => return Said::Something,
+            Phase::Finishing => {}
+            _ if facts.quiet == cx.state.placement.workers => self.hand_over_remainder(cx),
+            Phase::Running => self.pass(1, facts, cx),
+            Phase::Checking(passes) => self.pass(passes + 1, facts, cx),
         }
-        self.offer_budget = self.offer_budget.checked_sub(repair.size().max(1))?;
-        repair.forecast()
+        self.said(cx)
     }
 
-    fn stage(steps: u32, context: &Context) -> Stage {
-        match steps {
-            _ if context.directions.is_replay() => Stage::Replaying,
-            // Visits arrive in step 1, their corrections in step 2, and retractions in step 3.
-            1 | 2 if context.experience.corrected => Stage::Postponing,
-            ..REPAIR_STEPS => Stage::Repairing,
-            _ => Stage::Draining,
+    /// Whether this is a replay in which some transactions have yet to finish.
+    pub(crate) fn has_remainder(&self, cx: &Context) -> bool {
+        cx.directions.is_replay()
+            && self.optimistic.end() < Order::END
+            && !matches!(self.phase, Phase::Finishing)
+    }
+
+    /// The transactions whose fate this worker decides, each lane in order.
+    pub(crate) fn attempts(&mut self) -> impl Iterator<Item = &mut Attempt> {
+        let all = self.serial.attempts().chain(self.optimistic.attempts());
+        all.filter(|attempt| attempt.status != Status::Elsewhere)
+    }
+
+    /// Each entity that the epoch has touched here, as it was and as it is.
+    pub(crate) fn rows(&self) -> impl Iterator<Item = (&EntityKey, &Row, &Row)> {
+        self.entities.rows()
+    }
+
+    pub(crate) fn sample(&self, seed: u64) -> Vec<Sample> {
+        self.optimistic.sample(seed, &self.entities)
+    }
+
+    fn said(&self, cx: &Context) -> Said {
+        let is_quiet = cx.post.is_empty() && !self.optimistic.has_postponed();
+        if is_quiet { Said::Nothing } else { Said::Something }
+    }
+
+    fn pass(&mut self, number: u32, facts: &Facts, cx: &mut Context) {
+        self.phase = Phase::Checking(number);
+        if number == 2 {
+            cx.policy.note_failures();
+        }
+        let is_last = number > MAX_PASSES;
+        if is_last {
+            // No visit before the first failure depends on any that comes after it.
+            facts.failures.iter().for_each(|failure| self.optimistic.end_at(failure.order));
+        }
+        let is_free = !cx.directions.is_replay() && !is_last;
+        let rules = Rules {
+            postpones: number == 1 && cx.policy.expects_failures(),
+            // The second pass is usually the last, and a visit that stands in it needs no caution.
+            is_strict: is_free && number != 2,
+            blames: is_free && number > 1,
+        };
+        self.optimistic.pass(rules, &mut self.entities, cx);
+        assert!(!is_last || cx.post.is_empty(), "a visit failed that had stood on the same row");
+    }
+
+    fn hand_over_remainder(&mut self, cx: &mut Context) {
+        assert!(self.has_remainder(cx), "an epoch went on after its end");
+        self.phase = Phase::Finishing;
+        self.entities.settle();
+        self.serial.start_again();
+        let (serial_worker, end) = (cx.directions.serial_worker, self.optimistic.end());
+        let unfinished = |it: &&mut Attempt| it.must_finish && it.transaction.order >= end;
+        for attempt in self.optimistic.attempts().filter(unfinished) {
+            attempt.status = Status::Elsewhere;
+            cx.post.send(serial_worker, &Message::Unfinished(attempt.transaction.pack()));
+            for (key, need) in attempt.wants() {
+                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
+            }
+        }
+        if cx.state.me == serial_worker {
+            for (key, need) in cx.directions.hints() {
+                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
+            }
+        }
+        cx.post.facts.serial_busy = true;
+    }
+
+    fn receive(&mut self, parcels: &[Bytes], cx: &mut Context) {
+        let (mut visits, mut loans) = (Vec::new(), Loans::default());
+        for (from, message) in messages(parcels) {
+            match message {
+                Message::Visit(visit) => {
+                    if visits.is_empty() {
+                        visits.reserve(likely_messages(parcels));
+                    }
+                    visits.push((from, visit));
+                }
+                Message::Aborted(order, code, message) => self
+                    .optimistic
+                    .abort(order, Abort { code: code.into(), message: message.into() }),
+                Message::Fetch(key, need) => loans.ask(Lane::Serial, from, key, need),
+                Message::Copy(copy) => self.serial.copies.receive(&copy),
+                Message::Return(key, row) => self.entities.replace(key, &row, cx.state),
+                Message::Unfinished(packed) => self.serial.enqueue(&packed, cx),
+                Message::Offer(_) => {}
+            }
+        }
+        self.optimistic.receive(&visits, &mut self.entities, cx.state);
+        for (key, need) in loans.for_serial_lane() {
+            let row = self.entities.start(key.as_ref(), cx.state);
+            let copy = Copy::of(Lane::Serial, key, need, row);
+            cx.post.send(cx.directions.serial_worker, &Message::Copy(copy));
         }
     }
 }

@@ -6,15 +6,27 @@ use super::entity::WorkingCopy;
 use super::trace::Event;
 use crate::key::EntityKey;
 use crate::row::{Row, Value};
-use crate::{Application, FieldId, Invocation, Json, RequestHash, Scope, Stamp, Stop, Stored};
+use crate::{
+    Abort, Application, FieldId, Invocation, Json, RequestHash, Scope, Stamp, Stop, Stored,
+};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     /// It made the same calls and ended the same way, as far as the trace goes.
     Same,
     Different,
     /// It aborted, where the trace has something else.
-    Aborted,
+    Aborted(Box<Abort>),
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Checked {
+    pub(crate) verdict: Verdict,
+    /// As it was when the verdict became clear.
+    pub(crate) copy: WorkingCopy,
+    /// As for a [`Run`](super::Run), but without what the trace holds.
+    pub(crate) size: usize,
+    pub(crate) output: usize,
 }
 
 pub(super) fn check(
@@ -22,14 +34,29 @@ pub(super) fn check(
     key: &EntityKey,
     request: RequestHash,
     trace: &[u8],
-    row: &mut Row,
-) -> Verdict {
+    row: &Row,
+) -> Checked {
     let Runner { application, decoded, stamp, .. } = runner;
-    let (application, stamp, copy) = (&**application, *stamp, WorkingCopy::of(std::mem::take(row)));
-    let mut check = Check { application, decoded, stamp, key, request, trace, copy, verdict: None };
+    let mut check = Check {
+        application: &**application,
+        decoded,
+        stamp: *stamp,
+        key,
+        request,
+        trace,
+        copy: WorkingCopy::of(row.clone()),
+        size: row.small.len(),
+        output: 0,
+        verdict: None,
+    };
     check.until_answer();
-    *row = check.copy.row;
-    check.verdict.expect("no call is waiting at the end of a trace")
+    let Check { verdict, copy, size, output, .. } = check;
+    Checked {
+        verdict: verdict.expect("no call is waiting at the end of a trace"),
+        copy,
+        size,
+        output,
+    }
 }
 
 struct Check<'a> {
@@ -41,6 +68,8 @@ struct Check<'a> {
     /// What is left of it.
     trace: &'a [u8],
     copy: WorkingCopy,
+    size: usize,
+    output: usize,
     /// Once there is one, the functions that are still running are only unwound.
     verdict: Option<Verdict>,
 }
@@ -59,8 +88,12 @@ impl<'a> Check<'a> {
 
     fn expect(&mut self, event: &Event) {
         if self.next().is_some_and(|traced| traced != *event) {
-            let aborted = matches!(event, Event::Abort { .. });
-            self.verdict = Some(if aborted { Verdict::Aborted } else { Verdict::Different });
+            self.verdict = Some(match *event {
+                Event::Abort { code, message } => {
+                    Verdict::Aborted(Box::new(Abort { code: code.into(), message: message.into() }))
+                }
+                _ => Verdict::Different,
+            });
         }
     }
 
@@ -95,6 +128,7 @@ impl Scope for Check<'_> {
         if matches!(self.copy.row.get(field), Value::Elsewhere) && self.next().is_some() {
             self.verdict = Some(Verdict::Different);
         }
+        self.size += self.copy.weigh(field);
         self.copy.read(field, self.decoded)
     }
 
@@ -108,6 +142,8 @@ impl Scope for Check<'_> {
         {
             self.exit(&Err(stop));
         }
+        self.size += self.copy.weigh(field);
+        self.output += value.len();
     }
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {

@@ -13,11 +13,26 @@ pub(crate) struct WorkingCopy {
     pub(crate) revision: u32,
     /// Counts the random numbers.
     pub(super) draws: u32,
+    /// The large fields that were read or written, each with its greatest length.
+    used: Vec<(FieldId, usize)>,
 }
 
 impl WorkingCopy {
     pub(super) fn of(row: Row) -> Self {
-        Self { row, revision: 0, draws: 0 }
+        Self { row, ..Self::default() }
+    }
+
+    /// Notes that a field is about to be read, or has been written. Returns the bytes that this
+    /// adds to the transaction's size, which do not depend on whether the value is here.
+    pub(super) fn weigh(&mut self, field: FieldId) -> usize {
+        let Some(large) = self.row.large(field) else { return 0 };
+        let at = self.used.iter().position(|(other, _)| *other == field).unwrap_or_else(|| {
+            self.used.push((field, 0));
+            self.used.len() - 1
+        });
+        let added = large.bytes().saturating_sub(self.used[at].1);
+        self.used[at].1 += added;
+        added
     }
 
     pub(super) fn read(

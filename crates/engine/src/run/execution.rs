@@ -2,37 +2,35 @@
 
 use super::decoded::Decoded;
 use super::entity::WorkingCopy;
-use super::footprint::{Footprint, Print};
 use super::trace::Event;
-use super::{Outcome, Rations, Runner, limits, too_large};
+use super::{Outcome, Runner, limits, too_large};
 use crate::key::{EntityKey, KeyMap};
-use crate::post::append;
-use crate::row::Row;
+use crate::row::{Row, Value};
 use crate::transaction::Transaction;
 use crate::{Application, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop, Stored};
 
-/// A scout may guess this many answers for each call that it really made.
-const GUESSES_PER_CALL: u32 = 7;
+/// A run that lacks entities may guess this many results for each call that it really made.
+const GUESSES_PER_CALL: u32 = 15;
+/// A longer result is not kept for guessing.
+const MAX_GUESS_BYTES: usize = 1 << 10;
 
 /// Where a run finds its entities.
-type Source<'a> = dyn FnMut(&EntityKey, &mut Rations) -> Option<Row> + 'a;
+type Source<'a> = dyn FnMut(&EntityKey) -> Option<Row> + 'a;
 
 /// What a run does about an entity that its source lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Manner {
     /// Assumes that a call whose result is not used returns without calling anything, and leaves a
-    /// trace for the entity's owner to check. Stops at any other.
+    /// trace for the entity's owner to check. After any other call it goes on as an exact run does.
     Optimistic,
-    /// Goes past a call whose result is not used, only to learn what else the run will need.
-    Scouting,
-    /// Also goes past the others, guessing that a function returns what it last returned. A loop
-    /// over many entities then needs a logarithmic number of runs.
-    Guessing,
+    /// Cannot finish, but goes on to learn what else it will need. It guesses that a function
+    /// returns what it last returned, so a loop over many entities needs few runs.
+    Exact,
     /// Stops, so that no code ever sees a state that a serial run would not show it.
     Careful,
 }
 
-/// What a run lacked of an entity.
+/// How much of an entity a run needs.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
 )]
@@ -46,18 +44,31 @@ pub(crate) enum Need {
 pub(crate) struct Touch {
     /// As the run left it, or `None` if the source lacked it.
     pub(crate) copy: Option<WorkingCopy>,
-    need: Option<Need>,
-    read_large: bool,
+    pub(crate) need: Need,
+    /// It read a large value that the copy lacks.
+    pub(crate) lacks_value: bool,
+    /// The first that was called on it.
+    pub(crate) function: FunctionId,
     /// Kept by an optimistic run, except for its root, which is cheaper to check by running again.
     pub(crate) trace: Vec<u8>,
 }
 
+impl Touch {
+    pub(crate) fn written(&self) -> Option<&Row> {
+        self.copy.as_ref().filter(|copy| copy.revision > 0).map(|copy| &copy.row)
+    }
+}
+
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct Run {
-    /// `None` if it needs something that its source lacks.
+    /// `None` if it needs something that its source lacks, or is optimistic and too large.
     pub(crate) outcome: Option<Outcome>,
     /// The root comes first.
     pub(crate) touches: KeyMap<Touch>,
+    /// What counts towards [`limits::TRANSACTION_BYTES`].
+    pub(crate) size: usize,
+    /// The bytes that it made, or wants to have fetched. Values that it only read are left out.
+    pub(crate) output: usize,
 }
 
 impl Run {
@@ -65,17 +76,14 @@ impl Run {
         matches!(self.outcome, Some(Err(_)))
     }
 
-    pub(crate) fn needs(&self) -> impl Iterator<Item = (&EntityKey, Need)> {
-        self.touches.iter().filter_map(|(key, touch)| Some((key, touch.need?)))
+    pub(crate) fn is_too_large(&self) -> bool {
+        self.size > limits::TRANSACTION_BYTES
     }
 
     /// The rows that it changed, as far as it got. None if it aborted.
     pub(crate) fn writes(&self) -> impl Iterator<Item = (&EntityKey, &Row)> {
-        let copies =
-            self.touches.iter().filter_map(|(key, touch)| Some((key, touch.copy.as_ref()?)));
-        copies
-            .filter(|(_, copy)| copy.revision > 0 && !self.aborted())
-            .map(|(key, copy)| (key, &copy.row))
+        let touches = self.touches.iter().filter(|_| !self.aborted());
+        touches.filter_map(|(key, touch)| Some((key, touch.written()?)))
     }
 }
 
@@ -84,11 +92,10 @@ impl Run {
 pub(super) struct Buffers {
     touches: KeyMap<Touch>,
     traces: Vec<Vec<u8>>,
-    prints: Vec<u8>,
 }
 
 impl Buffers {
-    pub(super) fn take_back(&mut self, Run { outcome, mut touches }: Run) -> Option<Outcome> {
+    pub(super) fn take_back(&mut self, Run { outcome, mut touches, .. }: Run) -> Option<Outcome> {
         for touch in touches.values_mut() {
             touch.trace.clear();
             self.traces.push(std::mem::take(&mut touch.trace));
@@ -97,24 +104,11 @@ impl Buffers {
         self.touches = touches;
         outcome
     }
-
-    pub(super) fn footprint(&mut self, run: &Run) -> Footprint {
-        self.prints.clear();
-        for (key, Touch { copy, need, read_large, trace }) in run.touches.iter() {
-            let (key, held) = (key.as_ref(), copy.is_some());
-            append(
-                &mut self.prints,
-                &Print { key, held, need: *need, read_large: *read_large, trace },
-            );
-        }
-        Footprint(self.prints[..].into())
-    }
 }
 
 pub(super) fn run(
     runner: &mut Runner,
     transaction: &Transaction,
-    invocation: Invocation,
     manner: Manner,
     source: &mut Source,
 ) -> Run {
@@ -125,22 +119,21 @@ pub(super) fn run(
         runner,
         source,
         manner,
-        request: transaction.identity.request,
-        touches,
+        request: transaction.request,
+        run: Run { touches, ..Run::default() },
         current: 0,
         depth: 0,
         calls: 0,
         guesses: 0,
-        last_results: Vec::new(),
         stop: None,
     };
-    let returned = execution.enter(&transaction.root, invocation);
+    let returned = execution.enter(&transaction.root, transaction.invocation());
     let outcome = match execution.stop.map_or(returned, Err) {
         Ok(result) => Some(Ok(result)),
         Err(Stop::Abort(abort)) => Some(Err(abort)),
         Err(Stop::Pending) => None,
     };
-    Run { outcome, touches: execution.touches }
+    Run { outcome, ..execution.run }
 }
 
 struct Execution<'a, 'b> {
@@ -149,13 +142,12 @@ struct Execution<'a, 'b> {
     source: &'a mut Source<'b>,
     manner: Manner,
     request: RequestHash,
-    touches: KeyMap<Touch>,
+    run: Run,
     /// The entity whose function is running.
     current: usize,
     depth: u32,
     calls: u32,
     guesses: u32,
-    last_results: Vec<(FunctionId, Json)>,
     /// The first in program order, which is the one that counts.
     stop: Option<Stop>,
 }
@@ -163,7 +155,7 @@ struct Execution<'a, 'b> {
 impl Execution<'_, '_> {
     fn record(&mut self, entity: usize, event: &Event) {
         if self.manner == Manner::Optimistic && entity > 0 && self.stop.is_none() {
-            event.record(&mut self.touches[entity].trace);
+            event.record(&mut self.run.touches[entity].trace);
         }
     }
 
@@ -183,6 +175,21 @@ impl Execution<'_, '_> {
         self.stop.get_or_insert(stop).clone()
     }
 
+    /// An optimistic run has not seen all of its transaction, so only another may abort it here.
+    fn grow(&mut self, bytes: usize) -> Result<(), Stop> {
+        self.run.size += bytes;
+        match self.manner {
+            _ if !self.run.is_too_large() => Ok(()),
+            Manner::Optimistic => Err(self.keep(Stop::Pending)),
+            _ => Err(self.keep(too_large("transaction", self.run.size))),
+        }
+    }
+
+    fn produce(&mut self, bytes: usize) -> Result<(), Stop> {
+        self.run.output += bytes;
+        self.grow(bytes)
+    }
+
     fn check(&self, invocation: &Invocation) -> Result<(), Stop> {
         if invocation.key.is_empty() || invocation.key.len() > limits::KEY_BYTES {
             Err(Stop::abort("bad_key", format!("a key must be 1 to {} bytes", limits::KEY_BYTES)))
@@ -198,30 +205,34 @@ impl Execution<'_, '_> {
     }
 
     fn enter(&mut self, key: &EntityKey, invocation: Invocation) -> Result<Json, Stop> {
-        self.calls += 1;
-        let callee = self.touches.find_or_push(key, || Touch {
-            copy: (self.source)(key, &mut self.runner.rations).map(WorkingCopy::of),
-            need: None,
-            read_large: false,
-            trace: self.runner.buffers.traces.pop().unwrap_or_default(),
-        });
         let Invocation { function, arguments, result_used, .. } = invocation;
+        self.calls += 1;
+        self.produce(invocation.key.len() + arguments.len())?;
+        let mut bytes = 0;
+        let callee = self.run.touches.find_or_push(key, || {
+            let row = (self.source)(key);
+            bytes = limits::ENTITY_BYTES + row.as_ref().map_or(0, |row| row.small.len());
+            let trace = self.runner.buffers.traces.pop().unwrap_or_default();
+            let copy = row.map(WorkingCopy::of);
+            Touch { copy, need: Need::Row, lacks_value: false, function, trace }
+        });
+        self.produce(bytes)?;
         let entry = Event::Enter { function, arguments, result_used };
-        if self.touches[callee].copy.is_none() {
+        if self.run.touches[callee].copy.is_none() {
             return self.go_without(callee, invocation, &entry);
         }
         self.record(callee, &entry);
-        let caller = if self.depth == 0 { callee } else { self.switch_to(callee) };
+        let caller = std::mem::replace(&mut self.current, callee);
         self.depth += 1;
         let returned = super::invoke(self.application, invocation, self);
         let returned = self.exit(returned);
-        self.depth -= 1;
-        self.switch_to(caller);
-        if let (Manner::Guessing, Ok(result), true) = (self.manner, &returned, result_used) {
-            self.last_results.retain(|(other, _)| *other != function);
-            self.last_results.push((function, result.clone()));
+        (self.current, self.depth) = (caller, self.depth - 1);
+        let result = returned?;
+        if result_used && self.depth > 0 && result.len() <= MAX_GUESS_BYTES {
+            self.runner.last_results[usize::from(function.0)] = Some(Json::from_slice(&result));
         }
-        returned
+        self.produce(result.len())?;
+        Ok(result)
     }
 
     fn go_without(
@@ -235,41 +246,42 @@ impl Execution<'_, '_> {
             self.record(callee, &Event::Return(&[]));
             return Ok(Json::new());
         }
-        self.touches[callee].need = Some(Need::Row);
         self.stop = Some(Stop::Pending);
-        if self.manner != Manner::Careful && !invocation.result_used {
+        if self.manner == Manner::Careful {
+            return Err(Stop::Pending);
+        }
+        if !invocation.result_used {
             return Ok(Json::new());
         }
         self.guesses += 1;
         let may_guess = self.guesses <= (self.calls - self.guesses) * GUESSES_PER_CALL;
-        let last = self.last_results.iter().find(|(function, _)| *function == invocation.function);
-        last.filter(|_| may_guess).map(|(_, result)| result.clone()).ok_or(Stop::Pending)
-    }
-
-    /// Charges the time so far to the running entity, and returns that entity.
-    fn switch_to(&mut self, entity: usize) -> usize {
-        self.runner.end_turn(self.touches.key(self.current));
-        std::mem::replace(&mut self.current, entity)
+        let last = self.runner.last_results.get(usize::from(invocation.function.0));
+        last.filter(|_| may_guess).cloned().flatten().ok_or(Stop::Pending)
     }
 
     fn copy(&mut self) -> &mut WorkingCopy {
-        self.touches[self.current].copy.as_mut().expect("a running entity")
+        self.run.touches[self.current].copy.as_mut().expect("a running entity")
     }
 }
 
 impl Scope for Execution<'_, '_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
-        let Touch { copy, need, read_large, .. } = &mut self.touches[self.current];
-        let read = copy.as_ref().expect("a running entity").read(field, &mut self.runner.decoded);
-        *read_large |= matches!(read, Ok(Some(Stored::Large { .. })) | Err(_));
-        read.map_err(|stop| {
-            *need = Some(Need::LargeFields);
-            self.stop.get_or_insert(stop).clone()
-        })
+        if self.copy().row.large(field).is_some() {
+            let bytes = self.copy().weigh(field);
+            self.grow(bytes)?;
+            self.run.touches[self.current].need = Need::LargeFields;
+            if let Value::Elsewhere = self.copy().row.get(field) {
+                self.run.touches[self.current].lacks_value = true;
+                self.run.output += bytes;
+                return Err(self.keep(Stop::Pending));
+            }
+        }
+        let copy = self.run.touches[self.current].copy.as_ref().expect("a running entity");
+        copy.read(field, &mut self.runner.decoded)
     }
 
     fn remember(&mut self, field: FieldId, decoded: Decoded) {
-        if let Some(copy) = &self.touches[self.current].copy {
+        if let Some(copy) = &self.run.touches[self.current].copy {
             copy.remember(field, decoded, &mut self.runner.decoded);
         }
     }
@@ -278,6 +290,9 @@ impl Scope for Execution<'_, '_> {
         if let Err(stop) = self.copy().write(field, value) {
             self.exit(Err(stop)).map_err(|stop| self.keep(stop)).ok();
         }
+        let bytes = self.copy().weigh(field);
+        self.run.output += value.len();
+        self.grow(bytes).ok();
     }
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
@@ -294,7 +309,7 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn revision(&self) -> u32 {
-        self.touches[self.current].copy.as_ref().map_or(0, |copy| copy.revision)
+        self.run.touches[self.current].copy.as_ref().map_or(0, |copy| copy.revision)
     }
 
     fn now(&self) -> u64 {
@@ -302,7 +317,7 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn random(&mut self) -> u64 {
-        let (entity, draw) = (self.touches.key(self.current).hash(), self.copy().draw());
+        let (entity, draw) = (self.run.touches.key(self.current).hash(), self.copy().draw());
         super::random(self.runner.stamp, self.request, entity, draw)
     }
 }

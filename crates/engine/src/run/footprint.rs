@@ -1,59 +1,29 @@
-//! What is kept of a run once its rows have been handed on.
-//!
-//! Few transactions run again, so this is packed to be small rather than quick to search.
+//! The entities that a run came to, which the transaction's next run will probably need.
 
 use serde::{Deserialize, Serialize};
 
-use super::Need;
-use crate::key::{EntityKey, KeyMap, KeyRef};
-use crate::post::read_all;
+use super::{Need, Run};
+use crate::key::KeyRef;
+use crate::post::{append, read_all};
 
-/// A [`Print`] for each entity that a run came to, the root first.
-#[derive(Default)]
-pub(crate) struct Footprint(pub(super) Box<[u8]>);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Print<'a> {
-    #[serde(borrow)]
-    pub(crate) key: KeyRef<'a>,
-    /// The run had a copy of it.
-    pub(crate) held: bool,
-    /// What the run lacked.
-    pub(super) need: Option<Need>,
-    pub(super) read_large: bool,
-    #[serde(with = "serde_bytes")]
-    pub(crate) trace: &'a [u8],
-}
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Footprint(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl Footprint {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub(crate) fn push(&mut self, key: KeyRef, need: Need) {
+        append(&mut self.0, &(key, need));
     }
 
-    pub(crate) fn prints(&self) -> impl Iterator<Item = Print<'_>> {
+    pub(crate) fn add(&mut self, run: &Run) {
+        run.touches.iter().for_each(|(key, touch)| self.push(key.as_ref(), touch.need));
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// An entity may come more than once.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (KeyRef<'_>, Need)> {
         read_all(&self.0)
     }
-
-    pub(crate) fn by_key(&self) -> KeyMap<Print<'_>> {
-        let mut prints = KeyMap::default();
-        for print in self.prints() {
-            prints.push(print.key.to_key(), print);
-        }
-        prints
-    }
-
-    /// What the run lacked.
-    pub(crate) fn needs(&self) -> impl Iterator<Item = (EntityKey, Need)> {
-        self.prints().filter_map(|print| Some((print.need?, print.key))).map(keyed)
-    }
-
-    /// What another run will probably need.
-    pub(crate) fn uses(&self) -> impl Iterator<Item = (EntityKey, Need)> {
-        let need = |print: &Print| if print.read_large { Need::LargeFields } else { Need::Row };
-        self.prints().map(move |print| (need(&print), print.key)).map(keyed)
-    }
-}
-
-fn keyed((need, key): (Need, KeyRef)) -> (EntityKey, Need) {
-    (key.to_key(), need)
 }

@@ -11,21 +11,18 @@ mod decoded;
 mod entity;
 mod execution;
 mod footprint;
-mod rations;
 mod trace;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
 
 pub(crate) use catalog::Catalog;
-pub(crate) use check::Verdict;
+pub(crate) use check::{Checked, Verdict};
 use decoded::DecodedFields;
 use execution::Buffers;
-pub(crate) use execution::{Manner, Need, Run, Touch};
-pub(crate) use footprint::{Footprint, Print};
-pub(crate) use rations::{Rations, Refusal};
-pub(crate) use trace::Trace;
+pub(crate) use execution::{Manner, Need, Run};
+pub(crate) use footprint::Footprint;
+pub(crate) use trace::first_function;
 
 use crate::key::{EntityKey, KeyMap};
 use crate::row::Row;
@@ -48,6 +45,10 @@ pub mod limits {
     pub const FIELD_BYTES: usize = 16 << 20;
     /// Arguments or a result, as JSON: `arguments_too_large`, `result_too_large`.
     pub const VALUE_BYTES: usize = 4 << 20;
+    /// `transaction_too_large`: the keys, arguments and results of all its calls, the large fields
+    /// that it reads or writes, and for each entity its small fields and [`ENTITY_BYTES`].
+    pub const TRANSACTION_BYTES: usize = 64 << 20;
+    pub const ENTITY_BYTES: usize = 128;
     /// An abort's code and its message are each cut to this length.
     pub const MESSAGE_BYTES: usize = 4096;
 }
@@ -61,35 +62,25 @@ pub(crate) struct Runner {
     pub(crate) catalog: Catalog,
     pub(crate) monitor: Box<dyn Monitor>,
     decoded: DecodedFields,
-    pub(crate) rations: Rations,
     pub(crate) stamp: Stamp,
     /// Counts runs and checks, to choose those that are made twice.
     turns: u64,
-    /// When the running function's turn began. Turns follow each other, to halve the clock's reads.
-    since: Duration,
+    /// By function, for runs that must guess.
+    last_results: Vec<Option<Json>>,
     buffers: Buffers,
 }
 
 impl Runner {
     pub(crate) fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
         let catalog = Catalog::new(&*application);
-        let (decoded, rations, stamp, since, buffers) = Default::default();
-        Self { application, catalog, monitor, decoded, rations, stamp, turns: 0, since, buffers }
+        let last_results = vec![None; application.functions().len()];
+        let (decoded, stamp, buffers) = Default::default();
+        Self { application, catalog, monitor, decoded, stamp, turns: 0, last_results, buffers }
     }
 
+    /// Frees what an unusually large run has left in the buffers.
     pub(crate) fn begin_epoch(&mut self) {
-        (self.rations, self.buffers) = Default::default();
-    }
-
-    /// Must come before a series of runs and checks, or the first is charged for the time since
-    /// the last.
-    pub(crate) fn start_clock(&mut self) {
-        self.since = self.monitor.elapsed();
-    }
-
-    fn end_turn(&mut self, key: &EntityKey) {
-        let since = std::mem::replace(&mut self.since, self.monitor.elapsed());
-        self.rations.charge(key, self.since - since);
+        self.buffers = Buffers::default();
     }
 
     /// Keeps a run's memory for the next.
@@ -97,65 +88,49 @@ impl Runner {
         self.buffers.take_back(run)
     }
 
-    /// The same, for a transaction that may run again.
-    pub(crate) fn retire(&mut self, run: Run) -> (Footprint, Option<Outcome>) {
-        (self.buffers.footprint(&run), self.discard(run))
-    }
-
-    /// Runs a whole transaction. `source` is also lent the rations, to consult.
+    /// Runs a whole transaction. Only a suspect runs in the careful manner.
     pub(crate) fn run(
         &mut self,
         transaction: &Transaction,
         manner: Manner,
         on_trial: bool,
-        mut source: impl FnMut(&EntityKey, &mut Rations) -> Option<Row>,
+        mut source: impl FnMut(&EntityKey) -> Option<Row>,
     ) -> Run {
-        let (request, suspect) = (transaction.identity.request, transaction.suspect);
-        let invocation = transaction.invocation();
-        let running = Running { request, function: Some(invocation.function), suspect, on_trial };
+        let Transaction { request, function, .. } = *transaction;
+        let suspect = manner == Manner::Careful;
         // A second run must find exactly what the first one found. A suspect's would be timed too.
         let mut found = (!suspect && self.repeats()).then(KeyMap::default);
-        self.monitor.enter(running);
-        let run = execution::run(self, transaction, invocation, manner, &mut |key, rations| {
-            let row = source(key, rations);
+        self.monitor.enter(Running { request, function: Some(function), suspect, on_trial });
+        let run = execution::run(self, transaction, manner, &mut |key| {
+            let row = source(key);
             found.iter_mut().for_each(|found| found.set(key, row.clone()));
             row
         });
-        if let Some(found) = found
-            && run
-                != execution::run(self, transaction, invocation, manner, &mut |key, _| {
-                    found.get(key)?.clone()
-                })
+        // A run without an outcome may have guessed, and the second would guess differently.
+        if let Some(found) = found.filter(|_| run.outcome.is_some())
+            && run != execution::run(self, transaction, manner, &mut |key| found.get(key)?.clone())
         {
-            self.diverged(invocation.function);
+            self.diverged(function);
         }
         self.monitor.leave();
         run
     }
 
-    /// Asks whether an entity would say what `trace` says. Leaves `row` as it was when that became
-    /// clear.
+    /// Asks whether an entity whose state is `row` would say what `trace` says.
     pub(crate) fn check(
         &mut self,
         key: &EntityKey,
         request: RequestHash,
         trace: &[u8],
-        row: &mut Row,
-    ) -> Verdict {
+        row: &Row,
+    ) -> Checked {
         self.monitor.enter(Running { request, function: None, suspect: false, on_trial: false });
-        let second = self.repeats().then(|| row.clone());
-        let verdict = check::check(self, key, request, trace, row);
-        self.end_turn(key);
-        if let Some(mut second) = second {
-            if (check::check(self, key, request, trace, &mut second) != verdict || second != *row)
-                && let Ok(trace::Event::Enter { function, .. }) = postcard::from_bytes(trace)
-            {
-                self.diverged(function);
-            }
-            self.start_clock();
+        let checked = check::check(self, key, request, trace, row);
+        if self.repeats() && checked != check::check(self, key, request, trace, row) {
+            self.diverged(first_function(trace));
         }
         self.monitor.leave();
-        verdict
+        checked
     }
 
     fn repeats(&mut self) -> bool {

@@ -1,13 +1,17 @@
 //! What one transaction asked of one entity, and all that the entity said.
+//!
+//! A trace is encoded [`Event`]s in program order. It breaks off where the run first stopped.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::post::append;
 use crate::{FunctionId, Json, Stop};
 
-/// Encoded [`Event`]s in program order. It breaks off where the run first stopped.
-pub(crate) type Trace = SmallVec<[u8; 64]>;
+/// The function with which a trace begins.
+pub(crate) fn first_function(trace: &[u8]) -> FunctionId {
+    let (_enter, function): (u8, _) = postcard::from_bytes(trace).expect("a trace");
+    function
+}
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Event<'a> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Placement,
-    Reply, Request, RequestHash, Ruling,
+    Reply, Request, RequestHash, Ruling, Secret,
 };
 
 use crate::node::{CLOCK, Node, Watch};
@@ -29,6 +29,8 @@ pub(crate) struct Cluster {
     pub(crate) took: Duration,
     /// Made in the last epoch.
     pub(crate) checks: u64,
+    pub(crate) serial: u64,
+    epochs_to_finish: [u64; 8],
 }
 
 impl Cluster {
@@ -52,15 +54,27 @@ impl Cluster {
             log,
             carried: 0,
             checks: 0,
+            serial: 0,
+            epochs_to_finish: [0; 8],
             took,
         }
     }
 
     pub(crate) fn send(&mut self, key: impl ToString, function: &str, arguments: &str) -> u64 {
+        self.repeat(self.tickets, key, function, arguments)
+    }
+
+    /// Sends a call with the ID of the one that has this ticket.
+    pub(crate) fn repeat(
+        &mut self,
+        id: u64,
+        key: impl ToString,
+        function: &str,
+        arguments: &str,
+    ) -> u64 {
         let (ticket, key) = (self.tickets, &key.to_string());
-        let action =
-            Action::Run(Call { entity: "node", key, function, arguments: arguments.as_bytes() });
-        self.writer.push(&Request { ticket, id: &ticket.to_string(), action });
+        let call = Call { entity: "node", key, function, arguments: arguments.as_bytes() };
+        self.writer.push(&Request { ticket, id: &id.to_string(), action: Action::Run(call) });
         self.tickets += 1;
         ticket
     }
@@ -94,6 +108,10 @@ impl Cluster {
         }
         (input.replay, self.carried) = (Some(reports[0].plan.clone()), reports[0].carried);
         self.checks = reports.iter().map(|report| report.tally.checks).sum();
+        self.serial = reports.iter().map(|report| report.tally.serial).sum();
+        for (at, count) in self.epochs_to_finish.iter_mut().enumerate() {
+            *count += reports.iter().map(|it| it.tally.epochs_to_finish[at]).sum::<u64>();
+        }
         self.log.push((input, reports[0].digest));
         reports[0].tally.steps
     }
@@ -106,9 +124,28 @@ impl Cluster {
             self.epoch();
         }
         assert_eq!(self.replies.len() as u64, self.tickets);
-        let mut others =
-            Lockstep::new(&self.application, &Placement::even(64, 3), || Box::new(Watch));
+        self.replay(0)
+    }
+
+    /// The same, where the workers know nothing of what came before the last reply's epoch but its state.
+    pub(crate) fn replay_last_epoch(&self) -> u32 {
+        self.replay(self.replies.values().map(|(_, epoch)| *epoch).max().unwrap())
+    }
+
+    pub(crate) fn share_within(&self, epochs: usize) -> f64 {
+        let count = |counts: &[u64]| counts.iter().sum::<u64>() as f64;
+        count(&self.epochs_to_finish[..epochs]) / count(&self.epochs_to_finish)
+    }
+
+    fn replay(&self, forgets_before: u64) -> u32 {
+        let placement = Placement::even(64, 3);
+        let mut others = Lockstep::new(&self.application, &placement, || Box::new(Watch));
         let steps = self.log.iter().map(|(input, digest)| {
+            if others.epoch + 1 == forgets_before {
+                for (me, engine) in (0..).zip(&mut others.engines) {
+                    engine.join(me, placement.clone(), Secret::PUBLIC);
+                }
+            }
             let report = &others.run(input)[0];
             assert_eq!(report.digest, *digest);
             report.tally.steps

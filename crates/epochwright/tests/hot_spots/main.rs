@@ -11,14 +11,16 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::cluster::Cluster;
 use crate::node::{CLOCK, READ};
 
+const MAX_STEPS: u32 = 7;
+
 #[test]
-fn any_number_of_credits_to_one_account_take_four_steps() {
+fn any_number_of_credits_to_one_account_take_three_steps() {
     let mut cluster = Cluster::new();
     for payer in 0..5_000 {
         cluster.send(payer, "pay", r#"{"to":"promoter"}"#);
     }
     let total = cluster.send("promoter", "get", "{}");
-    assert_eq!(cluster.epoch(), 4);
+    assert_eq!(cluster.epoch(), 3);
     cluster.committed(total, 5_000, 1);
 }
 
@@ -33,7 +35,7 @@ fn credits_are_checked_once_although_others_are_taken_back() {
                 r#"{"to":"promoter"}"#,
             );
         }
-        assert_eq!(cluster.epoch(), 6);
+        assert_eq!(cluster.epoch(), 4);
     }
     assert!(cluster.checks < 1_100, "{}", cluster.checks);
     let total = cluster.send("promoter", "get", "{}");
@@ -42,12 +44,12 @@ fn credits_are_checked_once_although_others_are_taken_back() {
 }
 
 #[test]
-fn one_credit_is_taken_back_from_a_crowd_wherever_it_ran() {
+fn one_credit_is_taken_back_from_a_hot_entity_wherever_it_ran() {
     // Some of these payers share the promoter's worker.
     let troubles = ["pay_in_vain", "pay_if_allowed"];
     for (in_vain, trouble) in (0..40).flat_map(|payer| troubles.map(|trouble| (payer, trouble))) {
         let mut cluster = Cluster::new();
-        // The second epoch expects corrections, so postpones the crowd, and then has none.
+        // The second epoch expects failures, so postpones the promoter, and then has none.
         for functions in [["pay", trouble], ["pay", "pay"]] {
             for payer in 0..200 {
                 let function = functions[usize::from(payer == in_vain)];
@@ -61,76 +63,158 @@ fn one_credit_is_taken_back_from_a_crowd_wherever_it_ran() {
     }
 }
 
-#[test]
-fn a_truly_serial_chain_finishes_in_its_first_epoch() {
-    let mut cluster = Cluster::new();
-    for n in 0..2_000 {
+fn send_tangle(cluster: &mut Cluster, calls: u64) {
+    for n in 0..calls {
         cluster.send(n % 7, "entangle", &format!(r#"{{"other":"{}"}}"#, 7 + n % 5));
     }
-    assert!(cluster.epoch() <= 25);
+}
+
+#[test]
+fn a_truly_serial_chain_finishes_in_its_third_epoch() {
+    let mut cluster = Cluster::new();
+    send_tangle(&mut cluster, 2_000);
+    for _ in 0..3 {
+        assert!(cluster.epoch() <= MAX_STEPS);
+    }
     assert_eq!(cluster.carried, 0);
     cluster.finish();
 }
 
 #[test]
-fn chains_that_keep_coming_are_gathered_at_once_until_they_stop() {
+fn chains_that_keep_coming_cost_other_calls_no_steps() {
     let mut cluster = Cluster::new();
-    let mut epoch = |calls, function, field| {
-        for n in 0..calls {
-            cluster.send(n % 7, function, &format!(r#"{{"{field}":"{}"}}"#, 7 + n % 5));
-        }
+    let steps = Vec::from_iter((1..=300).map(|epoch| {
+        send_tangle(&mut cluster, 200);
+        let other = cluster.send("payer", "pay", r#"{"to":"payee"}"#);
         let steps = cluster.epoch();
-        assert_eq!(cluster.carried, 0);
+        cluster.committed(other, "null", epoch);
         steps
-    };
-    let tangled = Vec::from_iter((0..50).map(|_| epoch(200, "entangle", "other")));
-    assert!(tangled[0] > 12 && tangled[5..] == [6; 45], "{tangled:?}");
-    let loose = Vec::from_iter((0..4_000).map(|_| epoch(7, "pay", "to")));
-    assert_eq!(loose[3_990..], [4; 10]);
+    }));
+    assert!(steps.iter().all(|steps| *steps <= MAX_STEPS), "{steps:?}");
+    assert!(steps.iter().filter(|steps| **steps > 4).count() <= 15, "{steps:?}");
+    cluster.finish();
+    assert!(cluster.share_within(4) > 0.9, "{}", cluster.share_within(4));
+}
+
+#[test]
+fn a_queue_that_a_conflict_took_to_the_serial_lane_returns_to_its_root() {
+    let entered = ["a", "b", "c", "d"].into_iter().filter(|&rival| {
+        let (mut cluster, other) = (Cluster::new(), r#"{"other":"stock"}"#);
+        let serial = Vec::from_iter((0..120).map(|epoch| {
+            let rival = (epoch == 5 || epoch == 8).then_some(rival);
+            rival
+                .into_iter()
+                .chain(["queue"; 20])
+                .for_each(|key| _ = cluster.send(key, "entangle", other));
+            cluster.epoch();
+            cluster.serial
+        }));
+        assert!(serial[..5] == [0; 5] && serial[70..] == [0; 50], "{serial:?}");
+        cluster.finish();
+        serial[20] > 0
+    });
+    assert!(entered.count() > 0, "the queue never came to the serial lane");
+}
+
+#[test]
+fn a_transaction_whose_keys_change_in_every_epoch_finishes() {
+    let mut cluster = Cluster::new();
+    let reader = cluster.send("reader", "follow", r#"{"hops":3}"#);
+    while !cluster.replies.contains_key(&reader) {
+        cluster.send("pointer", "add", r#"{"amount":1}"#);
+        cluster.epoch();
+        assert!(cluster.engines.epoch < 12, "it starves");
+    }
     cluster.finish();
 }
 
 #[test]
-fn an_entity_that_turns_expensive_while_epochs_gather_gets_its_ration() {
+fn an_entity_that_turns_expensive_in_the_serial_lane_gets_its_budget() {
     let mut cluster = Cluster::new();
     for _ in 0..10 {
-        for n in 0..200 {
-            cluster.send(n % 7, "entangle", &format!(r#"{{"other":"{}"}}"#, 7 + n % 5));
-        }
+        send_tangle(&mut cluster, 200);
         cluster.epoch();
     }
     for n in 0..200 {
-        cluster.send(n, "delegate", r#"{"to":"slow"}"#);
+        cluster.send(n % 7, "delegate", r#"{"to":"slow"}"#);
     }
-    assert_eq!(cluster.epoch(), 6);
-    assert!(cluster.took < Duration::from_millis(20), "{:?}", cluster.took);
+    cluster.epoch();
+    cluster.epoch();
+    assert!(
+        cluster.carried > 100 && cluster.took < Duration::from_millis(60),
+        "{:?}",
+        cluster.took
+    );
     cluster.finish();
 }
 
 #[test]
-fn many_calls_at_once_take_a_constant_number_of_steps() {
-    let steps = [100, 10_000].map(|count| {
+fn many_calls_at_once_take_two_epochs_of_three_steps() {
+    for count in [100, 10_000] {
         let mut cluster = Cluster::new();
         let total = cluster.send("report", "gather", &format!(r#"{{"count":{count}}}"#));
-        let steps = cluster.epoch();
-        cluster.committed(total, 0, 1);
-        steps
-    });
-    assert_eq!(steps, [6, 6]);
+        assert_eq!([cluster.epoch(), cluster.epoch()], [2, 3]);
+        cluster.committed(total, 0, 2);
+    }
 }
 
 #[test]
-fn a_plain_loop_over_many_entities_finishes_in_its_first_epoch() {
+fn a_plain_loop_over_many_entities_takes_few_epochs() {
     let mut cluster = Cluster::new();
     cluster.send(9_999, "add", r#"{"amount":3}"#);
     let total = cluster.send("report", "scan", r#"{"count":10000}"#);
     cluster.finish();
-    cluster.committed(total, 3, 1);
+    assert!(cluster.replies[&total].0 == Ok("3".into()) && cluster.engines.epoch <= 6);
+}
+
+#[test]
+fn slow_calls_on_keys_of_their_own_do_not_stretch_an_epoch_and_cheap_ones_pass_them() {
+    let mut cluster = Cluster::of(2);
+    let slow = Vec::from_iter((0..600).map(|n| cluster.send(n, "work", r#"{"millis":400}"#)));
+    let other = cluster.send("payer", "pay", r#"{"to":"payee"}"#);
+    cluster.epoch();
+    cluster.committed(other, "null", 1);
+    for epoch in 2..10 {
+        // Its client has lost patience with one of them.
+        cluster.repeat(slow[599], 599, "work", r#"{"millis":400}"#);
+        let cheap = cluster.send(599, "work", r#"{"millis":0}"#);
+        cluster.epoch();
+        cluster.committed(cheap, "null", epoch);
+        assert!(cluster.took < Duration::from_secs(1), "{:?}", cluster.took);
+    }
+    cluster.finish();
+    assert!(slow.iter().filter(|call| cluster.replies[call].0.is_ok()).count() > 200);
+}
+
+#[test]
+fn large_results_and_writes_are_spread_over_epochs() {
+    for (function, arguments) in
+        [("boast", r#"{"bytes":1000000}"#), ("plant", r#"{"on":1,"bytes":1000000}"#)]
+    {
+        let mut cluster = Cluster::of(2);
+        (0..300).for_each(|n| _ = cluster.send(n, function, arguments));
+        cluster.epoch();
+        let finished = cluster.replies.values().filter(|(outcome, _)| outcome.is_ok()).count();
+        assert!((1..120).contains(&finished), "{function}: {finished}");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_transaction_is_too_large_on_any_placement_or_on_none() {
+    for workers in [1, 8] {
+        let mut cluster = Cluster::of(workers);
+        let [within, beyond] = [("a", 7), ("b", 9)].map(|(key, on)| {
+            cluster.send(key, "plant", &format!(r#"{{"on":{on},"bytes":8000000}}"#))
+        });
+        cluster.finish();
+        assert_eq!(cluster.replies[&within].0, Ok("null".into()));
+        assert_eq!(cluster.replies[&beyond].0, Err("transaction_too_large".into()));
+    }
 }
 
 #[test]
 fn a_long_gap_is_not_scanned_again_by_each_call_that_shares_its_cursor() {
-    // The first gap outlasts repair, and the second the serial phase too.
     for (callers, gap) in [(200, 4_000), (20, 15_000)] {
         let mut cluster = Cluster::of(64);
         for node in gap..gap + callers {
@@ -144,7 +228,7 @@ fn a_long_gap_is_not_scanned_again_by_each_call_that_shares_its_cursor() {
         }
         let reads = (CLOCK.get() - began).as_micros() / READ.as_micros();
         assert!(reads < 15 * gap, "{reads} reads for a gap of {gap}");
-        assert!(cluster.engines.epoch <= 4);
+        assert!(cluster.engines.epoch <= 10, "{}", cluster.engines.epoch);
         cluster.finish();
     }
 }
@@ -160,18 +244,19 @@ fn a_long_transaction_finishes_and_holds_nobody_up() {
     while !cluster.replies.contains_key(&long) {
         // These write to an entity that the long transaction has read.
         let others: Vec<_> = (0..50).map(|_| cluster.send(3, "add", r#"{"amount":0}"#)).collect();
-        assert!(cluster.epoch() <= 90);
+        assert!(cluster.epoch() <= 4);
         others
             .into_iter()
             .for_each(|other| cluster.committed(other, "null", cluster.engines.epoch));
     }
     assert_eq!(cluster.replies[&long].0, Ok("600".into()));
-    assert!((5..30).contains(&cluster.engines.epoch));
+    assert!(cluster.engines.epoch <= 2 + 600);
     assert!(cluster.finish() <= 8, "the replay had to find the entities again");
+    assert!(cluster.replay_last_epoch() <= 8, "the plan did not name the entities");
 }
 
 #[test]
-fn an_overloaded_entity_gets_its_ration_and_sheds_the_rest() {
+fn an_overloaded_entity_gets_its_budget_and_sheds_the_rest() {
     for (function, arguments) in [("toil", "{}"), ("delegate", r#"{"to":"slow"}"#)] {
         let mut cluster = Cluster::new();
         for _ in 0..40 {
@@ -185,8 +270,9 @@ fn an_overloaded_entity_gets_its_ration_and_sheds_the_rest() {
             let other = cluster.send("payer", "pay", r#"{"to":"payee"}"#);
             cluster.epoch();
             cluster.committed(other, "null", cluster.engines.epoch);
-            // Unrationed, it would take 100 ms at the very least.
-            let limit = Duration::from_millis(if function == "toil" { 8 } else { 50 });
+            // Without a budget it would take 100 ms at the very least. A caller's time is its
+            // function's, which has one budget for new calls and one for deferred calls.
+            let limit = Duration::from_millis(if function == "toil" { 8 } else { 60 });
             assert!(cluster.took <= limit, "{function}: {:?}", cluster.took);
         }
         cluster.finish();
@@ -201,10 +287,8 @@ fn an_overloaded_entity_gets_its_ration_and_sheds_the_rest() {
 fn a_cheap_hot_entity_is_not_blamed_for_preemption() {
     let mut cluster = Cluster::new();
     for n in 0..5_000 {
-        match n % 100 {
-            0 => cluster.send("promoter", "stall", "{}"),
-            _ => cluster.send("promoter", "add", r#"{"amount":1}"#),
-        };
+        let millis = if n % 500 == 0 { 20 } else { 0 };
+        cluster.send("promoter", "work", &format!(r#"{{"millis":{millis}}}"#));
     }
     cluster.epoch();
     assert!(cluster.replies.values().filter(|(outcome, _)| outcome.is_ok()).count() == 5_000);
@@ -219,6 +303,7 @@ fn a_suspect_runs_only_on_real_state_and_one_set_aside_not_at_all() {
         (RequestHash::of(&Secret::PUBLIC, "0"), Ruling::Trial(2)),
         (RequestHash::of(&Secret::PUBLIC, "1"), Ruling::SetAside),
     ];
+    cluster.epoch();
     cluster.epoch();
     assert_eq!(cluster.replies[&tried].0, Err("refused".into()));
     assert_eq!(cluster.replies[&condemned].0, Err("set_aside".into()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwright::{Result, abort, all, entity, functions};
 use epochwright_engine::{Monitor, Running};
 
-/// Slow enough for the serial phase to run out of time, but not to be rationed.
+/// What one step of a scan takes.
 pub(crate) const READ: Duration = Duration::from_micros(20);
 
 thread_local! {
@@ -30,6 +30,7 @@ impl Monitor for Watch {
 #[entity]
 pub struct Node {
     value: u64,
+    text: String,
 }
 
 #[functions]
@@ -99,9 +100,34 @@ impl Node {
         self.mix(0)
     }
 
-    /// As if its worker were preempted.
-    pub fn stall(&mut self) {
-        CLOCK.set(CLOCK.get() + Duration::from_millis(20));
+    pub fn work(&self, millis: u64) {
+        CLOCK.set(CLOCK.get() + Duration::from_millis(millis));
+    }
+
+    /// Reads a path of nodes whose keys all depend on the pointer.
+    pub fn follow(&self, hops: u64) -> Result<()> {
+        let mut at = self.entity::<Node>("pointer").get()?;
+        for _ in 0..hops {
+            at = self.entity::<Node>(&format!("at {at}")).scramble()?;
+        }
+        Ok(())
+    }
+
+    pub fn scramble(&self) -> u64 {
+        self.key().bytes().fold(0, |hash: u64, byte| hash.wrapping_mul(31) ^ u64::from(byte))
+    }
+
+    pub fn boast(&self, bytes: usize) -> String {
+        "x".repeat(bytes)
+    }
+
+    /// Has other nodes write large values, by calls that are small and whose results are not used.
+    pub fn plant(&self, on: u64, bytes: usize) -> Result<()> {
+        (0..on).try_for_each(|n| self.entity::<Node>(&format!("{n} of {}", self.key())).grow(bytes))
+    }
+
+    pub fn grow(&mut self, bytes: usize) {
+        self.text = "x".repeat(bytes);
     }
 
     pub fn delegate(&self, to: &str) -> Result<u64> {

@@ -183,14 +183,14 @@ impl Driver {
                 }
             }
             Effect::Observe(Observation::Epoch { tally, .. }) => {
-                if tally.gathered {
-                    world.count("gathered epochs, on each worker");
+                if tally.serial > 0 {
+                    world.count("epochs with a serial lane");
                 }
                 if tally.checks >= 100 {
                     world.count("epochs with 100 checks on one worker");
                 }
                 if tally.serial >= 100 {
-                    world.count("epochs with 100 calls in the serial phase");
+                    world.count("epochs with 100 calls in the serial lane");
                 }
             }
             Effect::Observe(_) => {}

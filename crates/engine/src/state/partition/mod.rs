@@ -42,6 +42,8 @@ pub struct Partition {
     pub(super) replies: Replies,
     pub(super) ids: Ids,
     pub(crate) carried: Vec<Admitted>,
+    /// An epoch has taken deferred calls since the writes were last copied.
+    has_resumed: bool,
     /// The large values that it was restored without. Some may have arrived since.
     absent: Vec<Absent>,
     changes: Changes,
@@ -59,6 +61,7 @@ impl Partition {
             replies: Replies::default(),
             ids: Ids::default(),
             carried: Vec::new(),
+            has_resumed: false,
             absent: Vec::new(),
             changes: Changes::default(),
             undo: VecDeque::new(),

@@ -2,26 +2,36 @@
 //!
 //! They are made like any others, so a rollback can take them back and the next checkpoint has them.
 
+use serde_bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::Partition;
 use super::entries::split_field_key;
 use crate::FieldId;
+use crate::admission::Admitted;
 use crate::key::EntityKey;
-use crate::kind::{ENTITY, FIELD, REPLY, SUMMARY};
+use crate::kind::{CARRIED, ENTITY, FIELD, REPLY, SUMMARY};
 use crate::large::Large;
-use crate::post::read_all;
+use crate::post::{append, read_all};
 use crate::state::ids::{self, shorten};
 use crate::state::{WARMED_AT_ONCE, entities};
 
 impl Partition {
     pub(crate) fn copy_recent_changes(&mut self, out: &mut Vec<u8>) {
         self.changes.copy_recent(out);
+        if std::mem::take(&mut self.has_resumed) || !self.carried.is_empty() {
+            append(out, &(Bytes::new(&[CARRIED]), Some(Bytes::new(&self.encode_carried()))));
+        }
+    }
+
+    /// Hands the deferred calls to a new epoch.
+    pub(crate) fn take_deferred(&mut self) -> Vec<Admitted> {
+        self.has_resumed |= !self.carried.is_empty();
+        std::mem::take(&mut self.carried)
     }
 
     pub(crate) fn redo(&mut self, parts: &[&[u8]]) {
-        self.carried.clear();
-        let (mut rows, mut replies) = (Vec::new(), Vec::new());
+        let (mut rows, mut replies, mut deferred) = (Vec::new(), Vec::new(), None);
         for entry in parts.iter().flat_map(|part| read_all::<(&[u8], Option<&[u8]>)>(part)) {
             match entry {
                 ([ENTITY, key @ ..], small) => rows.push((self.entities.key(key), None, small)),
@@ -31,10 +41,14 @@ impl Partition {
                     rows.push((key, Some(field), large));
                 }
                 ([REPLY, id @ ..], Some(reply)) => replies.push((self.hash_id(id), id, reply)),
+                ([CARRIED], calls) => deferred = calls,
                 // Writing the value notes its summary again.
                 ([SUMMARY, ..], _) => {}
                 _ => unreachable!("an epoch writes nothing else"),
             }
+        }
+        if let Some(calls) = deferred {
+            self.carried = postcard::from_bytes(calls).expect("bytes from an engine");
         }
         for batch in rows.chunks(WARMED_AT_ONCE) {
             entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())));

@@ -1,0 +1,127 @@
+//! Bounds the time and the memory that one step takes on one worker.
+//!
+//! Every run and every check is charged to two accounts: its entity's, and its function's in its
+//! lane. Work for an account that is spent waits for a later epoch, or is shed if too much waits.
+//! So a slow entity holds up no other entity, a slow function no other function, and a backlog of
+//! one function not even its new calls. However many keys there are, a step is bounded by the
+//! functions' budgets. The oldest transaction always finds its accounts unspent.
+//!
+//! A function is never interrupted, so each account can be overdrawn by one call.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::failures::Cause;
+use crate::FunctionId;
+use crate::transaction::Lane;
+
+/// So much of each run or check is free, because the size of an epoch bounds their number.
+const FREE_TIME: Duration = Duration::from_micros(30);
+const FREE_BYTES: usize = 2 << 10;
+/// Memory is charged as time, so that one budget bounds both.
+const BYTE: Duration = Duration::from_nanos(1);
+const ENTITY_BUDGET: Duration = Duration::from_millis(6);
+const FUNCTION_BUDGET: Duration = Duration::from_millis(24);
+/// How much work may wait for one account.
+const BACKLOG: Duration = Duration::from_millis(250);
+
+/// Who pays for a run or a check.
+#[derive(Clone, Copy)]
+pub(super) struct Payer {
+    /// The hash of its key.
+    pub(super) entity: u64,
+    pub(super) function: FunctionId,
+    pub(super) lane: Lane,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    Entity(u64),
+    Function(FunctionId, Lane),
+}
+
+impl Payer {
+    fn accounts(self) -> [(Name, Duration); 2] {
+        let function = Name::Function(self.function, self.lane);
+        [(Name::Entity(self.entity), ENTITY_BUDGET), (function, FUNCTION_BUDGET)]
+    }
+}
+
+/// Counts from the first charge.
+#[derive(Default)]
+struct Account {
+    spent: Duration,
+    charged: u32,
+    free: u32,
+    waiting: u32,
+}
+
+impl Account {
+    /// Any one call may be slow because its thread was preempted.
+    fn is_expensive(&self) -> bool {
+        self.charged >= 3 && self.charged * 4 > self.free
+    }
+
+    fn is_spent(&self, budget: Duration) -> bool {
+        self.spent > if self.is_expensive() { budget } else { BACKLOG }
+    }
+}
+
+pub(super) struct Budget {
+    /// Few are ever charged.
+    accounts: BTreeMap<Name, Account>,
+    /// When the last run or check ended. Timing from there halves the reads of the clock.
+    since: Duration,
+    /// A replay has no choice of what to run.
+    is_enforced: bool,
+}
+
+impl Budget {
+    pub(super) fn new(now: Duration, is_enforced: bool) -> Self {
+        Self { accounts: BTreeMap::new(), since: now, is_enforced }
+    }
+
+    /// Charges the time since the last call, and the bytes that were made in it.
+    pub(super) fn charge(&mut self, payer: Payer, now: Duration, bytes: usize) {
+        let time = now - std::mem::replace(&mut self.since, now);
+        if time <= FREE_TIME && bytes <= FREE_BYTES && self.accounts.is_empty() {
+            return;
+        }
+        let bytes = u32::try_from(bytes.saturating_sub(FREE_BYTES)).unwrap_or(u32::MAX);
+        let cost = time.saturating_sub(FREE_TIME) + BYTE * bytes;
+        for (name, _) in payer.accounts() {
+            if !cost.is_zero() {
+                let account = self.accounts.entry(name).or_default();
+                account.spent += cost;
+                account.charged += 1;
+            } else if let Some(account) = self.accounts.get_mut(&name) {
+                account.free += 1;
+            }
+        }
+    }
+
+    /// Whether there is time for work that nothing depends on.
+    pub(super) fn has_room(&self, payer: Payer) -> bool {
+        let is_spent =
+            |(name, budget)| self.accounts.get(&name).is_some_and(|it| it.is_spent(budget));
+        self.accounts.is_empty() || !payer.accounts().into_iter().any(is_spent)
+    }
+
+    /// Turns a transaction away if one of its accounts is spent.
+    pub(super) fn admit(&mut self, payer: Payer) -> Result<(), Cause> {
+        if !self.is_enforced || self.has_room(payer) {
+            return Ok(());
+        }
+        let mut cause = Cause::Busy;
+        for (name, budget) in payer.accounts() {
+            if let Some(account) = self.accounts.get_mut(&name).filter(|it| it.is_spent(budget)) {
+                account.waiting += 1;
+                let backlog = account.spent / account.charged * account.waiting;
+                if account.is_expensive() && backlog > BACKLOG {
+                    cause = Cause::Overloaded;
+                }
+            }
+        }
+        Err(cause)
+    }
+}

@@ -1,0 +1,150 @@
+//! The entities of one worker that an epoch has touched, and every state that they have had in it.
+//!
+//! States are numbered, and never change. So a visit that finds the number on which it last stood
+//! still stands, and a later pass runs only what a failure has disturbed.
+
+use super::failures::Chain;
+use crate::key::{EntityKey, KeyMap, KeyRef};
+use crate::row::{PackedRow, Row};
+use crate::state::State;
+
+/// How many entities a transaction touches, as a guess at how much room to reserve.
+const USUAL_VISITS: usize = 5;
+
+pub(super) type EntityId = u32;
+pub(super) type RowId = u32;
+
+pub(super) struct Entity {
+    /// As the epoch found it.
+    base: RowId,
+    /// As the serial lane left it.
+    start: RowId,
+    /// As the visits so far leave it, in the present pass.
+    pub(super) current: RowId,
+    pub(super) writers: Writers,
+    pub(super) visits: u32,
+    pub(super) is_root: bool,
+}
+
+impl Entity {
+    pub(super) fn is_written(&self) -> bool {
+        self.current != self.base
+    }
+}
+
+/// The transactions that have written an entity so far in a pass, and might yet fail.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Writers {
+    None,
+    Of(Chain),
+    Several,
+}
+
+impl Writers {
+    pub(super) fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::None, writers) | (writers, Self::None) => writers,
+            _ if self == other => self,
+            _ => Self::Several,
+        }
+    }
+
+    /// Whether one of them could fail without a later transaction of this chain failing too.
+    pub(super) fn expose(self, chain: Chain) -> bool {
+        self != Self::None && self != Self::Of(chain)
+    }
+}
+
+pub(super) struct Entities {
+    table: KeyMap<Entity>,
+    rows: Vec<Row>,
+}
+
+impl Entities {
+    pub(super) fn for_transactions(count: usize) -> Self {
+        let visits = count * USUAL_VISITS;
+        Self { table: KeyMap::with_capacity(visits), rows: Vec::with_capacity(2 * visits) }
+    }
+
+    pub(super) fn reserve(&mut self, visits: usize) {
+        self.table.reserve(visits);
+        self.rows.reserve(2 * visits);
+    }
+
+    pub(super) fn open(&mut self, key: KeyRef, state: &State) -> EntityId {
+        let at = self.table.find_ref(key).unwrap_or_else(|| {
+            let key = key.to_key();
+            let base = self.add(state.read(&key));
+            let (start, current, writers) = (base, base, Writers::None);
+            self.table
+                .push(key, Entity { base, start, current, writers, visits: 0, is_root: false })
+        });
+        at as EntityId
+    }
+
+    /// A guess at whether the entity with this hash is open, which reads none of them.
+    pub(super) fn may_have(&self, hash: u64) -> bool {
+        self.table.may_have(hash)
+    }
+
+    pub(super) fn key(&self, id: EntityId) -> &EntityKey {
+        self.table.key(id as usize)
+    }
+
+    pub(super) fn row(&self, id: RowId) -> &Row {
+        &self.rows[id as usize]
+    }
+
+    pub(super) fn add(&mut self, row: Row) -> RowId {
+        self.rows.push(row);
+        self.rows.len() as RowId - 1
+    }
+
+    pub(super) fn current(&mut self, key: KeyRef, state: &State) -> &Row {
+        let id = self.open(key, state);
+        self.row(self[id].current)
+    }
+
+    pub(super) fn start(&mut self, key: KeyRef, state: &State) -> &Row {
+        let id = self.open(key, state);
+        self.row(self[id].start)
+    }
+
+    /// Takes an entity back from the serial lane.
+    pub(super) fn replace(&mut self, key: KeyRef, row: &PackedRow, state: &State) {
+        let id = self.open(key, state);
+        let row = self.add(row.unpack().filled_from(self.row(self[id].start)));
+        (self[id].start, self[id].current) = (row, row);
+    }
+
+    pub(super) fn begin_pass(&mut self) {
+        for entity in self.table.values_mut() {
+            (entity.current, entity.writers) = (entity.start, Writers::None);
+        }
+    }
+
+    /// Makes the last pass final.
+    pub(super) fn settle(&mut self) {
+        self.table.values_mut().for_each(|entity| entity.start = entity.current);
+    }
+
+    /// Those that may have changed, as they were and as they are.
+    pub(super) fn rows(&self) -> impl Iterator<Item = (&EntityKey, &Row, &Row)> {
+        let written = self.table.iter().filter(|(_, entity)| entity.is_written());
+        written.map(|(key, entity)| (key, self.row(entity.base), self.row(entity.current)))
+    }
+}
+
+impl std::ops::Index<EntityId> for Entities {
+    type Output = Entity;
+
+    fn index(&self, id: EntityId) -> &Entity {
+        &self.table[id as usize]
+    }
+}
+
+impl std::ops::IndexMut<EntityId> for Entities {
+    fn index_mut(&mut self, id: EntityId) -> &mut Entity {
+        &mut self.table[id as usize]
+    }
+}

@@ -1,0 +1,91 @@
+//! The transactions whose visits did not stand, as every worker has heard of them.
+//!
+//! Transactions with the same root form a *chain*, from the first that writes it. Each has read what
+//! the one before wrote, so when one fails all behind it are left out, and no step is needed to say so.
+
+use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
+
+use crate::transaction::Order;
+
+/// Part of a hash. Chains that share one only leave out more than they must.
+pub(super) type Chain = [u8; 4];
+
+/// Of several, the last in this order counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Cause {
+    /// A visit aborts. That is the transaction's outcome, as long as its other visits stand.
+    Aborts,
+    /// An earlier transaction of its chain has aborted.
+    Behind,
+    /// An entity would have said something else.
+    Conflict,
+    /// A time budget is spent.
+    Busy,
+    /// A strict function came after an unsettled write.
+    Exposed,
+    /// A time budget is spent, and too much is waiting for it.
+    Overloaded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Failure {
+    pub(super) order: Order,
+    pub(super) chain: Chain,
+    pub(super) cause: Cause,
+}
+
+pub(super) struct Failures {
+    by_order: HashTable<(Order, Cause)>,
+    /// The first of each chain.
+    by_chain: HashTable<Failure>,
+    /// No transaction from here on finishes.
+    pub(super) end: Order,
+}
+
+impl Default for Failures {
+    fn default() -> Self {
+        Self { by_order: HashTable::new(), by_chain: HashTable::new(), end: Order::END }
+    }
+}
+
+impl Failures {
+    /// An abort must be noted only once, since two leave it open which came first.
+    pub(super) fn note(&mut self, failure: Failure) {
+        self.note_alone(failure.order, failure.cause);
+        let is_it = |other: &Failure| other.chain == failure.chain;
+        let entry = self.by_chain.entry(of_chain(failure.chain), is_it, |it| of_chain(it.chain));
+        let first = entry.or_insert(failure).into_mut();
+        if failure.order < first.order {
+            *first = failure;
+        }
+    }
+
+    /// Leaves the transaction's chain as it is.
+    pub(super) fn note_alone(&mut self, order: Order, cause: Cause) {
+        let entry = self.by_order.entry(of_order(order), |it| it.0 == order, |it| of_order(it.0));
+        entry
+            .and_modify(|(_, known)| *known = cause.max(*known).max(Cause::Conflict))
+            .or_insert((order, cause));
+    }
+
+    /// What is known against a transaction that has visited other workers.
+    pub(super) fn against(&self, order: Order, chain: Chain) -> Option<Cause> {
+        let own = self.by_order.find(of_order(order), |it| it.0 == order).map(|it| it.1);
+        let first = self.by_chain.find(of_chain(chain), |it| it.chain == chain);
+        let inherited = first.filter(|first| first.order < order).map(|first| match first.cause {
+            Cause::Aborts => Cause::Behind,
+            Cause::Overloaded => Cause::Busy,
+            cause => cause,
+        });
+        own.max(inherited).max((order >= self.end).then_some(Cause::Conflict))
+    }
+}
+
+fn of_order(order: Order) -> u64 {
+    (order.0 as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
+}
+
+fn of_chain(chain: Chain) -> u64 {
+    of_order(Order(u32::from_le_bytes(chain).into()))
+}

@@ -1,0 +1,340 @@
+//! One worker's two roles in the optimistic lanes: it runs the transactions whose roots it owns, and
+//! it keeps the visits to its entities for each [pass](super::pass).
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::attempt::Scratch;
+use super::budget::Budget;
+use super::copies::{Copies, Version};
+use super::entities::{Entities, EntityId, RowId};
+use super::failures::{Cause, Chain, Failures};
+use super::pass::{Pass, Rules};
+use super::policy::Setback;
+use super::{Attempt, Message, Status};
+use crate::engine::Context;
+use crate::key::{EntityKey, KeyRef};
+use crate::post::{append, read_all};
+use crate::run::{Manner, Need, Run, first_function, limits};
+use crate::state::{State, WARMED_AT_ONCE};
+use crate::transaction::{Lane, Order, PackedTransaction};
+use crate::{Abort, Facts, FunctionId, RequestHash, Sample, WorkerIndex};
+
+/// What every owner must know of a transaction.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Visitor {
+    pub(super) order: Order,
+    pub(super) request: RequestHash,
+    pub(super) chain: Chain,
+    /// Its run aborted, so it leaves every entity as it found it.
+    pub(super) aborted: bool,
+    /// The size of each visit must fit in so many bits. Together they then keep the
+    /// transaction within its limit, although no worker has seen all of it.
+    pub(super) allowance: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PackedVisit<'a> {
+    #[serde(borrow)]
+    key: KeyRef<'a>,
+    visitor: Visitor,
+    #[serde(with = "serde_bytes")]
+    trace: &'a [u8],
+}
+
+/// All that one transaction does on one of this worker's entities.
+pub(super) struct Visit {
+    pub(super) entity: EntityId,
+    pub(super) function: FunctionId,
+    pub(super) need: Need,
+    /// Empty for a root.
+    pub(super) trace: Range<usize>,
+    /// The row on which it last stood, and the row that it then left.
+    pub(super) stood: Option<(RowId, RowId)>,
+}
+
+/// A visit from another worker.
+pub(super) struct Guest {
+    pub(super) visitor: Visitor,
+    pub(super) from: WorkerIndex,
+    pub(super) visit: Visit,
+    /// It stands only as long as it aborts like this.
+    pub(super) abort: Option<Box<Abort>>,
+}
+
+/// A transaction that runs here.
+pub(super) struct Own {
+    pub(super) attempt: Attempt,
+    pub(super) visitor: Visitor,
+    /// Its latest run's visits to this worker's entities, the root first.
+    pub(super) visits: Range<usize>,
+    /// Its visits to other workers. Without any, it can change its mind and tell nobody.
+    pub(super) sent: Range<usize>,
+}
+
+/// What is kept of a visit to another worker.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Sent<'a> {
+    #[serde(borrow)]
+    pub(super) key: KeyRef<'a>,
+    pub(super) need: Need,
+    /// The copy on which it ran.
+    pub(super) copy: Option<Version>,
+    #[serde(with = "serde_bytes")]
+    pub(super) trace: &'a [u8],
+}
+
+/// What the ranges above point into.
+#[derive(Default)]
+pub(super) struct Arena {
+    pub(super) visits: Vec<Visit>,
+    pub(super) traces: Vec<u8>,
+    sent: Vec<u8>,
+}
+
+impl Arena {
+    pub(super) fn sent(&self, own: &Own) -> impl Iterator<Item = Sent<'_>> + use<'_> {
+        read_all(&self.sent[own.sent.clone()])
+    }
+
+    /// Adds the entities of its latest run to a transaction's footprint.
+    pub(super) fn add_footprint(&self, own: &mut Own, entities: &Entities) {
+        for visit in &self.visits[own.visits.clone()] {
+            own.attempt.footprint.push(entities.key(visit.entity).as_ref(), visit.need);
+        }
+        self.sent(own).for_each(|sent| own.attempt.footprint.push(sent.key, sent.need));
+    }
+
+    /// Files a run's visits to this worker's entities, each as standing on the current row.
+    pub(super) fn file(
+        &mut self,
+        run: &mut Run,
+        entities: &mut Entities,
+        state: &State,
+    ) -> Range<usize> {
+        let first = self.visits.len();
+        for (key, touch) in run.touches.iter_mut().filter(|(key, _)| state.owns(key)) {
+            let entity = entities.open(key.as_ref(), state);
+            let before = entities[entity].current;
+            let after = match touch.written().is_some_and(|row| row != entities.row(before)) {
+                true => entities.add(touch.copy.take().expect("it was written").row),
+                false => before,
+            };
+            entities[entity].visits += 1;
+            entities[entity].is_root |= touch.trace.is_empty();
+            let (function, need, trace) = (touch.function, touch.need, self.keep(&touch.trace));
+            self.visits.push(Visit { entity, function, need, trace, stood: Some((before, after)) });
+        }
+        first..self.visits.len()
+    }
+
+    fn keep(&mut self, trace: &[u8]) -> Range<usize> {
+        self.traces.extend_from_slice(trace);
+        self.traces.len() - trace.len()..self.traces.len()
+    }
+}
+
+/// The [`Visitor::allowance`] that a run can give.
+pub(super) fn allowance(run: &Run) -> u8 {
+    let each = (limits::TRANSACTION_BYTES - run.size) / run.touches.len();
+    (each + 1).ilog2() as u8
+}
+
+#[derive(Default)]
+pub(super) struct Optimistic {
+    pub(super) copies: Copies,
+    /// Both in order.
+    own: Vec<Own>,
+    guests: Vec<Guest>,
+    arena: Arena,
+    failures: Failures,
+    has_postponed: bool,
+}
+
+impl Optimistic {
+    /// Runs each transaction on what those before it have left on this worker, and sends its visits.
+    pub(super) fn run(
+        &mut self,
+        transactions: &[PackedTransaction],
+        entities: &mut Entities,
+        cx: &mut Context,
+    ) {
+        self.own.reserve(transactions.len());
+        self.arena.visits.reserve(transactions.len() * 2);
+        let deferred = transactions.iter().take_while(|it| it.order.lane() != Lane::New);
+        let mut waiting =
+            Vec::from_iter(deferred.filter(|it| it.record.waits > 0).map(|it| it.request));
+        waiting.sort_unstable();
+        for some in transactions.chunks(WARMED_AT_ONCE) {
+            cx.state.warm(some.iter().map(|packed| packed.root.hash()));
+            some.iter().for_each(|packed| _ = entities.open(packed.root, cx.state));
+        }
+        let budget = &mut Budget::new(cx.runner.monitor.elapsed(), !cx.directions.is_replay());
+        let scratch = &mut Scratch::default();
+        for packed in transactions {
+            // Its ID's owner is about to cancel this repeat, which would use up the new calls' time.
+            if packed.order.lane() == Lane::New && waiting.binary_search(&packed.request).is_ok() {
+                continue;
+            }
+            let PackedTransaction { order, request, .. } = *packed;
+            let chain = (request.short() as u32).to_le_bytes();
+            let visitor = Visitor { order, request, chain, aborted: false, allowance: 0 };
+            let mut own =
+                Own { attempt: Attempt::new(packed, cx), visitor, visits: 0..0, sent: 0..0 };
+            if let Some(run) = self.first_run(&mut own.attempt, scratch, budget, entities, cx) {
+                self.adopt(&mut own, run, entities, cx);
+            }
+            self.own.push(own);
+        }
+        self.report_end(cx);
+    }
+
+    fn first_run(
+        &self,
+        attempt: &mut Attempt,
+        scratch: &mut Scratch,
+        budget: &mut Budget,
+        entities: &mut Entities,
+        cx: &mut Context,
+    ) -> Option<Run> {
+        let view = &mut |key: &EntityKey, state: &State| match state.owns(key) {
+            true => Some(entities.current(key.as_ref(), state).clone()),
+            false => self.copies.read(key),
+        };
+        if attempt.status != Status::Ready || attempt.is_suspect {
+            attempt.look_ahead(Manner::Optimistic, view, scratch, budget, cx);
+            return None;
+        }
+        let setback = match budget.admit(attempt.payer()) {
+            Err(cause) => Setback::Failed(cause),
+            Ok(()) => match attempt.try_run(Manner::Optimistic, view, scratch, budget, cx) {
+                Ok(run) => return Some(run),
+                Err(lack) => lack.setback(|key| {
+                    cx.state.owns(key) || self.copies.has(key.as_ref(), Need::LargeFields)
+                }),
+            },
+        };
+        attempt.set_back(setback, cx);
+        None
+    }
+
+    fn adopt(&mut self, own: &mut Own, mut run: Run, entities: &mut Entities, cx: &mut Context) {
+        let Self { arena, copies, .. } = self;
+        (own.visitor.aborted, own.visitor.allowance) = (run.aborted(), allowance(&run));
+        own.visits = arena.file(&mut run, entities, cx.state);
+        let visits = &arena.visits[own.visits.clone()];
+        for visit in visits.iter().filter(|_| !own.visitor.aborted) {
+            entities[visit.entity].current = visit.stood.expect("it has just run").1;
+        }
+        if entities[visits[0].entity].is_written() {
+            own.visitor.chain = (own.attempt.transaction.root.hash() as u32).to_le_bytes();
+        }
+        let first = arena.sent.len();
+        for (key, touch) in run.touches.iter().filter(|(key, _)| !cx.state.owns(key)) {
+            let (need, trace) = (touch.need, &touch.trace[..]);
+            let copy = touch.copy.as_ref().and_then(|_| copies.version(key));
+            append(&mut arena.sent, &Sent { key: key.as_ref(), need, copy, trace });
+            let visit = PackedVisit { key: key.as_ref(), visitor: own.visitor, trace };
+            cx.post.send(cx.state.owner(key.hash()), &Message::Visit(visit));
+            if let Some(row) = touch.written().filter(|_| !own.visitor.aborted) {
+                copies.write(key, row.clone());
+            }
+        }
+        own.sent = first..arena.sent.len();
+        own.attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
+    }
+
+    /// Files other workers' visits, which all come in one step.
+    pub(super) fn receive(
+        &mut self,
+        visits: &[(WorkerIndex, PackedVisit)],
+        entities: &mut Entities,
+        state: &State,
+    ) {
+        assert!(visits.is_empty() || self.guests.is_empty(), "visits came twice");
+        let mut sorted = Vec::from_iter(visits.iter().map(|it| (it.1.visitor.order, it)));
+        sorted.sort_by_key(|(order, _)| *order);
+        self.guests.reserve(sorted.len());
+        entities.reserve(sorted.len());
+        for some in sorted.chunks(WARMED_AT_ONCE) {
+            let hashes = some.iter().map(|(_, (_, visit))| visit.key.hash());
+            state.warm(hashes.filter(|hash| !entities.may_have(*hash)));
+            for &(_, &(from, PackedVisit { key, visitor, trace })) in some {
+                let (entity, function) = (entities.open(key, state), first_function(trace));
+                entities[entity].visits += 1;
+                let trace = self.arena.keep(trace);
+                let visit = Visit { entity, function, need: Need::Row, trace, stood: None };
+                self.guests.push(Guest { visitor, from, visit, abort: None });
+            }
+        }
+    }
+
+    /// Takes in what all workers announced in the last step.
+    pub(super) fn hear(&mut self, facts: &Facts) {
+        for &order in &facts.cancelled {
+            self.failures.note_alone(order, Cause::Conflict);
+            if let Some(own) = self.find(order) {
+                own.attempt.status = Status::Elsewhere;
+            }
+        }
+        facts.failures.iter().for_each(|failure| self.failures.note(*failure));
+        facts.end.into_iter().for_each(|order| self.end_at(order));
+    }
+
+    /// Gives a transaction the abort that an owner has found in one of its visits.
+    pub(super) fn abort(&mut self, order: Order, abort: Abort) {
+        let own = self.find(order).expect("a visit comes from the worker that ran it");
+        if let Status::Finished(outcome) = &mut own.attempt.status
+            && !own.sent.is_empty()
+        {
+            *outcome = Err(Box::new(abort));
+        }
+    }
+
+    pub(super) fn pass(&mut self, rules: Rules, entities: &mut Entities, cx: &mut Context) {
+        let Self { own, guests, arena, failures, copies, .. } = self;
+        self.has_postponed =
+            Pass::make(rules, own, guests, (entities, arena, failures, copies), cx);
+        self.report_end(cx);
+    }
+
+    /// The first transaction that is left out, with all that follow it.
+    pub(super) fn end(&self) -> Order {
+        self.failures.end
+    }
+
+    pub(super) fn end_at(&mut self, order: Order) {
+        self.failures.end = self.failures.end.min(order);
+    }
+
+    pub(super) fn has_postponed(&self) -> bool {
+        self.has_postponed
+    }
+
+    pub(super) fn attempts(&mut self) -> impl Iterator<Item = &mut Attempt> {
+        self.own.iter_mut().map(|own| &mut own.attempt)
+    }
+
+    pub(super) fn sample(&self, seed: u64, entities: &Entities) -> Vec<Sample> {
+        let (own, guests) = (&self.arena.visits, &self.guests);
+        let visit = |at: usize| own.get(at).unwrap_or_else(|| &guests[at - own.len()].visit);
+        let sample = Sample::among(own.len() + guests.len(), seed).map(visit);
+        sample.map(|visit| Sample(entities.key(visit.entity).clone())).collect()
+    }
+
+    /// In a replay no transaction may pass one that has yet to finish.
+    fn report_end(&self, cx: &mut Context) {
+        if cx.directions.is_replay() {
+            let attempts = self.own.iter().map(|own| &own.attempt);
+            let unfinished = attempts.filter(|it| it.must_finish && it.status == Status::Ready);
+            let mut orders = unfinished.map(|attempt| attempt.transaction.order);
+            cx.post.facts.end = orders.next().filter(|order| *order < self.end());
+        }
+    }
+
+    fn find(&mut self, order: Order) -> Option<&mut Own> {
+        let at = self.own.binary_search_by_key(&order, |own| own.visitor.order).ok()?;
+        Some(&mut self.own[at])
+    }
+}

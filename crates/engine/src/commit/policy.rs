@@ -1,0 +1,173 @@
+//! Every guess that the commit rule makes. None of them can change an outcome.
+//!
+//! **Strict functions.** A visit may stand only thanks to an earlier transaction that then fails,
+//! as a debit does after a deposit. It fails a pass late, and can take others with it. A function
+//! whose visits do that is treated *strictly* for a while: its visit is deferred in the first pass
+//! if an unsettled transaction wrote the entity before it. That is Aria's rule, which never fails
+//! late. A function that takes no notice of the state, such as a credit, never becomes strict.
+
+use std::collections::BTreeMap;
+
+use super::Status;
+use super::failures::Cause;
+use crate::key::{EntityKey, KeyMap};
+use crate::run::Need;
+use crate::transaction::{Lane, Order, Transaction};
+use crate::{Epoch, FunctionId};
+
+/// A function that fails late again within this many epochs is strict for twice as long as before.
+/// So at most about one epoch in this many pays a step for it.
+const CALM_EPOCHS: Epoch = 64;
+const MAX_STRICT_EPOCHS: Epoch = 512;
+/// An entity with this many visits keeps every worker waiting, so it is worth checking only once.
+pub(super) const HOT_VISITS: u32 = 64;
+/// After so many stalls a transaction moves to the serial lane. For each further one it gets a round
+/// in every epoch, or one whose keys change from epoch to epoch would never have them all.
+const MAX_STALLS: u32 = 2;
+/// The epoch of a transaction in which it gets more rounds in any case, and how many.
+const LAST_USUAL_EPOCH: u32 = 4;
+const LAST_USUAL_ROUNDS: u32 = 1;
+/// Calls follow their root to the serial lane, which keeps the root there. So now and then they stay
+/// behind until the lane has let go of it, in case the conflicts that brought it there are over.
+const FOLLOWING_EPOCHS: Epoch = 48;
+const STAYING_EPOCHS: Epoch = 8;
+/// A call on trial may not guess, so each round finds it only one more entity.
+const TRIAL_ROUNDS: u32 = 32;
+/// The most epochs that a transaction waits for a time budget before it is shed.
+const MAX_WAITS: u32 = 128;
+/// The same for the store: a second or more.
+const MAX_WAITS_FOR_STORE: u32 = 512;
+/// What one worker defers beyond this is shed, the youngest first.
+const MAX_DEFERRED_BYTES: usize = 8 << 20;
+/// A replay would need many rounds to find more entities than this, so the plan names them.
+const REACH_FOR_HINTS: u32 = 16;
+
+/// Why a transaction does not finish in this epoch.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Setback {
+    /// It lacks copies, and had so many entities.
+    Lacks {
+        reach: u32,
+    },
+    /// It lacks a large value that is still in the store.
+    AwaitsStore,
+    /// It may be over the limit, which only an exact run can tell.
+    TooLarge,
+    Failed(Cause),
+}
+
+/// What a worker has learned from earlier epochs.
+#[derive(Default)]
+pub(crate) struct Policy {
+    epoch: Epoch,
+    /// The last epoch in which a first pass did not settle everything.
+    last_failure: Option<Epoch>,
+    strict: BTreeMap<FunctionId, Strictness>,
+    /// This worker's entities that the serial lane has in this epoch.
+    lent: KeyMap<Need>,
+    /// By hash, the roots that it has had in a row of epochs: the first and the last.
+    lent_since: BTreeMap<u64, (Epoch, Epoch)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Strictness {
+    through: Epoch,
+    span: Epoch,
+}
+
+impl Policy {
+    pub(crate) fn begin_epoch(&mut self, lent: KeyMap<Need>) {
+        self.epoch += 1;
+        self.strict.retain(|_, it| self.epoch <= it.through + CALM_EPOCHS);
+        self.lent_since.retain(|_, (_, last)| *last + 1 == self.epoch);
+        self.lent = lent;
+    }
+
+    /// Makes strict the functions that have failed late, on any worker.
+    pub(super) fn blame(&mut self, functions: &[FunctionId]) {
+        for function in functions {
+            let strictness = self.strict.entry(*function).or_default();
+            if strictness.through < self.epoch {
+                let span = (strictness.span * 2).clamp(1, MAX_STRICT_EPOCHS);
+                *strictness = Strictness { through: self.epoch + span, span };
+            }
+        }
+    }
+
+    pub(super) fn is_strict(&self, function: FunctionId) -> bool {
+        self.strict.get(&function).is_some_and(|it| self.epoch <= it.through)
+    }
+
+    pub(super) fn note_failures(&mut self) {
+        self.last_failure = Some(self.epoch);
+    }
+
+    /// Whether this epoch will probably need a second pass anyway.
+    pub(super) fn expects_failures(&self) -> bool {
+        self.last_failure == Some(self.epoch - 1)
+    }
+
+    /// Defers or sheds a transaction, and adds the setback to its record.
+    pub(super) fn decide(&mut self, transaction: &mut Transaction, setback: Setback) -> Status {
+        let Transaction { order, function, ref root, ref mut record, .. } = *transaction;
+        let (lane, is_strict) = (order.lane(), self.is_strict(function));
+        let is_serial = match setback {
+            Setback::Failed(Cause::Overloaded) => return Status::Shed,
+            Setback::Failed(Cause::Busy) if record.waits >= MAX_WAITS => return Status::Shed,
+            Setback::AwaitsStore if record.waits >= MAX_WAITS_FOR_STORE => return Status::Shed,
+            Setback::Failed(Cause::Busy) | Setback::AwaitsStore => {
+                record.waits += 1;
+                false
+            }
+            Setback::TooLarge => true,
+            _ if lane != Lane::Serial && self.lent.get(root).is_some() => {
+                is_strict || !self.stays(root)
+            }
+            Setback::Lacks { reach } => {
+                record.stalls += u32::from(reach <= record.reach);
+                record.reach = record.reach.max(reach);
+                record.stalls >= MAX_STALLS
+            }
+            Setback::Failed(Cause::Exposed) => true,
+            // Its chain has become shorter, which is progress.
+            Setback::Failed(Cause::Behind) => is_strict,
+            // A new call may only have lacked copies.
+            Setback::Failed(Cause::Aborts | Cause::Conflict) => is_strict || lane == Lane::Retry,
+        };
+        defer(order, if is_serial || lane == Lane::Serial { Lane::Serial } else { Lane::Retry })
+    }
+
+    /// Whether a transaction is to stay at its root, which the serial lane has in this epoch.
+    fn stays(&mut self, root: &EntityKey) -> bool {
+        let (first, last) = self.lent_since.entry(root.hash()).or_insert((self.epoch, 0));
+        *last = self.epoch;
+        (*last - *first) % (FOLLOWING_EPOCHS + STAYING_EPOCHS) >= FOLLOWING_EPOCHS
+    }
+
+    /// Says, for each deferred transaction of one worker in turn, whether there is room for it.
+    pub(crate) fn room() -> impl FnMut(&Transaction) -> bool {
+        let mut bytes = 0;
+        move |transaction| {
+            bytes += transaction.bytes();
+            bytes <= MAX_DEFERRED_BYTES
+        }
+    }
+}
+
+pub(super) fn defer(order: Order, lane: Lane) -> Status {
+    if order.age() < Order::MAX_AGE { Status::Deferred(lane) } else { Status::Shed }
+}
+
+/// How often in one epoch the serial lane waits for copies that this transaction lacks.
+pub(super) fn extra_rounds(transaction: &Transaction, is_suspect: bool) -> u32 {
+    let earned = transaction.record.stalls.saturating_sub(MAX_STALLS);
+    match transaction.order.age() + 1 {
+        _ if is_suspect => earned.max(TRIAL_ROUNDS),
+        LAST_USUAL_EPOCH => earned.max(LAST_USUAL_ROUNDS),
+        _ => earned,
+    }
+}
+
+pub(super) fn needs_hints(transaction: &Transaction) -> bool {
+    transaction.record.reach > REACH_FOR_HINTS
+}

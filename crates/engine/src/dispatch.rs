@@ -1,0 +1,95 @@
+//! An epoch's first step.
+//!
+//! A shard's reader sends each call to the owner of its ID and to the owner of its root at once. So
+//! a call runs before it is known to be new, and is cancelled if it was not: see
+//! [`admission`](crate::admission). Deferred calls come from the owners of their IDs, and the copies
+//! that they need from the owners of those entities.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::admission::Arrival;
+use crate::commit::{Copy, Loans};
+use crate::engine::Context;
+use crate::post::{likely_messages, messages};
+use crate::request::CheckedCall;
+use crate::transaction::{Lane, Order, PackedTransaction, Record, Slot};
+use crate::{Action, Batch, Refusals, Request, RequestHash};
+
+#[derive(Serialize, Deserialize)]
+enum Message<'a> {
+    Arrival(#[serde(borrow)] Arrival<'a>),
+    Transaction(PackedTransaction<'a>),
+    Copy(Copy<'a>),
+}
+
+/// What the step has brought to one worker.
+pub(crate) struct Dispatched<'a> {
+    /// Both in order.
+    pub(crate) arrivals: Vec<Arrival<'a>>,
+    pub(crate) transactions: Vec<PackedTransaction<'a>>,
+    pub(crate) copies: Vec<Copy<'a>>,
+}
+
+/// Sends the requests of one shard.
+pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx: &mut Context) {
+    let first = u8::try_from(shard).expect("at most 256 shards");
+    let mut slots = (Slot::from(first)..=Slot::MAX).step_by(256);
+    for batch in batches {
+        let gateway = batch.gateway().0.to_le_bytes();
+        for (Request { id, action, .. }, request) in batch.encoded() {
+            let slot = slots.next().expect("at most 64 MiB of a shard in an epoch");
+            let hash = RequestHash::of(&cx.state.secret, id);
+            let refusal = refusals.get(&(shard, slot as usize / 256)).copied();
+            if let (Action::Run(call), None) = (action, refusal) {
+                send_call(Order::new(slot), hash, Record::default(), call.into(), cx);
+            }
+            // A check goes last, so that it finds a first attempt that is in the same epoch.
+            let slot = if matches!(action, Action::CheckId(_)) { Slot::MAX } else { slot };
+            let arrival = Arrival { slot, gateway, hash, refusal, request };
+            cx.post.send(cx.state.owner(hash.short()), &Message::Arrival(arrival));
+        }
+    }
+}
+
+/// Sends a call to the worker that is to run it.
+pub(crate) fn send_call(
+    order: Order,
+    request: RequestHash,
+    record: Record,
+    CheckedCall { entity, key, function, arguments }: CheckedCall,
+    cx: &mut Context,
+) {
+    let function = cx.runner.catalog.find(entity, function);
+    let key = cx.runner.catalog.entity(function, key);
+    let runner = match order.lane() {
+        Lane::Serial => cx.directions.serial_worker,
+        Lane::Retry | Lane::New => cx.state.owner(key.hash()),
+    };
+    let packed =
+        PackedTransaction { order, request, record, root: key.as_ref(), function, arguments };
+    cx.post.send(runner, &Message::Transaction(packed));
+}
+
+/// Sends the copies that the last epoch asked for.
+pub(crate) fn send_copies(loans: Loans, cx: &mut Context) {
+    let send = |to, copy: Copy<'_>| cx.post.send(to, &Message::Copy(copy));
+    let lent = loans.lend(cx.directions.serial_worker, cx.state, send);
+    cx.policy.begin_epoch(lent);
+}
+
+pub(crate) fn receive(parcels: &[Bytes]) -> Dispatched<'_> {
+    let calls = likely_messages(parcels) / 2;
+    let (mut arrivals, mut transactions) = (Vec::with_capacity(calls), Vec::with_capacity(calls));
+    let mut copies = Vec::new();
+    for (_, message) in messages(parcels) {
+        match message {
+            Message::Arrival(arrival) => arrivals.push(arrival),
+            Message::Transaction(packed) => transactions.push(packed),
+            Message::Copy(copy) => copies.push(copy),
+        }
+    }
+    arrivals.sort_by_key(|arrival: &Arrival| arrival.slot);
+    transactions.sort_by_key(|packed: &PackedTransaction| packed.order);
+    Dispatched { arrivals, transactions, copies }
+}
