@@ -94,7 +94,7 @@ fn ask_for_copies(attempt: &Attempt, lane: Lane, post: &mut Post, cx: &Context) 
     for (key, need) in attempt.wants() {
         let owner = cx.state.owner(key.hash());
         // Asking itself for a large value has a worker hurry it, if that is still in the store.
-        if lane == Lane::Serial || owner != cx.state.me || need == Need::LargeFields {
+        if lane == Lane::Serial || owner != cx.state.me || need > Need::Row {
             post.send(owner, &Message::Fetch(lane, key, need));
         }
     }
@@ -103,7 +103,7 @@ fn ask_for_copies(attempt: &Attempt, lane: Lane, post: &mut Post, cx: &Context) 
 /// The entities whose large values these offers ask for.
 pub(crate) fn large_fetches(offers: &[Bytes]) -> impl Iterator<Item = EntityKey> {
     messages(offers).filter_map(|(_, message)| match message {
-        Message::Fetch(_, key, Need::LargeFields) => Some(key.to_key()),
+        Message::Fetch(_, key, Need::LargeFields(_)) => Some(key.to_key()),
         _ => None,
     })
 }

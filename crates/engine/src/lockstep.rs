@@ -22,6 +22,8 @@ pub struct Lockstep {
     pub engines: Vec<Engine>,
     /// The last epoch that ran.
     pub epoch: Epoch,
+    /// The bytes of all parcels so far.
+    pub sent_bytes: usize,
 }
 
 impl Lockstep {
@@ -38,7 +40,7 @@ impl Lockstep {
                 .for_each(|id| engine.install(Partition::empty(id, Secret::PUBLIC)));
             engine
         });
-        Self { engines: engines.collect(), epoch: 0 }
+        Self { engines: engines.collect(), epoch: 0, sent_bytes: 0 }
     }
 
     /// Runs the next epoch, and returns each worker's report.
@@ -66,6 +68,8 @@ impl Lockstep {
             let (sent, mut reports) = (std::mem::take(&mut outboxes), Vec::new());
             let mut facts = Facts::default();
             sent.iter().for_each(|outbox| facts.merge(&outbox.facts));
+            let parcels = sent.iter().flat_map(|outbox| &outbox.parcels);
+            self.sent_bytes += parcels.map(|parcel| parcel.len()).sum::<usize>();
             for (me, engine) in self.engines.iter_mut().enumerate() {
                 let parcels = sent.iter().map(|outbox| outbox.parcels[me].clone()).collect();
                 match engine.step(Inbox { parcels, facts: facts.clone() }) {

@@ -147,11 +147,15 @@ impl Row {
     }
 
     /// Leaves out the large values that it shares with `known`.
-    pub(crate) fn pack(&self, known: &Self) -> PackedRow<'_> {
+    pub(crate) fn pack_since(&self, known: &Self) -> PackedRow<'_> {
+        self.pack(|id, new| !matches!(known.get(id), Value::Large(old) if Arc::ptr_eq(old, new)))
+    }
+
+    /// Has only the large values that it `includes`.
+    pub(crate) fn pack(&self, includes: impl Fn(FieldId, &Arc<[u8]>) -> bool) -> PackedRow<'_> {
         let large = self.large_fields().iter().map(|(field, value)| {
-            let is_new = |value: &&Arc<[u8]>| !matches!(known.get(*field), Value::Large(old) if Arc::ptr_eq(old, value));
-            let sent = value.value().filter(is_new).map(|value| serde_bytes::Bytes::new(value));
-            (*field, value.bytes() as u32, sent)
+            let sent = value.value().filter(|value| includes(*field, value));
+            (*field, value.bytes() as u32, sent.map(|value| serde_bytes::Bytes::new(value)))
         });
         PackedRow { small: &self.small, large: large.collect() }
     }

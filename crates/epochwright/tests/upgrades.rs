@@ -19,7 +19,7 @@ struct Cluster {
 impl Cluster {
     /// Starts with one value stored.
     fn new(first: Application, value: &str) -> Self {
-        let engines = Lockstep { engines: Vec::new(), epoch: 0 };
+        let engines = Lockstep { engines: Vec::new(), epoch: 0, sent_bytes: 0 };
         let mut cluster =
             Self { engines, history: SchemaHistory::default(), entity: String::new() };
         cluster.upgrade(first).set(value);

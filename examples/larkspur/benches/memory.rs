@@ -70,7 +70,7 @@ impl Worker {
     }
 
     fn checkpoint(&mut self) -> Duration {
-        let Lockstep { engines, epoch } = &mut self.cluster;
+        let Lockstep { engines, epoch, .. } = &mut self.cluster;
         let (changes, taking) = timed(|| engines[0].checkpoint(*epoch));
         // A copy has no room to spare.
         self.saved.push(changes[0].1.clone());
@@ -78,7 +78,7 @@ impl Worker {
     }
 
     fn time_rollback(&mut self) {
-        let Lockstep { engines, epoch } = &mut self.cluster;
+        let Lockstep { engines, epoch, .. } = &mut self.cluster;
         let to = (*epoch / EPOCHS_PER_CHECKPOINT - 1) * EPOCHS_PER_CHECKPOINT;
         let took = timed(|| engines[0].roll_back(to)).1;
         println!("rolled back {} calls in {took:.1?}", (*epoch - to) * CALLS_PER_EPOCH);

@@ -51,15 +51,15 @@ pub(super) struct Lack {
     reach: u32,
     is_too_large: bool,
     /// An entity whose large value it lacks.
-    pub(super) value: Option<EntityKey>,
+    pub(super) value: Option<(EntityKey, Need)>,
 }
 
 impl Lack {
     /// `is_final` says of an entity whether its owner had no more to give.
-    pub(super) fn setback(&self, is_final: impl Fn(&EntityKey) -> bool) -> Setback {
+    pub(super) fn setback(&self, is_final: impl Fn(&EntityKey, Need) -> bool) -> Setback {
         match self {
             Self { is_too_large: true, .. } => Setback::TooLarge,
-            Self { value: Some(key), .. } if is_final(key) => Setback::AwaitsStore,
+            Self { value: Some((key, need)), .. } if is_final(key, *need) => Setback::AwaitsStore,
             Self { reach, .. } => Setback::Lacks { reach: *reach },
         }
     }
@@ -82,7 +82,7 @@ impl Attempt {
 
     pub(super) fn payer(&self) -> Payer {
         let Transaction { root, function, order, .. } = &self.transaction;
-        Payer { entity: root.hash(), function: *function, lane: order.lane() }
+        Payer { entity: root.hash(), function: *function, order: *order }
     }
 
     /// The entities to copy for its next run.
@@ -123,11 +123,13 @@ impl Attempt {
         budget: &mut Budget,
         cx: &mut Context,
     ) -> Run {
-        let Context { state, runner, tally, .. } = cx;
+        let Context { state, runner, policy, tally, .. } = cx;
         let manner = if self.is_suspect { Manner::Careful } else { manner };
         let on_trial = self.is_suspect && !self.must_finish;
         let run = runner.run(&self.transaction, manner, on_trial, |key| view(key, state));
-        budget.charge(self.payer(), runner.monitor.elapsed(), run.output);
+        if budget.charge(self.payer(), runner.monitor.elapsed(), run.output) {
+            policy.note_slow(self.transaction.request);
+        }
         state.charge(self.transaction.root.hash(), Work::Run);
         tally.runs += 1;
         run
@@ -217,8 +219,8 @@ impl Attempt {
         let reach = run.touches.iter().filter(|(_, touch)| touch.copy.is_some()).count();
         lack.reach = lack.reach.max(reach as u32);
         lack.is_too_large |= run.is_too_large() && self.transaction.order.lane() != Lane::Serial;
-        if let Some((key, _)) = run.touches.iter().find(|(_, touch)| touch.lacks_value) {
-            lack.value = Some(key.clone());
+        if let Some((key, touch)) = run.touches.iter().find(|(_, touch)| touch.lacks_value) {
+            lack.value = Some((key.clone(), touch.need));
         }
         cx.runner.discard(run);
     }

@@ -4,7 +4,8 @@
 //! lane. Work for an account that is spent waits for a later epoch, or is shed if too much waits.
 //! So a slow entity holds up no other entity, a slow function no other function, and a backlog of
 //! one function not even its new calls. However many keys there are, a step is bounded by the
-//! functions' budgets. The oldest transaction always finds its accounts unspent.
+//! functions' budgets. The oldest transaction always finds its accounts unspent. If its own visits
+//! then spend one, waiting cannot help, so it moves to the serial lane, where it is one run.
 //!
 //! A function is never interrupted, so each account can be overdrawn by one call.
 
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use super::failures::Cause;
 use crate::FunctionId;
-use crate::transaction::Lane;
+use crate::transaction::{Lane, Order};
 
 /// So much of each run or check is free, because the size of an epoch bounds their number.
 const FREE_TIME: Duration = Duration::from_micros(30);
@@ -31,7 +32,7 @@ pub(super) struct Payer {
     /// The hash of its key.
     pub(super) entity: u64,
     pub(super) function: FunctionId,
-    pub(super) lane: Lane,
+    pub(super) order: Order,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,7 +43,7 @@ enum Name {
 
 impl Payer {
     fn accounts(self) -> [(Name, Duration); 2] {
-        let function = Name::Function(self.function, self.lane);
+        let function = Name::Function(self.function, self.order.lane());
         [(Name::Entity(self.entity), ENTITY_BUDGET), (function, FUNCTION_BUDGET)]
     }
 }
@@ -50,6 +51,8 @@ impl Payer {
 /// Counts from the first charge.
 #[derive(Default)]
 struct Account {
+    /// Transactions pay in order, so while this one is paying, no other has.
+    first: Option<Order>,
     spent: Duration,
     charged: u32,
     free: u32,
@@ -81,23 +84,26 @@ impl Budget {
         Self { accounts: BTreeMap::new(), since: now, is_enforced }
     }
 
-    /// Charges the time since the last call, and the bytes that were made in it.
-    pub(super) fn charge(&mut self, payer: Payer, now: Duration, bytes: usize) {
+    /// Charges the time since the last call, and the bytes that were made in it. Says whether that
+    /// alone was a function's whole budget.
+    pub(super) fn charge(&mut self, payer: Payer, now: Duration, bytes: usize) -> bool {
         let time = now - std::mem::replace(&mut self.since, now);
         if time <= FREE_TIME && bytes <= FREE_BYTES && self.accounts.is_empty() {
-            return;
+            return false;
         }
         let bytes = u32::try_from(bytes.saturating_sub(FREE_BYTES)).unwrap_or(u32::MAX);
         let cost = time.saturating_sub(FREE_TIME) + BYTE * bytes;
         for (name, _) in payer.accounts() {
             if !cost.is_zero() {
                 let account = self.accounts.entry(name).or_default();
+                account.first.get_or_insert(payer.order);
                 account.spent += cost;
                 account.charged += 1;
             } else if let Some(account) = self.accounts.get_mut(&name) {
                 account.free += 1;
             }
         }
+        cost > FUNCTION_BUDGET
     }
 
     /// Whether there is time for work that nothing depends on.
@@ -115,6 +121,9 @@ impl Budget {
         let mut cause = Cause::Busy;
         for (name, budget) in payer.accounts() {
             if let Some(account) = self.accounts.get_mut(&name).filter(|it| it.is_spent(budget)) {
+                if account.first == Some(payer.order) {
+                    return Err(Cause::TooLong);
+                }
                 account.waiting += 1;
                 let backlog = account.spent / account.charged * account.waiting;
                 if account.is_expensive() && backlog > BACKLOG {

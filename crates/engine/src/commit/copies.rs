@@ -23,18 +23,14 @@ pub(crate) struct Copy<'a> {
     pub(super) lane: Lane,
     #[serde(borrow)]
     key: KeyRef<'a>,
-    /// With [`Need::LargeFields`], a value that the row lacks is still in the store.
+    /// A value that this covers, and the row lacks, is still in the store.
     need: Need,
     row: PackedRow<'a>,
 }
 
 impl<'a> Copy<'a> {
     pub(super) fn of(lane: Lane, key: &'a EntityKey, need: Need, row: &'a Row) -> Self {
-        let row = match need {
-            Need::Row => row.pack(row),
-            Need::LargeFields => row.pack(&Row::default()),
-        };
-        Self { lane, key: key.as_ref(), need, row }
+        Self { lane, key: key.as_ref(), need, row: row.pack(|_, value| need.covers(value.len())) }
     }
 }
 
@@ -72,8 +68,10 @@ impl Loans {
                     state.warm(next.map(|at| asked.key(at).hash()));
                 }
                 let row = state.read(key);
-                let need = if row.bytes() <= room { *need } else { Need::Row };
-                room -= if need == Need::LargeFields { row.bytes() } else { 0 };
+                let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
+                let bytes: usize = lengths.filter(|bytes| need.covers(*bytes)).sum();
+                let need = if bytes <= room { *need } else { Need::Row };
+                room = room.checked_sub(bytes).unwrap_or(room);
                 send(borrower.unwrap_or(serial_worker), Copy::of(lane, key, need, &row));
             }
         }
@@ -136,7 +134,7 @@ impl Copies {
     /// Those that were written, without the large values that their owners have.
     pub(super) fn written(&self) -> impl Iterator<Item = (&EntityKey, PackedRow<'_>)> {
         let written = self.table.iter().filter(|(_, held)| held.current != held.received);
-        written.map(|(key, held)| (key, self.row(held.current).pack(self.row(held.received))))
+        written.map(|(key, held)| (key, self.row(held.current).pack_since(self.row(held.received))))
     }
 
     fn add(&mut self, row: Row) -> Version {

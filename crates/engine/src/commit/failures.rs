@@ -22,6 +22,8 @@ pub(super) enum Cause {
     Conflict,
     /// A time budget is spent.
     Busy,
+    /// The transaction's own visits have spent a time budget.
+    TooLong,
     /// A strict function came after an unsettled write.
     Exposed,
     /// A time budget is spent, and too much is waiting for it.
@@ -75,7 +77,7 @@ impl Failures {
         let first = self.by_chain.find(of_chain(chain), |it| it.chain == chain);
         let inherited = first.filter(|first| first.order < order).map(|first| match first.cause {
             Cause::Aborts => Cause::Behind,
-            Cause::Overloaded => Cause::Busy,
+            Cause::TooLong | Cause::Overloaded => Cause::Busy,
             cause => cause,
         });
         own.max(inherited).max((order >= self.end).then_some(Cause::Conflict))

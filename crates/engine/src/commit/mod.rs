@@ -88,7 +88,7 @@ enum Message<'a> {
 /// The entities whose large values these parcels ask for.
 pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = EntityKey> {
     messages(parcels).filter_map(|(_, message)| match message {
-        Message::Fetch(key, Need::LargeFields) => Some(key.to_key()),
+        Message::Fetch(key, Need::LargeFields(_)) => Some(key.to_key()),
         _ => None,
     })
 }

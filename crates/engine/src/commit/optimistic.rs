@@ -208,11 +208,13 @@ impl Optimistic {
         }
         let setback = match budget.admit(attempt.payer()) {
             Err(cause) => Setback::Failed(cause),
+            Ok(()) if !attempt.must_finish && cx.policy.is_slow_repeat(&attempt.transaction) => {
+                Setback::Failed(Cause::Busy)
+            }
             Ok(()) => match attempt.try_run(Manner::Optimistic, view, scratch, budget, cx) {
                 Ok(run) => return Some(run),
-                Err(lack) => lack.setback(|key| {
-                    cx.state.owns(key) || self.copies.has(key.as_ref(), Need::LargeFields)
-                }),
+                Err(lack) => lack
+                    .setback(|key, need| cx.state.owns(key) || self.copies.has(key.as_ref(), need)),
             },
         };
         attempt.set_back(setback, cx);

@@ -169,8 +169,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             return Finding::Fails(Cause::Conflict);
         }
         let key = self.entities.key(visit.entity);
-        let payer =
-            Payer { entity: key.hash(), function: visit.function, lane: visitor.order.lane() };
+        let payer = Payer { entity: key.hash(), function: visit.function, order: visitor.order };
         if let Err(cause) = self.budget.admit(payer) {
             return Finding::Fails(cause);
         }

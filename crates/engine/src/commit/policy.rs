@@ -6,14 +6,14 @@
 //! if an unsettled transaction wrote the entity before it. That is Aria's rule, which never fails
 //! late. A function that takes no notice of the state, such as a credit, never becomes strict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Status;
 use super::failures::Cause;
 use crate::key::{EntityKey, KeyMap};
 use crate::run::Need;
 use crate::transaction::{Lane, Order, Transaction};
-use crate::{Epoch, FunctionId};
+use crate::{Epoch, FunctionId, RequestHash};
 
 /// A function that fails late again within this many epochs is strict for twice as long as before.
 /// So at most about one epoch in this many pays a step for it.
@@ -39,6 +39,8 @@ const MAX_WAITS: u32 = 128;
 const MAX_WAITS_FOR_STORE: u32 = 512;
 /// What one worker defers beyond this is shed, the youngest first.
 const MAX_DEFERRED_BYTES: usize = 8 << 20;
+/// How many requests a worker remembers as slow.
+const MAX_SLOW: usize = 4096;
 /// A replay would need many rounds to find more entities than this, so the plan names them.
 const REACH_FOR_HINTS: u32 = 16;
 
@@ -67,6 +69,8 @@ pub(crate) struct Policy {
     lent: KeyMap<Need>,
     /// By hash, the roots that it has had in a row of epochs: the first and the last.
     lent_since: BTreeMap<u64, (Epoch, Epoch)>,
+    /// Requests of which one run here took a whole time budget.
+    slow: BTreeSet<RequestHash>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -98,6 +102,19 @@ impl Policy {
         self.strict.get(&function).is_some_and(|it| self.epoch <= it.through)
     }
 
+    pub(super) fn note_slow(&mut self, request: RequestHash) {
+        if self.slow.len() >= MAX_SLOW {
+            self.slow.pop_first();
+        }
+        self.slow.insert(request);
+    }
+
+    /// Whether a new call is to wait until its ID has been checked. Running a repeat is a waste, and
+    /// a client that gives up sooner than its call runs would never get the reply.
+    pub(super) fn is_slow_repeat(&self, transaction: &Transaction) -> bool {
+        transaction.order.lane() == Lane::New && self.slow.contains(&transaction.request)
+    }
+
     pub(super) fn note_failures(&mut self) {
         self.last_failure = Some(self.epoch);
     }
@@ -119,7 +136,7 @@ impl Policy {
                 record.waits += 1;
                 false
             }
-            Setback::TooLarge => true,
+            Setback::TooLarge | Setback::Failed(Cause::TooLong) => true,
             _ if lane != Lane::Serial && self.lent.get(root).is_some() => {
                 is_strict || !self.stays(root)
             }

@@ -72,7 +72,7 @@ impl Serial {
                 self.done.push(attempt);
                 continue;
             };
-            let setback = lack.setback(|key| self.copies.has(key.as_ref(), Need::LargeFields));
+            let setback = lack.setback(|key, need| self.copies.has(key.as_ref(), need));
             let has_earned = !matches!(setback, Setback::AwaitsStore)
                 && self.rounds < policy::extra_rounds(&attempt.transaction, attempt.is_suspect);
             if attempt.must_finish || has_earned {
@@ -131,12 +131,12 @@ impl Serial {
     fn fetch(
         &self,
         attempt: &Attempt,
-        again: Option<&EntityKey>,
+        again: Option<&(EntityKey, Need)>,
         asked: &mut KeyMap<Need>,
         cx: &mut Context,
     ) {
         let lacking = attempt.wants().filter(|(key, need)| !self.copies.has(*key, *need));
-        for (key, need) in lacking.chain(again.map(|key| (key.as_ref(), Need::LargeFields))) {
+        for (key, need) in lacking.chain(again.map(|(key, need)| (key.as_ref(), *need))) {
             if asked.find_ref(key).is_none_or(|at| asked[at] < need) {
                 asked.set(&key.to_key(), need);
                 cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));

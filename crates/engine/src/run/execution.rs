@@ -5,6 +5,7 @@ use super::entity::WorkingCopy;
 use super::trace::Event;
 use super::{Outcome, Runner, limits, too_large};
 use crate::key::{EntityKey, KeyMap};
+use crate::large::Large;
 use crate::row::{Row, Value};
 use crate::transaction::Transaction;
 use crate::{Application, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop, Stored};
@@ -36,7 +37,20 @@ pub(crate) enum Manner {
 )]
 pub(crate) enum Need {
     Row,
-    LargeFields,
+    /// Also each large value whose length fits in so many bits. So a copy is in proportion to what
+    /// the run read, and that to its size, whatever else the entity holds.
+    LargeFields(u8),
+}
+
+impl Need {
+    fn for_value(bytes: usize) -> Self {
+        Self::LargeFields(bytes.ilog2() as u8 + 1)
+    }
+
+    /// Whether a copy includes a large value of this length.
+    pub(crate) fn covers(self, bytes: usize) -> bool {
+        self >= Self::for_value(bytes)
+    }
 }
 
 /// What a run did to one entity.
@@ -130,7 +144,10 @@ pub(super) fn run(
     let returned = execution.enter(&transaction.root, transaction.invocation());
     let outcome = match execution.stop.map_or(returned, Err) {
         Ok(result) => Some(Ok(result)),
-        Err(Stop::Abort(abort)) => Some(Err(abort)),
+        Err(Stop::Abort(abort)) => {
+            execution.run.output += abort.code.len() + abort.message.len();
+            Some(Err(abort))
+        }
         Err(Stop::Pending) => None,
     };
     Run { outcome, ..execution.run }
@@ -266,10 +283,11 @@ impl Execution<'_, '_> {
 
 impl Scope for Execution<'_, '_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
-        if self.copy().row.large(field).is_some() {
+        if let Some(length) = self.copy().row.large(field).map(Large::bytes) {
             let bytes = self.copy().weigh(field);
             self.grow(bytes)?;
-            self.run.touches[self.current].need = Need::LargeFields;
+            let need = &mut self.run.touches[self.current].need;
+            *need = Need::for_value(length).max(*need);
             if let Value::Elsewhere = self.copy().row.get(field) {
                 self.run.touches[self.current].lacks_value = true;
                 self.run.output += bytes;

@@ -187,6 +187,69 @@ fn slow_calls_on_keys_of_their_own_do_not_stretch_an_epoch_and_cheap_ones_pass_t
 }
 
 #[test]
+fn a_transaction_whose_visits_alone_spend_a_budget_finishes() {
+    for (count, millis) in [(200, 1), (8, 300)] {
+        let mut cluster = Cluster::of(3);
+        let arguments = format!(r#"{{"count":{count},"millis":{millis}}}"#);
+        let calls = ["a", "b", "c"].map(|key| cluster.send(key, "employ", &arguments));
+        cluster.finish();
+        for call in calls {
+            assert_eq!(cluster.replies[&call].0, Ok("null".into()));
+        }
+        assert!(cluster.engines.epoch <= 8, "{}", cluster.engines.epoch);
+    }
+}
+
+/// Or a client that gives up sooner than its call runs would never get the reply.
+#[test]
+fn repeats_of_a_slow_call_are_answered_without_running_it() {
+    let mut cluster = Cluster::new();
+    let first = cluster.send("slow", "work", r#"{"millis":3000}"#);
+    cluster.epoch();
+    for _ in 0..3 {
+        let repeat = cluster.repeat(first, "slow", "work", r#"{"millis":3000}"#);
+        cluster.epoch();
+        cluster.committed(repeat, "null", cluster.engines.epoch);
+        assert_eq!(cluster.took, Duration::ZERO);
+    }
+    cluster.finish();
+}
+
+#[test]
+fn reading_a_short_field_does_not_copy_the_long_one_beside_it() {
+    let mut cluster = Cluster::new();
+    for n in 0..50 {
+        cluster.send(n, "grow", r#"{"bytes":1000000}"#);
+        cluster.send(n, "name", r#"{"bytes":300}"#);
+    }
+    cluster.finish();
+    let before = cluster.engines.sent_bytes;
+    let titles = cluster.send("reader", "read_titles", r#"{"count":50}"#);
+    cluster.finish();
+    assert_eq!(cluster.replies[&titles].0, Ok("15000".into()));
+    assert!(
+        cluster.engines.sent_bytes - before < 100_000,
+        "{}",
+        cluster.engines.sent_bytes - before
+    );
+
+    let both = (0..8).map(|n| cluster.send("reader", "read_all", &format!(r#"{{"of":"{n}"}}"#)));
+    let both = Vec::from_iter(both);
+    cluster.finish();
+    assert!(both.iter().all(|call| cluster.replies[call].0 == Ok("1000300".into())));
+    cluster.replay_last_epoch();
+}
+
+#[test]
+fn long_errors_are_spread_over_epochs() {
+    let mut cluster = Cluster::of(1);
+    (0..20_000).for_each(|n| _ = cluster.send(n, "complain", r#"{"bytes":4096}"#));
+    cluster.epoch();
+    assert!(cluster.carried > 0);
+    cluster.finish();
+}
+
+#[test]
 fn large_results_and_writes_are_spread_over_epochs() {
     for (function, arguments) in
         [("boast", r#"{"bytes":1000000}"#), ("plant", r#"{"on":1,"bytes":1000000}"#)]

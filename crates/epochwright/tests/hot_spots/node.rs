@@ -31,6 +31,7 @@ impl Monitor for Watch {
 pub struct Node {
     value: u64,
     text: String,
+    title: String,
 }
 
 #[functions]
@@ -128,6 +129,35 @@ impl Node {
 
     pub fn grow(&mut self, bytes: usize) {
         self.text = "x".repeat(bytes);
+    }
+
+    pub fn name(&mut self, bytes: usize) {
+        self.title = "x".repeat(bytes);
+    }
+
+    pub fn title_bytes(&self) -> usize {
+        self.title.len()
+    }
+
+    pub fn all_bytes(&self) -> usize {
+        self.title.len() + self.text.len()
+    }
+
+    pub fn read_titles(&self, count: u64) -> Result<usize> {
+        let titles = (0..count).map(|n| self.entity::<Node>(&n.to_string()).title_bytes());
+        Ok(all(titles)?.iter().sum())
+    }
+
+    pub fn read_all(&self, of: &str) -> Result<usize> {
+        self.entity::<Node>(of).all_bytes()
+    }
+
+    pub fn employ(&self, count: u64, millis: u64) -> Result<()> {
+        (0..count).try_for_each(|n| self.entity::<Node>(&n.to_string()).work(millis))
+    }
+
+    pub fn complain(&self, bytes: usize) -> Result<()> {
+        abort("refused", "x".repeat(bytes))
     }
 
     pub fn delegate(&self, to: &str) -> Result<u64> {
