@@ -1,5 +1,7 @@
 # The commit rule: repair, then a serial phase
 
+This describes the code up to cb628a7. See [bounded epochs](bounded-epochs.md) for what replaced it.
+
 ## The problem
 
 Every sale credits the same promoter. Under Aria's rule one purchase wins each epoch and the rest

@@ -1,5 +1,7 @@
 # Checking a crowd in one pass
 
+This describes the code up to cb628a7. See [bounded epochs](bounded-epochs.md) for what replaced it.
+
 ## The problem
 
 In `all-buy` on 16 workers, the slowest worker of each step adds up to 2.0 µs a call, and 400,000 a second allows 2.5. Half of

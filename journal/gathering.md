@@ -1,5 +1,7 @@
 # Gathering: when repair is the wrong tool
 
+This describes the code up to cb628a7. See [bounded epochs](bounded-epochs.md) for what replaced it.
+
 ## The problem
 
 Transfers between 10,000 nearly empty wallets, Zipf 0.99, fell behind at 220,000 a second. Whether a

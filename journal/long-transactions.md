@@ -1,5 +1,7 @@
 # Long transactions: three ways to be quadratic
 
+This describes the code up to cb628a7. See [bounded epochs](bounded-epochs.md) for what replaced it.
+
 A transaction that lacks an entity [runs again](where-code-runs.md) once it has come. We measured what
 that costs for thousands of reads, and found three different things. Two are fixed.
 

@@ -1,5 +1,7 @@
 # Rations: others don't pay for an expensive entity
 
+This describes the code up to cb628a7. See [time budgets](time-budgets.md) for what replaced it.
+
 ## The problem
 
 Workers move in lockstep, so whatever makes one step long makes every call slow. An entity whose

@@ -22,7 +22,7 @@ const SET_ASIDE: &str =
     "this call hung or killed a worker, and did so again when run alone on another";
 
 #[derive(Serialize, Deserialize)]
-enum Message<'a> {
+pub(crate) enum Message<'a> {
     /// To the owner of the request's ID.
     Fate(Order, #[serde(borrow)] Fate<'a>),
     /// To an entity's owner: the next epoch needs a copy in this lane.
@@ -82,6 +82,9 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
         if let Some(exception) = exception(&attempt.status) {
             post.send(0, &Message::Exception(order, exception));
         }
+    }
+    for (key, need) in commit.popular() {
+        post.send(cx.state.owner(key.hash()), &Message::Fetch(Lane::Retry, key, need));
     }
     let Outbox { parcels, facts } = post.finish();
     for (to, parcel) in (0..).zip(parcels).filter(|(_, parcel)| !parcel.is_empty()) {

@@ -17,7 +17,7 @@ use crate::transaction::{Lane, Order, PackedTransaction, Record, Slot};
 use crate::{Action, Batch, Refusals, Request, RequestHash};
 
 #[derive(Serialize, Deserialize)]
-enum Message<'a> {
+pub(crate) enum Message<'a> {
     Arrival(#[serde(borrow)] Arrival<'a>),
     Transaction(PackedTransaction<'a>),
     Copy(Copy<'a>),

@@ -47,6 +47,8 @@ mod step;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;
+#[cfg(test)]
+mod transcripts;
 mod vet;
 mod waiter;
 mod writes;

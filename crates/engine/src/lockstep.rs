@@ -45,11 +45,16 @@ impl Lockstep {
 
     /// Runs the next epoch, and returns each worker's report.
     pub fn run(&mut self, input: &Input) -> Vec<EpochReport> {
-        self.run_watched(input, |_| {})
+        self.run_watched(input, |_, _| {})
     }
 
-    /// Also calls `watch` with a worker's index each time that it has taken a step.
-    pub fn run_watched(&mut self, input: &Input, mut watch: impl FnMut(usize)) -> Vec<EpochReport> {
+    /// Also calls `watch` with a worker's index each time that it has taken a step, and with what
+    /// it sends unless the epoch is over.
+    pub fn run_watched(
+        &mut self,
+        input: &Input,
+        mut watch: impl FnMut(usize, Option<&Outbox>),
+    ) -> Vec<EpochReport> {
         self.epoch += 1;
         let workers = self.engines.len();
         let mut outboxes: Vec<Outbox> = Vec::new();
@@ -62,7 +67,7 @@ impl Lockstep {
                 rulings: input.rulings.clone(),
                 ..Opening::default()
             }));
-            watch(me);
+            watch(me, outboxes.last());
         }
         loop {
             let (sent, mut reports) = (std::mem::take(&mut outboxes), Vec::new());
@@ -76,7 +81,7 @@ impl Lockstep {
                     Progress::Continue(outbox) => outboxes.push(outbox),
                     Progress::Finished(report) => reports.push(report),
                 }
-                watch(me);
+                watch(me, outboxes.last());
             }
             if !reports.is_empty() {
                 assert!(outboxes.is_empty(), "the workers disagree on when the epoch ends");

@@ -220,7 +220,7 @@ fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
     let (mut total, mut critical, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
     let last = cluster.engines.len() - 1;
     STEP.set((STEP.get().0, Instant::now()));
-    let reports = cluster.run_watched(input, |worker| {
+    let reports = cluster.run_watched(input, |worker, _| {
         let (mut step, part) = STEP.get();
         let took = part.elapsed();
         (total, slowest) = (total + took, slowest.max(took));

@@ -2,7 +2,8 @@
 //!
 //! A run that lacks an entity cannot finish, but it shows what the transaction will need next time.
 //! Its writes go to a scratch pad, on which those behind it *scout*: the second buyer in a queue
-//! then asks for the second seat, and not for the first one too.
+//! then asks for the second seat, and not for the first one too. One that finds its keys as it runs
+//! scouts a second time while the visits are being checked, so it finds two an epoch.
 
 use super::budget::{Budget, Payer};
 use super::policy::{self, Setback};
@@ -35,6 +36,8 @@ pub(crate) struct Attempt {
     pub(super) must_finish: bool,
     /// It may have hung or killed a worker, so it must not run on guessed state.
     pub(super) is_suspect: bool,
+    /// Its latest run lacked an entity.
+    lacks: bool,
 }
 
 /// Where a lane finds its entities.
@@ -77,7 +80,14 @@ impl Attempt {
         };
         let must_finish = cx.directions.is_replay() && status == Status::Ready;
         let is_suspect = cx.directions.suspects(transaction.request);
-        Self { transaction, status, footprint: Footprint::default(), must_finish, is_suspect }
+        Self {
+            transaction,
+            status,
+            footprint: Footprint::default(),
+            must_finish,
+            is_suspect,
+            lacks: false,
+        }
     }
 
     pub(super) fn payer(&self) -> Payer {
@@ -90,6 +100,12 @@ impl Attempt {
         let root =
             (self.footprint.bytes() == 0).then(|| (self.transaction.root.as_ref(), Need::Row));
         self.footprint.iter().chain(root)
+    }
+
+    /// Whether it is deferred, and could find more of its entities with one more round of copies.
+    pub(super) fn looks_again(&self) -> bool {
+        let is_deferred = matches!(self.status, Status::Deferred(_));
+        self.lacks && is_deferred && !self.is_suspect && policy::looks_again(&self.transaction)
     }
 
     /// The lane in which the next epoch needs copies of those. If it has aborted, the transactions
@@ -213,6 +229,7 @@ impl Attempt {
         cx: &mut Context,
     ) {
         self.footprint.add(&run);
+        self.lacks = run.outcome.is_none();
         if let Some(scratch) = scratch {
             run.writes().for_each(|(key, row)| scratch.set(key, row.clone()));
         }
@@ -223,5 +240,23 @@ impl Attempt {
             lack.value = Some((key.clone(), touch.need));
         }
         cx.runner.discard(run);
+    }
+}
+
+/// Has those of these attempts scout again that have asked to.
+pub(super) fn look_again<'a>(
+    attempts: impl Iterator<Item = &'a mut Attempt>,
+    view: &mut impl View,
+    cx: &mut Context,
+) {
+    let budget = &mut Budget::new(cx.runner.monitor.elapsed(), true);
+    let scratch = &mut Scratch::default();
+    for attempt in attempts.filter(|attempt| attempt.looks_again()) {
+        if budget.has_room(attempt.payer()) {
+            let lack = &mut Lack::default();
+            attempt.scout(Manner::Exact, view, scratch, lack, budget, cx);
+            let record = &mut attempt.transaction.record;
+            record.reach = record.reach.max(lack.reach);
+        }
     }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::policy::POPULAR_READERS;
 use crate::WorkerIndex;
 use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::row::{PackedRow, Row};
@@ -22,7 +23,7 @@ const MAX_LENT_BYTES: usize = 128 << 20;
 pub(crate) struct Copy<'a> {
     pub(super) lane: Lane,
     #[serde(borrow)]
-    key: KeyRef<'a>,
+    pub(crate) key: KeyRef<'a>,
     /// A value that this covers, and the row lacks, is still in the store.
     need: Need,
     row: PackedRow<'a>,
@@ -47,8 +48,10 @@ impl Loans {
         }
     }
 
-    pub(super) fn for_serial_lane(&self) -> impl Iterator<Item = (&EntityKey, Need)> {
-        self.0.get(&None).into_iter().flat_map(KeyMap::iter).map(|(key, need)| (key, *need))
+    /// Each with the worker that asked, or `None` for the serial lane.
+    pub(super) fn iter(&self) -> impl Iterator<Item = (Option<WorkerIndex>, &EntityKey, Need)> {
+        let asked = self.0.iter().flat_map(|(from, asked)| asked.iter().map(move |it| (*from, it)));
+        asked.map(|(from, (key, need))| (from, key, *need))
     }
 
     /// Sends them all, as the last epoch left them. Returns those that went to the serial lane.
@@ -87,6 +90,8 @@ struct Held {
     received: Version,
     /// As the lane's own transactions have left it.
     current: Version,
+    /// The transactions that used its results.
+    readers: u32,
 }
 
 #[derive(Default)]
@@ -99,14 +104,14 @@ impl Copies {
     pub(super) fn receive(&mut self, Copy { key, need, row, .. }: &Copy) {
         let (need, received) = (*need, self.add(row.unpack()));
         let Some(at) = self.table.find_ref(*key) else {
-            self.table.push(key.to_key(), Held { need, received, current: received });
+            self.table.push(key.to_key(), Held { need, received, current: received, readers: 0 });
             return;
         };
         // It comes again with its large values, and the lane may have written it meanwhile.
-        let Held { current, received: earlier, .. } = self.table[at];
+        let Held { current, received: earlier, readers, .. } = self.table[at];
         let filled = self.row(current).clone().filled_from(self.row(received));
         let current = if current == earlier { received } else { self.add(filled) };
-        self.table[at] = Held { need, received, current };
+        self.table[at] = Held { need, received, current, readers };
     }
 
     pub(super) fn version(&self, key: &EntityKey) -> Option<Version> {
@@ -124,6 +129,19 @@ impl Copies {
     pub(super) fn write(&mut self, key: &EntityKey, row: Row) {
         let at = self.table.find(key).expect("it was read before it was written");
         self.table[at].current = self.add(row);
+    }
+
+    pub(super) fn note_reader(&mut self, key: &EntityKey) {
+        let at = self.table.find(key).expect("it was read");
+        self.table[at].readers += 1;
+    }
+
+    /// Those that new calls will probably read in the next epoch too, as they would a price list.
+    pub(super) fn popular(&self) -> impl Iterator<Item = (KeyRef<'_>, Need)> {
+        let is_popular =
+            |held: &Held| held.readers >= POPULAR_READERS && held.current == held.received;
+        let popular = self.table.iter().filter(move |(_, held)| is_popular(held));
+        popular.map(|(key, held)| (key.as_ref(), held.need))
     }
 
     /// Whether its owner has sent all that it has for this need.

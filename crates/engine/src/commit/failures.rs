@@ -13,7 +13,7 @@ pub(super) type Chain = [u8; 4];
 
 /// Of several, the last in this order counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Cause {
+pub(crate) enum Cause {
     /// A visit aborts. That is the transaction's outcome, as long as its other visits stand.
     Aborts,
     /// An earlier transaction of its chain has aborted.
@@ -32,9 +32,9 @@ pub(super) enum Cause {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Failure {
-    pub(super) order: Order,
+    pub(crate) order: Order,
     pub(super) chain: Chain,
-    pub(super) cause: Cause,
+    pub(crate) cause: Cause,
 }
 
 pub(super) struct Failures {

@@ -48,6 +48,7 @@ mod serial;
 
 pub(crate) use attempt::{Attempt, Status};
 use bytes::Bytes;
+use copies::Copies;
 pub(crate) use copies::{Copy, Loans};
 use entities::Entities;
 pub(crate) use failures::Failure;
@@ -69,13 +70,13 @@ use crate::{Abort, Facts, Sample, WorkerIndex};
 const MAX_PASSES: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
-enum Message<'a> {
+pub(crate) enum Message<'a> {
     /// To an entity's owner.
     Visit(#[serde(borrow)] PackedVisit<'a>),
     /// To the worker that ran a transaction: one of its visits aborts, with this code and message.
     Aborted(Order, &'a str, &'a str),
-    /// To an entity's owner: the serial worker wants a copy.
-    Fetch(KeyRef<'a>, Need),
+    /// To an entity's owner: this lane wants a copy now.
+    Fetch(Lane, KeyRef<'a>, Need),
     Copy(Copy<'a>),
     /// From the serial worker: an entity as it leaves it.
     Return(KeyRef<'a>, PackedRow<'a>),
@@ -88,7 +89,7 @@ enum Message<'a> {
 /// The entities whose large values these parcels ask for.
 pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = EntityKey> {
     messages(parcels).filter_map(|(_, message)| match message {
-        Message::Fetch(key, Need::LargeFields(_)) => Some(key.to_key()),
+        Message::Fetch(_, key, Need::LargeFields(_)) => Some(key.to_key()),
         _ => None,
     })
 }
@@ -115,6 +116,8 @@ pub(crate) struct Commit {
     entities: Entities,
     optimistic: Optimistic,
     serial: Serial,
+    /// The steps until the copies for a second look are here.
+    second_look: Option<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -150,16 +153,15 @@ impl Commit {
             entities: Entities::for_transactions(optimistic.len()),
             optimistic: Optimistic::default(),
             serial: Serial::default(),
+            second_look: None,
         };
-        for copy in copies {
-            match copy.lane {
-                Lane::Serial => commit.serial.copies.receive(copy),
-                _ => commit.optimistic.copies.receive(copy),
-            }
-        }
+        copies.iter().for_each(|copy| commit.copies(copy.lane).receive(copy));
         serial.iter().for_each(|packed| commit.serial.enqueue(packed, cx));
         commit.serial.step(cx);
         commit.optimistic.run(optimistic, &mut commit.entities, cx);
+        if !cx.post.facts.serial_busy {
+            commit.fetch_for_second_look(cx);
+        }
         let said = commit.said(cx);
         (commit, said)
     }
@@ -174,6 +176,11 @@ impl Commit {
         self.optimistic.hear(facts);
         cx.policy.blame(&facts.blamed);
         self.serial.step(cx);
+        self.second_look = self.second_look.and_then(|steps| steps.checked_sub(1));
+        if self.second_look == Some(0) {
+            self.serial.look_again(cx);
+            self.optimistic.look_again(&mut self.entities, cx);
+        }
         match self.phase {
             Phase::Running if facts.serial_busy => return Said::Something,
             Phase::Finishing => {}
@@ -202,8 +209,35 @@ impl Commit {
         self.entities.rows()
     }
 
+    /// The copies that new calls will probably need in the next epoch.
+    pub(crate) fn popular(&self) -> impl Iterator<Item = (KeyRef<'_>, Need)> {
+        self.optimistic.copies.popular()
+    }
+
     pub(crate) fn sample(&self, seed: u64) -> Vec<Sample> {
         self.optimistic.sample(seed, &self.entities)
+    }
+
+    fn copies(&mut self, lane: Lane) -> &mut Copies {
+        if lane == Lane::Serial { &mut self.serial.copies } else { &mut self.optimistic.copies }
+    }
+
+    fn fetch_for_second_look(&mut self, cx: &mut Context) {
+        let mut wanted = Vec::new();
+        for attempt in self.attempts().filter(|attempt| attempt.looks_again()) {
+            let lane = attempt.transaction.order.lane();
+            wanted.extend(attempt.wants().map(|(key, _)| (lane, key.to_key())));
+        }
+        for (lane, key) in wanted {
+            let is_own = lane != Lane::Serial && cx.state.owns(&key);
+            if !is_own && !self.copies(lane).has(key.as_ref(), Need::Row) {
+                cx.post.send(
+                    cx.state.owner(key.hash()),
+                    &Message::Fetch(lane, key.as_ref(), Need::Row),
+                );
+                self.second_look = Some(2);
+            }
+        }
     }
 
     fn said(&self, cx: &Context) -> Said {
@@ -243,12 +277,12 @@ impl Commit {
             attempt.status = Status::Elsewhere;
             cx.post.send(serial_worker, &Message::Unfinished(attempt.transaction.pack()));
             for (key, need) in attempt.wants() {
-                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
+                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(Lane::Serial, key, need));
             }
         }
         if cx.state.me == serial_worker {
             for (key, need) in cx.directions.hints() {
-                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
+                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(Lane::Serial, key, need));
             }
         }
         cx.post.facts.serial_busy = true;
@@ -267,18 +301,18 @@ impl Commit {
                 Message::Aborted(order, code, message) => self
                     .optimistic
                     .abort(order, Abort { code: code.into(), message: message.into() }),
-                Message::Fetch(key, need) => loans.ask(Lane::Serial, from, key, need),
-                Message::Copy(copy) => self.serial.copies.receive(&copy),
+                Message::Fetch(lane, key, need) => loans.ask(lane, from, key, need),
+                Message::Copy(copy) => self.copies(copy.lane).receive(&copy),
                 Message::Return(key, row) => self.entities.replace(key, &row, cx.state),
                 Message::Unfinished(packed) => self.serial.enqueue(&packed, cx),
                 Message::Offer(_) => {}
             }
         }
         self.optimistic.receive(&visits, &mut self.entities, cx.state);
-        for (key, need) in loans.for_serial_lane() {
-            let row = self.entities.start(key.as_ref(), cx.state);
-            let copy = Copy::of(Lane::Serial, key, need, row);
-            cx.post.send(cx.directions.serial_worker, &Message::Copy(copy));
+        for (from, key, need) in loans.iter() {
+            let lane = if from.is_some() { Lane::Retry } else { Lane::Serial };
+            let copy = Copy::of(lane, key, need, self.entities.start(key.as_ref(), cx.state));
+            cx.post.send(from.unwrap_or(cx.directions.serial_worker), &Message::Copy(copy));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::attempt::Scratch;
+use super::attempt::{Scratch, View, look_again};
 use super::budget::Budget;
 use super::copies::{Copies, Version};
 use super::entities::{Entities, EntityId, RowId};
@@ -23,8 +23,8 @@ use crate::{Abort, Facts, FunctionId, RequestHash, Sample, WorkerIndex};
 
 /// What every owner must know of a transaction.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Visitor {
-    pub(super) order: Order,
+pub(crate) struct Visitor {
+    pub(crate) order: Order,
     pub(super) request: RequestHash,
     pub(super) chain: Chain,
     /// Its run aborted, so it leaves every entity as it found it.
@@ -35,10 +35,10 @@ pub(super) struct Visitor {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct PackedVisit<'a> {
+pub(crate) struct PackedVisit<'a> {
     #[serde(borrow)]
-    key: KeyRef<'a>,
-    visitor: Visitor,
+    pub(crate) key: KeyRef<'a>,
+    pub(crate) visitor: Visitor,
     #[serde(with = "serde_bytes")]
     trace: &'a [u8],
 }
@@ -141,6 +141,13 @@ pub(super) fn allowance(run: &Run) -> u8 {
     (each + 1).ilog2() as u8
 }
 
+fn view(entities: &mut Entities, copies: &Copies) -> impl View {
+    |key: &EntityKey, state: &State| match state.owns(key) {
+        true => Some(entities.current(key.as_ref(), state).clone()),
+        false => copies.read(key),
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Optimistic {
     pub(super) copies: Copies,
@@ -198,10 +205,7 @@ impl Optimistic {
         entities: &mut Entities,
         cx: &mut Context,
     ) -> Option<Run> {
-        let view = &mut |key: &EntityKey, state: &State| match state.owns(key) {
-            true => Some(entities.current(key.as_ref(), state).clone()),
-            false => self.copies.read(key),
-        };
+        let view = &mut view(entities, &self.copies);
         if attempt.status != Status::Ready || attempt.is_suspect {
             attempt.look_ahead(Manner::Optimistic, view, scratch, budget, cx);
             return None;
@@ -239,12 +243,21 @@ impl Optimistic {
             append(&mut arena.sent, &Sent { key: key.as_ref(), need, copy, trace });
             let visit = PackedVisit { key: key.as_ref(), visitor: own.visitor, trace };
             cx.post.send(cx.state.owner(key.hash()), &Message::Visit(visit));
+            if touch.is_read {
+                copies.note_reader(key);
+            }
             if let Some(row) = touch.written().filter(|_| !own.visitor.aborted) {
                 copies.write(key, row.clone());
             }
         }
         own.sent = first..arena.sent.len();
         own.attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
+    }
+
+    /// Scouts again for the transactions that have been sent more copies.
+    pub(super) fn look_again(&mut self, entities: &mut Entities, cx: &mut Context) {
+        let view = &mut view(entities, &self.copies);
+        look_again(self.own.iter_mut().map(|own| &mut own.attempt), view, cx);
     }
 
     /// Files other workers' visits, which all come in one step.

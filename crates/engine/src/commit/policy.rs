@@ -21,8 +21,10 @@ const CALM_EPOCHS: Epoch = 64;
 const MAX_STRICT_EPOCHS: Epoch = 512;
 /// An entity with this many visits keeps every worker waiting, so it is worth checking only once.
 pub(super) const HOT_VISITS: u32 = 64;
-/// After so many stalls a transaction moves to the serial lane. For each further one it gets a round
-/// in every epoch, or one whose keys change from epoch to epoch would never have them all.
+/// A copy that so many transactions read in one epoch is asked for again.
+pub(super) const POPULAR_READERS: u32 = 2;
+/// After so many stalls a transaction moves to the serial lane. It gets a round there, and one more
+/// for each further stall. Otherwise one whose keys change from epoch to epoch would never have them all.
 const MAX_STALLS: u32 = 2;
 /// The epoch of a transaction in which it gets more rounds in any case, and how many.
 const LAST_USUAL_EPOCH: u32 = 4;
@@ -177,12 +179,17 @@ pub(super) fn defer(order: Order, lane: Lane) -> Status {
 
 /// How often in one epoch the serial lane waits for copies that this transaction lacks.
 pub(super) fn extra_rounds(transaction: &Transaction, is_suspect: bool) -> u32 {
-    let earned = transaction.record.stalls.saturating_sub(MAX_STALLS);
+    let earned = transaction.record.stalls.saturating_sub(MAX_STALLS - 1);
     match transaction.order.age() + 1 {
         _ if is_suspect => earned.max(TRIAL_ROUNDS),
         LAST_USUAL_EPOCH => earned.max(LAST_USUAL_ROUNDS),
         _ => earned,
     }
+}
+
+/// Whether it scouts a second time in its epoch. Most that lack anything need only one look.
+pub(super) fn looks_again(transaction: &Transaction) -> bool {
+    transaction.order.age() > 0
 }
 
 pub(super) fn needs_hints(transaction: &Transaction) -> bool {

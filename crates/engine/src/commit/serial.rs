@@ -5,7 +5,7 @@
 //! earned it, or that a replay must finish, holds the lane while its copies are fetched. That is a
 //! *round*, and adds two steps to the epoch.
 
-use super::attempt::{Lack, Scratch};
+use super::attempt::{Lack, Scratch, look_again};
 use super::budget::Budget;
 use super::copies::Copies;
 use super::policy::{self, Setback};
@@ -14,7 +14,7 @@ use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::run::{Manner, Need};
 use crate::state::State;
-use crate::transaction::{Order, PackedTransaction};
+use crate::transaction::{Lane, Order, PackedTransaction};
 
 #[derive(Default)]
 pub(super) struct Serial {
@@ -44,6 +44,12 @@ impl Serial {
     pub(super) fn attempts(&mut self) -> impl Iterator<Item = &mut Attempt> {
         assert!(self.queue.is_empty(), "an epoch closed while the serial lane was running");
         self.done.iter_mut()
+    }
+
+    /// Scouts again for the transactions that have been sent more copies.
+    pub(super) fn look_again(&mut self, cx: &mut Context) {
+        let view = &mut |key: &EntityKey, _: &State| self.copies.read(key);
+        look_again(self.done.iter_mut(), view, cx);
     }
 
     pub(super) fn step(&mut self, cx: &mut Context) {
@@ -139,7 +145,7 @@ impl Serial {
         for (key, need) in lacking.chain(again.map(|(key, need)| (key.as_ref(), *need))) {
             if asked.find_ref(key).is_none_or(|at| asked[at] < need) {
                 asked.set(&key.to_key(), need);
-                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
+                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(Lane::Serial, key, need));
             }
         }
     }

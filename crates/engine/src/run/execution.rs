@@ -10,8 +10,9 @@ use crate::row::{Row, Value};
 use crate::transaction::Transaction;
 use crate::{Application, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop, Stored};
 
-/// A run that lacks entities may guess this many results for each call that it really made.
-const GUESSES_PER_CALL: u32 = 15;
+/// A run that lacks entities may guess this many results for each call that it really made, and as
+/// many again, so that a first run gets through a short loop.
+const GUESSES_PER_CALL: u32 = 7;
 /// A longer result is not kept for guessing.
 const MAX_GUESS_BYTES: usize = 1 << 10;
 
@@ -61,6 +62,8 @@ pub(crate) struct Touch {
     pub(crate) need: Need,
     /// It read a large value that the copy lacks.
     pub(crate) lacks_value: bool,
+    /// A caller used one of its results.
+    pub(crate) is_read: bool,
     /// The first that was called on it.
     pub(crate) function: FunctionId,
     /// Kept by an optimistic run, except for its root, which is cheaper to check by running again.
@@ -231,9 +234,10 @@ impl Execution<'_, '_> {
             bytes = limits::ENTITY_BYTES + row.as_ref().map_or(0, |row| row.small.len());
             let trace = self.runner.buffers.traces.pop().unwrap_or_default();
             let copy = row.map(WorkingCopy::of);
-            Touch { copy, need: Need::Row, lacks_value: false, function, trace }
+            Touch { copy, need: Need::Row, lacks_value: false, is_read: false, function, trace }
         });
         self.produce(bytes)?;
+        self.run.touches[callee].is_read |= result_used;
         let entry = Event::Enter { function, arguments, result_used };
         if self.run.touches[callee].copy.is_none() {
             return self.go_without(callee, invocation, &entry);
@@ -271,7 +275,7 @@ impl Execution<'_, '_> {
             return Ok(Json::new());
         }
         self.guesses += 1;
-        let may_guess = self.guesses <= (self.calls - self.guesses) * GUESSES_PER_CALL;
+        let may_guess = self.guesses <= (1 + self.calls - self.guesses) * GUESSES_PER_CALL;
         let last = self.runner.last_results.get(usize::from(invocation.function.0));
         last.filter(|_| may_guess).cloned().flatten().ok_or(Stop::Pending)
     }

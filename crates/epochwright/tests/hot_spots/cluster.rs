@@ -87,7 +87,7 @@ impl Cluster {
         let (mut since, mut slowest) = (CLOCK.get(), Duration::ZERO);
         let last = self.engines.engines.len() - 1;
         self.took = Duration::ZERO;
-        let reports = self.engines.run_watched(&input, |worker| {
+        let reports = self.engines.run_watched(&input, |worker, _| {
             slowest = slowest.max(CLOCK.get() - std::mem::replace(&mut since, CLOCK.get()));
             if worker == last {
                 self.took += std::mem::take(&mut slowest);

@@ -117,6 +117,17 @@ fn a_queue_that_a_conflict_took_to_the_serial_lane_returns_to_its_root() {
 }
 
 #[test]
+fn calls_that_all_read_one_entity_soon_finish_in_their_first_epoch() {
+    let mut cluster = Cluster::new();
+    for epoch in 1..10 {
+        (0..100).for_each(|n| _ = cluster.send(n, "follow", r#"{"hops":0}"#));
+        cluster.epoch();
+        assert!(epoch == 1 || cluster.carried == 0, "epoch {epoch}");
+    }
+    cluster.finish();
+}
+
+#[test]
 fn a_transaction_whose_keys_change_in_every_epoch_finishes() {
     let mut cluster = Cluster::new();
     let reader = cluster.send("reader", "follow", r#"{"hops":3}"#);
@@ -313,7 +324,7 @@ fn a_long_transaction_finishes_and_holds_nobody_up() {
             .for_each(|other| cluster.committed(other, "null", cluster.engines.epoch));
     }
     assert_eq!(cluster.replies[&long].0, Ok("600".into()));
-    assert!(cluster.engines.epoch <= 2 + 600);
+    assert!(cluster.engines.epoch <= 2 + 600 / 2);
     assert!(cluster.finish() <= 8, "the replay had to find the entities again");
     assert!(cluster.replay_last_epoch() <= 8, "the plan did not name the entities");
 }

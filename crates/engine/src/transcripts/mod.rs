@@ -1,0 +1,225 @@
+//! The commit rule step by step, as transcripts. `UPDATE_GOLDENFILES=1` rewrites their output.
+//!
+//! There are three workers, and an entity is on the one that ends its name: `ada1` is on worker 1.
+//! Worker 2 runs the serial lane.
+//!
+//! | command | meaning |
+//! |---|---|
+//! | `set NAME=NUMBER..` | give entities their numbers, in an epoch that is not shown |
+//! | `call ID ENTITY FUNCTION [ARGUMENT..]` | add a call to the next epoch's input |
+//! | `epoch` | run an epoch, and print what the workers say, but for calls and fates on their way |
+//! | `replay` | run every epoch again, with entities placed by their first letter, and print their steps |
+
+mod market;
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::fmt::Write;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use goldenscript::Command;
+use itertools::Itertools;
+use market::Market;
+
+use crate::key::KeyRef;
+use crate::post::read_all;
+use crate::run::Catalog;
+use crate::state::State;
+use crate::transaction::{Lane, Order};
+use crate::*;
+
+const PARTITIONS: u16 = 4096;
+const WORKERS: u16 = 3;
+
+struct Script {
+    cluster: Lockstep,
+    writer: BatchWriter,
+    /// By ticket.
+    ids: Vec<String>,
+    /// Of the running epoch's transactions.
+    names: BTreeMap<Order, String>,
+    log: Vec<(Input, u64)>,
+}
+
+/// Puts every entity that `text` might name on the worker that `place` makes of that name.
+fn cluster(text: &str, place: fn(&[u8]) -> u8) -> Lockstep {
+    let application: Arc<dyn Application> = Arc::new(Market::new());
+    let (mut placement, mut finder) = (Placement::even(PARTITIONS.into(), WORKERS), State::new());
+    finder.join(0, Placement::even(PARTITIONS.into(), PARTITIONS));
+    for word in text.split(|c: char| !c.is_alphanumeric()) {
+        if let [b'a'..=b'z', .., b'0'..=b'2'] = word.as_bytes() {
+            let key = Catalog::new(&*application).entity(FunctionId(0), word.as_bytes());
+            placement.owners[usize::from(finder.owner(key.hash()))] = place(word.as_bytes()).into();
+        }
+    }
+    Lockstep::new(&application, &placement, || Box::new(Unmonitored))
+}
+
+impl Script {
+    fn call(&mut self, id: &str, key: &str, function: &str, arguments: &str) {
+        let call = Call { entity: "entity", key, function, arguments: arguments.as_bytes() };
+        self.writer.push(&Request { ticket: self.ids.len() as u64, id, action: Action::Run(call) });
+        self.ids.push(id.into());
+    }
+
+    fn epoch(&mut self) -> String {
+        let batch = std::mem::replace(&mut self.writer, BatchWriter::new(GatewayId(0))).finish();
+        let shards = vec![vec![Batch::verify(batch.into()).unwrap()]];
+        let (mut input, mut sent) = (Input { shards, ..Input::default() }, Vec::new());
+        let reports = self.cluster.run_watched(&input, |_, outbox| {
+            sent.extend(outbox.map(|outbox| (outbox.parcels.clone(), outbox.facts.clone())));
+        });
+        let (mut text, steps) = (String::new(), sent.len() / usize::from(WORKERS));
+        for (step, outboxes) in (1..).zip(sent.chunks(WORKERS.into())) {
+            let mut lines = Vec::new();
+            for (from, (parcels, facts)) in outboxes.iter().enumerate() {
+                let said = match step {
+                    1 => self.dispatched(parcels),
+                    _ if step == steps => self.offered(parcels),
+                    _ => self.said(parcels, facts),
+                };
+                lines.extend(said.into_iter().map(|said| format!("w{from} {said}")));
+            }
+            lines.extend(lines.is_empty().then(|| "-".into()));
+            writeln!(text, "step {step}: {}", lines.join("\n        ")).unwrap();
+        }
+        let replies =
+            reports.iter().flat_map(|it| &it.replies).flat_map(|it| Reply::read_all(&it.1));
+        let replies = replies.map(Result::unwrap).map(|Reply { ticket, answer }| match answer {
+            Answer::Committed { position, result } => {
+                (position, ticket, str::from_utf8(result).unwrap())
+            }
+            Answer::Aborted { position, code, .. } => (position, ticket, code),
+            other => panic!("{other:?}"),
+        });
+        for (_, ticket, reply) in replies.sorted() {
+            writeln!(text, "reply {}: {reply}", self.ids[ticket as usize]).unwrap();
+        }
+        input.replay = Some(reports[0].plan.clone());
+        self.log.push((input, reports[0].digest));
+        text
+    }
+
+    fn dispatched(&mut self, parcels: &[Bytes]) -> Vec<String> {
+        let mut lines = Vec::new();
+        for (to, message) in addressed(parcels) {
+            match message {
+                dispatch::Message::Transaction(packed) => {
+                    let is_it =
+                        |id: &&String| RequestHash::of(&Secret::PUBLIC, id) == packed.request;
+                    self.names.insert(packed.order, self.ids.iter().find(is_it).unwrap().clone());
+                }
+                dispatch::Message::Copy(copy) => {
+                    lines.push(format!("copies {} to w{to}", name(copy.key)))
+                }
+                dispatch::Message::Arrival(_) => {}
+            }
+        }
+        lines
+    }
+
+    fn said(&self, parcels: &[Bytes], facts: &Facts) -> Vec<String> {
+        use commit::Message;
+        let cancelled =
+            facts.cancelled.iter().map(|it| format!("cancels a repeat of {}", self.names[it]));
+        let messages = addressed(parcels).filter_map(|(to, message)| match message {
+            Message::Visit(it) => {
+                Some(format!("{} visits {}", self.names[&it.visitor.order], name(it.key)))
+            }
+            Message::Fetch(_, key, _) => Some(format!("asks for {}", name(key))),
+            Message::Copy(copy) => Some(format!("copies {} to w{to}", name(copy.key))),
+            Message::Return(key, _) => Some(format!("returns {}", name(key))),
+            Message::Aborted(..) | Message::Unfinished(_) | Message::Offer(_) => None,
+        });
+        let failures = facts.failures.iter();
+        let failures =
+            failures.map(|it| format!("announces {}: {:?}", self.names[&it.order], it.cause));
+        let blamed = facts.blamed.iter().map(|it| format!("blames {}", Market::name(*it)));
+        cancelled.chain(messages).chain(failures).chain(blamed).collect()
+    }
+
+    fn offered(&self, parcels: &[Bytes]) -> Vec<String> {
+        let offers = commit::offers(parcels);
+        let deferred = addressed(&offers).filter_map(|(_, message)| match message {
+            closing::Message::Fate(order, admission::Fate::Deferred(lane, _)) => {
+                Some((order, lane))
+            }
+            _ => None,
+        });
+        let line = |(order, lane)| {
+            let place = if lane == Lane::Serial { " to the serial lane" } else { "" };
+            format!("defers {}{place}", self.names[&order])
+        };
+        deferred.sorted().map(line).collect()
+    }
+}
+
+fn addressed<'a, M: serde::Deserialize<'a>>(
+    parcels: &'a [Bytes],
+) -> impl Iterator<Item = (usize, M)> {
+    parcels.iter().enumerate().flat_map(|(to, parcel)| read_all(parcel).map(move |it| (to, it)))
+}
+
+fn name(key: KeyRef) -> String {
+    key.to_key().name().into()
+}
+
+/// A script, with its text.
+struct Runner(Script, String);
+
+impl goldenscript::Runner for Runner {
+    fn run(&mut self, command: &Command) -> Result<String, Box<dyn Error>> {
+        let Self(script, text) = self;
+        let words = Vec::from_iter(command.args.iter().map(|argument| argument.value.as_str()));
+        Ok(match (command.name.as_str(), &words[..]) {
+            ("set", _) => {
+                for argument in &command.args {
+                    let key = argument.key.as_deref().ok_or("write NAME=NUMBER")?;
+                    script.call(&format!("set {key}"), key, "credit", &argument.value);
+                }
+                script.epoch();
+                String::new()
+            }
+            ("call", [id, key, function, arguments @ ..]) => {
+                script.call(id, key, function, &arguments.join(" "));
+                String::new()
+            }
+            ("epoch", []) => script.epoch(),
+            ("replay", []) => {
+                let mut others = cluster(text, |name| name[0] % 3);
+                let steps = script.log.iter().map(|(input, digest)| {
+                    let report = &others.run(input)[0];
+                    assert_eq!(report.digest, *digest);
+                    report.tally.steps
+                });
+                format!("steps: {}", steps.format(", "))
+            }
+            _ => return Err(format!("unknown command {}", command.name).into()),
+        })
+    }
+}
+
+macro_rules! transcripts {
+    ($($name:ident)*) => {$(
+        #[test]
+        fn $name() {
+            let path = concat!("tests/transcripts/", stringify!($name));
+            let text = std::fs::read_to_string(path).unwrap();
+            let (cluster, writer) = (cluster(&text, |name| name[name.len() - 1] - b'0'), BatchWriter::new(GatewayId(0)));
+            let (ids, names, log) = Default::default();
+            goldenscript::run(&mut Runner(Script { cluster, writer, ids, names, log }, text), path).unwrap();
+        }
+    )*};
+}
+
+transcripts! {
+    sale
+    repeat
+    chain
+    conflict
+    late_failure
+    cascade
+    last_pass
+    moving_keys
+}
