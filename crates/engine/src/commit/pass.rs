@@ -249,7 +249,9 @@ impl<'a, 'b> Pass<'a, 'b> {
 
     fn set_back(&mut self, own: &mut Own, cause: Cause, arena: &Arena) {
         arena.add_footprint(own, self.entities);
-        own.attempt.set_back(Setback::Failed(cause), self.cx);
+        let spreads = cause == Cause::Conflict && own.sent.is_empty();
+        let setback = if spreads { Setback::Spreads } else { Setback::Failed(cause) };
+        own.attempt.set_back(setback, self.cx);
     }
 
     fn announce(

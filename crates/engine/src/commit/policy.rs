@@ -53,6 +53,8 @@ pub(super) enum Setback {
     Lacks {
         reach: u32,
     },
+    /// It needed no other worker at first, and does on the state that it now finds.
+    Spreads,
     /// It lacks a large value that is still in the store.
     AwaitsStore,
     /// It may be over the limit, which only an exact run can tell.
@@ -147,6 +149,7 @@ impl Policy {
                 record.reach = record.reach.max(reach);
                 record.stalls >= MAX_STALLS
             }
+            Setback::Spreads => is_strict || order.age() >= MAX_STALLS,
             Setback::Failed(Cause::Exposed) => true,
             // Its chain has become shorter, which is progress.
             Setback::Failed(Cause::Behind) => is_strict,
