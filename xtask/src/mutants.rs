@@ -45,6 +45,22 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/control.rs", ".into_iter().skip(place)", ".into_iter()")],
     },
     Mutant {
+        bug: "a record from a hub is taken though the one before it is missing",
+        edits: &[(
+            "cluster/src/worker/history.rs",
+            "if offset != self.next_offset {",
+            "self.next_offset = self.next_offset.max(offset); if offset != self.next_offset {",
+        )],
+    },
+    Mutant {
+        bug: "a worker that hears from its hub stops reading the control log",
+        edits: &[(
+            "cluster/src/worker/relay.rs",
+            "from: cx.history.next_offset()",
+            "from: cx.history.next_offset() + (u64::from(slowly) << 40)",
+        )],
+    },
+    Mutant {
         bug: "a call is set aside without a trial",
         edits: &[("cluster/src/docket.rs", "if *on_trial && earlier.is_some() && ", "if ")],
     },

@@ -3,12 +3,12 @@
 //! The first byte chooses the decoder. What it accepts must survive being encoded again.
 
 use bytes::Bytes;
-use epochwright_cluster::worker::PeerFrame;
+use epochwright_cluster::worker::{Note, PeerFrame};
 use epochwright_cluster::{Bulletin, ControlLog, ControlRecord, Greeting, Heartbeat, Rumour};
 use epochwright_engine::{Batch, BatchWriter, Malformed, Reply};
 use xxhash_rust::xxh3::xxh3_64;
 
-const WIRE_KINDS: u8 = 6;
+const WIRE_KINDS: u8 = 7;
 const CONTROL_VARIANTS: u8 = 4;
 
 pub(crate) fn wire(input: &[u8]) -> bool {
@@ -23,6 +23,7 @@ pub(crate) fn wire(input: &[u8]) -> bool {
             PeerFrame::decode(&Bytes::copy_from_slice(bytes))?.encode(&mut again);
             Ok(again)
         }),
+        5 => is_stable(bytes, |bytes| Ok(Note::decode(bytes)?.encode())),
         _ => is_stable(bytes, |bytes| {
             Reply::read_all(bytes).try_fold(Vec::new(), |mut again, reply| {
                 reply?.write(&mut again);

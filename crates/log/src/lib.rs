@@ -98,6 +98,16 @@ pub trait Log: Send + Sync {
     /// A reader that is not polled buffers a bounded amount.
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>>;
 
+    /// The same as `read`, for a reader that can wait a tenth of a second for each record. It costs
+    /// the log a few requests a second, however many records there are.
+    fn read_slowly(
+        &self,
+        stream: Stream,
+        from: Offset,
+    ) -> BoxStream<'static, Result<Record, LogError>> {
+        self.read(stream, from)
+    }
+
     /// The offsets that the stream holds now.
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError>;
 

@@ -111,6 +111,11 @@ impl World {
         Ok(records.all[from as usize..].iter().take(1 + self.below(32)).cloned().collect())
     }
 
+    /// How many records the control log has from `offset` on.
+    pub(crate) fn unread(&self, offset: u64) -> usize {
+        self.log.borrow_mut().stream(Stream::Control).all.len() - offset as usize
+    }
+
     fn next_append(&self, stream: Stream, wanted: u64) -> Option<oneshot::Receiver<()>> {
         let mut log = self.log.borrow_mut();
         let records = log.stream(stream);

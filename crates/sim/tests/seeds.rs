@@ -47,6 +47,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "replies: short of memory",
         "replies: set aside",
         "requests that took effect late",
+        "slow reads of the control log",
         "starts of a log that moved back",
         "upgrades",
         "upgrades given up",

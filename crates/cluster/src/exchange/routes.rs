@@ -94,6 +94,16 @@ impl Routes {
         all
     }
 
+    /// This worker itself, if it is one.
+    pub(crate) fn hub(&self) -> WorkerIndex {
+        self.hubs[self.crews[usize::from(self.me)]]
+    }
+
+    /// The others whose hub this worker is.
+    pub(crate) fn crew(&self) -> &[WorkerIndex] {
+        self.receivers(Hop::FromHub)
+    }
+
     pub(super) fn me(&self) -> WorkerIndex {
         self.me
     }

@@ -8,6 +8,7 @@ use epochwright_engine::{Engine, Epoch};
 use super::history::History;
 use super::meter::Meter;
 use super::prospect::Prospect;
+use super::relay::Relay;
 use super::trail::Trails;
 use super::{Effect, Identity, Now, Pressure, Settings, StepFacts};
 use crate::exchange::Mailbox;
@@ -21,6 +22,7 @@ pub(super) struct Context {
     pub(super) now: Now,
     pub(super) engine: Engine,
     pub(super) history: History,
+    pub(super) relay: Relay,
     pub(super) trails: Trails,
     pub(super) prospect: Option<Prospect>,
     /// When the last [`Hold`](crate::Hold) that binds this version lapses.
@@ -50,6 +52,7 @@ impl Context {
             now: Now::default(),
             engine,
             history: History::default(),
+            relay: Relay::default(),
             prospect: None,
             held_until: Duration::ZERO,
             running_since: BTreeMap::new(),

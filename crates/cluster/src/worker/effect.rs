@@ -12,12 +12,17 @@ use epochwright_engine::{
     Epoch, GatewayId, Partition, PartitionId, Recall, Secret, Tally, WorkerIndex,
 };
 
-use super::{Fill, PeerFrame, Replies, Snapshot};
+use super::{Fill, Note, PeerFrame, Replies, Snapshot};
 use crate::{Checkpoint, Load, Member, StepId, View, ViewNumber};
 
 pub enum Effect {
     /// Follow the control log from its first offset, in place of any earlier reader.
     OpenControl,
+    /// The same from an offset, with no `ControlOpened`. A slow reader may bring each record late.
+    ReadControl {
+        from: u64,
+        slowly: bool,
+    },
     /// Append a cut, or a planned view, to the control log.
     Append {
         view: ViewNumber,
@@ -41,6 +46,8 @@ pub enum Effect {
     Link(Vec<(WorkerIndex, Member)>),
     /// Send a frame to its `to`, or drop it if that link is down.
     Send(PeerFrame),
+    /// The same for a note.
+    Tell(Note),
     Reply(Replies),
 
     /// Mark the store as this cluster's, unless it is another's. It outlives the view. Every other

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, Recall, Secret};
 
-use super::{Lane, PeerFrame, Pressure};
+use super::{Lane, Note, PeerFrame, Pressure};
 use crate::{Member, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,6 +55,7 @@ pub enum Event {
     },
 
     Frame(PeerFrame),
+    Note(Note),
     /// A link to this peer is up, for the first time or again. Earlier frames may have been lost.
     Connected(Member),
 

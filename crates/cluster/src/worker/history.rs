@@ -41,7 +41,7 @@ impl History {
 
     pub(super) fn read(&mut self, offset: u64, bytes: &[u8]) -> Result<Entry, Halt> {
         if offset != self.next_offset {
-            // From a reader that has been replaced.
+            // From a reader that has been replaced or overtaken, or from a hub that is ahead.
             return Ok(Entry::Other);
         }
         self.next_offset += 1;
@@ -67,6 +67,10 @@ impl History {
         let Some(checkpoint) = &cut.checkpoint else { return Entry::Other };
         while cuts.pop_front_if(|counted| counted.0.epoch < checkpoint.epoch).is_some() {}
         Entry::Announcement(checkpoint.epoch)
+    }
+
+    pub(super) fn next_offset(&self) -> u64 {
+        self.next_offset
     }
 
     pub(super) fn has_read(&self, end: u64) -> bool {

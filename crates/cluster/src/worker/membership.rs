@@ -46,6 +46,8 @@ impl Membership {
         let routes = Routes::of(&view, me);
         let peer = |index| (index, view.members[usize::from(index)].clone());
         cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
+        cx.relay
+            .serve(routes.crew().iter().map(|&it| (it, view.members[usize::from(it)].incarnation)));
         let (exchange, epoch) = (Exchange::new(routes), cx.history.base());
         let (intake, backfill, held, is_replay, agenda) = Default::default();
         Self { view, me, intake, backfill, exchange, held, is_replay, epoch, step: 0, agenda }

@@ -1,8 +1,12 @@
 //! What each event does to a worker. The control log's records are the ones that change its phase.
 
+use bytes::Bytes;
+
 use super::departure::Departure;
 use super::history::{Entry, History};
+use super::note::News;
 use super::prospect::Prospect;
+use super::relay::Relay;
 use super::{Effect, Event, Halt, Observation, Phase, Pressure, StoreClaim, Worker};
 use crate::Hold;
 
@@ -11,6 +15,9 @@ impl Worker {
         let cx = &mut self.context;
         match (event, self.phase.membership()) {
             (Event::Frame(frame), _) => cx.mailbox.put(frame),
+            (Event::Note(note), _) if note.incarnation == cx.identity.member.incarnation => {
+                self.hear(note.news)?;
+            }
             (Event::Dismissed, _) => {
                 self.departure.get_or_insert(Departure::hoping(cx.now.elapsed));
             }
@@ -86,13 +93,27 @@ impl Worker {
         Ok(())
     }
 
-    fn read_control(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Halt> {
+    fn hear(&mut self, news: News) -> Result<(), Halt> {
+        match news {
+            News::Control { .. } if matches!(self.phase, Phase::CatchingUp { .. }) => {}
+            News::Control { offset, bytes } => {
+                Relay::heard(&mut self.context);
+                self.read_control(offset, &bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_control(&mut self, offset: u64, bytes: &Bytes) -> Result<(), Halt> {
         let cx = &mut self.context;
         if let Phase::CatchingUp { end } = self.phase {
             if end.is_some() {
                 cx.history.read(offset, bytes)?;
             }
             return self.finish_catching_up();
+        }
+        if offset == cx.history.next_offset() {
+            Relay::pass_on(cx, offset, bytes);
         }
         match cx.history.read(offset, bytes)? {
             Entry::View => {
@@ -137,6 +158,7 @@ impl Worker {
     fn change_view(&mut self) {
         self.leave(Phase::Spare);
         let cx = &mut self.context;
+        Relay::view_changed(cx);
         let Some(view) = cx.history.view() else { return };
         cx.mailbox.enter(view.number);
         cx.effects.push_back(Effect::Observe(Observation::View(view.clone())));
@@ -147,6 +169,7 @@ impl Worker {
         };
         if !matches!(self.phase, Phase::Called) {
             self.holdings.clear(cx);
+            cx.relay.serve([]);
             cx.effects.push_back(Effect::Link(Vec::new()));
         }
     }
@@ -161,6 +184,7 @@ impl Worker {
         self.leave(Phase::CatchingUp { end: None });
         self.holdings.clear(&mut self.context);
         self.preloads.abandon(&mut self.context);
+        self.context.relay = Relay::default();
         self.context.effects.push_back(Effect::OpenControl);
     }
 

@@ -1,6 +1,7 @@
 //! Scenarios of the workers' protocol, as transcripts. `UPDATE_GOLDENFILES=1` rewrites their output.
 //!
 //! The cluster has two shards and four partitions, and every call adds to the same counter.
+//! Workers whose names differ only in their last digits share a machine.
 //!
 //! | command | meaning |
 //! |---|---|
@@ -106,6 +107,7 @@ scenarios! {
     screening
     unconfirmed_replies
     broken_link
+    relayed_records
     dead_worker
     evicted_first_worker
     failure_during_recovery

@@ -99,7 +99,19 @@ impl Log for KafkaLog {
     }
 
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
-        reader::start(self.streams[&stream].0.clone(), self.admin.clone(), stream, from)
+        let place = self.streams[&stream].0.clone();
+        let config = settings::consumer(&place.brokers);
+        reader::start(place, config, self.admin.clone(), stream, from)
+    }
+
+    fn read_slowly(
+        &self,
+        stream: Stream,
+        from: Offset,
+    ) -> BoxStream<'static, Result<Record, LogError>> {
+        let place = self.streams[&stream].0.clone();
+        let config = settings::slow_consumer(&place.brokers);
+        reader::start(place, config, self.admin.clone(), stream, from)
     }
 
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {

@@ -11,7 +11,7 @@ use futures::executor::block_on;
 use futures::stream::BoxStream;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::{Message, TopicPartitionList};
+use rdkafka::{ClientConfig, Message, TopicPartitionList};
 
 use super::Place;
 use super::admin::Admin;
@@ -37,6 +37,7 @@ const MAX_DEPOSED_LEADERS: usize = 8;
 
 pub(super) fn start(
     place: Place,
+    config: ClientConfig,
     admin: Arc<Admin>,
     stream: Stream,
     from: Offset,
@@ -44,7 +45,7 @@ pub(super) fn start(
     let (mut feed, records) = Feed::open(stream, from);
     let work = move || {
         while !feed.is_abandoned() {
-            match follow(&place, &admin, &mut feed) {
+            match follow(&place, &config, &admin, &mut feed) {
                 Ok(()) => {}
                 Err(LogError::Unavailable(reason)) => {
                     tracing::warn!(%stream, reason, "replacing a consumer that gave up");
@@ -58,8 +59,13 @@ pub(super) fn start(
     records
 }
 
-fn follow(place: &Place, admin: &Admin, feed: &mut Feed) -> Result<(), LogError> {
-    let consumer = settings::consumer(&place.brokers).create_with_context(Diagnostics);
+fn follow(
+    place: &Place,
+    config: &ClientConfig,
+    admin: &Admin,
+    feed: &mut Feed,
+) -> Result<(), LogError> {
+    let consumer = config.create_with_context(Diagnostics);
     let consumer: Disposable<BaseConsumer<_>> =
         Disposable::new(consumer.map_err(LogError::unavailable)?);
     settings::hurry(consumer.client(), &place.topic);

@@ -85,6 +85,13 @@ pub(super) fn consumer(brokers: &Brokers) -> ClientConfig {
     config
 }
 
+/// The broker holds each fetch for the whole wait, unless a great deal has come.
+pub(super) fn slow_consumer(brokers: &Brokers) -> ClientConfig {
+    let mut config = consumer(brokers);
+    config.set("fetch.min.bytes", (1 << 20).to_string()).set("fetch.wait.max.ms", "100");
+    config
+}
+
 /// A new client drops its first connections once it learns the brokers' names, and what it had
 /// asked on them, a leader or a producer ID, then waits for a 500 ms timer or for more metadata.
 pub(super) fn hurry(client: &Client<impl ClientContext>, topic: &str) {

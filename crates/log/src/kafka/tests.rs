@@ -22,7 +22,8 @@ async fn clients_that_are_stuck_after_all_brokers_were_down_are_replaced() {
     let brokers = Brokers::new(&[cluster.bootstrap_servers()], None).unwrap();
     let place = Place { brokers: brokers.clone(), topic: "control".into(), partition: 0 };
     let (appender, admin) = (Appender::new(place.clone()), Arc::new(Admin::new(brokers, None)));
-    let mut records = reader::start(place.clone(), admin.clone(), Stream::Control, 0);
+    let config = super::settings::consumer(&place.brokers);
+    let mut records = reader::start(place.clone(), config, admin.clone(), Stream::Control, 0);
     let mut pass = async |record: &'static str| {
         while appender.append(record.into()).await.is_err() {}
         while records.next().await.unwrap().unwrap().bytes != record {}

@@ -24,6 +24,7 @@ pub(crate) async fn check(address: &LogAddress) {
     a_reader_beyond_the_end_waits(log, Stream::Shard(3)).await;
     a_trim_is_exact(log, other, Stream::Shard(4)).await;
     a_reader_that_is_not_polled_is_overtaken_by_a_trim(log, Stream::Shard(5)).await;
+    a_slow_reader_gets_every_record(log, Stream::Shard(6)).await;
     assert_eq!(log.bounds(Stream::Shard(7)).await, Ok(0..0), "streams are separate");
 }
 
@@ -70,6 +71,16 @@ async fn records_of_every_size_come_back(log: &dyn Log, stream: Stream) {
         log.append(stream, record.clone()).await.unwrap();
     }
     assert!(read(log, stream, 0, sent.len()).await.iter().map(|record| &record.bytes).eq(&sent));
+}
+
+async fn a_slow_reader_gets_every_record(log: &dyn Log, stream: Stream) {
+    log.append(stream, numbered(0)).await.unwrap();
+    let mut records = log.read_slowly(stream, 1);
+    for offset in 1..4 {
+        log.append(stream, numbered(offset)).await.unwrap();
+        let record = timeout(Duration::from_secs(60), records.next()).await.unwrap();
+        assert_eq!(record, Some(Ok(Record { offset, bytes: numbered(offset) })));
+    }
 }
 
 async fn a_reader_beyond_the_end_waits(log: &dyn Log, stream: Stream) {

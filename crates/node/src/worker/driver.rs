@@ -48,7 +48,10 @@ impl Driver {
             let _working = pulse.working();
             let woken = now(origin);
             for link in ready.iter().filter(|event| event.token() != inbox::WAKER) {
-                self.peers.serve(link, |frame| {
+                self.peers.serve(link, |event| {
+                    let Event::Frame(frame) = event else {
+                        return self.worker.handle(woken, event);
+                    };
                     let frame = match &self.step_delay {
                         Some(delay) => delay.hold(frame),
                         None => Some(frame),
@@ -109,6 +112,7 @@ impl Driver {
                 self.closers.sent(&frame);
                 self.peers.send(&frame);
             }
+            Effect::Tell(note) => self.peers.tell(&note),
             Effect::Link(peers) => self.peers.link(peers),
             Effect::Reply(replies) => {
                 let timing = self.timer.confirmed(replies.epoch());
@@ -117,6 +121,7 @@ impl Driver {
                 }));
             }
             Effect::OpenControl => self.logs.open_control(),
+            Effect::ReadControl { from, slowly } => self.logs.read_control(from, slowly),
             Effect::Append { view, attempt, record } => {
                 self.logs.append(view, attempt, self.worker.condition().epoch, record);
             }

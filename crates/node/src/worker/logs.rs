@@ -11,6 +11,7 @@ use epochwright_engine::Epoch;
 use epochwright_log::{Log, LogError, Record, Stream};
 use futures::StreamExt;
 use futures::future::OptionFuture;
+use futures::stream::BoxStream;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -50,11 +51,24 @@ impl Logs {
     pub(super) fn open_control(&mut self) {
         let (log, retry_pause) = (Arc::clone(&self.log), self.retry_pause);
         self.control = Some(self.inbox.spawn(|inbox| async move {
-            let ending = match follow_control(&*log, retry_pause, &inbox).await {
-                LogError::Trimmed { .. } => Event::ControlTrimmed,
-                damage => Event::ControlDamaged(damage.to_string()),
+            let bounds = loop {
+                match log.bounds(Stream::Control).await {
+                    Ok(bounds) => break bounds,
+                    Err(LogError::Unavailable(_)) => sleep(retry_pause).await,
+                    Err(error) => return inbox.tell(control_ending(error)).await,
+                }
             };
-            inbox.tell(ending).await;
+            let records = log.read(Stream::Control, bounds.start);
+            inbox.tell(Event::ControlOpened { bounds }).await;
+            follow_control(records, inbox).await;
+        }));
+    }
+
+    pub(super) fn read_control(&mut self, from: u64, slowly: bool) {
+        let log = Arc::clone(&self.log);
+        self.control = Some(self.inbox.spawn(|inbox| async move {
+            let read = if slowly { Log::read_slowly } else { Log::read };
+            follow_control(read(&*log, Stream::Control, from), inbox).await;
         }));
     }
 
@@ -129,21 +143,18 @@ impl Logs {
     }
 }
 
-/// Returns what ended it.
-async fn follow_control(log: &dyn Log, retry_pause: Duration, inbox: &Inbox) -> LogError {
-    let bounds = loop {
-        match log.bounds(Stream::Control).await {
-            Ok(bounds) => break bounds,
-            Err(LogError::Unavailable(_)) => sleep(retry_pause).await,
-            Err(error) => return error,
-        }
-    };
-    let mut records = log.read(Stream::Control, bounds.start);
-    inbox.tell(Event::ControlOpened { bounds }).await;
+async fn follow_control(mut records: BoxStream<'static, Result<Record, LogError>>, inbox: Inbox) {
     loop {
         match records.next().await.expect("a reader ends only after an error") {
             Ok(Record { offset, bytes }) => inbox.tell(Event::Control { offset, bytes }).await,
-            Err(error) => return error,
+            Err(error) => return inbox.tell(control_ending(error)).await,
         }
+    }
+}
+
+fn control_ending(error: LogError) -> Event {
+    match error {
+        LogError::Trimmed { .. } => Event::ControlTrimmed,
+        damage => Event::ControlDamaged(damage.to_string()),
     }
 }

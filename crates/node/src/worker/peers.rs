@@ -10,9 +10,9 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use epochwright_cluster::worker::PeerFrame;
+use epochwright_cluster::worker::{Event, Note, PeerFrame};
 use epochwright_cluster::{Greeting, Member};
-use epochwright_engine::WorkerIndex;
+use epochwright_engine::{Malformed, WorkerIndex};
 use epochwright_link::{Links, PolledLink};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -31,6 +31,9 @@ const PROBE_GAP: Duration = Duration::from_secs(1);
 const READ_BYTES: usize = 256 << 10;
 /// A hub's frame holds the parcels of many workers, so 32 bits would not always do for its length.
 const LENGTH_BYTES: usize = size_of::<u64>();
+/// The byte after the length says what follows.
+const FRAME: u8 = 0;
+const NOTE: u8 = 1;
 
 pub(super) struct Peers {
     me: Member,
@@ -63,6 +66,7 @@ struct Outbound {
 impl Outbound {
     fn push(&mut self, frame: &PeerFrame) {
         self.head.clear();
+        self.head.push(FRAME);
         frame.encode_head(&mut self.head);
         let parcels = || frame.parcels.iter().map(|parcel| &parcel.bytes);
         let length = self.head.len() + parcels().map(Bytes::len).sum::<usize>();
@@ -78,6 +82,12 @@ impl Outbound {
         self.pieces.push_back(self.tail.split().freeze());
     }
 
+    fn push_note(&mut self, note: &Note) {
+        let body = note.encode();
+        let length = (1 + body.len() as u64).to_be_bytes();
+        self.pieces.push_back([&length[..], &[NOTE], &body].concat().into());
+    }
+
     fn write_to(&mut self, socket: &mut impl Write) -> io::Result<()> {
         while let Some(piece) = self.pieces.front_mut() {
             while !piece.is_empty() {
@@ -86,6 +96,14 @@ impl Outbound {
             self.pieces.pop_front();
         }
         socket.flush()
+    }
+}
+
+fn decode(message: &Bytes) -> Result<Event, Malformed> {
+    match message.first() {
+        Some(&FRAME) => PeerFrame::decode(&message.slice(1..)).map(Event::Frame),
+        Some(&NOTE) => Note::decode(&message[1..]).map(Event::Note),
+        _ => Err(Malformed("message from a peer")),
     }
 }
 
@@ -128,16 +146,24 @@ impl Peers {
     }
 
     pub(super) fn send(&mut self, frame: &PeerFrame) {
-        let Some(token) = self.wanted.get(&frame.to).map(token) else { return };
-        if let Some(link) = self.links.get_mut(&token)
-            && let Err(error) = link.send(frame)
-        {
+        self.write(frame.to, |outbound| outbound.push(frame));
+    }
+
+    pub(super) fn tell(&mut self, note: &Note) {
+        self.write(note.to, |outbound| outbound.push_note(note));
+    }
+
+    fn write(&mut self, to: WorkerIndex, push: impl FnOnce(&mut Outbound)) {
+        let Some(token) = self.wanted.get(&to).map(token) else { return };
+        let Some(link) = self.links.get_mut(&token) else { return };
+        push(&mut link.outbound);
+        if let Err(error) = link.flush() {
             self.close(token, &error);
         }
     }
 
     /// Does what the poll says that a link is ready for.
-    pub(super) fn serve(&mut self, ready: &mio::event::Event, deliver: impl FnMut(PeerFrame)) {
+    pub(super) fn serve(&mut self, ready: &mio::event::Event, deliver: impl FnMut(Event)) {
         let Some(link) = self.links.get_mut(&ready.token()) else { return };
         let ending = ready.is_read_closed() || ready.is_error();
         let served = link.receive(&mut self.scratch, ending, deliver).and_then(|()| link.flush());
@@ -183,11 +209,6 @@ async fn dial(network: Links, me: Member, peer: Member, after: Duration, inbox: 
 }
 
 impl Link {
-    fn send(&mut self, frame: &PeerFrame) -> io::Result<()> {
-        self.outbound.push(frame);
-        self.flush()
-    }
-
     fn flush(&mut self) -> io::Result<()> {
         match self.outbound.write_to(&mut self.socket) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
@@ -199,7 +220,7 @@ impl Link {
         &mut self,
         scratch: &mut [u8],
         ending: bool,
-        mut deliver: impl FnMut(PeerFrame),
+        mut deliver: impl FnMut(Event),
     ) -> io::Result<()> {
         loop {
             let count = match self.socket.read(scratch) {
@@ -219,7 +240,7 @@ impl Link {
                     // Or the link would keep the memory of its largest frame.
                     self.inbound = self.inbound[..].into();
                 }
-                deliver(PeerFrame::decode(&frame).map_err(io::Error::other)?);
+                deliver(decode(&frame).map_err(io::Error::other)?);
             }
             // A short read has emptied the socket, which saves a system call for every frame. But
             // an end that has already been signalled would not be signalled again.
@@ -249,7 +270,7 @@ mod tests {
         let (mut outbound, mut wire) = (Outbound::default(), Vec::new());
         outbound.push(&frame);
         outbound.write_to(&mut wire).unwrap();
-        assert!(PeerFrame::decode(&Bytes::from(wire).slice(LENGTH_BYTES..)) == Ok(frame));
+        assert!(PeerFrame::decode(&Bytes::from(wire).slice(LENGTH_BYTES + 1..)) == Ok(frame));
     }
 
     #[test]

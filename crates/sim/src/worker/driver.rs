@@ -112,6 +112,10 @@ impl Driver {
                 self.control_reader.renew();
                 host.spawn(&self.control_reader, read_control);
             }
+            Effect::ReadControl { from, slowly } => {
+                self.control_reader.renew();
+                host.spawn(&self.control_reader, |host| follow_control(host, from, slowly));
+            }
             Effect::Append { view, attempt, record } => {
                 let append = world.append(node, Stream::Control, record);
                 host.spawn(&host.process.scope, async move |host| {
@@ -131,6 +135,7 @@ impl Driver {
                 damage_kept_writes(world, &mut frame);
                 self.links.send(host, &frame);
             }
+            Effect::Tell(note) => self.links.tell(host, &note),
             Effect::Reply(replies) => {
                 for (gateway, bytes) in replies {
                     host.process.traffic.borrow_mut().reply_frames += 1;
@@ -216,9 +221,18 @@ fn damage_kept_writes(world: &World, frame: &mut PeerFrame) {
 async fn read_control(host: Host) {
     let (world, node) = (&host.world, host.process.node);
     let bounds = world.bounds(node, Stream::Control).await;
-    let mut offset = bounds.start;
-    host.tell(Event::ControlOpened { bounds });
+    host.tell(Event::ControlOpened { bounds: bounds.clone() });
+    follow_control(host, bounds.start, false).await;
+}
+
+async fn follow_control(host: Host, mut offset: u64, slowly: bool) {
+    let (world, node) = (&host.world, host.process.node);
     while let Ok(records) = world.read(node, Stream::Control, offset).await {
+        if slowly {
+            world.count("slow reads of the control log");
+            // Only a reader that has caught up is kept waiting.
+            world.linger(0..if records.len() == world.unread(offset) { 100 } else { 1 }).await;
+        }
         for bytes in records {
             host.tell(Event::Control { offset, bytes });
             offset += 1;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use epochwright_cluster::Member;
-use epochwright_cluster::worker::{Event, PeerFrame};
+use epochwright_cluster::worker::{Event, Note, PeerFrame};
 use epochwright_engine::WorkerIndex;
 
 use super::{Host, machine_of};
@@ -41,7 +41,19 @@ impl Links {
     }
 
     pub(super) fn send(&self, host: &Host, frame: &PeerFrame) {
-        let link = &self.by_index[&frame.to];
+        let mut bytes = Vec::new();
+        frame.encode(&mut bytes);
+        let frame = PeerFrame::decode(&bytes.into()).expect("a frame arrives as it left");
+        self.carry(host, frame.to, Event::Frame(frame));
+    }
+
+    pub(super) fn tell(&self, host: &Host, note: &Note) {
+        let note = Note::decode(&note.encode()).expect("a note arrives as it left");
+        self.carry(host, note.to, Event::Note(note));
+    }
+
+    fn carry(&self, host: &Host, to: WorkerIndex, event: Event) {
+        let link = &self.by_index[&to];
         let peer = host.world.live_worker(link.machine);
         let Some(peer) = peer.filter(|peer| link.is_up.get() && peer.member == link.peer) else {
             return;
@@ -51,15 +63,13 @@ impl Links {
             return link.connect(host);
         };
         let crosses = peer.member.host() != host.process.member.host();
-        host.process.traffic.borrow_mut().crossings += u32::from(crosses);
-        let mut bytes = Vec::new();
-        frame.encode(&mut bytes);
+        host.process.traffic.borrow_mut().crossings +=
+            u32::from(crosses && matches!(event, Event::Frame(_)));
         let sender = Rc::clone(&host.process.scope);
         host.world.scheduler.after(time, move || {
             // So a worker that dies in mid-step has reached only some of its peers.
             if !sender.has_ended() {
-                let frame = PeerFrame::decode(&bytes.into()).expect("a frame arrives as it left");
-                peer.inbox.unbounded_send(Event::Frame(frame)).ok();
+                peer.inbox.unbounded_send(event).ok();
             }
         });
     }

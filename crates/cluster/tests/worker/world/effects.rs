@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
 use epochwright_cluster::{Attempt, Checkpoint, ControlRecord, Intent};
-use epochwright_engine::{Answer, Partition, PartitionId, Reply};
+use epochwright_engine::{Answer, Partition, PartitionId, Reply, WorkerIndex};
 
 use super::World;
 
@@ -25,6 +25,10 @@ impl World {
                 self.node(name).control = Some(bounds.start);
                 self.tell(name, Event::ControlOpened { bounds });
             }
+            Effect::ReadControl { from, slowly } => {
+                self.node(name).control = Some(from);
+                self.say(name, if slowly { "reads slowly" } else { "reads quickly" });
+            }
             Effect::Append { record, .. } => self.append(record),
             Effect::ReadShard { view, shard, from } => {
                 self.node(name).readers.insert(shard, (view, from));
@@ -33,11 +37,9 @@ impl World {
             Effect::Link(peers) => self.node(name).peers = peers.into_iter().collect(),
             Effect::Send(mut frame) => {
                 frame.parcels.iter_mut().for_each(|parcel| self.garble(&mut parcel.bytes));
-                let to = self.node(name).peers[&frame.to].name.clone();
-                if !self.broken.contains(&(name.into(), to.clone())) {
-                    self.tell(&to, Event::Frame(frame));
-                }
+                self.send(name, frame.to, Event::Frame(frame));
             }
+            Effect::Tell(note) => self.send(name, note.to, Event::Note(note)),
             Effect::Reply(replies) => replies.into_iter().for_each(|(_, r)| self.reply(name, &r)),
             Effect::OpenSnapshots { view, from, .. } => {
                 let from = from.map_or((0, 0), |from| (from.view.number, from.epoch));
@@ -95,6 +97,13 @@ impl World {
             | Effect::EndFills
             | Effect::Discard(_)
             | Effect::Observe(_) => {}
+        }
+    }
+
+    fn send(&mut self, name: &str, to: WorkerIndex, event: Event) {
+        let to = self.node(name).peers[&to].name.clone();
+        if !self.broken.contains(&(name.into(), to.clone())) {
+            self.tell(&to, event);
         }
     }
 

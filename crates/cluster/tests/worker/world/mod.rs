@@ -65,8 +65,8 @@ struct Node {
 impl World {
     pub(crate) fn start(&mut self, name: &str, code: Arc<dyn Application>, settings: &Settings) {
         self.incarnations += 1;
-        let member =
-            Member { name: name.into(), incarnation: self.incarnations, address: name.into() };
+        let address = format!("{}:{name}", name.trim_end_matches(char::is_numeric));
+        let member = Member { name: name.into(), incarnation: self.incarnations, address };
         self.members.insert(name.into(), member.clone());
         let application_version = code.version().into();
         let identity = Identity { member, application_version, shards: SHARDS as u16, seed: 0 };

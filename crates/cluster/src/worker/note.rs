@@ -1,0 +1,29 @@
+//! What one worker tells another outside the steps. A note may be lost, and costs only time then.
+
+use bytes::Bytes;
+use epochwright_engine::{Malformed, WorkerIndex};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub to: WorkerIndex,
+    /// The receiver's. Another process at its address ignores the note, as it may follow another log.
+    pub(super) incarnation: u64,
+    pub(super) news: News,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum News {
+    /// From a hub to its crew: the control log has this record.
+    Control { offset: u64, bytes: Bytes },
+}
+
+impl Note {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a vector takes any write")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        postcard::from_bytes(bytes).map_err(|_| Malformed("note from a peer"))
+    }
+}

@@ -1,0 +1,63 @@
+//! One quick reader of the control log on each machine.
+//!
+//! Each fetch of a cut crosses the network just when the next epoch's frames do, and delays them. So
+//! a hub passes every record that it reads on to its crew, who then read the log only slowly.
+//!
+//! The fence is unchanged. The record at an offset never changes, so it does not matter who brings
+//! it. A worker takes records only in the order of their offsets, and decides for itself which count.
+//! An evicted hub can therefore tell its crew nothing false, and cannot hide a view from them.
+//!
+//! If a note is lost or the hub fails, the slow reader brings the record a little later.
+
+use bytes::Bytes;
+use epochwright_engine::WorkerIndex;
+
+use super::note::{News, Note};
+use super::{Context, Effect};
+use crate::{Member, Routes};
+
+#[derive(Default)]
+pub(super) struct Relay {
+    /// This hub's crew, by index and incarnation, for as long as it keeps links to them.
+    crew: Vec<(WorkerIndex, u64)>,
+    /// This worker's hub in the newest view, unless it is a hub or no member.
+    hub: Option<Member>,
+    reads_slowly: bool,
+}
+
+impl Relay {
+    /// Takes the crew whose links have just been asked for.
+    pub(super) fn serve(&mut self, crew: impl IntoIterator<Item = (WorkerIndex, u64)>) {
+        self.crew = crew.into_iter().collect();
+    }
+
+    pub(super) fn pass_on(cx: &mut Context, offset: u64, bytes: &Bytes) {
+        for &(to, incarnation) in &cx.relay.crew {
+            let news = News::Control { offset, bytes: bytes.clone() };
+            cx.effects.push_back(Effect::Tell(Note { to, incarnation, news }));
+        }
+    }
+
+    /// A hub has passed a record on, so its link is up.
+    pub(super) fn heard(cx: &mut Context) {
+        Self::read(cx, cx.relay.hub.is_some());
+    }
+
+    /// A worker with a new hub, or none, reads for itself until it hears from one.
+    pub(super) fn view_changed(cx: &mut Context) {
+        let hub = cx.history.view().and_then(|view| {
+            let me = view.index_of(&cx.identity.member)?;
+            let hub = Routes::of(view, me).hub();
+            (hub != me).then(|| view.members[usize::from(hub)].clone())
+        });
+        if std::mem::replace(&mut cx.relay.hub, hub) != cx.relay.hub {
+            Self::read(cx, false);
+        }
+    }
+
+    fn read(cx: &mut Context, slowly: bool) {
+        if std::mem::replace(&mut cx.relay.reads_slowly, slowly) != slowly {
+            cx.effects.push_back(Effect::ReadControl { from: cx.history.next_offset(), slowly });
+        }
+    }
+}
