@@ -61,6 +61,30 @@ const MUTANTS: &[Mutant] = &[
         )],
     },
     Mutant {
+        bug: "a cut does not wait for its input to be in the log",
+        edits: &[("cluster/src/worker/scribe.rs", "draft.shards.iter().all(", "draft.shards.iter().take(1).all(")],
+    },
+    Mutant {
+        bug: "any record from the log is taken for the one that was previewed",
+        edits: &[("cluster/src/worker/shard.rs", "it.bytes == bytes", "!it.bytes.is_empty()")],
+    },
+    Mutant {
+        bug: "a cut's end passes a record that a later epoch took",
+        edits: &[("cluster/src/worker/shard.rs", "later.chain(first_waiting)", "later.take(0).chain(first_waiting)")],
+    },
+    Mutant {
+        bug: "a previewed record that is late is never appended",
+        edits: &[("cluster/src/worker/shard.rs", "cx.effects.push_back(Effect::AppendInput { shard, record });", "")],
+    },
+    Mutant {
+        bug: "a reader's lost report is never sent again",
+        edits: &[("cluster/src/worker/intake.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
+    },
+    Mutant {
+        bug: "a report from an earlier view goes into a cut",
+        edits: &[("cluster/src/worker/reactions.rs", "&& running.membership.is_in(view)", "")],
+    },
+    Mutant {
         bug: "a call is set aside without a trial",
         edits: &[("cluster/src/docket.rs", "if *on_trial && earlier.is_some() && ", "if ")],
     },

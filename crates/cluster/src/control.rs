@@ -35,7 +35,9 @@ pub struct Cut {
     pub epoch: Epoch,
     /// The hash of the cut before, or 0.
     pub previous: u128,
-    /// By shard: the offset after the epoch's last record.
+    /// The shards that gave the epoch input, each with its records' offsets in the order taken.
+    pub inputs: Vec<(u16, Vec<u64>)>,
+    /// By shard: every record before this offset has run, in this epoch or an earlier one.
     pub ends: Vec<u64>,
     pub stamp: Stamp,
     pub plan: Plan,

@@ -25,6 +25,9 @@ pub enum Greeting {
     /// From a gateway, whose later frames are each a [`Rumour`](crate::Rumour). The worker answers
     /// each with an empty frame, and passes it on to the others who greeted it so.
     Grapevine,
+    /// From a gateway to the member with this incarnation. Its later frames are each a
+    /// [`Preview`](crate::Preview), and get no answer.
+    Previews(u64),
 }
 
 impl Greeting {

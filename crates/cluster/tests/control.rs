@@ -32,6 +32,7 @@ fn record(writer: &ControlLog, append: Append, name: u64) -> ControlRecord {
         view: view.number,
         epoch,
         previous: writer.last_hash(),
+        inputs: Vec::new(),
         ends: Vec::new(),
         stamp: Default::default(),
         plan: Default::default(),

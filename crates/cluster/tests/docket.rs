@@ -71,6 +71,7 @@ impl Readers {
             view: view.number,
             epoch,
             previous: self.whole.last_hash(),
+            inputs: Vec::new(),
             ends: Vec::new(),
             stamp: Default::default(),
             plan: Default::default(),

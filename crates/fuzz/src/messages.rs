@@ -4,11 +4,13 @@
 
 use bytes::Bytes;
 use epochwright_cluster::worker::{Note, PeerFrame};
-use epochwright_cluster::{Bulletin, ControlLog, ControlRecord, Greeting, Heartbeat, Rumour};
+use epochwright_cluster::{
+    Bulletin, ControlLog, ControlRecord, Greeting, Heartbeat, Preview, Rumour,
+};
 use epochwright_engine::{Batch, BatchWriter, Malformed, Reply};
 use xxhash_rust::xxh3::xxh3_64;
 
-const WIRE_KINDS: u8 = 7;
+const WIRE_KINDS: u8 = 8;
 const CONTROL_VARIANTS: u8 = 4;
 
 pub(crate) fn wire(input: &[u8]) -> bool {
@@ -24,6 +26,7 @@ pub(crate) fn wire(input: &[u8]) -> bool {
             Ok(again)
         }),
         5 => is_stable(bytes, |bytes| Ok(Note::decode(bytes)?.encode())),
+        6 => is_stable(bytes, |bytes| Ok(Preview::decode(bytes)?.encode())),
         _ => is_stable(bytes, |bytes| {
             Reply::read_all(bytes).try_fold(Vec::new(), |mut again, reply| {
                 reply?.write(&mut again);

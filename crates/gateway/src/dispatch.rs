@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
-use epochwright_cluster::{ControlLog, Rumour};
+use epochwright_cluster::{ControlLog, Preview, Rumour};
 use epochwright_engine::Reply;
 use epochwright_log::{Log, Stream};
 use futures::stream::FuturesUnordered;
@@ -16,11 +16,13 @@ use crate::limits;
 use crate::links::LinkEvent;
 use crate::metrics::Metrics;
 use crate::outcome::Refusal;
+use crate::previews::Previews;
 use crate::submission::Submission;
 
 pub(crate) struct Dispatcher {
     pub(crate) ledger: Ledger,
     pub(crate) log: Arc<dyn Log>,
+    pub(crate) previews: Previews,
     pub(crate) submissions: mpsc::Receiver<Submission>,
     pub(crate) links: mpsc::Receiver<LinkEvent>,
     pub(crate) rumours: watch::Sender<Rumour>,
@@ -30,7 +32,16 @@ pub(crate) struct Dispatcher {
 
 impl Dispatcher {
     pub(crate) async fn run(self) {
-        let Self { mut ledger, log, mut submissions, mut links, rumours, control, metrics } = self;
+        let Self {
+            mut ledger,
+            log,
+            previews,
+            mut submissions,
+            mut links,
+            rumours,
+            control,
+            metrics,
+        } = self;
         let mut appends = FuturesUnordered::new();
         let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
         let (mut arrivals, mut events) = (Vec::new(), Vec::new());
@@ -38,7 +49,11 @@ impl Dispatcher {
         loop {
             let now = Instant::now();
             while let Some((shard, record)) = ledger.next_record(now) {
-                let append = log.append(Stream::Shard(shard), record.into());
+                let record = bytes::Bytes::from(record);
+                let append = log.append(Stream::Shard(shard), record.clone());
+                if let Some(earliest) = ledger.shards.earliest_for_preview(shard, now) {
+                    previews.send(Preview { shard, earliest, record });
+                }
                 appends.push(append.map(move |outcome| (shard, now, outcome)));
             }
             let wake_at = ledger.wake_at(now).into();

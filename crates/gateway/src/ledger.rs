@@ -112,7 +112,7 @@ pub(crate) struct Ledger {
     governor: Governor,
     pub(crate) turnstiles: Turnstiles,
     pub(crate) timer: CallTimer,
-    shards: Shards,
+    pub(crate) shards: Shards,
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
     queue: Queue,

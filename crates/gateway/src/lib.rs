@@ -38,6 +38,7 @@ mod links;
 mod metrics;
 mod openapi;
 mod outcome;
+mod previews;
 mod shards;
 mod submission;
 mod threads;
@@ -119,8 +120,11 @@ async fn serve_on(
     let ledger = Ledger::new(gateway, application, log.shards(), admission, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
     tasks.spawn(grapevine::maintain(workers.clone(), view.clone(), ours, report.clone()));
+    let previews = previews::Previews::start(&mut tasks, &workers, &view, log.shards());
     tasks.spawn(links::maintain(workers, gateway, view, report));
-    tasks.spawn(Dispatcher { ledger, log, submissions, links, rumours, control, metrics }.run());
+    tasks.spawn(
+        Dispatcher { ledger, log, previews, submissions, links, rumours, control, metrics }.run(),
+    );
 
     // None of them ends by itself, and a gateway that lacks one must not look healthy.
     if let Some(Err(failure)) = tasks.join_next().await {

@@ -51,6 +51,19 @@ struct Shard {
     /// The offset after the last record that was executed, and when it last grew.
     end: Offset,
     advanced: Moment,
+    /// The offset after the record of this gateway's last append, unless that failed or there is none.
+    appended: Option<Offset>,
+}
+
+impl Shard {
+    fn has_rested(&self, rest: Duration, now: Instant) -> bool {
+        self.sick_at.is_none_or(|at| now - at >= rest)
+    }
+
+    fn is_well(&self, now: Instant) -> bool {
+        self.has_rested(limits::SICK_SHARD, now)
+            && !self.append.as_ref().is_some_and(|append| append.stalled)
+    }
 }
 
 pub(crate) struct Shards {
@@ -64,7 +77,13 @@ pub(crate) struct Shards {
 impl Shards {
     pub(crate) fn new(count: u16, turn: usize, now: Instant) -> Self {
         let advanced = Moment { time: now, epoch: 0 };
-        let shards = (0..count).map(|_| Shard { append: None, sick_at: None, end: 0, advanced });
+        let shards = (0..count).map(|_| Shard {
+            append: None,
+            sick_at: None,
+            end: 0,
+            advanced,
+            appended: None,
+        });
         let (shards, turn) = (shards.collect(), turn % usize::from(count));
         Self { shards, turn, last_append: now, usual_latency: Duration::ZERO, epoch: 0 }
     }
@@ -78,15 +97,10 @@ impl Shards {
 
     /// The next idle shard. A sick one is taken only when all are sick or stalled.
     pub(crate) fn choose(&self, now: Instant) -> Option<u16> {
-        let rested = |shard: &Shard, rest| shard.sick_at.is_none_or(|at| now - at >= rest);
-        let well = |shard: &Shard| {
-            rested(shard, limits::SICK_SHARD)
-                && !shard.append.as_ref().is_some_and(|append| append.stalled)
-        };
-        let any_well = self.shards.iter().any(well);
+        let any_well = self.shards.iter().any(|shard| shard.is_well(now));
         let rest = if any_well { limits::SICK_SHARD } else { limits::LEAST_STALL };
         let mut in_turn = (self.turn..self.shards.len()).chain(0..self.turn);
-        let ready = |shard: &Shard| shard.append.is_none() && rested(shard, rest);
+        let ready = |shard: &Shard| shard.append.is_none() && shard.has_rested(rest, now);
         in_turn.find(|index| ready(&self.shards[*index])).map(|index| index as u16)
     }
 
@@ -95,6 +109,14 @@ impl Shards {
         self.shards[index].append = Some(Append { submissions, began: now, stalled: false });
         self.turn = (index + 1) % self.shards.len();
         self.last_append = now;
+    }
+
+    /// The least offset that the shard's next record can get, if it is to be previewed. All replies
+    /// wait for a previewed record, so none is previewed while there is any doubt about the log.
+    pub(crate) fn earliest_for_preview(&self, shard: u16, now: Instant) -> Option<Offset> {
+        let Shard { appended, end, .. } = &self.shards[usize::from(shard)];
+        let is_well = self.shards.iter().all(|shard| shard.is_well(now));
+        appended.filter(|_| is_well).map(|appended| appended.max(*end))
     }
 
     /// Ends an append. Returns its submissions, and their place if it succeeded.
@@ -107,6 +129,7 @@ impl Shards {
         let stall = self.stall();
         let state = &mut self.shards[usize::from(shard)];
         let append = state.append.take().expect("only an append that began can finish");
+        state.appended = offset.map(|offset| offset + 1);
         match offset {
             // Capped, so that one outage does not blunt the sense for the next.
             Some(_) => {

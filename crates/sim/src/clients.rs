@@ -3,6 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use epochwright_cluster::{Preview, shard_reader};
 use epochwright_engine::testing::OwnedCall;
 use epochwright_engine::{Action, Answer, BatchWriter, GatewayId, Reply, Request};
 
@@ -10,6 +12,7 @@ use crate::judge::Question;
 use crate::log::Stream;
 use crate::network::Node;
 use crate::poison;
+use crate::worker::machine_of;
 use crate::world::World;
 
 pub(crate) const GATEWAYS: usize = 2;
@@ -70,8 +73,7 @@ impl World {
                 let action = call.map_or(Action::Lookup, Action::Run);
                 batch.push(&Request { ticket, id: &question.id, action });
             }
-            let shard = Stream::Shard(self.below(self.shape.shards.into()) as u16);
-            drop(self.append(Node::Gateway(gateway), shard, batch.finish().into()));
+            self.submit(Node::Gateway(gateway), batch.finish().into());
 
             let patience = self.scheduler.now() + self.millis(20..2500);
             while !open.is_empty() && self.scheduler.now() < patience {
@@ -86,6 +88,29 @@ impl World {
                 }
             }
         }
+    }
+
+    /// Appends a record, and mostly previews it too. Sometimes the gateway dies between the two.
+    fn submit(self: &Rc<Self>, gateway: Node, record: Bytes) {
+        let shard = self.below(self.shape.shards.into()) as u16;
+        let reader = self.log.borrow().control.view().map(|view| {
+            let index = shard_reader(shard, self.shape.shards.into(), view.members.len());
+            machine_of(&view.members[usize::from(index)])
+        });
+        if let Some(reader) = reader.filter(|_| !self.one_in(4)) {
+            let earliest = self.end_of(Stream::Shard(shard)).saturating_sub(self.below(4) as u64);
+            let (world, preview) =
+                (Rc::clone(self), Preview { shard, earliest, record: record.clone() });
+            self.send(gateway, Node::Worker(reader), move || {
+                if let Some(process) = world.live_worker(reader) {
+                    process.preview(preview, world.scheduler.now());
+                }
+            });
+            if self.is_stormy() && self.one_in(30) {
+                return;
+            }
+        }
+        drop(self.append(gateway, Stream::Shard(shard), record));
     }
 
     /// Takes replies as they leave a worker.

@@ -111,9 +111,8 @@ impl World {
         Ok(records.all[from as usize..].iter().take(1 + self.below(32)).cloned().collect())
     }
 
-    /// How many records the control log has from `offset` on.
-    pub(crate) fn unread(&self, offset: u64) -> usize {
-        self.log.borrow_mut().stream(Stream::Control).all.len() - offset as usize
+    pub(crate) fn end_of(&self, stream: Stream) -> u64 {
+        self.log.borrow_mut().stream(stream).all.len() as u64
     }
 
     fn next_append(&self, stream: Stream, wanted: u64) -> Option<oneshot::Receiver<()>> {
@@ -161,6 +160,15 @@ impl World {
                 self.count(if counts { "cuts" } else { "cuts ignored" });
                 if !counts {
                     return;
+                }
+                for (shard, offsets) in &cut.inputs {
+                    let logged = log.stream(Stream::Shard(*shard)).all.len() as u64;
+                    if offsets.iter().any(|offset| *offset >= logged) {
+                        self.fail(format!("the cut of epoch {epoch} came before its input"));
+                    }
+                    if offsets.iter().any(|offset| *offset >= ends[usize::from(*shard)]) {
+                        self.count("records that ran ahead of older ones");
+                    }
                 }
                 if checkpoint.is_some() {
                     self.count("checkpoints");

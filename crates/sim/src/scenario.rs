@@ -64,6 +64,7 @@ impl Shape {
                 epoch_gap: millis(dice, &[0, 2, 20]),
                 epoch_bytes: pick(dice, &[1, usual.epoch_bytes, usual.epoch_bytes]),
                 read_ahead_bytes: pick(dice, &[200, usual.read_ahead_bytes]),
+                preview_timeout: millis(dice, &[5, 100, 100]),
                 unconfirmed_epochs: pick(dice, &[1, 3, usual.unconfirmed_epochs]),
                 checkpoint_gap: millis(dice, &[20, 200, 500]),
                 idle_checkpoint_gap: millis(dice, &[1000, 30_000]),

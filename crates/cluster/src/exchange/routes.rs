@@ -104,6 +104,12 @@ impl Routes {
         self.receivers(Hop::FromHub)
     }
 
+    /// The neighbour that a parcel for `to` goes to first, unless `to` is this worker.
+    pub(crate) fn toward(&self, to: WorkerIndex) -> Option<WorkerIndex> {
+        let hops = [Hop::ToHub, Hop::Row, Hop::Column, Hop::FromHub];
+        hops.into_iter().map(|hop| self.next(hop, to)).find(|next| *next != self.me)
+    }
+
     pub(super) fn me(&self) -> WorkerIndex {
         self.me
     }

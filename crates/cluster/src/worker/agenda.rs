@@ -18,8 +18,8 @@ pub struct StepFacts {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Agenda {
-    /// The shards that give this epoch input, and their new end offsets.
-    pub(super) ends: Vec<(u16, u64)>,
+    /// The shards that give this epoch input.
+    pub(super) shards: Vec<u16>,
     /// From worker 0: take a checkpoint after this epoch.
     pub(super) checkpoint: bool,
     /// The hashes of the application's versions that the workers run. There should be one.
@@ -40,7 +40,7 @@ impl Merge for StepFacts {
     fn merge(&mut self, other: &Self) {
         self.engine.merge(&other.engine);
         let (ours, theirs) = (&mut self.agenda, &other.agenda);
-        ours.ends.extend(&theirs.ends);
+        ours.shards.extend(&theirs.shards);
         ours.checkpoint |= theirs.checkpoint;
         ours.applications.extend(&theirs.applications);
         ours.busy_permille += theirs.busy_permille;

@@ -27,6 +27,8 @@ pub enum Effect {
     Append {
         view: ViewNumber,
         attempt: u32,
+        /// Its epoch, if it is a cut.
+        cut: Option<Epoch>,
         record: Bytes,
     },
 
@@ -34,6 +36,11 @@ pub enum Effect {
         view: ViewNumber,
         shard: u16,
         from: u64,
+    },
+    /// Append a record that a gateway previewed. The shard's reader shows whether that succeeds.
+    AppendInput {
+        shard: u16,
+        record: Bytes,
     },
     /// Advice: these shards may be read within seconds, from these offsets or later ones.
     ExpectShards(Vec<(u16, u64)>),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, Recall, Secret};
 
 use super::{Lane, Note, PeerFrame, Pressure};
-use crate::{Member, ViewNumber};
+use crate::{Member, Preview, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -45,6 +45,11 @@ pub enum Event {
         offset: u64,
         bytes: Bytes,
         /// The [`Now::elapsed`] at which the reader had it. It is only for metrics.
+        read_at: Duration,
+    },
+    /// This answers no effect.
+    Preview {
+        preview: Preview,
         read_at: Duration,
     },
     /// The shard's next record is trimmed or damaged, and its reader has ended.

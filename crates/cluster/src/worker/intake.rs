@@ -1,56 +1,68 @@
-//! The shards that this worker reads, and their records that no epoch has taken yet.
+//! The shards that this worker reads, and the input that they give to epochs.
+//!
+//! An epoch takes records that have come from the log, and [`Preview`]s of records that are still
+//! being appended. So the append and the epoch overlap. Once the reader has found all of an epoch's
+//! records in its shard, it reports their offsets to worker 0, who appends no cut without them.
+//!
+//! - A cut names only records that are in the log, so nothing is answered before its input is durable.
+//! - An epoch may take a preview ahead of an older record. A cut therefore lists its records, and
+//!   its `ends` stop at the first record that has not run.
+//! - A new view reads on from those ends, and may run a record again. That is safe because an ID
+//!   runs once.
+//! - A gateway's append may fail, or the gateway may die. So the reader itself appends a previewed
+//!   record that is late. Until it is in the log, no later epoch is answered either.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Batch, WorkerIndex};
+use epochwright_engine::{Batch, Epoch, WorkerIndex};
+use serde::{Deserialize, Serialize};
 
 use super::epoch_size::EpochSize;
-use super::{Context, Effect, Halt, Observation};
-use crate::View;
+use super::shard::Shard;
+use super::{Context, Effect, Halt, Wake};
+use crate::{Cut, Preview, View, shard_reader};
 
 /// An epoch's records, by shard.
 pub(super) type Input = Vec<(u16, Vec<Batch>)>;
+
+/// What one shard gave one epoch, all of which is in the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Logged {
+    pub(super) epoch: Epoch,
+    pub(super) shard: u16,
+    pub(super) offsets: Vec<u64>,
+    /// Every record before this offset has run, in that epoch or an earlier one.
+    pub(super) end: u64,
+}
 
 #[derive(Default)]
 pub(super) struct Intake {
     shards: Vec<Shard>,
     workers: usize,
     pub(super) epoch_size: EpochSize,
-}
-
-struct Shard {
-    number: u16,
-    /// The offset of the first batch.
-    first: u64,
-    /// Each with the time when it was read.
-    batches: VecDeque<(Batch, Duration)>,
-    bytes: usize,
-    paused: bool,
-}
-
-/// Spreads the shards evenly, from the last worker down, since worker 0 has the cuts to write.
-fn reader(shard: u16, shards: usize, workers: usize) -> WorkerIndex {
-    (workers - 1 - usize::from(shard) * workers / shards) as WorkerIndex
+    /// The reports for epochs whose cuts have not counted yet.
+    reports: VecDeque<Logged>,
+    /// When to send them again, since a note may be lost.
+    report_at: Duration,
 }
 
 /// Those of the shards, with their offsets, that `me` reads in `view`.
 pub(super) fn shards_of(view: &View, me: WorkerIndex, offsets: &[u64]) -> Vec<(u16, u64)> {
     let all = (0..).zip(offsets.iter().copied());
-    all.filter(|(shard, _)| reader(*shard, offsets.len(), view.members.len()) == me).collect()
+    all.filter(|(shard, _)| shard_reader(*shard, offsets.len(), view.members.len()) == me).collect()
 }
 
 impl Intake {
     /// Starts reading at `from`, which has an offset for every shard.
     pub(super) fn open(cx: &mut Context, view: &View, me: WorkerIndex, from: &[u64]) -> Self {
         let mut shards = Vec::new();
-        for (shard, first) in shards_of(view, me, from) {
-            cx.effects.push_back(Effect::ReadShard { view: view.number, shard, from: first });
-            let batches = VecDeque::new();
-            shards.push(Shard { number: shard, first, batches, bytes: 0, paused: false });
+        for (shard, from) in shards_of(view, me, from) {
+            cx.effects.push_back(Effect::ReadShard { view: view.number, shard, from });
+            shards.push(Shard::new(shard, from));
         }
-        Self { shards, workers: view.members.len(), epoch_size: EpochSize::default() }
+        Self { shards, workers: view.members.len(), ..Self::default() }
     }
 
     pub(super) fn accept(
@@ -61,81 +73,76 @@ impl Intake {
         record: Bytes,
         read_at: Duration,
     ) -> Result<(), Halt> {
-        let shard = self.shards.iter_mut().find(|shard| shard.number == number);
-        let shard = shard.expect("input comes only from the shards that this view opened");
-        let damage = |detail| Halt::InputLog { shard: number, detail };
-        if offset != shard.end() {
-            return Err(damage(format!("offset {offset} came in place of {}", shard.end())));
+        let shard =
+            self.shard(number).expect("input comes only from the shards that this view opened");
+        let accepted = shard.accept(cx, offset, record, read_at);
+        accepted.map_err(|detail| Halt::InputLog { shard: number, detail })
+    }
+
+    pub(super) fn preview(&mut self, cx: &Context, preview: Preview, read_at: Duration) {
+        if let Some(shard) = self.shard(preview.shard) {
+            shard.preview(cx, preview, read_at);
         }
-        let batch =
-            Batch::verify(record).map_err(|e| damage(format!("{e}, at offset {offset}")))?;
-        shard.bytes += batch.bytes();
-        shard.batches.push_back((batch, read_at));
-        if shard.bytes > cx.settings.read_ahead_bytes {
-            shard.pause(cx, true);
-        }
-        Ok(())
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.shards.iter().all(|shard| shard.batches.is_empty())
+        self.shards.iter().all(Shard::is_empty)
     }
 
-    /// Takes a new epoch's share of each shard, and says where those that gave any now end.
-    pub(super) fn take_share(&mut self, cx: &mut Context) -> (Input, Vec<(u16, u64)>) {
+    /// Takes a new epoch's share of each shard.
+    pub(super) fn take_share(&mut self, cx: &mut Context) -> Input {
         let bytes = self.epoch_size.stretch(cx.settings.epoch_bytes * self.workers);
         let share = bytes / usize::from(cx.identity.shards);
-        let ready = self.shards.iter_mut().filter(|shard| !shard.batches.is_empty());
-        ready
-            .map(|shard| {
-                let mut bytes = 0;
-                let fitting = shard.batches.iter().take_while(|(batch, _)| {
-                    bytes += batch.bytes();
-                    bytes <= share
-                });
-                let batches = shard.take(cx, fitting.count().max(1));
-                ((shard.number, batches), (shard.number, shard.first))
-            })
-            .unzip()
+        let ready = self.shards.iter_mut().filter(|shard| !shard.is_empty());
+        ready.map(|shard| (shard.number, shard.take_share(cx, share))).collect()
+    }
+
+    /// Gives the newest share to `epoch`, and returns its shards. It may have waited to be screened.
+    pub(super) fn give(&mut self, epoch: Epoch, share: &Input) -> Vec<u16> {
+        let numbers = Vec::from_iter(share.iter().map(|(number, _)| *number));
+        let giving = self.shards.iter_mut().filter(|shard| numbers.contains(&shard.number));
+        giving.for_each(|shard| shard.give(epoch));
+        numbers
     }
 
     /// Takes a logged epoch's input, once all of it is here.
-    pub(super) fn take_until(&mut self, cx: &mut Context, ends: &[u64]) -> Option<Input> {
-        let end = |shard: &Shard| ends[usize::from(shard.number)];
-        if let Some(short) = self.shards.iter_mut().find(|shard| shard.end() < end(shard)) {
-            short.pause(cx, false);
-            return None;
-        }
-        let giving = self.shards.iter_mut().filter(|shard| shard.first < end(shard));
-        Some(giving.map(|s| (s.number, s.take(cx, (end(s) - s.first) as usize))).collect())
-    }
-}
-
-impl Shard {
-    fn end(&self) -> u64 {
-        self.first + self.batches.len() as u64
-    }
-
-    fn take(&mut self, cx: &mut Context, count: usize) -> Vec<Batch> {
-        let batches = Vec::from_iter(self.batches.drain(..count).map(|(batch, read_at)| {
-            if let Some(first) = batch.requests().next() {
-                let (gateway, first_ticket) = (batch.gateway(), first.ticket);
-                let taken = Observation::Taken { gateway, first_ticket, read_at };
-                cx.effects.push_back(Effect::Observe(taken));
-            }
-            batch
-        }));
-        self.first += count as u64;
-        self.bytes -= batches.iter().map(Batch::bytes).sum::<usize>();
-        if self.bytes <= cx.settings.read_ahead_bytes / 2 {
-            self.pause(cx, false);
-        }
-        batches
+    pub(super) fn take_cut(&mut self, cx: &mut Context, cut: &Cut) -> Option<Input> {
+        let part = |shard: &Shard| {
+            let listed = cut.inputs.iter().find(|(number, _)| *number == shard.number);
+            listed.map(|(_, offsets)| (&offsets[..], cut.ends[usize::from(shard.number)]))
+        };
+        let mut giving =
+            Vec::from_iter(self.shards.iter_mut().filter_map(|shard| Some((part(shard)?, shard))));
+        let is_here =
+            giving.iter_mut().all(|((offsets, end), shard)| shard.reach(cx, offsets, *end));
+        let taken = giving
+            .into_iter()
+            .map(|((offsets, end), shard)| (shard.number, shard.take_listed(cx, offsets, end)));
+        is_here.then(|| taken.collect())
     }
 
-    fn pause(&mut self, cx: &mut Context, paused: bool) {
-        if std::mem::replace(&mut self.paused, paused) != paused {
-            cx.effects.push_back(Effect::PauseShard { shard: self.number, paused });
+    /// What worker 0 should be told now, which is nothing or all that it may lack.
+    pub(super) fn report(&mut self, cx: &Context) -> Vec<Logged> {
+        let (now, counted) = (cx.now.elapsed, cx.history.last_cut().map_or(0, |cut| cut.epoch));
+        self.reports.retain(|logged| logged.epoch > counted);
+        let known = self.reports.len();
+        for shard in &mut self.shards {
+            self.reports.extend(std::iter::from_fn(|| shard.next_logged()));
         }
+        if self.reports.len() == known && now < self.report_at {
+            return Vec::new();
+        }
+        self.report_at = now + cx.settings.retry_pause;
+        self.reports.iter().cloned().collect()
+    }
+
+    /// Appends the previewed records that are late.
+    pub(super) fn advance(&mut self, cx: &mut Context) -> Wake {
+        let appends = self.shards.iter_mut().filter_map(|shard| shard.append_late(cx));
+        appends.chain((!self.reports.is_empty()).then_some(self.report_at)).min()
+    }
+
+    fn shard(&mut self, number: u16) -> Option<&mut Shard> {
+        self.shards.iter_mut().find(|shard| shard.number == number)
     }
 }

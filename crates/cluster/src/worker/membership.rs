@@ -21,6 +21,8 @@ pub(super) struct Membership {
     pub(super) me: WorkerIndex,
     pub(super) intake: Intake,
     pub(super) backfill: Backfill,
+    /// The next peer on the way to worker 0, unless this is worker 0.
+    pub(super) toward_first: Option<WorkerIndex>,
     exchange: Exchange<StepFacts>,
     /// A delivered step of a replay, which waits for the store.
     held: Option<Inbox>,
@@ -48,9 +50,22 @@ impl Membership {
         cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
         cx.relay
             .serve(routes.crew().iter().map(|&it| (it, view.members[usize::from(it)].incarnation)));
+        let toward_first = routes.toward(0);
         let (exchange, epoch) = (Exchange::new(routes), cx.history.base());
         let (intake, backfill, held, is_replay, agenda) = Default::default();
-        Self { view, me, intake, backfill, exchange, held, is_replay, epoch, step: 0, agenda }
+        Self {
+            view,
+            me,
+            intake,
+            backfill,
+            toward_first,
+            exchange,
+            held,
+            is_replay,
+            epoch,
+            step: 0,
+            agenda,
+        }
     }
 
     /// Begins a step of the members' own, before any epoch. Those are the steps of epoch 0.

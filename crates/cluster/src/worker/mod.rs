@@ -53,6 +53,7 @@ mod running;
 mod screening;
 mod scribe;
 mod settings;
+mod shard;
 mod trail;
 
 use std::time::Duration;

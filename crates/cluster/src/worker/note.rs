@@ -4,6 +4,9 @@ use bytes::Bytes;
 use epochwright_engine::{Malformed, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
+use super::intake::Logged;
+use crate::ViewNumber;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
     pub to: WorkerIndex,
@@ -16,6 +19,8 @@ pub struct Note {
 pub(super) enum News {
     /// From a hub to its crew: the control log has this record.
     Control { offset: u64, bytes: Bytes },
+    /// From the readers of shards to worker 0, by way of hubs.
+    Logged { view: ViewNumber, inputs: Vec<Logged> },
 }
 
 impl Note {

@@ -38,6 +38,9 @@ impl Worker {
             {
                 membership.intake.accept(cx, shard, offset, bytes, read_at)?;
             }
+            (Event::Preview { preview, read_at }, Some(membership)) => {
+                membership.intake.preview(cx, preview, read_at);
+            }
             (Event::InputLost { view, shard, detail }, Some(membership))
                 if membership.is_in(view) =>
             {
@@ -99,6 +102,13 @@ impl Worker {
             News::Control { offset, bytes } => {
                 Relay::heard(&mut self.context);
                 self.read_control(offset, &bytes)?;
+            }
+            News::Logged { view, inputs } => {
+                if let Phase::Running(running) = &mut self.phase
+                    && running.membership.is_in(view)
+                {
+                    running.report(&mut self.context, inputs);
+                }
             }
         }
         Ok(())

@@ -13,6 +13,7 @@ use super::redo::Redo;
 use super::running::Running;
 use super::screening::silences_replay;
 use super::{Context, Effect, Halt, Observation, Phase, RecoveryTimes, Wake};
+use crate::Cut;
 
 pub(super) struct Loading {
     pub(super) membership: Membership,
@@ -95,19 +96,18 @@ impl Loading {
 /// Checks, before any is replayed, that the cuts after the checkpoint are this worker's to replay.
 fn check_replayable(cx: &Context) -> Result<(), Halt> {
     let (base, shards) = (cx.history.base(), cx.identity.shards);
-    let Some(start) = cx.ends_after(base) else {
+    if cx.ends_after(base).is_none() {
         return Err(Halt::ControlLog(format!("the cut of checkpoint {base} was trimmed")));
-    };
-    let mut ends = &start;
+    }
     for cut in (base + 1..).map_while(|epoch| cx.history.counted(epoch)).map(|c| c.cut()) {
         if cut.ends.len() != usize::from(shards) {
             return Err(Halt::Shards { logged: cut.ends.len(), found: shards });
         }
         // Empty epochs follow every checkpoint, if only to announce it, and any version can run those.
-        if cut.application != cx.application && cut.ends != *ends && !is_waived(cx, cut.epoch) {
+        if cut.application != cx.application && !cut.inputs.is_empty() && !is_waived(cx, cut.epoch)
+        {
             return Err(other_version(cx, cut.epoch));
         }
-        ends = &cut.ends;
     }
     Ok(())
 }
@@ -160,8 +160,9 @@ impl Replaying {
     fn begin_epoch(&mut self, cx: &mut Context) -> bool {
         let epoch = self.membership.epoch() + 1;
         let cut = cx.history.counted(epoch).expect("cuts are kept from the checkpoint on").cut();
-        let (ends, stamp, plan) = (cut.ends.clone(), cut.stamp, cut.plan.clone());
-        let Some(shards) = self.membership.intake.take_until(cx, &ends) else { return false };
+        let cut = cut.clone();
+        let Some(shards) = self.membership.intake.take_cut(cx, &cut) else { return false };
+        let Cut { stamp, plan, .. } = cut;
         let stamp = (self.membership.me == 0).then_some(stamp);
         let rulings = cx.history.log().rulings().in_force(epoch);
         let (replay, skips_repeats) = (Some(plan), silences_replay(cx));

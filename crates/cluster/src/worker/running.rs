@@ -13,8 +13,10 @@ use epochwright_engine::{Epoch, EpochReport, Opening};
 use super::agenda::Agenda;
 use super::cadence::Cadence;
 use super::confirm::{Taken, Unconfirmed};
+use super::intake::Logged;
 use super::membership::{Membership, Turn};
 use super::meter::Meter;
+use super::note::{News, Note};
 use super::prospect::Prospect;
 use super::screening::{Screening, Share};
 use super::scribe::Scribe;
@@ -105,17 +107,41 @@ impl Running {
         self.scribe.as_ref().is_some_and(|scribe| scribe.has_given_up)
     }
 
+    /// Takes readers' reports one hop closer to the cuts that need them.
+    pub(super) fn report(&mut self, cx: &mut Context, inputs: Vec<Logged>) {
+        let view = &self.membership.view;
+        if let Some(scribe) = &mut self.scribe {
+            scribe.logged(cx, inputs);
+        } else if let Some(to) = self.membership.toward_first {
+            let incarnation = view.members[usize::from(to)].incarnation;
+            let news = News::Logged { view: view.number, inputs };
+            cx.effects.push_back(Effect::Tell(Note { to, incarnation, news }));
+        }
+    }
+
     pub(super) fn advance(&mut self, cx: &mut Context) -> Result<Wake, Halt> {
         if self.confirm(cx)? {
             // Replies do not wait behind a step.
             return Ok(Some(cx.now.elapsed));
         }
         let now = cx.now.elapsed;
+        // Until the view's first epoch is over, worker 0 may not be running yet.
+        let is_established =
+            cx.history.last_cut().is_some_and(|cut| self.membership.is_in(cut.view));
+        if is_established || !self.unconfirmed.is_empty() {
+            let inputs = self.membership.intake.report(cx);
+            if !inputs.is_empty() {
+                // A cut may be waiting for these, so they do not wait behind a step either.
+                self.report(cx, inputs);
+                return Ok(Some(now));
+            }
+        }
+        let late = self.membership.intake.advance(cx);
         self.cadence.hurried = cx.prospect.as_ref().is_some_and(|it| it.ready_for(now).is_some())
             || (cx.is_held() && !self.cadence.is_settled());
         let retry = self.scribe.as_mut().and_then(|scribe| scribe.advance(cx));
         let listing = self.screening.advance(cx, self.membership.epoch());
-        Ok([retry, listing, self.execute(cx)?].into_iter().flatten().min())
+        Ok([retry, late, listing, self.execute(cx)?].into_iter().flatten().min())
     }
 
     /// Lets out the results of the epochs whose cuts have been read. Says whether there were any.
@@ -198,7 +224,7 @@ impl Running {
         let (now, epoch) = (cx.now.elapsed, self.membership.epoch() + 1);
         let first = self.scribe.is_some();
         let running_for = now.saturating_sub(self.began);
-        let Share { input: shards, ends, refusals } = if self.takes_input(cx) {
+        let Share { input: shards, refusals } = if self.takes_input(cx) {
             self.screening.take(cx, &mut self.membership, running_for)
         } else {
             Share::default()
@@ -206,7 +232,7 @@ impl Running {
         self.last_start = now;
         self.said_full = self.is_full(cx);
         let agenda = Agenda {
-            ends,
+            shards: self.membership.intake.give(epoch, &shards),
             checkpoint: first && self.cadence.due(&cx.settings).is_some_and(|due| due <= now),
             applications: [cx.application].into(),
             busy_permille: Meter::read(cx),
@@ -230,16 +256,17 @@ impl Running {
         if completed.is_some() {
             self.began = self.began.min(now);
         }
-        if !agenda.ends.is_empty() || self.carried > 0 {
+        if !agenda.shards.is_empty() || self.carried > 0 {
             self.cadence.note_changes();
         }
         self.resting = agenda.held == view.placement.workers && self.cadence.is_settled();
         if let Some(scribe) = &mut self.scribe {
             let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: view.clone() });
-            scribe.append(cx, epoch, agenda, &report, checkpoint, self.resting);
+            scribe.draft(cx, epoch, agenda, &report, checkpoint, self.resting);
             if let Some(next) = completed.and_then(|_| Prospect::due(cx, self.cadence.span(now))) {
-                scribe.append_view(cx, next);
+                scribe.follow_with(next);
             }
+            scribe.append_complete(cx);
         }
         // The empty epochs that a full cluster needs for its checkpoint must not keep it full.
         let has_worked = !self.anyone_full || self.carried > 0;
@@ -257,7 +284,7 @@ impl Running {
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
         self.screening.epoch_finished(cx, epoch, report.carried > 0, agenda.recalling);
         self.is_hurried = report.carried * 200 > report.finished;
-        self.streaming = agenda.ends.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
+        self.streaming = agenda.shards.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);
         self.unconfirmed_bytes += outcome.reply_bytes();

@@ -26,7 +26,6 @@ const REMEMBERED_VIEWS: ViewNumber = 256;
 #[derive(Default)]
 pub(super) struct Share {
     pub(super) input: Input,
-    pub(super) ends: Vec<(u16, u64)>,
     pub(super) refusals: Refusals,
 }
 
@@ -115,6 +114,7 @@ impl Screening {
             cx.effects.push_back(Effect::Append {
                 view: self.attempt.view,
                 attempt: u32::MAX,
+                cut: None,
                 record,
             });
         }
@@ -161,8 +161,8 @@ impl Screening {
             (self.stage, self.began) = (Stage::Running(epoch), (epoch, cx.now.elapsed));
             return share;
         }
-        let (input, ends) = membership.intake.take_share(cx);
-        let mut share = Share { input, ends, refusals: Refusals::new() };
+        let input = membership.intake.take_share(cx);
+        let mut share = Share { input, refusals: Refusals::new() };
         let listed = self.sort_out(cx, epoch, running_for, &mut share);
         if listed.is_empty() {
             return share;

@@ -1,10 +1,12 @@
 //! Worker 0's duties: to stamp each epoch, append its cut, and clean up behind checkpoints.
 //!
+//! A cut is a draft until the readers have reported where its input is in the log.
+//!
 //! Appends are pipelined. If one fails, those after it name a cut that may be missing, and then do
 //! not count; so all unconfirmed cuts are appended again, in order. A cut that had counted after
 //! all no longer names the last one, and its repeat is ignored.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +14,7 @@ use epochwright_engine::{Epoch, EpochReport, Stamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::agenda::Agenda;
+use super::intake::Logged;
 use super::{Context, Effect, Horizon, Wake};
 use crate::{Checkpoint, ControlRecord, Cut, Intent, View, ViewNumber};
 
@@ -21,6 +24,10 @@ pub(super) struct Scribe {
     ends: Vec<u64>,
     time: u64,
     most_epochs: u32,
+    drafts: VecDeque<Draft>,
+    /// The last epoch whose cut was complete, and the reports for later ones by epoch and shard.
+    completed: Epoch,
+    reports: BTreeMap<(Epoch, u16), Logged>,
     unconfirmed: VecDeque<(Epoch, Bytes)>,
     /// Counts the rounds of appends, so that one outage causes one more round and not many.
     attempt: u32,
@@ -34,6 +41,15 @@ pub(super) struct Scribe {
     pub(super) has_given_up: bool,
 }
 
+/// A cut that lacks its input and its place in the chain.
+struct Draft {
+    cut: Cut,
+    /// Those that gave it input.
+    shards: Vec<u16>,
+    /// A planned view, to append just after it.
+    next_view: Option<View>,
+}
+
 impl Scribe {
     /// Carries on from the end of the control log.
     pub(super) fn new(cx: &Context) -> Self {
@@ -44,6 +60,9 @@ impl Scribe {
             ends: last.map_or_else(|| vec![0; cx.identity.shards.into()], |cut| cut.ends.clone()),
             time: last.map_or(0, |cut| cut.stamp.time),
             most_epochs: 0,
+            drafts: VecDeque::new(),
+            completed: last.map_or(0, |cut| cut.epoch),
+            reports: BTreeMap::new(),
             unconfirmed: VecDeque::new(),
             attempt: 0,
             retry_at: None,
@@ -59,25 +78,23 @@ impl Scribe {
         Stamp { time: self.time, seed: xxh3_64_with_seed(name.as_flattened(), cx.identity.seed) }
     }
 
-    pub(super) fn append(
+    pub(super) fn draft(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         epoch: Epoch,
         agenda: &Agenda,
         report: &EpochReport,
         checkpoint: Option<Checkpoint>,
         resting: bool,
     ) {
-        for &(shard, end) in &agenda.ends {
-            self.ends[usize::from(shard)] = end;
-        }
         self.most_epochs = self.most_epochs.max(report.most_epochs);
         let legacy = || cx.history.log().legacy(epoch).taken_by(cx.engine.application());
         let cut = Cut {
             view: self.view,
             epoch,
-            previous: self.previous,
-            ends: self.ends.clone(),
+            previous: 0,
+            inputs: Vec::new(),
+            ends: Vec::new(),
             stamp: report.stamp,
             plan: report.plan.clone(),
             digest: report.digest,
@@ -88,23 +105,53 @@ impl Scribe {
             legacy: checkpoint.as_ref().map(|_| legacy()).unwrap_or_default(),
             checkpoint,
         };
-        self.previous = cut.hash();
-        let record = Bytes::from(ControlRecord::Cut(cut).encode());
-        if record.len() > cx.settings.record_bytes {
-            tracing::error!(epoch, bytes = record.len(), "a cut is too large, so this view ends");
-            self.has_given_up = true;
-            return;
-        }
-        if self.retry_at.is_none() {
-            cx.effects.push_back(self.effect(&record));
-        }
-        self.unconfirmed.push_back((epoch, record));
+        self.drafts.push_back(Draft { cut, shards: agenda.shards.clone(), next_view: None });
     }
 
-    /// If this fails, the next announcement is the next chance.
-    pub(super) fn append_view(&self, cx: &mut Context, next: View) {
-        if self.retry_at.is_none() {
-            cx.effects.push_back(self.effect(&ControlRecord::View(next).encode().into()));
+    /// Has `next` follow the newest draft. If its append fails, the next announcement is the next chance.
+    pub(super) fn follow_with(&mut self, next: View) {
+        self.drafts.back_mut().expect("a cut was just drafted").next_view = Some(next);
+    }
+
+    pub(super) fn logged(&mut self, cx: &mut Context, inputs: Vec<Logged>) {
+        let news = inputs.into_iter().filter(|logged| logged.epoch > self.completed);
+        self.reports.extend(news.map(|logged| ((logged.epoch, logged.shard), logged)));
+        self.append_complete(cx);
+    }
+
+    /// Appends the oldest drafts, as far as all their input is in the log.
+    pub(super) fn append_complete(&mut self, cx: &mut Context) {
+        while !self.has_given_up
+            && let Some(Draft { mut cut, shards, next_view }) = self.drafts.pop_front_if(|draft| {
+                draft
+                    .shards
+                    .iter()
+                    .all(|shard| self.reports.contains_key(&(draft.cut.epoch, *shard)))
+            })
+        {
+            let epoch = cut.epoch;
+            for logged in shards.iter().filter_map(|shard| self.reports.remove(&(epoch, *shard))) {
+                self.ends[usize::from(logged.shard)] = logged.end;
+                cut.inputs.push((logged.shard, logged.offsets));
+            }
+            (cut.previous, cut.ends) = (self.previous, self.ends.clone());
+            (self.previous, self.completed) = (cut.hash(), epoch);
+            let record = Bytes::from(ControlRecord::Cut(cut).encode());
+            if record.len() > cx.settings.record_bytes {
+                tracing::error!(
+                    epoch,
+                    bytes = record.len(),
+                    "a cut is too large, so this view ends"
+                );
+                self.has_given_up = true;
+                return;
+            }
+            if self.retry_at.is_none() {
+                cx.effects.push_back(self.effect(Some(epoch), &record));
+                let view = next_view.map(|next| ControlRecord::View(next).encode().into());
+                cx.effects.extend(view.map(|view| self.effect(None, &view)));
+            }
+            self.unconfirmed.push_back((epoch, record));
         }
     }
 
@@ -120,7 +167,9 @@ impl Scribe {
         let counted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         while self.unconfirmed.pop_front_if(|(epoch, _)| *epoch <= counted).is_some() {}
         if self.retry_at.take_if(|at| *at <= now).is_some() {
-            cx.effects.extend(self.unconfirmed.iter().map(|(_, record)| self.effect(record)));
+            cx.effects.extend(
+                self.unconfirmed.iter().map(|(epoch, record)| self.effect(Some(*epoch), record)),
+            );
         }
         self.retire(cx);
         self.retry_at
@@ -143,7 +192,7 @@ impl Scribe {
         }
     }
 
-    fn effect(&self, record: &Bytes) -> Effect {
-        Effect::Append { view: self.view, attempt: self.attempt, record: record.clone() }
+    fn effect(&self, cut: Option<Epoch>, record: &Bytes) -> Effect {
+        Effect::Append { view: self.view, attempt: self.attempt, cut, record: record.clone() }
     }
 }

@@ -17,6 +17,9 @@ pub struct Settings {
     pub epoch_bytes: usize,
     /// The input that a reader holds for one shard before it stops reading ahead.
     pub read_ahead_bytes: usize,
+    /// If a record that an epoch took from its preview is not in the log after this long, its reader
+    /// appends it too.
+    pub preview_timeout: Duration,
     /// How far execution may run ahead of the control log.
     pub unconfirmed_epochs: usize,
     /// It also stops while the replies of those epochs take more than this.
@@ -69,6 +72,7 @@ impl Default for Settings {
             idle_epoch_gap: Duration::from_millis(400),
             epoch_bytes: 96 << 10,
             read_ahead_bytes: 16 << 20,
+            preview_timeout: Duration::from_millis(100),
             unconfirmed_epochs: 64,
             unconfirmed_bytes: 64 << 20,
             screening: Duration::from_secs(3),

@@ -225,6 +225,7 @@ impl Rig {
                 view: view.number,
                 epoch: self.records.len() as u64,
                 previous: self.log.last_hash(),
+                inputs: Vec::new(),
                 ends: Vec::new(),
                 stamp: Default::default(),
                 plan: Default::default(),

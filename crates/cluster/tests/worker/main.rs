@@ -11,6 +11,8 @@
 //! | `make-way VERSION` | append a hold on all other versions |
 //! | `dismiss W..` | tell workers to stop |
 //! | `call ID.. [shard=]` | append one record of calls |
+//! | `preview ID..`, `preview-again` | preview a record of shard 0, without appending it |
+//! | `land N` | append the Nth record that was previewed |
 //! | `run [MS]` | let 10 ms pass, or as many as given, and print what happens |
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
 //! | `hold WHAT..`, `release WHAT..` | delay `appends`, `saves`, `loads`, or `W`'s control reads |
@@ -66,6 +68,9 @@ impl Runner for World {
             ("make-way", [version]) => self.make_way(version),
             ("dismiss", names) => names.iter().for_each(|name| self.dismiss(name)),
             ("call", ids) => self.call(arguments.lookup_parse("shard")?.unwrap_or(0), ids),
+            ("preview", ids) => self.preview(ids),
+            ("preview-again", []) => self.send_preview_again(),
+            ("land", [number]) => self.land(number.parse()?),
             ("run", []) => self.pass(10),
             ("run", [millis]) => self.pass(millis.parse()?),
             ("kill", names) => names.iter().for_each(|name| self.kill(name)),
@@ -108,6 +113,7 @@ scenarios! {
     unconfirmed_replies
     broken_link
     relayed_records
+    previews
     dead_worker
     evicted_first_worker
     failure_during_recovery

@@ -103,6 +103,7 @@ impl State {
             view: view.number,
             epoch: epoch + 1,
             previous: self.cut.as_ref().map_or(0, Cut::hash),
+            inputs: Vec::new(),
             ends,
             stamp: Default::default(),
             plan: Default::default(),

@@ -122,8 +122,12 @@ impl Driver {
             }
             Effect::OpenControl => self.logs.open_control(),
             Effect::ReadControl { from, slowly } => self.logs.read_control(from, slowly),
-            Effect::Append { view, attempt, record } => {
-                self.logs.append(view, attempt, self.worker.condition().epoch, record);
+            Effect::Append { view, attempt, cut, record } => {
+                self.logs.append(view, attempt, cut, record);
+            }
+            Effect::AppendInput { shard, record } => {
+                self.metrics.late_record();
+                self.logs.append_input(shard, record);
             }
             Effect::ReadShard { view, shard, from } => self.logs.read_shard(view, shard, from),
             Effect::ExpectShards(shards) => self.logs.expect_shards(shards),

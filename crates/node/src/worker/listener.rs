@@ -13,16 +13,17 @@ use super::bulletin::Noticeboard;
 use super::gateways::Gateways;
 use super::grapevine::Grapevine;
 use super::inbox::{Arrival, Inbox};
-use super::{detour, frames};
+use super::{detour, frames, previews};
 use crate::pulse::Pulse;
 
 const GREETING_WAIT: Duration = Duration::from_secs(5);
-/// The connections that may be waiting to greet, or be detours or on the grapevine.
+/// The connections that may be waiting to greet, or carry detours, rumours or previews.
 const MOST_UNROUTED: usize = 1024;
 
 /// The parts of a worker that take connections.
 #[derive(Clone)]
 pub(super) struct Handlers {
+    pub(super) incarnation: u64,
     pub(super) links: Links,
     pub(super) inbox: Inbox,
     pub(super) gateways: Gateways,
@@ -56,7 +57,7 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 }
 
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
-    let Handlers { links, inbox, gateways, grapevine, pulse, noticeboard } = handlers;
+    let Handlers { incarnation, links, inbox, gateways, grapevine, pulse, noticeboard } = handlers;
     let mut socket = links.accept(socket).await?;
     match timeout(GREETING_WAIT, frames::read_greeting(&mut socket)).await?? {
         Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_polled()?)).await,
@@ -66,6 +67,11 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
             detour::pass_on(&links, &member, gateway, socket).await?;
         }
         Greeting::Grapevine => grapevine.serve(socket).await?,
+        Greeting::Previews(wanted) if wanted == incarnation => {
+            previews::receive(socket, &inbox).await?
+        }
+        // They were meant for an earlier process at this address, which may have had another log.
+        Greeting::Previews(_) => {}
         Greeting::Probe => pulse.answer_probes(socket),
         Greeting::Bulletin => {
             let bulletin = noticeboard.read().encode();

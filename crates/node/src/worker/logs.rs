@@ -72,8 +72,7 @@ impl Logs {
         }));
     }
 
-    /// `epoch` is the last one that finished, which is usually the one whose cut this is.
-    pub(super) fn append(&self, view: ViewNumber, attempt: u32, epoch: Epoch, record: Bytes) {
+    pub(super) fn append(&self, view: ViewNumber, attempt: u32, cut: Option<Epoch>, record: Bytes) {
         let _runtime = self.inbox.runtime().enter();
         let outcome = self.log.append(Stream::Control, record);
         let gateways = self.gateways.clone();
@@ -81,11 +80,16 @@ impl Logs {
             if let Err(error) = outcome.await {
                 tracing::debug!(%error, "a cut may not have been appended");
                 inbox.tell(Event::AppendFailed { view, attempt }).await;
-            } else {
+            } else if let Some(epoch) = cut {
                 gateways
                     .broadcast(timing::frame(Timing::CutAppended { epoch, at: ORIGIN.elapsed() }));
             }
         });
+    }
+
+    pub(super) fn append_input(&self, shard: u16, record: Bytes) {
+        let _runtime = self.inbox.runtime().enter();
+        drop(self.log.append(Stream::Shard(shard), record));
     }
 
     pub(super) fn expect_shards(&mut self, shards: Vec<(u16, u64)>) {

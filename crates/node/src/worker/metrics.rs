@@ -31,6 +31,7 @@ struct Instruments {
     step_closed_seconds: ByName<Histogram>,
     confirm_seconds: Histogram,
     requests: By<Counter>,
+    late_records: Counter,
     runs: Counter,
     serial: Counter,
     finished: By<Counter>,
@@ -81,6 +82,7 @@ impl Default for Metrics {
             ),
             confirm_seconds: add(r, "confirm_seconds", "The wait for each cut", seconds()),
             requests: new(r, "requests", "Requests, by outcome"),
+            late_records: new(r, "late_records", "Appends of previewed records that were late"),
             runs: new(r, "runs", "Runs of whole transactions, discarded ones included"),
             serial: new(r, "serial", "Transactions that took the fallback"),
             finished: new(r, "finished", "Transactions, by the epochs that they took"),
@@ -179,6 +181,10 @@ impl Metrics {
     /// Returns how often that function has now diverged.
     pub(super) fn diverged(&self, function: &str) -> u64 {
         self.0.diverged.get_or_create(&[("function", function.into())]).inc() + 1
+    }
+
+    pub(super) fn late_record(&self) {
+        self.0.late_records.inc();
     }
 
     pub(super) fn saved(&self, bytes: u64, took: Duration) {

@@ -22,6 +22,7 @@ mod logs;
 mod memory;
 mod metrics;
 mod peers;
+mod previews;
 mod step_delay;
 mod storage;
 mod timing;
@@ -102,6 +103,7 @@ async fn serve(
     let gateways = Gateways::start();
     let noticeboard = Noticeboard::new(application.clone());
     let handlers = Handlers {
+        incarnation: me.incarnation,
         links: links.clone(),
         inbox: inbox.clone(),
         gateways: gateways.clone(),

@@ -116,7 +116,7 @@ impl Driver {
                 self.control_reader.renew();
                 host.spawn(&self.control_reader, |host| follow_control(host, from, slowly));
             }
-            Effect::Append { view, attempt, record } => {
+            Effect::Append { view, attempt, record, .. } => {
                 let append = world.append(node, Stream::Control, record);
                 host.spawn(&host.process.scope, async move |host| {
                     if append.await.is_none() {
@@ -128,6 +128,10 @@ impl Driver {
                 let paused = Rc::new(Cell::new(false));
                 self.paused_shards.insert(shard, Rc::clone(&paused));
                 host.spawn(&self.shard_readers, |host| read_shard(host, view, shard, from, paused));
+            }
+            Effect::AppendInput { shard, record } => {
+                world.count("late records appended by their readers");
+                drop(world.append(node, Stream::Shard(shard), record));
             }
             Effect::PauseShard { shard, paused } => self.paused_shards[&shard].set(paused),
             Effect::Link(peers) => self.links.keep(host, peers),
@@ -231,7 +235,8 @@ async fn follow_control(host: Host, mut offset: u64, slowly: bool) {
         if slowly {
             world.count("slow reads of the control log");
             // Only a reader that has caught up is kept waiting.
-            world.linger(0..if records.len() == world.unread(offset) { 100 } else { 1 }).await;
+            let is_last = offset + records.len() as u64 == world.end_of(Stream::Control);
+            world.linger(0..if is_last { 100 } else { 1 }).await;
         }
         for bytes in records {
             host.tell(Event::Control { offset, bytes });

@@ -9,9 +9,12 @@ mod snapshots;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use epochwright_cluster::worker::{Event, Now, Pressure};
-use epochwright_cluster::{Accusation, Condition, ControlRecord, Liveness, Member, Offence};
+use epochwright_cluster::{
+    Accusation, Condition, ControlRecord, Liveness, Member, Offence, Preview,
+};
 use epochwright_engine::Running;
 use futures::channel::mpsc;
 use parking_lot::Mutex;
@@ -51,6 +54,10 @@ impl Process {
         let Running { request, function, on_trial, .. } = running;
         let (worker, view) = (self.member.name.clone(), self.condition.get().view);
         Accusation { request, function, offence, on_trial, worker, view }
+    }
+
+    pub(crate) fn preview(&self, preview: Preview, read_at: Duration) {
+        self.inbox.unbounded_send(Event::Preview { preview, read_at }).ok();
     }
 
     pub(crate) fn set_pressure(&self, pressure: Pressure) {
@@ -198,6 +205,6 @@ impl World {
     }
 }
 
-fn machine_of(member: &Member) -> usize {
+pub(crate) fn machine_of(member: &Member) -> usize {
     member.name.parse().expect("a worker is named after its machine")
 }

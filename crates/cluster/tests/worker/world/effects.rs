@@ -30,6 +30,10 @@ impl World {
                 self.say(name, if slowly { "reads slowly" } else { "reads quickly" });
             }
             Effect::Append { record, .. } => self.append(record),
+            Effect::AppendInput { shard, record } => {
+                self.say(name, "appends a late record");
+                self.shards[usize::from(shard)].records.push(record);
+            }
             Effect::ReadShard { view, shard, from } => {
                 self.node(name).readers.insert(shard, (view, from));
             }
@@ -126,7 +130,13 @@ impl World {
                 format!("intent for view {}{}", view.number, if ready { ", ready" } else { "" })
             }
             ControlRecord::Cut(cut) => {
+                let ends = |shard: u16| cut.ends[usize::from(shard)];
+                let is_plain = cut.inputs.iter().all(|(shard, offsets)| {
+                    offsets.iter().copied().rev().eq((0..ends(*shard)).rev().take(offsets.len()))
+                });
+                let inputs = (!is_plain).then(|| format!(", takes {:?}", cut.inputs));
                 let news = cut.checkpoint.map(|c| format!(", announces checkpoint {}", c.epoch));
+                let news = inputs.into_iter().chain(news).reduce(|one, other| one + &other);
                 format!(
                     "cut {} of view {}, ends {:?}{}{}",
                     cut.epoch,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Identity, Now, Settings, Worker};
 use epochwright_cluster::{
-    ControlLog, ControlRecord, Hold, Intent, Member, ViewNumber, next_view, version_hash,
+    ControlLog, ControlRecord, Hold, Intent, Member, Preview, ViewNumber, next_view, version_hash,
 };
 use epochwright_engine::{
     Action, Application, BatchWriter, Call, Engine, Epoch, GatewayId, Partition, PartitionId,
@@ -38,6 +38,7 @@ pub(crate) struct World {
     control: Stream,
     decided: ControlLog,
     shards: [Stream; SHARDS],
+    previewed: Vec<Preview>,
     /// By ticket.
     ids: Vec<String>,
     /// The effects that were held, and whose they are.
@@ -108,13 +109,36 @@ impl World {
     }
 
     pub(crate) fn call(&mut self, shard: usize, ids: &[&str]) {
+        let record = self.record(ids);
+        self.shards[shard].records.push(record);
+    }
+
+    pub(crate) fn preview(&mut self, ids: &[&str]) {
+        let (record, earliest) = (self.record(ids), self.shards[0].records.len() as u64);
+        let preview = Preview { shard: 0, earliest, record };
+        self.previewed.push(preview);
+        self.send_preview_again();
+    }
+
+    pub(crate) fn send_preview_again(&mut self) {
+        for name in Vec::from_iter(self.nodes.keys().cloned()) {
+            let preview = self.previewed.last().unwrap().clone();
+            self.tell(&name, Event::Preview { preview, read_at: Duration::ZERO });
+        }
+    }
+
+    pub(crate) fn land(&mut self, number: usize) {
+        self.shards[0].records.push(self.previewed[number - 1].record.clone());
+    }
+
+    fn record(&mut self, ids: &[&str]) -> Bytes {
         let mut batch = BatchWriter::new(GatewayId(0));
         for id in ids {
             let call = Call { entity: "counter", key: "c", function: "add", arguments: b"{}" };
             batch.push(&Request { ticket: self.ids.len() as u64, id, action: Action::Run(call) });
             self.ids.push(id.to_string());
         }
-        self.shards[shard].records.push(batch.finish().into());
+        batch.finish().into()
     }
 
     pub(crate) fn damage_input(&mut self) {
@@ -123,7 +147,9 @@ impl World {
 
     pub(crate) fn fail_appends(&mut self, landing: &[&str]) {
         for (number, (name, effect)) in (1..).zip(std::mem::take(&mut self.delayed)) {
-            let Effect::Append { view, attempt, record } = effect else { panic!("not an append") };
+            let Effect::Append { view, attempt, record, .. } = effect else {
+                panic!("not an append")
+            };
             if landing.contains(&number.to_string().as_str()) {
                 self.append(record);
             }

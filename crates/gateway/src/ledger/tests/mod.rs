@@ -101,6 +101,7 @@ fn cut(ends: [u64; SHARDS as usize]) -> Cut {
         view: 1,
         epoch: 0,
         previous: 0,
+        inputs: Vec::new(),
         ends: ends.into(),
         stamp: Default::default(),
         plan: Default::default(),

@@ -1,0 +1,245 @@
+//! One shard as its reader sees it. [`intake`](super::intake) has the rules.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::{Batch, Epoch};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::intake::Logged;
+use super::{Context, Effect, Observation, Wake};
+use crate::Preview;
+
+/// How many previews may await their records, and how many records a preview may be late by.
+const MAX_PREVIEWS: usize = 64;
+/// A late record is appended again at doubling intervals, up to this.
+const MAX_APPEND_GAP: Duration = Duration::from_secs(1);
+
+pub(super) struct Shard {
+    pub(super) number: u16,
+    /// The offset of the next record to come from the log.
+    next: u64,
+    /// The records from the log that no epoch has taken, by offset.
+    waiting: VecDeque<(u64, Record)>,
+    waiting_bytes: usize,
+    paused: bool,
+    /// The fingerprints of the records just before `next`, newest first.
+    recent: VecDeque<u64>,
+    /// Neither taken by an epoch, nor found in the log.
+    previews: Vec<Record>,
+    /// Each share and its epoch, until it has all been found in the log. Oldest first.
+    taken: VecDeque<(Option<Epoch>, Vec<Place>)>,
+}
+
+#[derive(Clone)]
+struct Record {
+    bytes: Bytes,
+    batch: Batch,
+    read_at: Duration,
+}
+
+/// Where a record is that an epoch has taken.
+enum Place {
+    Logged(u64),
+    Awaited(Awaited),
+}
+
+struct Awaited {
+    bytes: Bytes,
+    since: Duration,
+    append_at: Duration,
+}
+
+impl Shard {
+    pub(super) fn new(number: u16, next: u64) -> Self {
+        let (waiting, recent, previews, taken) = Default::default();
+        Self { number, next, waiting, waiting_bytes: 0, paused: false, recent, previews, taken }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.previews.is_empty()
+    }
+
+    /// Takes the log's next record. An error describes damage.
+    pub(super) fn accept(
+        &mut self,
+        cx: &mut Context,
+        offset: u64,
+        bytes: Bytes,
+        read_at: Duration,
+    ) -> Result<(), String> {
+        if offset != self.next {
+            return Err(format!("offset {offset} came in place of {}", self.next));
+        }
+        self.next += 1;
+        self.recent.truncate(MAX_PREVIEWS);
+        self.recent.push_front(fingerprint(&bytes));
+        self.previews.retain(|preview| preview.bytes != bytes);
+
+        let mut places = self.taken.iter_mut().flat_map(|(_, places)| places);
+        if let Some(place) =
+            places.find(|place| place.awaited().is_some_and(|it| it.bytes == bytes))
+        {
+            *place = Place::Logged(offset);
+            return Ok(());
+        }
+        let batch = Batch::verify(bytes.clone()).map_err(|e| format!("{e}, at offset {offset}"))?;
+        self.waiting_bytes += bytes.len();
+        self.waiting.push_back((offset, Record { bytes, batch, read_at }));
+        // Cuts wait for an awaited record, so the reader must go on to it.
+        if self.waiting_bytes > cx.settings.read_ahead_bytes && self.awaited().next().is_none() {
+            self.pause(cx, true);
+        }
+        Ok(())
+    }
+
+    /// Keeps a preview only if its record is still to come, and is likely to come soon.
+    pub(super) fn preview(&mut self, cx: &Context, preview: Preview, read_at: Duration) {
+        let Preview { earliest, record: bytes, .. } = preview;
+        let Some(read_since) = self.next.checked_sub(earliest) else { return };
+        let is_new = read_since <= self.recent.len() as u64
+            && self
+                .recent
+                .iter()
+                .take(read_since as usize)
+                .all(|read| *read != fingerprint(&bytes));
+        let is_late = |it: &Awaited| it.since + cx.settings.preview_timeout <= cx.now.elapsed;
+        if is_new
+            && !self.awaited().any(is_late)
+            && self.previews.len() + self.awaited().count() < MAX_PREVIEWS
+            && let Ok(batch) = Batch::verify(bytes.clone())
+        {
+            self.previews.push(Record { bytes, batch, read_at });
+        }
+    }
+
+    /// Takes up to `share` bytes, and at least one record. Previews come after all that is in the
+    /// log. Those that do not fit are dropped, and their records come through the log.
+    pub(super) fn take_share(&mut self, cx: &mut Context, share: usize) -> Vec<Batch> {
+        let mut bytes = 0;
+        let all = self.waiting.iter().map(|(_, record)| record).chain(&self.previews);
+        let fitting = all.take_while(|record| {
+            bytes += record.bytes.len();
+            bytes <= share
+        });
+        let count = fitting.count().max(1);
+        let (since, append_at) = (cx.now.elapsed, cx.now.elapsed + cx.settings.preview_timeout);
+        let logged = self.remove(cx, count.min(self.waiting.len())).into_iter();
+        let logged = logged.map(|(offset, record)| (Place::Logged(offset), record));
+        let previewed = self.previews.drain(..).map(|record| {
+            (Place::Awaited(Awaited { bytes: record.bytes.clone(), since, append_at }), record)
+        });
+        let taken = logged.chain(previewed).take(count);
+        let (places, batches) = taken.map(|(place, record)| (place, record.take(cx))).unzip();
+        self.taken.push_back((None, places));
+        batches
+    }
+
+    pub(super) fn give(&mut self, epoch: Epoch) {
+        let (given_to, _) = self.taken.back_mut().expect("a share was taken");
+        assert!(given_to.replace(epoch).is_none(), "a share was given to two epochs");
+    }
+
+    /// Says whether a cut's records are here, and reads on if they are not.
+    pub(super) fn reach(&mut self, cx: &mut Context, offsets: &[u64], end: u64) -> bool {
+        let is_here = end <= self.next && offsets.iter().all(|offset| *offset < self.next);
+        if !is_here {
+            self.pause(cx, false);
+        }
+        is_here
+    }
+
+    /// Takes a cut's records. Those from `end` on also stay, since a later view may have run them again.
+    pub(super) fn take_listed(
+        &mut self,
+        cx: &mut Context,
+        offsets: &[u64],
+        end: u64,
+    ) -> Vec<Batch> {
+        let batches = Vec::from_iter(offsets.iter().map(|offset| {
+            let index = self.waiting.binary_search_by_key(offset, |(offset, _)| *offset);
+            let index = index.expect("no cut lists a record before the previous cut's end");
+            self.waiting[index].1.clone().take(cx)
+        }));
+        self.remove(cx, self.waiting.partition_point(|(offset, _)| *offset < end));
+        batches
+    }
+
+    /// The oldest epoch's input that has not been reported, once it is all in the log.
+    pub(super) fn next_logged(&mut self) -> Option<Logged> {
+        let (epoch, places) = self.taken.front()?;
+        let (epoch, offsets) =
+            ((*epoch)?, places.iter().map(Place::offset).collect::<Option<_>>()?);
+        self.taken.pop_front();
+        let later = self.taken.iter().flat_map(|(_, places)| places).filter_map(Place::offset);
+        let first_waiting = self.waiting.front().map(|(offset, _)| *offset);
+        let end = later.chain(first_waiting).min().unwrap_or(self.next);
+        Some(Logged { epoch, shard: self.number, offsets, end })
+    }
+
+    pub(super) fn append_late(&mut self, cx: &mut Context) -> Wake {
+        let now = cx.now.elapsed;
+        for place in self.taken.iter_mut().flat_map(|(_, places)| places) {
+            if let Place::Awaited(awaited) = place
+                && awaited.append_at <= now
+            {
+                awaited.append_at = now + (now - awaited.since).min(MAX_APPEND_GAP);
+                let (shard, record) = (self.number, awaited.bytes.clone());
+                cx.effects.push_back(Effect::AppendInput { shard, record });
+            }
+        }
+        self.awaited().map(|awaited| awaited.append_at).min()
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = &Awaited> {
+        self.taken.iter().flat_map(|(_, places)| places).filter_map(Place::awaited)
+    }
+
+    fn remove(&mut self, cx: &mut Context, count: usize) -> Vec<(u64, Record)> {
+        let records = Vec::from_iter(self.waiting.drain(..count));
+        self.waiting_bytes -= records.iter().map(|(_, record)| record.bytes.len()).sum::<usize>();
+        if self.waiting_bytes <= cx.settings.read_ahead_bytes / 2 {
+            self.pause(cx, false);
+        }
+        records
+    }
+
+    fn pause(&mut self, cx: &mut Context, paused: bool) {
+        if std::mem::replace(&mut self.paused, paused) != paused {
+            cx.effects.push_back(Effect::PauseShard { shard: self.number, paused });
+        }
+    }
+}
+
+impl Record {
+    fn take(self, cx: &mut Context) -> Batch {
+        if let Some(first) = self.batch.requests().next() {
+            let (gateway, first_ticket) = (self.batch.gateway(), first.ticket);
+            let taken = Observation::Taken { gateway, first_ticket, read_at: self.read_at };
+            cx.effects.push_back(Effect::Observe(taken));
+        }
+        self.batch
+    }
+}
+
+impl Place {
+    fn offset(&self) -> Option<u64> {
+        match self {
+            Self::Logged(offset) => Some(*offset),
+            Self::Awaited(_) => None,
+        }
+    }
+
+    fn awaited(&self) -> Option<&Awaited> {
+        match self {
+            Self::Logged(_) => None,
+            Self::Awaited(awaited) => Some(awaited),
+        }
+    }
+}
+
+/// A record begins with its checksum. Two that share a fingerprint only cost a preview.
+fn fingerprint(record: &[u8]) -> u64 {
+    xxh3_64(&record[..record.len().min(32)])
+}
