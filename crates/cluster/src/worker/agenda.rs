@@ -26,6 +26,8 @@ pub(super) struct Agenda {
     pub(super) applications: BTreeSet<u64>,
     /// How many workers have stored their part of the checkpoint in flight.
     pub(super) saved: u16,
+    /// The most earlier epochs whose replies any one worker still holds.
+    pub(super) unconfirmed: u64,
     /// How many workers are under a hold, and so give no input.
     pub(super) held: u16,
     /// The sum of the workers' meters.
@@ -44,6 +46,7 @@ impl Merge for StepFacts {
         ours.checkpoint |= theirs.checkpoint;
         ours.applications.extend(&theirs.applications);
         ours.busy_permille += theirs.busy_permille;
+        ours.unconfirmed = ours.unconfirmed.max(theirs.unconfirmed);
         ours.held += theirs.held;
         ours.saved += theirs.saved;
         ours.full |= theirs.full;

@@ -236,6 +236,7 @@ impl Running {
             checkpoint: first && self.cadence.due(&cx.settings).is_some_and(|due| due <= now),
             applications: [cx.application].into(),
             busy_permille: Meter::read(cx),
+            unconfirmed: self.unconfirmed.len() as u64,
             held: cx.is_held().into(),
             saved: self.cadence.tell().into(),
             full: self.said_full,
@@ -282,8 +283,8 @@ impl Running {
             Taken { changes: cx.engine.checkpoint(epoch), leeway }
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
-        self.screening.epoch_finished(cx, epoch, report.carried > 0, agenda.recalling);
         self.is_hurried = report.carried * 200 > report.finished;
+        self.screening.epoch_finished(cx, epoch, report.carried > 0, agenda);
         self.streaming = agenda.shards.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use epochwright_engine::{Batch, Epoch, Refusal, Refusals, Request, RequestHash, WorkerIndex};
 
+use super::agenda::Agenda;
 use super::intake::Input;
 use super::membership::Membership;
 use super::{Context, Effect, Wake};
 use crate::strikes::{MAX_GROUP, Struck};
 use crate::{Attempt, ControlRecord, ViewNumber};
 
-/// An attempt stays open for this many epochs after its cut, in which its replies are sent.
+/// An attempt stays open for this many epochs after its cut, in which its replies are sent. Epochs
+/// in which some worker has not read that cut yet do not count.
 const WATCHED_EPOCHS: Epoch = 2;
 /// Its requests may be among those that are deferred, or that wait for the store. It waits for
 /// those too, up to these limits.
@@ -39,6 +41,7 @@ enum Stage {
     /// Until the cut of this epoch counts.
     Running(Epoch),
     Watched {
+        ran: Epoch,
         until: Epoch,
     },
 }
@@ -81,11 +84,16 @@ impl Screening {
         cx: &Context,
         epoch: Epoch,
         deferred: bool,
-        recalling: bool,
+        agenda: &Agenda,
     ) {
+        if let Stage::Watched { ran, until } = &mut self.stage
+            && epoch - agenda.unconfirmed <= *ran
+        {
+            *until = epoch + WATCHED_EPOCHS;
+        }
         if matches!(self.stage, Stage::Running(_) | Stage::Watched { .. })
             && (deferred && epoch < self.began.0 + DEFERRED_EPOCHS
-                || recalling && cx.now.elapsed < self.began.1 + STORE_TIMEOUT)
+                || agenda.recalling && cx.now.elapsed < self.began.1 + STORE_TIMEOUT)
         {
             self.stage = Stage::Running(epoch + 1);
         }
@@ -96,9 +104,9 @@ impl Screening {
         let counted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         match self.stage {
             Stage::Running(epoch) if epoch <= counted => {
-                self.stage = Stage::Watched { until: finished + WATCHED_EPOCHS };
+                self.stage = Stage::Watched { ran: epoch, until: finished + WATCHED_EPOCHS };
             }
-            Stage::Watched { until } if until <= finished => {
+            Stage::Watched { until, .. } if until <= finished => {
                 self.stage = Stage::Closed;
                 self.list(BTreeSet::new());
             }
@@ -124,7 +132,7 @@ impl Screening {
     /// Whether an epoch must run, even without input, before the attempt can be closed.
     pub(super) fn needs_epoch(&self, finished: Epoch) -> bool {
         match self.stage {
-            Stage::Running(epoch) | Stage::Watched { until: epoch } => finished < epoch,
+            Stage::Running(epoch) | Stage::Watched { until: epoch, .. } => finished < epoch,
             Stage::Closed | Stage::Listed(..) => false,
         }
     }
