@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use epochwright_cluster::Hop;
 use epochwright_cluster::worker::{Effect, Observation, Settings};
 use futures::future::join_all;
 
@@ -33,6 +34,8 @@ impl Traffic {
             Effect::Observe(Observation::Epoch { tally, .. }) => {
                 (self.epochs, self.steps) = (self.epochs + 1, self.steps + tally.steps);
             }
+            // A hub summons its crew once an epoch, however many steps that has.
+            Effect::Send(frame) if frame.hop == Hop::ToHub && frame.from < frame.to => {}
             Effect::Send(_) => self.frames += 1,
             _ => {}
         }

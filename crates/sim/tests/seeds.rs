@@ -93,8 +93,8 @@ fn a_seed_repeats_exactly() {
 fn what_a_worker_sends_grows_with_the_square_root_of_their_number() {
     for (workers, hosts, frames, crossings) in [(100, 100, 18.0, 1800.0), (96, 12, 18.0, 132.0)] {
         let found = census(workers, hosts).unwrap();
-        // The last epoch may be counted in part, and a hub summons its crew to each.
-        assert!(found.frames_a_step < frames * 1.15, "{found:?}");
+        // The last epoch may be counted in part.
+        assert!(found.frames_a_step < frames * 1.05, "{found:?}");
         assert!(found.crossings_a_step < crossings * 1.15, "{found:?}");
         assert!(found.pings_a_heartbeat <= frames + 2.0, "{found:?}");
         assert!(found.reply_frames_an_epoch <= 2.0, "{found:?}");

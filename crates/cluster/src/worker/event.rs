@@ -18,6 +18,7 @@ pub struct Now {
     pub unix_micros: u64,
 }
 
+#[allow(clippy::large_enum_variant, reason = "most events are frames")]
 pub enum Event {
     /// The operator wants this worker to hand its partitions over, and stop.
     Dismissed,
