@@ -62,7 +62,8 @@ These were settings, so they have no commits. Most ran once or twice, and only l
 **Not built: running an epoch while its input is being appended.** The gateway would send its record to
 the worker as well, and the cut would wait for both. That hides the shorter of the two, about 5 ms. But
 one slow append would then hold up every call instead of its own, and a record that never reaches the
-log would need a rollback or a way to travel in the cut. The estimate did not pay for that.
+log would need a rollback or a way to travel in the cut. The estimate did not pay for that. Between
+machines it [did](previews.md).
 
 ## One stall in every run
 

@@ -22,7 +22,7 @@ counted. In the code they are private to a type that gives them up in exchange f
 only the reader of the control log can make. A worker that wakes up late has unconfirmed epochs that
 will never be confirmed, and it need not even know that it was evicted.
 
-Every worker reads the log for itself. Worker 0 could pass on the acknowledgements instead, but that
+Every worker decides for itself, though a hub [may bring it the records](control-readers.md). Worker 0 could pass on the acknowledgements instead, but that
 needs a message outside the steps, or waits for the next epoch; and everyone follows the log anyway,
 for the views. From the end of an epoch to reading its cut took 0.7 to 1.1 ms on the embedded log,
 with 1 to 8 workers on a busy machine. Execution does not wait for it, up to 64 epochs ahead.

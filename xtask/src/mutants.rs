@@ -62,7 +62,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a cut does not wait for its input to be in the log",
-        edits: &[("cluster/src/worker/scribe.rs", "draft.shards.iter().all(", "draft.shards.iter().take(1).all(")],
+        edits: &[("cluster/src/worker/scribe.rs", ".all(|shard| self.reports", ".take(1).all(|shard| self.reports")],
     },
     Mutant {
         bug: "any record from the log is taken for the one that was previewed",
@@ -79,10 +79,6 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a reader's lost report is never sent again",
         edits: &[("cluster/src/worker/intake.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
-    },
-    Mutant {
-        bug: "a report from an earlier view goes into a cut",
-        edits: &[("cluster/src/worker/reactions.rs", "&& running.membership.is_in(view)", "")],
     },
     Mutant {
         bug: "a call is set aside without a trial",

@@ -183,3 +183,27 @@ impl Shards {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_are_previewed_only_while_every_shard_takes_appends() {
+        let now = Instant::now();
+        let mut shards = Shards::new(2, 0, now);
+        assert_eq!(shards.earliest_for_preview(0, now), None);
+        shards.begin(0, Vec::new(), now);
+        shards.finish(0, Some(6), now);
+        assert_eq!(shards.earliest_for_preview(0, now), Some(7));
+
+        shards.begin(1, Vec::new(), now);
+        let stalled = now + limits::LEAST_STALL;
+        shards.newly_stalled(stalled);
+        assert_eq!(shards.earliest_for_preview(0, stalled), None);
+        shards.finish(1, None, stalled);
+        assert_eq!(shards.earliest_for_preview(0, stalled), None);
+        let rested = stalled + limits::SICK_SHARD;
+        assert_eq!([0, 1].map(|shard| shards.earliest_for_preview(shard, rested)), [Some(7), None]);
+    }
+}

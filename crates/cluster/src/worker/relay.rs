@@ -1,6 +1,6 @@
 //! One quick reader of the control log on each machine.
 //!
-//! Each fetch of a cut crosses the network just when the next epoch's frames do, and delays them. So
+//! Each worker's fetch of a cut loads one broker, and crosses the network with the next epoch's frames. So
 //! a hub passes every record that it reads on to its crew, who then read the log only slowly.
 //!
 //! The fence is unchanged. The record at an offset never changes, so it does not matter who brings

@@ -219,7 +219,10 @@ impl Cluster {
             let codec = LengthDelimitedCodec::builder().max_frame_length(1 << 30).new_codec();
             let mut link = Framed::new(socket, codec);
             let greeting = Greeting::decode(&link.next().await.unwrap().unwrap());
-            if matches!(greeting, Ok(Greeting::Detour(..) | Greeting::Grapevine)) {
+            if matches!(
+                greeting,
+                Ok(Greeting::Detour(..) | Greeting::Grapevine | Greeting::Previews(_))
+            ) {
                 continue;
             }
             assert!(matches!(greeting, Ok(Greeting::Gateway(_))));
