@@ -25,6 +25,8 @@ pub enum Greeting {
     /// From a gateway, whose later frames are each a [`Rumour`](crate::Rumour). The worker answers
     /// each with an empty frame, and passes it on to the others who greeted it so.
     Grapevine,
+    /// From a gateway, whose later frames are each a record that it is appending to this shard.
+    Early(u16),
 }
 
 impl Greeting {

@@ -22,6 +22,7 @@ mod intent;
 mod liveness;
 mod placement;
 mod rumour;
+pub mod trial;
 mod view;
 mod watchlist;
 pub mod worker;

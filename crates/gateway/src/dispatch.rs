@@ -29,7 +29,7 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub(crate) async fn run(self) {
+    pub(crate) async fn run(self, early: Vec<mpsc::Sender<bytes::Bytes>>) {
         let Self { mut ledger, log, mut submissions, mut links, rumours, control, metrics } = self;
         let mut appends = FuturesUnordered::new();
         let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
@@ -38,7 +38,11 @@ impl Dispatcher {
         loop {
             let now = Instant::now();
             while let Some((shard, record)) = ledger.next_record(now) {
-                let append = log.append(Stream::Shard(shard), record.into());
+                let record = bytes::Bytes::from(record);
+                let append = log.append(Stream::Shard(shard), record.clone());
+                if epochwright_cluster::trial::is_on('F') {
+                    let _ = early[usize::from(shard)].try_send(record);
+                }
                 appends.push(append.map(move |outcome| (shard, now, outcome)));
             }
             let wake_at = ledger.wake_at(now).into();

@@ -118,8 +118,13 @@ async fn serve_on(
     let ledger = Ledger::new(gateway, application, log.shards(), admission, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
     tasks.spawn(grapevine::maintain(workers.clone(), view.clone(), ours, report.clone()));
+    let early = Vec::from_iter((0..log.shards()).map(|shard| {
+        let (early, records) = mpsc::channel(4);
+        tasks.spawn(links::hand_over(workers.clone(), view.clone(), shard, log.shards(), records));
+        early
+    }));
     tasks.spawn(links::maintain(workers, gateway, view, report));
-    tasks.spawn(Dispatcher { ledger, log, submissions, links, rumours, control, metrics }.run());
+    tasks.spawn(Dispatcher { ledger, log, submissions, links, rumours, control, metrics }.run(early));
 
     // None of them ends by itself, and a gateway that lacks one must not look healthy.
     if let Some(Err(failure)) = tasks.join_next().await {

@@ -161,3 +161,21 @@ async fn relay(mut link: Frames, events: &mpsc::Sender<LinkEvent>) -> io::Error 
         }
     }
 }
+
+/// Hands a shard's records to its reader, while they are being appended.
+pub(crate) async fn hand_over(workers: Links, mut view: watch::Receiver<Vec<Member>>, shard: u16, shards: u16, mut records: mpsc::Receiver<Bytes>) {
+    let mut link = None;
+    while let Some(record) = records.recv().await {
+        if link.is_none() || view.has_changed().unwrap_or(false) {
+            let members = view.borrow_and_update().clone();
+            if members.is_empty() {
+                continue;
+            }
+            let reader = &members[usize::from(epochwright_cluster::worker::reader(shard, shards.into(), members.len()))];
+            link = dial(&workers, &Greeting::Early(shard), &reader.address).await.ok();
+        }
+        if let Some(open) = &mut link && open.send(record).await.is_err() {
+            link = None;
+        }
+    }
+}

@@ -72,6 +72,7 @@ impl Shards {
     /// When a record that is not full may leave, if that is not yet.
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {
         let spacing = (self.usual_latency / 2).clamp(limits::LEAST_SPACING, limits::MOST_SPACING);
+        let spacing = if epochwright_cluster::trial::is_on('C') { limits::LEAST_SPACING } else { spacing };
         let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }

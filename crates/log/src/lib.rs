@@ -7,6 +7,7 @@ mod address;
 pub mod embedded;
 mod feed;
 mod kafka;
+mod trial;
 
 use std::fmt;
 use std::ops::Range;

@@ -22,6 +22,7 @@ pub enum Hop {
     Row,
     Column,
     FromHub,
+    Aside,
 }
 
 impl Hop {

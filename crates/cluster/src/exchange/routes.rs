@@ -94,6 +94,10 @@ impl Routes {
         all
     }
 
+    pub(crate) fn hub(&self) -> WorkerIndex {
+        self.hubs[self.crews[usize::from(self.me)]]
+    }
+
     pub(super) fn me(&self) -> WorkerIndex {
         self.me
     }
@@ -102,7 +106,7 @@ impl Routes {
         self.crews.len() as u16
     }
 
-    pub(super) fn receivers(&self, hop: Hop) -> &[WorkerIndex] {
+    pub(crate) fn receivers(&self, hop: Hop) -> &[WorkerIndex] {
         &self.receivers[hop as usize]
     }
 
@@ -118,7 +122,7 @@ impl Routes {
             Hop::ToHub => self.hubs[here],
             Hop::Row => self.hubs[self.grid.relay(here, there)],
             Hop::Column => self.hubs[there],
-            Hop::FromHub => to,
+            Hop::FromHub | Hop::Aside => to,
         }
     }
 }

@@ -20,6 +20,8 @@ pub struct StepFacts {
 pub(super) struct Agenda {
     /// The shards that give this epoch input, and their new end offsets.
     pub(super) ends: Vec<(u16, u64)>,
+    /// The shards that give records which may not be in the log yet.
+    pub(super) early: Vec<u16>,
     /// From worker 0: take a checkpoint after this epoch.
     pub(super) checkpoint: bool,
     /// The hashes of the application's versions that the workers run. There should be one.
@@ -39,6 +41,7 @@ impl Merge for StepFacts {
         self.engine.merge(&other.engine);
         let (ours, theirs) = (&mut self.agenda, &other.agenda);
         ours.ends.extend(&theirs.ends);
+        ours.early.extend(&theirs.early);
         ours.checkpoint |= theirs.checkpoint;
         ours.applications.extend(&theirs.applications);
         ours.busy_permille += theirs.busy_permille;

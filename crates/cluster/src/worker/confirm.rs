@@ -23,7 +23,7 @@ pub(super) struct Taken {
 }
 
 /// The replies of a confirmed epoch.
-pub struct Replies(Vec<(GatewayId, Bytes)>);
+pub struct Replies(pub(super) Vec<(GatewayId, Bytes)>);
 
 /// This worker's part of a checkpoint at a confirmed epoch.
 pub struct Snapshot {

@@ -52,6 +52,11 @@ pub enum Event {
         detail: String,
     },
 
+    Early {
+        shard: u16,
+        bytes: Bytes,
+    },
+
     Frame(PeerFrame),
     /// A link to this peer is up, for the first time or again. Earlier frames may have been lost.
     Connected(Member),

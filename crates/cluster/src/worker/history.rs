@@ -11,7 +11,7 @@ use crate::{Checkpoint, ControlLog, ControlRecord, Cut, Hold, Intent, View, View
 #[derive(Default)]
 pub(super) struct History {
     log: ControlLog,
-    next_offset: u64,
+    pub(super) next_offset: u64,
     /// Consecutive.
     cuts: VecDeque<Counted>,
 }

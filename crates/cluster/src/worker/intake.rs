@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use epochwright_engine::{Batch, WorkerIndex};
+use epochwright_engine::{Batch, Epoch, WorkerIndex};
 
 use super::epoch_size::EpochSize;
 use super::{Context, Effect, Halt};
@@ -26,10 +26,17 @@ struct Shard {
     batches: VecDeque<Batch>,
     bytes: usize,
     paused: bool,
+    /// Records straight from gateways, by their first bytes, which hold their checksum.
+    early: Vec<(Bytes, Batch)>,
+    /// Those that epochs have taken, and the log has yet to show.
+    ahead: Vec<(Bytes, Epoch)>,
+    lately_read: VecDeque<Bytes>,
+    /// The epochs that took early records, of which worker 0 awaits news.
+    owed: VecDeque<Epoch>,
 }
 
 /// Spreads the shards evenly, from the last worker down, since worker 0 has the cuts to write.
-fn reader(shard: u16, shards: usize, workers: usize) -> WorkerIndex {
+pub fn reader(shard: u16, shards: usize, workers: usize) -> WorkerIndex {
     (workers - 1 - usize::from(shard) * workers / shards) as WorkerIndex
 }
 
@@ -46,7 +53,7 @@ impl Intake {
         for (shard, first) in shards_of(view, me, from) {
             cx.effects.push_back(Effect::ReadShard { view: view.number, shard, from: first });
             let batches = VecDeque::new();
-            shards.push(Shard { number: shard, first, batches, bytes: 0, paused: false });
+            shards.push(Shard { number: shard, first, batches, bytes: 0, paused: false, early: Vec::new(), ahead: Vec::new(), lately_read: VecDeque::new(), owed: VecDeque::new() });
         }
         Self { shards, workers: view.members.len(), epoch_size: EpochSize::default() }
     }
@@ -64,6 +71,18 @@ impl Intake {
         if offset != shard.end() {
             return Err(damage(format!("offset {offset} came in place of {}", shard.end())));
         }
+        let name = Bytes::copy_from_slice(&record[..record.len().min(9)]);
+        shard.early.retain(|(early, _)| *early != name);
+        let mut record = record;
+        shard.lately_read.push_front(name.clone());
+        shard.lately_read.truncate(256);
+        if shard.ahead.extract_if(.., |(ahead, _)| *ahead == name).count() > 0 {
+            if shard.batches.is_empty() {
+                shard.first += 1;
+                return Ok(());
+            }
+            record = epochwright_engine::BatchWriter::new(epochwright_engine::GatewayId(0)).finish().into();
+        }
         let batch =
             Batch::verify(record).map_err(|e| damage(format!("{e}, at offset {offset}")))?;
         shard.bytes += batch.bytes();
@@ -75,7 +94,45 @@ impl Intake {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.shards.iter().all(|shard| shard.batches.is_empty())
+        self.shards.iter().all(|shard| shard.batches.is_empty() && shard.early.is_empty())
+    }
+
+    pub(super) fn early(&mut self, number: u16, record: Bytes) {
+        let name = Bytes::copy_from_slice(&record[..9]);
+        if let Some(shard) = self.shards.iter_mut().find(|shard| shard.number == number)
+            && !shard.lately_read.contains(&name)
+            && shard.batches.len() < 8
+        {
+            shard.early.extend(Batch::verify(record).map(|batch| (name, batch)));
+        }
+    }
+
+    pub(super) fn take_early(&mut self, epoch: Epoch, input: &mut Input) -> Vec<u16> {
+        let mut giving = Vec::new();
+        for shard in self.shards.iter_mut().filter(|shard| !shard.early.is_empty()) {
+            if input.iter().all(|(number, _)| *number != shard.number) {
+                input.push((shard.number, Vec::new()));
+            }
+            let (_, batches) = input.iter_mut().find(|(number, _)| *number == shard.number).unwrap();
+            for (name, batch) in shard.early.drain(..) {
+                shard.ahead.push((name, epoch));
+                batches.push(batch);
+            }
+            shard.owed.push_back(epoch);
+            giving.push(shard.number);
+        }
+        input.sort_by_key(|(number, _)| *number);
+        giving
+    }
+
+    pub(super) fn newly_logged(&mut self) -> Vec<(u16, Epoch)> {
+        let mut news = Vec::new();
+        for Shard { number, owed, ahead, .. } in &mut self.shards {
+            while let Some(epoch) = owed.pop_front_if(|owed| ahead.iter().all(|(_, epoch)| *epoch > *owed)) {
+                news.push((*number, epoch));
+            }
+        }
+        news
     }
 
     /// Takes a new epoch's share of each shard, and says where those that gave any now end.

@@ -21,6 +21,7 @@ pub(super) struct Membership {
     pub(super) me: WorkerIndex,
     pub(super) intake: Intake,
     pub(super) backfill: Backfill,
+    pub(super) routes: Routes,
     exchange: Exchange<StepFacts>,
     /// A delivered step of a replay, which waits for the store.
     held: Option<Inbox>,
@@ -46,9 +47,9 @@ impl Membership {
         let routes = Routes::of(&view, me);
         let peer = |index| (index, view.members[usize::from(index)].clone());
         cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
-        let (exchange, epoch) = (Exchange::new(routes), cx.history.base());
+        let (exchange, epoch) = (Exchange::new(routes.clone()), cx.history.base());
         let (intake, backfill, held, is_replay, agenda) = Default::default();
-        Self { view, me, intake, backfill, exchange, held, is_replay, epoch, step: 0, agenda }
+        Self { view, me, routes, intake, backfill, exchange, held, is_replay, epoch, step: 0, agenda }
     }
 
     /// Begins a step of the members' own, before any epoch. Those are the steps of epoch 0.

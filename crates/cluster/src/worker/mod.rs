@@ -25,6 +25,7 @@
 //! Left out: finding failures and choosing views, which the coordinators do.
 
 mod agenda;
+mod aside;
 mod backfill;
 mod cadence;
 mod confirm;
@@ -60,6 +61,7 @@ pub use confirm::{Replies, Snapshot};
 pub use effect::{Effect, Horizon, Observation, RecoveryTimes};
 pub use event::{Event, Now};
 pub use halt::Halt;
+pub use intake::reader;
 pub use room::Pressure;
 pub use settings::Settings;
 

@@ -10,6 +10,16 @@ impl Worker {
     pub(super) fn take(&mut self, event: Event) -> Result<(), Halt> {
         let cx = &mut self.context;
         match (event, self.phase.membership()) {
+            (Event::Frame(frame), membership) if frame.hop == crate::Hop::Aside => {
+                if membership.is_some_and(|it| it.is_in(frame.step.view)) {
+                    match (postcard::from_bytes(&frame.parcels[0].bytes).unwrap(), &mut self.phase) {
+                        (super::aside::Aside::Control(offset, bytes), _) => self.read_control(offset, &bytes)?,
+                        (aside, Phase::Running(running)) => running.hear(cx, aside),
+                        _ => {}
+                    }
+                }
+            }
+            (Event::Early { shard, bytes }, Some(membership)) => membership.intake.early(shard, bytes),
             (Event::Frame(frame), _) => cx.mailbox.put(frame),
             (Event::Dismissed, _) => {
                 self.departure.get_or_insert(Departure::hoping(cx.now.elapsed));
@@ -81,13 +91,16 @@ impl Worker {
         Ok(())
     }
 
-    fn read_control(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Halt> {
+    fn read_control(&mut self, offset: u64, bytes: &bytes::Bytes) -> Result<(), Halt> {
         let cx = &mut self.context;
         if let Phase::CatchingUp { end } = self.phase {
             if end.is_some() {
                 cx.history.read(offset, bytes)?;
             }
             return self.finish_catching_up();
+        }
+        if cx.history.next_offset == offset && let Some(membership) = self.phase.membership() {
+            membership.pass_down(cx, offset, bytes);
         }
         match cx.history.read(offset, bytes)? {
             Entry::View => {

@@ -53,6 +53,7 @@ pub(super) struct Running {
     anyone_full: bool,
     /// What the last epoch's cut said.
     resting: bool,
+    crew_replies: Vec<(Epoch, Vec<(epochwright_engine::GatewayId, bytes::Bytes)>)>,
 }
 
 impl Running {
@@ -82,6 +83,16 @@ impl Running {
             said_full: false,
             anyone_full: false,
             resting: false,
+            crew_replies: Vec::new(),
+        }
+    }
+
+    pub(super) fn hear(&mut self, cx: &mut Context, aside: super::aside::Aside) {
+        let hub = self.membership.routes.hub();
+        match (aside, &mut self.scribe) {
+            (super::aside::Aside::Replies(epoch, replies), _) => self.crew_replies.push((epoch, replies)),
+            (super::aside::Aside::Logged(shard, epoch), Some(scribe)) => scribe.logged(cx, shard, epoch),
+            (aside, _) => self.membership.tell(cx, if hub == self.membership.me { 0 } else { hub }, &aside),
         }
     }
 
@@ -96,6 +107,9 @@ impl Running {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context) -> Result<Wake, Halt> {
+        for (shard, epoch) in self.membership.intake.newly_logged() {
+            self.hear(cx, super::aside::Aside::Logged(shard, epoch));
+        }
         if self.confirm(cx)? {
             // Replies do not wait behind a step.
             return Ok(Some(cx.now.elapsed));
@@ -120,6 +134,15 @@ impl Running {
             let waited = cx.now.elapsed - finished;
             self.usual_wait = (self.usual_wait * 7 + waited) / 8;
             cx.effects.push_back(Effect::Observe(Observation::Confirmed { waited }));
+        }
+        let last = cx.history.last_cut().map_or(0, |cut| cut.epoch);
+        let mut ripe = Vec::from_iter(self.crew_replies.extract_if(.., |(epoch, _)| *epoch <= last).flat_map(|(_, it)| it));
+        if !ripe.is_empty() {
+            if let Some(Effect::Reply(own)) = cx.effects.iter_mut().find(|it| matches!(it, Effect::Reply(_))) {
+                own.0.append(&mut ripe);
+            } else {
+                cx.effects.push_back(Effect::Reply(super::Replies(ripe)));
+            }
         }
         Ok(self.unconfirmed.len() < before)
     }
@@ -188,10 +211,13 @@ impl Running {
         } else {
             Default::default()
         };
+        let mut shards = shards;
+        let early = if self.takes_input(cx) { self.membership.intake.take_early(epoch, &mut shards) } else { Vec::new() };
         self.last_start = now;
         self.said_full = self.is_full(cx);
         let agenda = Agenda {
             ends,
+            early,
             checkpoint: first && self.cadence.due(&cx.settings).is_some_and(|due| due <= now),
             applications: [cx.application].into(),
             busy_permille: Meter::read(cx),
@@ -207,13 +233,13 @@ impl Running {
         self.membership.begin(cx, opening, agenda);
     }
 
-    fn finish_epoch(&mut self, cx: &mut Context, report: EpochReport, agenda: &Agenda) {
+    fn finish_epoch(&mut self, cx: &mut Context, mut report: EpochReport, agenda: &Agenda) {
         let (now, epoch, view) = (cx.now.elapsed, self.membership.epoch(), &self.membership.view);
         let completed = self.cadence.completed(agenda, view.placement.workers);
         if completed.is_some() {
             self.began = self.began.min(now);
         }
-        if !agenda.ends.is_empty() || self.carried > 0 {
+        if !agenda.ends.is_empty() || !agenda.early.is_empty() || self.carried > 0 {
             self.cadence.note_changes();
         }
         self.resting = agenda.held == view.placement.workers && self.cadence.is_settled();
@@ -238,8 +264,13 @@ impl Running {
             Taken { changes: cx.engine.checkpoint(epoch), leeway }
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
-        self.streaming = agenda.ends.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
+        self.streaming = agenda.ends.len().max(agenda.early.len()) > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.cadence.pressed = agenda.full;
+        let hub = self.membership.routes.hub();
+        if hub != self.membership.me && !report.replies.is_empty() && crate::trial::is_on('E') {
+            let replies = std::mem::take(&mut report.replies);
+            self.membership.tell(cx, hub, &super::aside::Aside::Replies(epoch, replies));
+        }
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);
         self.unconfirmed_bytes += outcome.reply_bytes();
         self.unconfirmed.push_back((outcome, now));

@@ -22,6 +22,9 @@ pub(super) struct Scribe {
     time: u64,
     most_epochs: u32,
     unconfirmed: VecDeque<(Epoch, Bytes)>,
+    /// Cuts that wait for these shards.
+    waiting: VecDeque<(Epoch, Bytes, Vec<u16>)>,
+    logged: [Epoch; 64],
     /// Counts the rounds of appends, so that one outage causes one more round and not many.
     attempt: u32,
     retry_at: Option<Duration>,
@@ -43,6 +46,8 @@ impl Scribe {
             time: last.map_or(0, |cut| cut.stamp.time),
             most_epochs: 0,
             unconfirmed: VecDeque::new(),
+            waiting: VecDeque::new(),
+            logged: [0; 64],
             attempt: 0,
             retry_at: None,
             retiring: None,
@@ -87,10 +92,19 @@ impl Scribe {
         };
         self.previous = cut.hash();
         let record = Bytes::from(ControlRecord::Cut(cut).encode());
-        if self.retry_at.is_none() {
-            cx.effects.push_back(self.effect(&record));
+        self.waiting.push_back((epoch, record, agenda.early.clone()));
+        self.logged(cx, 0, 0);
+    }
+
+    pub(super) fn logged(&mut self, cx: &mut Context, shard: u16, epoch: Epoch) {
+        self.logged[usize::from(shard)] = self.logged[usize::from(shard)].max(epoch);
+        let logged = self.logged;
+        while let Some((epoch, record, _)) = self.waiting.pop_front_if(|(epoch, _, early)| early.iter().all(|it| logged[usize::from(*it)] >= *epoch)) {
+            if self.retry_at.is_none() {
+                cx.effects.push_back(self.effect(&record));
+            }
+            self.unconfirmed.push_back((epoch, record));
         }
-        self.unconfirmed.push_back((epoch, record));
     }
 
     /// If this fails, the next announcement is the next chance.

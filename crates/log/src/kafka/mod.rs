@@ -71,9 +71,10 @@ pub(crate) async fn connect(
         prepared => prepared,
     }?;
     let streams: BTreeMap<_, _> = Stream::all(shards)
+        .chain([Stream::Shard(u16::MAX)])
         .map(|stream| {
             let (topic, partition) = match stream {
-                Stream::Control => (control.clone(), 0),
+                Stream::Control | Stream::Shard(u16::MAX) => (control.clone(), 0),
                 Stream::Shard(shard) => (input.clone(), shard.into()),
             };
             let place = Place { brokers: brokers.clone(), topic, partition };

@@ -65,7 +65,18 @@ fn follow(place: &Place, admin: &Admin, feed: &mut Feed) -> Result<(), LogError>
     settings::hurry(consumer.client(), &place.topic);
     assign(&consumer, place, feed.next())?;
     let (mut silence, search) = (Silence::begin(), Search::default());
+    let mut paused = false;
     while !feed.is_abandoned() {
+        let pause = feed.stream() == Stream::Control && feed.next() > 20 && *crate::trial::IS_CREW && crate::trial::is_on('B');
+        if std::mem::replace(&mut paused, pause) != pause {
+            let all = consumer.assignment().map_err(LogError::unavailable)?;
+            let _ = if pause { consumer.pause(&all) } else { consumer.resume(&all) };
+        }
+        if paused {
+            thread::sleep(Duration::from_millis(20));
+            silence = Silence::begin();
+            continue;
+        }
         let is_searching = search.advance(consumer.client(), &place.topic);
         let wait = if is_searching { search::INTERVAL } else { IDLE_WAIT };
         let (records, error) = gather(&consumer, feed, wait)?;

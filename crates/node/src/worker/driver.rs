@@ -66,7 +66,7 @@ impl Driver {
             let mut sent = false;
             while let Some(effect) = self.worker.next_effect() {
                 match effect {
-                    Effect::Send(_) => sent = true,
+                    Effect::Send(ref frame) if frame.hop != epochwright_cluster::Hop::Aside => sent = true,
                     Effect::Observe(Observation::Epoch { .. }) => waiter.expect_nothing(),
                     _ => {}
                 }

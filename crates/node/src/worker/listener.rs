@@ -66,6 +66,15 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
             detour::pass_on(&links, &member, gateway, socket).await?;
         }
         Greeting::Grapevine => grapevine.serve(socket).await?,
+        Greeting::Early(shard) => {
+            use tokio::io::AsyncReadExt;
+            let mut socket = tokio::io::BufReader::new(socket);
+            loop {
+                let mut record = vec![0; socket.read_u32().await? as usize];
+                socket.read_exact(&mut record).await?;
+                inbox.tell(epochwright_cluster::worker::Event::Early { shard, bytes: record.into() }).await;
+            }
+        }
         Greeting::Probe => pulse.answer_probes(socket),
         Greeting::Bulletin => {
             let bulletin = noticeboard.read().encode();

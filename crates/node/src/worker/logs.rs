@@ -29,13 +29,16 @@ pub(super) struct Logs {
     shards: BTreeMap<u16, (Task, watch::Sender<bool>)>,
     early: BTreeMap<u16, EarlyReader>,
     trim: Option<Task>,
+    lanes: [Arc<()>; 2],
+    lane: usize,
+    before: Option<tokio::sync::oneshot::Receiver<u64>>,
 }
 
 impl Logs {
     pub(super) fn new(log: Arc<dyn Log>, inbox: Inbox, settings: &Settings) -> Self {
         let retry_pause = settings.retry_pause;
-        let (control, shards, early, trim) = Default::default();
-        Self { log, inbox, retry_pause, control, shards, early, trim }
+        let (control, shards, early, trim, lanes, lane, before) = Default::default();
+        Self { log, inbox, retry_pause, control, shards, early, trim, lanes, lane, before }
     }
 
     pub(super) fn open_control(&mut self) {
@@ -49,11 +52,30 @@ impl Logs {
         }));
     }
 
-    pub(super) fn append(&self, view: ViewNumber, attempt: u32, record: Bytes) {
+    pub(super) fn append(&mut self, view: ViewNumber, attempt: u32, record: Bytes) {
         let _runtime = self.inbox.runtime().enter();
-        let outcome = self.log.append(Stream::Control, record);
+        let busy = |lane: usize| Arc::strong_count(&self.lanes[lane]) > 1;
+        if epochwright_cluster::trial::is_on('D') {
+            self.lane = if busy(self.lane) && !busy(1 - self.lane) { 1 - self.lane } else { self.lane };
+        }
+        let using = Arc::clone(&self.lanes[self.lane]);
+        let outcome = self.log.append([Stream::Control, Stream::Shard(u16::MAX)][self.lane], record.clone());
+        let (done, next) = tokio::sync::oneshot::channel();
+        let before = self.before.replace(next);
         self.inbox.detach(|inbox| async move {
-            if let Err(error) = outcome.await {
+            let outcome = outcome.await;
+            drop(using);
+            if let Ok(offset) = outcome {
+                let _ = done.send(offset);
+                if epochwright_cluster::trial::is_on('A') {
+                    inbox.tell(Event::Control { offset, bytes: record }).await;
+                }
+                if let Some(before) = before && before.await.is_ok_and(|before| before > offset) {
+                    tracing::warn!("cuts overtook each other");
+                    inbox.tell(Event::AppendFailed { view, attempt }).await;
+                }
+            }
+            if let Err(error) = outcome {
                 tracing::debug!(%error, "a cut may not have been appended");
                 inbox.tell(Event::AppendFailed { view, attempt }).await;
             }

@@ -43,6 +43,9 @@ impl Waiter {
     /// Returns once something is ready, or by the deadline.
     pub(super) fn wait(&mut self, ready: &mut Events, deadline: Option<Instant>) -> io::Result<()> {
         let awake_until = self.sent.filter(|_| self.score > 0).map(|sent| sent + SPIN);
+        let is_crew = *epochwright_cluster::trial::IS_CREW;
+        let long = epochwright_cluster::trial::is_on(if is_crew { 'H' } else { 'G' });
+        let awake_until = if long { self.sent.map(|sent| sent + 6 * SPIN) } else { awake_until };
         loop {
             let now = Instant::now();
             let left = deadline.map(|deadline| deadline.saturating_duration_since(now));
