@@ -81,9 +81,7 @@ impl World {
                 let judge = self.judge.borrow();
                 open.retain(|(_, tickets)| !tickets.iter().any(|t| judge.is_answered(*t)));
                 let mut newest = open.iter().filter_map(|(_, tickets)| tickets.last());
-                if let Some(asked) = &*self.poison.asked_again.borrow()
-                    && newest.any(|ticket| asked.contains(ticket))
-                {
+                if newest.any(|ticket| self.asked_again.borrow().contains(ticket)) {
                     break;
                 }
             }
@@ -135,8 +133,8 @@ impl World {
             if let Err(broken) = self.judge.borrow_mut().replied(&reply) {
                 self.fail(broken);
             }
-            if let Some(asked) = &mut *self.poison.asked_again.borrow_mut() {
-                asked.extend((reply.answer == Answer::SendAgain).then_some(reply.ticket));
+            if reply.answer == Answer::SendAgain {
+                self.asked_again.borrow_mut().insert(reply.ticket);
             }
             let dropped =
                 [Answer::Shed, Answer::ShortOfMemory, Answer::SendAgain, Answer::Quarantined];

@@ -5,7 +5,6 @@
 //! must then be answered like any other.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,9 +39,6 @@ pub(crate) struct Poison {
     pub(crate) kind: Cell<Kind>,
     pub(crate) deaths: Cell<u32>,
     pub(crate) tickets: RefCell<Vec<u64>>,
-    /// The tickets that were told to come again. Narrowing takes many rounds of that, so in these
-    /// runs clients obey at once, as a gateway does. `None` in other runs.
-    pub(crate) asked_again: RefCell<Option<BTreeSet<u64>>>,
 }
 
 impl Poison {
@@ -60,7 +56,6 @@ pub fn poison(seed: u64, trace: bool) -> Run {
     let reshape = |world: &mut World| {
         world.vices = worker::Vices::default();
         world.shape.settings.retention.repeat_bytes = [1, 200, 1 << 20][world.below(3)];
-        world.poison.asked_again.replace(Some(BTreeSet::new()));
         world.poison.kind.set([Kind::AfterRunning, Kind::BeforeReplying][seed as usize % 2]);
     };
     crate::simulate(seed, trace, reshape, play)

@@ -168,5 +168,7 @@ pub(crate) async fn audit(world: &Rc<World>) {
     let repeats = Vec::from_iter(world.judge.borrow().winners());
     let reads = world.application.audit().enumerate();
     let reads = reads.map(|(n, call)| Question { id: format!("audit-{n}"), call: Some(call) });
-    world.insist(repeats.into_iter().chain(reads).collect()).await;
+    let questions = Vec::from_iter(repeats.into_iter().chain(reads));
+    world.audit_calls.set(questions.len());
+    world.insist(questions).await;
 }

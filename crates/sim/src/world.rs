@@ -47,6 +47,10 @@ pub(crate) struct World {
     pub(crate) breadcrumbs: RefCell<BTreeMap<usize, Accusation>>,
     /// Those whose redo was handed damaged writes.
     pub(crate) damaged_views: RefCell<BTreeSet<ViewNumber>>,
+    /// The tickets that were told to come again. Clients obey at once, as a gateway does.
+    pub(crate) asked_again: RefCell<BTreeSet<u64>>,
+    /// How many calls the audit has sent at once.
+    pub(crate) audit_calls: Cell<usize>,
     trace: bool,
     fingerprint: Cell<u64>,
     counts: RefCell<Counts>,
@@ -82,6 +86,8 @@ impl World {
             poison: Poison::default(),
             breadcrumbs: RefCell::default(),
             damaged_views: RefCell::default(),
+            asked_again: RefCell::default(),
+            audit_calls: Cell::default(),
             trace,
             fingerprint: Cell::default(),
             counts: RefCell::default(),

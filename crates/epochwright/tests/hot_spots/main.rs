@@ -288,6 +288,17 @@ fn a_transaction_is_too_large_on_any_placement_or_on_none() {
 }
 
 #[test]
+fn a_transaction_that_grows_when_it_runs_again_is_still_too_large() {
+    for key in ["a", "b"] {
+        let mut cluster = Cluster::new();
+        cluster.send("payer", "pay", &format!(r#"{{"to":"{key}"}}"#));
+        let swollen = cluster.send(key, "swell", r#"{"other":"other"}"#);
+        cluster.finish();
+        assert_eq!(cluster.replies[&swollen].0, Err("transaction_too_large".into()));
+    }
+}
+
+#[test]
 fn a_long_gap_is_not_scanned_again_by_each_call_that_shares_its_cursor() {
     for (callers, gap) in [(200, 4_000), (20, 15_000)] {
         let mut cluster = Cluster::of(64);

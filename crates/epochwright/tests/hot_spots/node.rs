@@ -127,6 +127,14 @@ impl Node {
         (0..on).try_for_each(|n| self.entity::<Node>(&format!("{n} of {}", self.key())).grow(bytes))
     }
 
+    /// Makes the same call to `other` whatever it holds, but is far larger once it holds something.
+    pub fn swell(&self, other: &str) -> Result<()> {
+        for _ in 0..14 * self.value {
+            self.entity::<Node>(self.key()).boast(4_000_000)?;
+        }
+        self.entity::<Node>(other).grow(15_000_000)
+    }
+
     pub fn grow(&mut self, bytes: usize) {
         self.text = "x".repeat(bytes);
     }

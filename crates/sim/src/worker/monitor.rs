@@ -11,6 +11,7 @@ use epochwright_engine::testing::Dice;
 use epochwright_engine::{Function, Monitor, RequestHash, Running, Secret};
 use parking_lot::Mutex;
 
+use crate::scenario::Shape;
 use crate::world::World;
 
 /// How a bad call ends its worker.
@@ -61,13 +62,15 @@ pub(super) struct Conduct {
 }
 
 /// A hot key may be overloaded while faults last, with calls that seem to take minutes in all. After
-/// that every call must finish in time, so a whole burst seems to take about a second at most.
+/// that every call must finish in time, so a whole burst seems to take some seconds. That still
+/// spends budgets. The audit is a burst too.
 pub(super) fn tick_limit_micros(world: &World) -> Option<u64> {
-    match world.shape.hot_calls as u64 {
+    let Shape { hot_calls, has_cheap_calls, .. } = world.shape;
+    match hot_calls.max(world.audit_calls.get()) as u64 {
         0 => None,
-        _ if world.shape.has_cheap_calls => Some(10),
+        _ if hot_calls > 0 && has_cheap_calls => Some(10),
         _ if world.is_stormy() => None,
-        calls => Some(1_000_000 / calls),
+        calls => Some(10_000_000 / calls),
     }
 }
 
