@@ -130,7 +130,8 @@ impl Node {
     /// Makes the same call to `other` whatever it holds, but is far larger once it holds something.
     pub fn swell(&self, other: &str) -> Result<()> {
         for _ in 0..14 * self.value {
-            self.entity::<Node>(self.key()).boast(4_000_000)?;
+            let text = self.entity::<Node>(self.key()).boast(4_000_000)?;
+            assert!(!text.is_empty());
         }
         self.entity::<Node>(other).grow(15_000_000)
     }
