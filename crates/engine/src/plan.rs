@@ -95,13 +95,16 @@ pub(crate) enum Direction {
     Drop,
 }
 
-/// What is already decided about the running epoch. All but the caution comes from the log, and is
-/// the same on every worker.
+/// What is already decided about the running epoch. What decides an outcome in a replay comes
+/// from the log, and is the same on every worker.
 pub(crate) struct Directions {
     replay: Option<BTreeMap<Order, Exception>>,
     rulings: BTreeMap<RequestHash, Ruling>,
     caution: Caution,
     hints: Hints,
+    /// This is a replay that may also run the calls that it defers, to learn what they need. Their
+    /// first run may not have run them, so it does not while input is suspected of killing workers.
+    pub(crate) looks_ahead: bool,
     /// The worker that runs the serial lane.
     pub(crate) serial_worker: WorkerIndex,
 }
@@ -117,6 +120,7 @@ impl Directions {
         let (replay, hints) = opening.replay.as_ref().map(Plan::decode).unzip();
         Self {
             serial_worker: trials.clone().nth(turn).unwrap_or(WorkerIndex::MAX).min(workers - 1),
+            looks_ahead: replay.is_some() && !opening.skips_repeats,
             replay,
             hints: hints.unwrap_or_default(),
             rulings: opening.rulings.drain(..).collect(),

@@ -29,7 +29,8 @@ pub struct Opening {
     pub shards: Vec<(u16, Vec<Batch>)>,
     /// Those of the shards' requests that are to be dropped. Empty in a replay.
     pub refusals: Refusals,
-    /// This replay drops every request that its first run did not admit, without an answer.
+    /// This replay drops every request that its first run did not admit, without an answer, and
+    /// runs none that it defers.
     pub skips_repeats: bool,
     /// The logged plan, on every worker, if this is a replay.
     pub replay: Option<Plan>,

@@ -214,7 +214,7 @@ impl Attempt {
         budget: &mut Budget,
         cx: &mut Context,
     ) {
-        let is_deferred = cx.directions.is_replay() && matches!(self.status, Status::Deferred(_));
+        let is_deferred = cx.directions.looks_ahead && matches!(self.status, Status::Deferred(_));
         if is_deferred && !self.is_suspect && budget.has_room(self.payer()) {
             self.scout(manner, view, scratch, &mut Lack::default(), budget, cx);
         }
