@@ -42,8 +42,8 @@ counted cut has admitted but which have had no effect.
 
 A confirmed epoch is never altered, so its replay must survive. The review's batch killed in the part of a
 replay that the state does not need: answering repeats. So while input is suspected, a replay skips repeats
-and lookups, and sends no replies. Gateways ask again, and those are new requests that can be struck. An
-attempt stays open for two epochs after its cut, so that it covers the sending of replies. The request's
+and lookups, runs no deferred call, and sends no replies. Gateways ask again, and those are new requests that can be struck. An
+attempt stays open for two epochs after its cut, and until every worker has sent its replies. The request's
 reply stays in the store, and it gets `retry` until the bug is fixed.
 
 If the replay dies in what the state does need, such as running the admitted calls or writing them, nothing
@@ -74,7 +74,7 @@ before its reply is sent. `epochwright-sim run --poison` runs those. With the or
   now also measures it on its own clock, across views.
 
 It also showed a mistake in the test. Its clients took up to 2.5 s to obey "come again", which a gateway does
-at once, so four runs in 100 were too slow. In these runs they now obey at once.
+at once, so four runs in 100 were too slow. They now obey at once.
 
 The test with 300 endless loops found a fifth. Bad calls end views early too, and some of those views seemed
 unexplained, since the accusation named an earlier one. The lots then held back every function, and an innocent

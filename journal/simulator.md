@@ -79,7 +79,7 @@ the serial phase's shedding, and its limit on runs in vain. Both need transactio
 **Our first version was wrong.** 34 of 1,840 seeds missed the 30 s in which all calls must finish. In the 11 that we
 traced, commits never stopped, but most calls were shed. The erratic clock makes a call seem to take up to 300 ms, so a
 burst was minutes of work for one entity, and rations refused it as designed. The limit stayed. The overload now ends
-with the faults: after them a whole burst seems to take a second at most. Slow clocks also thinned the bursts before
+with the faults: after them a whole burst seems to take [some seconds](outside-review.md). Slow clocks also thinned the bursts before
 repair saw them, so in half of these runs every call is cheap.
 
 ## Would it find a bug?

@@ -19,7 +19,8 @@ Bytes are charged to the same accounts, at a nanosecond each. Time is now charge
 each entity in turn, which saves two reads of the clock for each nested call.
 
 A client that loses patience sends its slow call again, and the repeat would use up the new calls' time. So a worker
-skips a repeat of a call that is waiting there.
+skips a repeat of a call that is waiting there. It also remembers the requests whose run took a whole budget, and
+does not run those again until their ID has been checked.
 
 ## One transaction
 

@@ -151,6 +151,7 @@ fn an_entity_that_turns_expensive_in_the_serial_lane_gets_its_budget() {
     }
     cluster.epoch();
     cluster.epoch();
+    assert!(cluster.serial > 0);
     assert!(
         cluster.carried > 100 && cluster.took < Duration::from_millis(60),
         "{:?}",
@@ -370,13 +371,16 @@ fn an_overloaded_entity_gets_its_budget_and_sheds_the_rest() {
 
 #[test]
 fn a_cheap_hot_entity_is_not_blamed_for_preemption() {
-    let mut cluster = Cluster::new();
-    for n in 0..5_000 {
-        let millis = if n % 500 == 0 { 20 } else { 0 };
-        cluster.send("promoter", "work", &format!(r#"{{"millis":{millis}}}"#));
+    // A second of it is more than one epoch may take, but no reason to shed anything.
+    for (one_in, epochs) in [(500, 1), (100, 4)] {
+        let mut cluster = Cluster::new();
+        for n in 0..5_000 {
+            let millis = if n % one_in == 0 { 20 } else { 0 };
+            cluster.send("promoter", "work", &format!(r#"{{"millis":{millis}}}"#));
+        }
+        (0..epochs).for_each(|_| _ = cluster.epoch());
+        assert!(cluster.replies.values().filter(|(outcome, _)| outcome.is_ok()).count() == 5_000);
     }
-    cluster.epoch();
-    assert!(cluster.replies.values().filter(|(outcome, _)| outcome.is_ok()).count() == 5_000);
 }
 
 #[test]
