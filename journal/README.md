@@ -12,4 +12,4 @@ are in [docs/benchmarks.md](../docs/benchmarks.md).
 | Storage | [the log](log.md), [Kafka's lookouts](lookouts.md), [empty and old disks](lost-disks.md), [snapshots](snapshot-format.md), [compaction](compaction.md), [replies](replies.md), [large replies](large-replies.md), [loading](loading.md), [memory](memory.md) |
 | Failures | [fencing](fencing.md), [detection](failure-detection.md), [rollback](rollback.md), [trails](trails.md), [bad code](bad-code.md), [bad input](bad-input.md) |
 | Operating | [a local cluster](local-cluster.md), [moving partitions](moving-partitions.md), [upgrades](upgrades.md), [stored names](stored-names.md), [security](security.md), [keyed hashes](secret.md) |
-| Checking | [the checker](checker.md), [the simulator](simulator.md), [chaos](chaos.md), [an independent check](promise-check.md) |
+| Checking | [the checker](checker.md), [the simulator](simulator.md), [chaos](chaos.md), [an independent check](promise-check.md), [after the outside review](outside-review.md) |
