@@ -102,6 +102,13 @@ class _Guard:
         return hash(self._original)
 
 
+class _IgnoredInFunctions(_Guard):
+    """For a setting of the process, which would affect only the first function to change it."""
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        return None if is_running() else self._original(*args, **kwargs)
+
+
 def _refuse(problem: str) -> None:
     """Aborts the transaction, even if the exception is caught, unless exempt code is running."""
     frame = inspect.currentframe()
@@ -130,6 +137,7 @@ def _install() -> None:
     _guard_clock()
     _guard_randomness()
     _guard_io()
+    sys.setrecursionlimit = _IgnoredInFunctions(sys.setrecursionlimit, "", 0)
 
 
 def _note_collection(phase: str, _: object) -> None:
@@ -141,6 +149,7 @@ def _guard_clock() -> None:
     for name in _CLOCKS.split():
         _guard_function(time, name, _CLOCK)
         _guard_function(time, f"{name}_ns", _CLOCK)
+    _guard_function(os, "times", _CLOCK)
     for name, arguments in _CONVERTERS.items():
         _guard_function(time, name, _CLOCK, arguments)
     _guard_method(datetime.datetime, "now", _CLOCK)
@@ -153,9 +162,10 @@ def _guard_randomness() -> None:
     for name in random.__all__:
         if not inspect.isclass(getattr(random, name)):
             _guard_function(random, name, f"{use} self.random.{name}()")
-    _guard_function(
-        os, "urandom", f"{use} self.random.randbytes(), or have the client pass a secret in"
-    )
+    for name in {"urandom", "getrandom"} & vars(os).keys():
+        _guard_function(
+            os, name, f"{use} self.random.randbytes(), or have the client pass a secret in"
+        )
     for name in ("uuid1", "uuid4"):
         _guard_function(uuid, name, f"{use} uuid.UUID(int=self.random.getrandbits(128), version=4)")
 

@@ -1,27 +1,25 @@
 """The `epochwright` command: loads an application, and runs one of the runtime's subcommands."""
 
-import ast
 import gc
-import hashlib
 import importlib
 import io
 import logging
 import os
 import signal
+import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
-from types import ModuleType
 from typing import NoReturn
 
 from . import _ambient, _native
 from ._application import application, is_entity_type, log
 from ._entity import Entity
+from ._fingerprint import fingerprint
 
 #: So that the order of a set, and local time, are the same on every worker.
 WORKER_ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC0"}
 _NEED_AN_APPLICATION = {"up", "upgrade", "worker", "gateway", "demo", "chaos", "openapi", "version"}
-_MAY_HAVE_DOCSTRING = (ast.Module, ast.ClassDef, ast.FunctionDef)
 
 
 def main() -> NoReturn:
@@ -33,7 +31,9 @@ def main() -> NoReturn:
     if file:
         words.remove(file)
         again.append(os.path.abspath(file))
-        app = _load(Path(again[-1]))
+        app, version = _load(Path(again[-1]))
+        if words[:1] in (["up"], ["upgrade"]):
+            _check_in_another_process(version, [sys.executable, *again])
     elif words and words[0] in _NEED_AN_APPLICATION and not {"-h", "--help"} & {*words}:
         sys.exit(f"error: name the application's file first: epochwright {words[0]} app.py")
     else:
@@ -55,7 +55,7 @@ def _fix_environment() -> None:
         os.execve(sys.executable, sys.orig_argv, os.environ | WORKER_ENVIRONMENT)
 
 
-def _load(file: Path) -> _native.Application:
+def _load(file: Path) -> tuple[_native.Application, str]:
     """Imports the file as a module, with its folder first on the path, as `python FILE` has it."""
     if not file.is_file():
         sys.exit(f"error: there is no file {file}")
@@ -69,40 +69,27 @@ def _load(file: Path) -> _native.Application:
     if not entities:
         sys.exit(f"error: {file} neither defines nor imports a subclass of epochwright.Entity")
 
-    imported = (module for name, module in sys.modules.items() if name not in before)
-    own = {m.__name__ for m in imported if _is_beside(m, file)} | {e.__module__ for e in entities}
+    imported = [module for name, module in sys.modules.items() if name not in before]
     release = getattr(module, "__version__", "0")
-    version = f"{release}+{sys.implementation.cache_tag}.{_fingerprint(own)}"
-    return application(entities, version, getattr(module, "__dropped__", ()))
+    code = fingerprint(file.parent, imported, entities)
+    version = f"{release}+{sys.implementation.cache_tag}.{code}"
+    return application(entities, version, getattr(module, "__dropped__", ())), version
+
+
+def _check_in_another_process(version: str, command: list[str]) -> None:
+    """Workers would refuse each other too, but could not say why."""
+    other = subprocess.run([*command, "version"], capture_output=True, stdin=subprocess.DEVNULL)
+    if other.returncode == 0 and version.encode() not in other.stdout:
+        sys.exit(
+            "error: a field's default differs from one process to the next, as `datetime.now()` or "
+            "`uuid4()` would. Give it a fixed default such as None, and set it in a function"
+        )
 
 
 def _subclasses(base: type[Entity]) -> Iterator[type[Entity]]:
     for entity in base.__subclasses__():
         yield entity
         yield from _subclasses(entity)
-
-
-def _is_beside(module: ModuleType, file: Path) -> bool:
-    """Whether it is imported from the application's folder, and not from a venv that lies there."""
-    path = Path(getattr(module, "__file__", None) or "/")
-    if not path.is_relative_to(file.parent):
-        return False
-    top = path.relative_to(file.parent).parts[0]
-    return top.removesuffix(".py") == module.__name__.partition(".")[0]
-
-
-def _fingerprint(modules: set[str]) -> str:
-    """A hash of their code, without its layout, comments and docstrings."""
-    digest = hashlib.blake2b(digest_size=8)
-    for name in sorted(modules):
-        source = sys.modules[name].__file__ or ""
-        if source.endswith(".py"):
-            tree = ast.parse(Path(source).read_bytes())
-            for node in ast.walk(tree):
-                if isinstance(node, _MAY_HAVE_DOCSTRING) and ast.get_docstring(node):
-                    del node.body[0]
-            digest.update(ast.dump(tree).encode())
-    return digest.hexdigest()
 
 
 class _NodeLog(logging.Handler):

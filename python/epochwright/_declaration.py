@@ -6,7 +6,7 @@ This happens when the class is first needed, so that its hints may name what is 
 import functools
 import inspect
 import typing
-from collections.abc import Callable
+from collections.abc import Callable, MutableMapping, MutableSequence, MutableSet
 from dataclasses import dataclass
 from typing import Any, ClassVar
 
@@ -15,7 +15,7 @@ from msgspec import inspect as kinds
 
 from . import _native, _schema
 from ._entity import Entity
-from ._hashing import check_sets
+from ._hashing import all_parts, check_sets
 from ._reference import reference_type
 from ._watch import watch
 
@@ -71,6 +71,13 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
     dropped = [name for base in bases for name in base._own_dropped]
     for name in options.keys() - hints.keys():
         raise TypeError(f"{entity.__name__}.{name} needs a type hint to be a field")
+    for name in members.keys() - hints.keys():
+        is_mutable = isinstance(members[name], MutableSequence | MutableMapping | MutableSet)
+        if is_mutable and not name.startswith("__"):
+            raise TypeError(
+                f"{entity.__name__}.{name} needs a type hint to be a field. Without one it is not "
+                "stored, and all keys share it. If it is a constant, give it the hint `ClassVar`"
+            )
     entity._field_schemas = _schema.dropped_entries(dropped)
     names_by_id: dict[int, str] = {}
     for name, hint in hints.items():
@@ -106,7 +113,8 @@ def _field(
     try:
         decode = msgspec.msgpack.Decoder(hint).decode
         default = _to_stored(getattr(entity, name))
-        decode(default)
+        # This also prepares the classes of its records, before any function has run.
+        watch(decode(default))
     except (TypeError, msgspec.ValidationError) as error:
         raise TypeError(f"{where} cannot be stored with this type and default: {error}") from None
     check_sets(where, hint)
@@ -116,6 +124,7 @@ def _field(
         encode=_to_stored,
         decode=decode,
         watch=None if _is_immutable(kinds.type_info(hint)) else watch,
+        has_set=any(isinstance(k, kinds.SetType | kinds.FrozenSetType) for k in all_parts(hint)),
         converters=[_schema.converter(convert[n:], _to_stored) for n in range(len(convert))],
         check_parts=_schema.refuse_lost_parts,
     )

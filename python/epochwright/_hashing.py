@@ -42,7 +42,7 @@ def _without_addresses(part: Any) -> Any:
 
 def check_sets(where: str, hint: Any) -> None:
     """Raises if the type has a set, at any depth, whose order may differ between processes."""
-    for kind in _all_parts(kinds.type_info(hint), set()):
+    for kind in all_parts(hint):
         if isinstance(kind, kinds.SetType | kinds.FrozenSetType):
             for member, advice in _address_hashes(kind.item_type, False, set()):
                 raise TypeError(
@@ -77,6 +77,11 @@ def _address_hashes(
             in_value = method is hash_value
     for part in _parts(kind):
         yield from _address_hashes(part, in_value, seen)
+
+
+def all_parts(hint: Any) -> Iterator[kinds.Type]:
+    """The type, and every type inside it."""
+    return _all_parts(kinds.type_info(hint), set())
 
 
 def _all_parts(kind: kinds.Type, seen: set[int]) -> Iterator[kinds.Type]:

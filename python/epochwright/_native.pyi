@@ -29,6 +29,7 @@ class AuditHook:
 
 class Field:
     ids: list[int]
+    default: bytes
     def __init__(
         self,
         *,
@@ -36,7 +37,8 @@ class Field:
         default: bytes,
         encode: Callable[[Any], bytes],
         decode: Callable[[bytes], Any],
-        watch: Callable[[Any, list[None]], Any] | None,
+        watch: Callable[[Any], tuple[Any, list[None]]] | None,
+        has_set: bool,
         converters: list[Callable[[bytes, bool], bytes]],
         check_parts: Callable[[bytes, Any], None],
     ) -> None: ...

@@ -87,7 +87,7 @@ def refuse_lost_parts(stored: bytes, value: Any) -> None:
 
 
 def _paths(encoded: bytes) -> set[str]:
-    """The paths of all keys in it. They leave out indexes, since a set may change its order."""
+    """The paths of its keys and items. Those inside an item lack its index, since sets reorder."""
 
     def walk(value: Any, prefix: str) -> Iterator[str]:
         if isinstance(value, dict):
@@ -95,7 +95,8 @@ def _paths(encoded: bytes) -> set[str]:
                 yield f"{prefix}{key}"
                 yield from walk(part, f"{prefix}{key}.")
         elif isinstance(value, list):
-            for item in value:
-                yield from walk(item, prefix)
+            for index, item in enumerate(value):
+                yield f"{prefix}[{index}]"
+                yield from walk(item, f"{prefix}[].")
 
     return set(walk(msgspec.msgpack.decode(encoded), ""))

@@ -3,9 +3,12 @@
 A change to a mutable field is found by comparing its encoding. That misses `limits["daily"] = 100`
 where the default has that item already, and a later version's default would then replace it. So
 while a field has never been stored, its lists, dicts and sets are subclasses that note such calls.
+A record must keep its class, which its equality compares. So that class notes its assignments.
 """
 
 import dataclasses
+import functools
+import weakref
 from collections.abc import Callable
 from typing import Any
 
@@ -18,25 +21,64 @@ _CHANGING_METHODS = """
 """.split()  # noqa: SIM905
 
 
-def watch(value: Any, changes: list[None]) -> Any:
-    """Returns an equal value, which adds to `changes` whenever it is changed in place."""
+class Changes(list[None]):
+    """An item for each change in place."""
+
+    #: Keeps the watched records alive, and so their `id`s unique.
+    records: tuple[object, ...] = ()
+
+
+_changes_by_record: weakref.WeakValueDictionary[int, Changes] = weakref.WeakValueDictionary()
+
+
+def watch(value: Any) -> tuple[Any, Changes]:
+    """Returns an equal value, and a list that grows whenever that is changed in place."""
+    changes = Changes()
+    return _watch(value, changes), changes
+
+
+def _watch(value: Any, changes: Changes) -> Any:
     kind = type(value)
     if kind in _WATCHED:
         if kind is dict:
-            value = {key: watch(item, changes) for key, item in value.items()}
+            value = {key: _watch(item, changes) for key, item in value.items()}
         elif kind is list:
-            value = [watch(item, changes) for item in value]
+            value = [_watch(item, changes) for item in value]
         value = _WATCHED[kind](value)
         value._changes = changes
+    elif kind is bytearray and value:
+        raise TypeError("changes to a `bytearray` cannot be watched; make it empty, or use `bytes`")
     elif isinstance(value, tuple):
-        value = tuple.__new__(kind, [watch(item, changes) for item in value])
+        value = tuple.__new__(kind, [_watch(item, changes) for item in value])
     elif isinstance(value, msgspec.Struct):
         for name in value.__struct_fields__:
-            msgspec.structs.force_setattr(value, name, watch(getattr(value, name), changes))
+            msgspec.structs.force_setattr(value, name, _watch(getattr(value, name), changes))
+        if not kind.__struct_config__.frozen:
+            _watch_record(value, changes)
     elif dataclasses.is_dataclass(value):
         for part in dataclasses.fields(value):
-            object.__setattr__(value, part.name, watch(getattr(value, part.name), changes))
+            object.__setattr__(value, part.name, _watch(getattr(value, part.name), changes))
+        if not kind.__dataclass_params__.frozen:
+            _watch_record(value, changes)
     return value
+
+
+def _watch_record(record: Any, changes: Changes) -> None:
+    _note_assignments(record.__class__)
+    changes.records += (record,)
+    _changes_by_record[id(record)] = changes
+
+
+@functools.cache
+def _note_assignments(kind: Any) -> None:
+    assign = kind.__setattr__
+
+    def assign_and_note(self: object, name: str, value: object) -> None:
+        assign(self, name, value)
+        if (changes := _changes_by_record.get(id(self))) is not None:
+            changes.append(None)
+
+    kind.__setattr__ = assign_and_note
 
 
 def _watched(kind: Any) -> type:

@@ -12,10 +12,9 @@ use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
 
 use crate::field::{Field, Fields};
-use crate::frame::{Aborting, Frame, Pending};
+use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
-use crate::recursion::with_full_limit;
 
 /// The least time between two tracebacks of one function.
 const REPORT_GAP: Duration = Duration::from_secs(1);
@@ -134,13 +133,13 @@ impl epochwright_engine::Application for Functions {
 
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String> {
         let function = self.functions[usize::from(function.0)].get();
-        attach(|py| function.parse(py, arguments).map(drop))
+        attach(|py| isolated(py, || function.parse(py, arguments).map(drop)))
     }
 
     fn check_field(&self, entity: &str, id: FieldId, value: &[u8]) -> Result<(), String> {
         let mut fields = self.fields.get(entity).into_iter().flatten().map(Py::get);
         let field = fields.find(|field| field.ids.contains(&id.0));
-        field.map_or(Ok(()), |field| attach(|py| field.check(py, id, value)))
+        field.map_or(Ok(()), |field| attach(|py| isolated(py, || field.check(py, id, value))))
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
@@ -156,7 +155,7 @@ impl epochwright_engine::Application for Functions {
                 fields: Fields::default(),
                 stop: None,
             };
-            let returned = with_full_limit(py, || {
+            let returned = isolated(py, || {
                 let returned = frame.enter(|| function.run(py, invocation));
                 returned.map_err(|error| match &frame.stop {
                     Some(stop) if is_stop(py, &error) => stop.clone(),

@@ -25,9 +25,11 @@ pub(crate) struct Field {
     /// For each of the others: from a stored value to its encoding in the present type.
     converters: Vec<Py<PyAny>>,
     /// Encoded, so that each run gets a default of its own.
+    #[pyo3(get)]
     default: Py<PyBytes>,
     /// `None` if its type allows no change in place, however deep.
     watch: Option<Py<PyAny>>,
+    has_set: bool,
     /// Raises if a decoded value lacks a part of the stored one.
     check_parts: Py<PyAny>,
     encode: Py<PyAny>,
@@ -37,20 +39,22 @@ pub(crate) struct Field {
 #[pymethods]
 impl Field {
     #[new]
-    #[pyo3(signature = (*, schema, default, encode, decode, watch, converters, check_parts))]
+    #[pyo3(signature = (*, schema, default, encode, decode, watch, has_set, converters, check_parts))]
+    #[allow(clippy::too_many_arguments)]
     fn new(
         schema: &[u8],
         default: Py<PyBytes>,
         encode: Py<PyAny>,
         decode: Py<PyAny>,
         watch: Option<Py<PyAny>>,
+        has_set: bool,
         converters: Vec<Py<PyAny>>,
         check_parts: Py<PyAny>,
     ) -> PyResult<Self> {
         let schema: FieldSchema = serde_json::from_slice(schema).map_err(bad_json)?;
         let ids = Vec::from_iter(schema.ids().map(|id| id.0));
         let (name, id) = (schema.name, FieldId(ids[converters.len()]));
-        Ok(Self { name, id, ids, converters, default, watch, check_parts, encode, decode })
+        Ok(Self { name, id, ids, converters, default, watch, has_set, check_parts, encode, decode })
     }
 
     /// On the class itself, it is the default, as it was before this took its place.
@@ -167,10 +171,19 @@ impl Field {
         }
         let stored = field.default.clone_ref(py);
         let value = field.decode.call1(py, (&stored,)).map_err(unreadable)?;
-        let Some(watch) = &field.watch else { return Ok(slot(value, stored, None)) };
-        let changes = PyList::empty(py).unbind();
-        let value = watch.call1(py, (value, &changes)).map_err(unreadable)?;
-        Ok(slot(value, stored, Some(changes)))
+        let (value, changes) = field.watch_default(py, value).map_err(unreadable)?;
+        Ok(slot(value, stored, changes))
+    }
+
+    fn watch_default(
+        &self,
+        py: Python<'_>,
+        value: Py<PyAny>,
+    ) -> PyResult<(Py<PyAny>, Option<Py<PyList>>)> {
+        match &self.watch {
+            Some(watch) => watch.call1(py, (value,))?.extract(py),
+            None => Ok((value, None)),
+        }
     }
 
     fn unfit(&self, py: Python<'_>, error: &PyErr) -> Stop {
@@ -206,9 +219,23 @@ impl Slot {
         }
         let encode = || Ok(field.encode.bind(py).call1((&self.value,))?.cast_into::<PyBytes>()?);
         let bytes = encode().map_err(|error| field.unfit(py, &error))?;
-        let same = self.stored.as_ref().is_some_and(|old| old.as_bytes(py) == bytes.as_bytes());
         let touched = self.changes.as_ref().is_some_and(|changes| !changes.bind(py).is_empty());
-        Ok((self.set || touched || !same).then(|| bytes.unbind()))
+        let same = || self.is_as_read(py, bytes.as_bytes()).map_err(|e| field.unfit(py, &e));
+        Ok((self.set || touched || !same()?).then(|| bytes.unbind()))
+    }
+
+    /// Decoding may reorder a set, so other bytes of the same length need not be a change.
+    fn is_as_read(&self, py: Python<'_>, bytes: &[u8]) -> PyResult<bool> {
+        let Some(stored) = &self.stored else { return Ok(false) };
+        let (field, old) = (self.field.get(), stored.as_bytes(py));
+        if old == bytes || old.len() != bytes.len() || !field.has_set {
+            return Ok(old == bytes);
+        }
+        let mut read = field.decode.call1(py, (stored,))?;
+        if self.changes.is_some() {
+            (read, _) = field.watch_default(py, read)?;
+        }
+        Ok(field.encode.bind(py).call1((read,))?.cast::<PyBytes>()?.as_bytes() == bytes)
     }
 }
 

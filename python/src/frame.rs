@@ -11,6 +11,7 @@ use pyo3::types::{PyFrozenSet, PyString};
 
 use crate::application::Functions;
 use crate::field::Fields;
+use crate::interpreter::in_new_context;
 use crate::recursion::with_full_limit;
 
 create_exception!(epochwright, Pending, PyBaseException, "Ends a run that will be made again.");
@@ -32,8 +33,8 @@ pub(crate) struct Frame<'a> {
 enum Running {
     Nothing,
     Frame(NonNull<Frame<'static>>),
-    /// The frame is in use further up the stack.
-    Lent,
+    /// Application code without a frame: a codec, a conversion, or an exception's `__str__`.
+    Frameless,
 }
 
 thread_local! {
@@ -49,6 +50,13 @@ impl Drop for Restore {
     }
 }
 
+/// Every way from the runtime into application code goes through here. That code has the same
+/// recursion limit, context variables and guards wherever it runs, and whatever called it.
+pub(crate) fn isolated<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
+    let _outer = Restore(RUNNING.replace(Running::Frameless));
+    with_full_limit(py, || in_new_context(py, run))
+}
+
 impl Frame<'_> {
     /// Makes this the running frame until `run` ends.
     pub(crate) fn enter<T>(&mut self, run: impl FnOnce() -> T) -> T {
@@ -61,20 +69,19 @@ impl Frame<'_> {
     pub(crate) fn with<T>(
         use_frame: impl FnOnce(&mut Frame<'_>) -> Result<T, Stop>,
     ) -> PyResult<T> {
-        let taken = Restore(RUNNING.replace(Running::Lent));
-        let Running::Frame(mut frame) = taken.0 else {
+        let Running::Frame(mut frame) = RUNNING.get() else {
             return Err(PyRuntimeError::new_err(
                 "only a running function can use an entity directly; elsewhere, go through a \
                  Client or a test Kit, as in `kit.entity(Wallet, key)`",
             ));
         };
         // SAFETY: the pointer is there only while `enter` is on this thread's stack, holding the
-        // frame's exclusive borrow. It is taken out while in use, so this reference is the only
-        // one. `use_frame` must accept any lifetime, so it can neither keep a part of the frame
-        // nor put something shorter-lived into it.
+        // frame's exclusive borrow. `isolated` takes it out while in use, so this reference is the
+        // only one. `use_frame` must accept any lifetime, so it can neither keep a part of the
+        // frame nor put something shorter-lived into it.
         let frame = unsafe { frame.as_mut() };
-        // Whether a field has to be decoded depends on a cache, so it must not use up the limit.
-        with_full_limit(frame.py, || use_frame(frame)).map_err(|stop| {
+        // Whether a field has to be decoded depends on a cache, so nothing may reach the decoder.
+        isolated(frame.py, || use_frame(frame)).map_err(|stop| {
             let error = match &stop {
                 Stop::Pending => Pending::new_err(()),
                 Stop::Abort(abort) => Aborting::new_err(abort.code.clone()),
@@ -113,7 +120,7 @@ pub(crate) fn is_running() -> bool {
 /// Makes this the running function's outcome, unless it has one. The caller must then raise.
 #[pyfunction]
 pub(crate) fn abort(code: &str, message: &str) {
-    // Inside a codec the frame is in use. The caller's exception then fails the codec.
+    // A codec has no frame. The caller's exception then fails the codec.
     let _ = Frame::with(|_| Err::<(), _>(Stop::abort(code, message)));
 }
 

@@ -1,11 +1,8 @@
 //! One function: the way in from the engine, and the way out to it.
 
 use epochwright_engine::{Invocation, Json, Stop};
-use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBytes, PyTuple, PyType};
-use smallvec::SmallVec;
+use pyo3::types::{PyBytes, PyTuple};
 
 use crate::frame::Frame;
 
@@ -96,7 +93,7 @@ impl Function {
                 return Frame::with(|_| Err(Stop::abort("unreadable_arguments", message)));
             }
         };
-        let result = call_in_new_context(self.method.bind(py), arguments.cast()?)?;
+        let result = self.method.bind(py).call1(arguments.cast::<PyTuple>()?)?;
         Frame::with(|frame| frame.fields.save(py, frame.scope))?;
         if !invocation.result_used {
             return Ok(Json::new());
@@ -104,16 +101,4 @@ impl Function {
         let json = self.encode_result.bind(py).call1((result,))?;
         Ok(Json::from_slice(json.cast::<PyBytes>()?.as_bytes()))
     }
-}
-
-/// Context variables, such as `decimal`'s precision, must not pass from one function to another.
-fn call_in_new_context<'py>(
-    method: &Bound<'py, PyAny>,
-    arguments: &Bound<'py, PyTuple>,
-) -> PyResult<Bound<'py, PyAny>> {
-    static CONTEXT: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-    let py = method.py();
-    let call: SmallVec<[_; 8]> = std::iter::once(method.clone()).chain(arguments).collect();
-    let context = CONTEXT.import(py, "contextvars", "Context")?.call0()?;
-    context.call_method1(intern!(py, "run"), PyTuple::new(py, call)?)
 }

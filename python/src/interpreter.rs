@@ -1,4 +1,6 @@
-//! The two things that are needed of the interpreter and that pyo3 has no safe way to do.
+//! What is needed of the interpreter, and pyo3 has no safe way to do.
+
+use std::ffi::c_int;
 
 use pyo3::ffi;
 use pyo3::prelude::*;
@@ -44,6 +46,39 @@ impl Drop for Residence {
             }
         }
     }
+}
+
+// These are public and unchanged since Python 3.7, though not in the stable ABI.
+#[allow(unsafe_code)]
+unsafe extern "C" {
+    fn PyContext_New() -> *mut ffi::PyObject;
+    fn PyContext_Enter(context: *mut ffi::PyObject) -> c_int;
+    fn PyContext_Exit(context: *mut ffi::PyObject) -> c_int;
+}
+
+/// Runs `run` with empty context variables, such as `decimal`'s precision.
+#[allow(unsafe_code)]
+pub(crate) fn in_new_context<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
+    struct Entered<'py>(Bound<'py, PyAny>);
+
+    impl Drop for Entered<'_> {
+        fn drop(&mut self) {
+            // SAFETY: the thread is attached, and whatever it entered since has been left.
+            unsafe { PyContext_Exit(self.0.as_ptr()) };
+        }
+    }
+
+    // SAFETY: the thread is attached. Entering fails only for a context that is entered already.
+    let _entered = unsafe {
+        let Some(context) = Bound::from_owned_ptr_or_opt(py, PyContext_New()) else {
+            // A replay might have enough memory, so this must not become the call's outcome.
+            eprintln!("cannot allocate a function's context");
+            std::process::abort()
+        };
+        PyContext_Enter(context.as_ptr());
+        Entered(context)
+    };
+    run()
 }
 
 /// Sets an attribute of a built-in class, which `setattr` refuses to do.

@@ -166,6 +166,40 @@ def test_the_version_follows_code_and_ignores_prose(tmp_path: Path) -> None:
     assert plain != version(SMALL_APP, "x = 22")
 
 
+def test_the_version_covers_lazy_imports_and_what_a_library_stores(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    files = {
+        "app/shop.py": "from base import _Base\nclass Shop(_Base):\n def f(self): import rules.fee",
+        "app/rules/fee.py": "from . import rate",
+        "app/rules/rate.py": "old = 1",
+        "library/base.py": "import epochwright, parts, limits\nclass _Base(epochwright.Entity):\n"
+        " old: list[parts.Part] = []\n limit: str = limits.LIMIT",
+        "library/parts.py": "import epochwright\nclass Part(epochwright.Value): old: int",
+        "library/limits.py": "LIMIT = 'old'",
+    }
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "library"))
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+
+    def version(changed: str) -> str:
+        for name, code in files.items():
+            (tmp_path / name).parent.mkdir(exist_ok=True)
+            (tmp_path / name).write_text(code.replace("old", "new") if name == changed else code)
+        printed = run("version", tmp_path / "app/shop.py")
+        assert printed.returncode == 0, printed.stderr
+        return printed.stdout
+
+    plain = version("")
+    assert [name for name in files if "old" in files[name] and version(name) == plain] == []
+
+
+def test_a_default_that_differs_between_processes_is_refused(tmp_path: Path) -> None:
+    fields = "since: int = __import__('time').time_ns()"
+    (app := tmp_path / "app.py").write_text(VERSIONED_APP.format(name="", fields=fields))
+    refused = run("upgrade", app, "--dir", tmp_path)
+    assert "a field's default differs" in refused.stderr
+
+
 def test_the_command_says_what_is_missing() -> None:
     assert "epochwright up app.py" in run("up").stderr
     assert "no file" in run("up", "missing.py").stderr

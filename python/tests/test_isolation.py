@@ -1,11 +1,14 @@
 """A function behaves the same under its caller as alone, where its entity's owner checks it."""
 
 import decimal
+import sys
+import time
 from collections.abc import Callable
 
+import msgspec
 import pytest
 
-from epochwright import Aborted, Entity
+from epochwright import Aborted, Entity, Value
 from epochwright.testing import Kit
 
 KEYS = [f"key-{n}" for n in range(12)]
@@ -24,6 +27,18 @@ def room() -> int:
         return room() + 1
     except RecursionError:
         return 0
+
+
+class Third(Value):
+    text: str = ""
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "text", str(decimal.Decimal(1) / 3))
+
+
+class Timed(Exception):
+    def __str__(self) -> str:
+        return f"after 1970: {time.time() > 0}"
 
 
 class Diver(Entity):
@@ -46,6 +61,22 @@ class Diver(Entity):
 
     def divide(self) -> None:
         self.third = str(decimal.Decimal(1) / 3)
+
+    def pass_roughly(self, other: str) -> None:
+        with decimal.localcontext(prec=2):
+            Diver(other).keep(Third())
+
+    def keep(self, third: Third) -> None:
+        self.third = third.text
+
+    def raise_the_limit(self) -> int:
+        sys.setrecursionlimit(sys.getrecursionlimit() + 500)
+        return room()
+
+    def fail(self, route: list[str]) -> None:
+        if not route:
+            raise Timed
+        Diver(route[0]).fail(route[1:])
 
     def get(self) -> tuple[list[int], str]:
         return self.rooms, self.third
@@ -76,3 +107,21 @@ def test_a_function_does_not_inherit_its_callers_context() -> None:
     for key in KEYS:
         kit.entity(Diver, "a").divide_roughly(key)
         assert kit.entity(Diver, key).get()[1] == "0." + "3" * 28
+
+
+def test_its_arguments_are_not_decoded_in_its_callers_context() -> None:
+    kit = Kit(Diver)
+    for key in KEYS:
+        kit.entity(Diver, "a").pass_roughly(key)
+        assert kit.entity(Diver, key).get()[1] == "0." + "3" * 28
+
+
+def test_a_function_cannot_raise_its_limit() -> None:
+    assert 990 < Kit(Diver).entity(Diver, "a").raise_the_limit() < 1000
+
+
+def test_the_text_of_an_exception_is_made_under_the_same_rules_everywhere() -> None:
+    kit = Kit(Diver)
+    for route in [[], *([key] for key in KEYS)]:
+        with pytest.raises(Aborted, match="exception: it has no text"):
+            kit.entity(Diver, "a").fail(route)

@@ -153,3 +153,20 @@ def test_a_set_that_hashes_by_address_is_refused(body: str, hint: Any) -> None:
     exec(f"class Bad(Entity):\n {body}", namespace)
     with pytest.raises(TypeError, match="different order in each process"):
         Kit(namespace["Bad"])
+
+
+class Tagged(Entity):
+    tags: set[int] = set()
+    unset: set[int] = {7, 15, 23}
+
+    def tag(self) -> None:
+        self.tags = {7, 15, 23}
+
+    def orders(self) -> list[list[int]]:
+        return [list(self.tags), list(self.unset)]
+
+
+def test_reading_a_set_does_not_store_it_in_another_order() -> None:
+    tagged = Kit(Tagged).entity(Tagged, "a")
+    tagged.tag()
+    assert tagged.orders() == tagged.orders()

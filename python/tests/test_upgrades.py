@@ -12,6 +12,7 @@ from epochwright._watch import watch
 from epochwright.testing import Kit
 
 SOURCE = """
+import dataclasses, msgspec, uuid
 from epochwright import Entity, Value, field
 
 def to_cents(dollars: int) -> int:
@@ -115,10 +116,38 @@ def test_data_is_renamed_converted_and_dropped_only_as_declared(tmp_path: Path) 
         assert purse.get(name="funds") == 0
 
 
+def test_assigning_a_part_of_a_default_record_stores_it(tmp_path: Path) -> None:
+    versions = Versions(tmp_path)
+    more = "@dataclasses.dataclass\nclass Data: n: int\nclass Struct(msgspec.Struct): n: int"
+    fields = "data: Data = Data({0}); struct: list[Struct] = [Struct({0})]; unset: Data = Data({0})"
+    with (
+        up(versions.make(fields.format(1), more=more), versions.data) as cluster,
+        Client(cluster.gateways) as client,
+    ):
+        purse = client.entity("purse", "ada")
+        purse.do(code="self.unset.n; self.data.n = 1; self.struct[0].n = 1")
+        versions.upgrade(versions.make(fields.format(2), more=more))
+        found = [purse.get(name=name) for name in ("data", "struct", "unset")]
+        assert found == [{"n": 1}, [{"n": 1}], {"n": 2}]
+
+
+def test_the_check_reads_stored_values_as_a_function_would(tmp_path: Path) -> None:
+    versions = Versions(tmp_path)
+
+    def make(parts: str) -> Path:
+        more = f"class Home(Value, array_like=True): town: str{parts}"
+        return versions.make("home: Home | None = None", more=more)
+
+    with up(make("; zip: int"), versions.data) as cluster, Client(cluster.gateways) as client:
+        client.entity("purse", "ada").do(code="self.home = Home('Ely', 7)")
+        drawn = "; zip: int; id: uuid.UUID = msgspec.field(default_factory=uuid.uuid4)"
+        versions.refuse(make(drawn), "uuid.uuid4() would differ in a replay")
+        versions.refuse(make(""), "its part `[1]` would be lost")
+
+
 def test_a_watched_default_behaves_as_a_plain_one() -> None:
-    changes: list[None] = []
     plain = {"a": [1, {2}], "b": ([3],)}
-    watched = watch(copy.deepcopy(plain), changes)
+    watched, changes = watch(copy.deepcopy(plain))
     assert (watched, repr(watched)) == (plain, repr(plain))
     copy.copy(watched).clear()
     copy.deepcopy(watched)["a"].clear()
@@ -136,6 +165,18 @@ def test_declarations_that_cannot_work_are_refused() -> None:
         Kit(Clash)
     with pytest.raises(TypeError, match="a `def`"):
         field(0, convert=[lambda old: old])
+
+    class Unhinted(Entity):
+        items = []  # type: ignore[var-annotated]
+
+    with pytest.raises(TypeError, match="Unhinted.items needs a type hint"):
+        Kit(Unhinted)
+
+    class Unwatched(Entity):
+        flags: bytearray = bytearray(8)
+
+    with pytest.raises(TypeError, match="make it empty"):
+        Kit(Unwatched)
     metaclass: Any = type(Entity)
     with pytest.raises(TypeError, match="as a list"):
         metaclass("Typo", (Entity,), {}, dropped="note")
