@@ -4,21 +4,38 @@
 //! would load a stranger's state, overwrite it, and clean it away. So one object holds the cluster's
 //! secret, in hexadecimal. That also keeps the snapshots usable without the log, since the secret
 //! decides which partition holds a key.
+//!
+//! Not every store has a conditional write. So a log first stores a *bid*, under a name of its own,
+//! and goes on only if it then lists no other. Of two logs that bid at once, at least one sees the other.
 
 use epochwright_engine::Secret;
 
+use crate::name::ObjectName;
 use crate::{Error, Part, Snapshots};
 
 const OBJECT: &str = "cluster";
+const BID: &str = "bid-";
 
 impl Snapshots {
     /// Marks the store as this cluster's, unless it is another's. Only a log without a cut may do
-    /// so. Two clusters that claim an empty store at once may both succeed.
+    /// so. Two clusters that claim an empty store at once may both fail.
     pub async fn claim(&self, ours: Secret) -> Result<(), Error> {
         match self.check_claim(ours).await {
-            Err(Error::Missing { .. }) => {
-                self.store.put(OBJECT, format!("{:032x}", ours.reveal()).into()).await
-            }
+            Err(Error::Missing { .. }) => {}
+            checked => return checked,
+        }
+        let bid = format!("{BID}{ours}");
+        self.store.put(&bid, Default::default()).await?;
+        let is_another = |name: &String| {
+            name.starts_with(BID) && *name != bid || ObjectName::parse(name).is_some()
+        };
+        let names = self.store.list().await?.into_iter().map(|object| object.name);
+        let Some(object) = names.filter(is_another).min() else {
+            return self.store.put(OBJECT, format!("{:032x}", ours.reveal()).into()).await;
+        };
+        // Another worker of this log may have succeeded meanwhile.
+        match self.check_claim(ours).await {
+            Err(Error::Missing { .. }) => Err(Error::NotEmpty { object }),
             checked => checked,
         }
     }

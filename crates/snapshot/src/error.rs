@@ -22,6 +22,8 @@ pub enum Error {
          needs an empty store"
     )]
     Foreign { ours: Secret, theirs: Secret },
+    #[error("the store has another cluster's object {object}; a new log needs an empty store")]
+    NotEmpty { object: String },
 }
 
 impl Error {

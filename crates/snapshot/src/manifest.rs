@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochwright_cluster::Checkpoint;
+use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{PartitionId, WorkerIndex};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use crate::name::{JobNumber, ObjectName};
 use crate::segment::Segment;
 use crate::{Error, Part, Snapshots};
 
-const FORMAT: u8 = 6;
+const FORMAT: u8 = 7;
 const MAGIC: [u8; 4] = *b"EWSN";
 const FOOTER_BYTES: usize = 9;
 
@@ -51,6 +51,12 @@ pub(crate) struct Manifest {
     pub jobs_begun: JobNumber,
     /// Those of them that may yet add objects to a later manifest.
     pub jobs_open: BTreeSet<JobNumber>,
+    /// Its writer's. Two copies of a cluster that both run on give their objects the same names.
+    pub incarnation: Option<u64>,
+}
+
+pub(crate) fn incarnation(view: &View, worker: WorkerIndex) -> Option<u64> {
+    view.members.get(usize::from(worker)).map(|member| member.incarnation)
 }
 
 impl Manifest {
@@ -144,6 +150,9 @@ impl Snapshots {
         let (body, _) = Framing::new(name).open(&tail[start..], NO_OFFSET)?;
         let manifest: Manifest =
             postcard::from_bytes(body).map_err(|error| Error::corrupt(name, error))?;
+        if manifest.incarnation != incarnation(&checkpoint.view, worker) {
+            return Err(Error::corrupt(name, "a copy of this cluster wrote it, with another log"));
+        }
         if !manifest.partitions.keys().eq(&owned) {
             return Err(Error::corrupt(name, "it has other partitions than the control log says"));
         }

@@ -8,7 +8,7 @@ use epochwright_cluster::{Checkpoint, View, ViewNumber};
 use epochwright_engine::{Changes, Epoch, PartitionId, Secret, WorkerIndex};
 use parking_lot::Mutex;
 
-use crate::manifest::{Manifest, StackId, Stacks};
+use crate::manifest::{Manifest, StackId, Stacks, incarnation};
 use crate::name::{ObjectName, Origin};
 use crate::policy::Policy;
 use crate::recall::Cache;
@@ -63,6 +63,7 @@ impl Snapshots {
                 Manifest { partitions, ..Manifest::default() }
             }
         };
+        let manifest = Manifest { incarnation: incarnation(view, worker), ..manifest };
         let state =
             State { manifest, policy: Policy::new(self.settings), staged: None, stored: None };
         let state = Arc::new(Mutex::new(state));

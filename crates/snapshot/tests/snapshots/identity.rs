@@ -1,0 +1,91 @@
+//! A store serves one log, and one history of it.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use epochwright_cluster::Member;
+use epochwright_engine::{Placement, Secret};
+use epochwright_snapshot::{
+    Error, InlineSpawner, Listed, MemoryStore, ObjectStore, Part, Settings, Snapshots,
+};
+use futures::FutureExt;
+use futures::executor::block_on;
+
+use crate::cluster::Cluster;
+
+/// Lets another client go first before each call.
+#[derive(Default)]
+struct Interleaved(MemoryStore);
+
+#[async_trait]
+impl ObjectStore for Interleaved {
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        futures::pending!();
+        self.0.put(name, bytes).await
+    }
+
+    async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+        futures::pending!();
+        self.0.get(name, part).await
+    }
+
+    async fn list(&self) -> Result<Vec<Listed>, Error> {
+        futures::pending!();
+        self.0.list().await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Error> {
+        futures::pending!();
+        self.0.delete(name).await
+    }
+}
+
+/// Each bit of `turns` says which of the two claims goes on next. Returns which succeeded.
+fn race(secrets: [u128; 2], turns: u64) -> [bool; 2] {
+    let store = Arc::new(Interleaved::default());
+    let snapshots = Snapshots::new(store, Arc::new(InlineSpawner), Settings::TINY);
+    let mut claims = secrets.map(|secret| snapshots.claim(Secret::new(secret)).boxed().fuse());
+    let mut outcomes = [Poll::Pending; 2];
+    for turn in (0..12).map(|bit| (turns >> bit) as usize & 1).chain([0, 1].repeat(12)) {
+        if let Some(outcome) = (&mut claims[turn]).now_or_never() {
+            outcomes[turn] = Poll::Ready(outcome.is_ok());
+        }
+    }
+    assert!(outcomes.iter().all(Poll::is_ready));
+    outcomes.map(|outcome| outcome == Poll::Ready(true))
+}
+
+#[test]
+fn two_logs_cannot_both_claim_a_store_in_any_order_of_their_calls() {
+    for turns in 0..1 << 12 {
+        assert_ne!(race([1, 2], turns), [true, true], "{turns:b}");
+        assert_eq!(race([1, 1], turns), [true, true], "{turns:b}");
+    }
+    assert_eq!(race([1, 2], 0), [true, false]);
+}
+
+#[test]
+fn a_new_log_does_not_claim_snapshots_that_have_lost_their_claim() {
+    let mut cluster = Cluster::new(Settings::TINY, Placement::even(2, 2));
+    cluster.checkpoint();
+    let error = block_on(cluster.snapshots.claim(Secret::new(1))).unwrap_err();
+    assert!(error.to_string().contains("a new log needs an empty store"), "{error}");
+}
+
+/// Both copies of a cluster go on with the same secret, and reach the same view and epoch.
+#[test]
+fn a_checkpoint_of_a_copy_of_the_cluster_is_refused() {
+    let [original, copy] = [1, 2].map(|incarnation| {
+        let mut cluster = Cluster::new(Settings::TINY, Placement::even(1, 1));
+        cluster.view.members = vec![Member { name: "a".into(), incarnation, address: "".into() }];
+        cluster.writers = vec![block_on(cluster.snapshots.resume(&cluster.view, 0, None)).unwrap()];
+        cluster.write(0, b"f1".into(), Some(vec![incarnation as u8]));
+        cluster.checkpoint();
+        cluster
+    });
+    assert_eq!(original.load_newest().unwrap(), original.state);
+    let error = copy.load(&original.announced[0]).unwrap_err();
+    assert!(error.to_string().contains("a copy of this cluster"), "{error}");
+}
