@@ -37,3 +37,43 @@ and a new test the one that let a transaction grow past its limit when it ran ag
   client still gets its first reply.
 - The first 2 KiB of each visit are free. So 10,000 calls that each wrote 14 values of 2,000 bytes held others up for 2 s.
 - A transaction is never interrupted. One with 300,000 calls held others up for 1 to 4 s.
+
+## Python, upgrades, and the identity of the log and the store
+
+An independent check ran the review's eight cases again, and all held. It then ran about twenty small applications of
+its own on clusters of one to four workers, and crashed, upgraded and resized them. Each fix has a test that failed first.
+
+| attack | what happened | fix |
+|---|---|---|
+| `sys.setrecursionlimit` in a function | Only each worker's first call got the new limit. The replay halted. | It is ignored there. |
+| `Decimal` in an argument's `__post_init__` | It had the caller's precision in 12 placements of 30. The replay halted. | One function, `isolated`, gives all application code its limit, context and guards. |
+| The clock in an exception's `__str__` | The abort's text depended on placement. | The same. |
+| IO in an argument's `__post_init__` | The gateway did it. | The same. |
+| A new part with `default_factory=uuid4` | The upgrade passed, and then every read aborted. | The same. |
+| `items = []` without a hint | All keys shared it, and the replay halted. | Refused. |
+| A default of `datetime.now()` | Each worker had its own, and the replay halted. | Defaults are part of the version, and `up` compares that with a second process's. |
+| A changed module that a function imports | The version stayed the same. | Imports are followed in the source. |
+| A field renamed in a library's base class | The version stayed the same, so nothing was checked, and the field started empty. | Bases and fields' types are hashed. |
+| A part removed from an `array_like` struct | It was lost without a word. | Refused. |
+| Assigning a default dataclass its own value | The next version's default replaced it. | The class notes assignments. A `bytearray` cannot, so its default must be empty. |
+| Reading a `set` | Each read stored it in another order. | It is compared with what decoding gave. |
+| Two logs claim one empty store | Both could succeed. | Each stores a bid and then lists the store. A test tries every order of their calls. |
+| A new log, and snapshots without their `cluster` object | The log took the store. | The same listing refuses it. |
+| The store of a copy of the cluster that had also run | The objects had the same names, and a balance of 11 read as 21. | A manifest holds its writer's incarnation. |
+
+Afterwards 61,880 transfers went through four kills, three crashes of everything, and two upgrades that converted
+a field. Every reply matched a serial model, and came again unchanged.
+
+These held: huge or malformed aborts, keys and results; swapped and emptied logs and stores, also under running workers;
+chains of renames, conversions, drops and returns in Rust. Calls that an old gateway let in during an upgrade were aborted
+for good, 6 of 492, and no reply changed.
+
+**Not fixed.** The guides state all but the last.
+
+- *The recursion limit is not exact.* At depth 996, 4 calls of 24 passed, and the replay halted. With a regular expression
+  at the bottom, 6 of 24 passed at 990. Counting frames in an evaluation hook would not help against caches. The outcome
+  must be logged: a `too_deep` would go into the plan, as a call that is set aside does, and a replay would get a higher
+  limit. Rust's stack has the same edge: a call that just fitted crashed its replays, though the cluster came back.
+- *Colliding members of a Python set* held a gateway for 23 s. Integers hash alike under any seed.
+- *An old copy of the log* is believed if every node was restarted. So is a `with_version` that was not changed.
+- *A `msgspec.Raw` result* is passed on unchecked, so a function can make its own reply invalid JSON.

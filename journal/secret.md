@@ -49,8 +49,8 @@ no more than before. Only a log without a cut may write the store's object `clus
 given an empty store by mistake claimed that too. Now it stops.
 
 That object holds the secret itself, so a restore into an empty log can put it in its first view. Messages
-name a cluster by a hash under its secret. Two *different* logs that claim one empty store at the same moment
-may still both succeed, because we ask no conditional write of a store. A worker that checks later then stops.
+name a cluster by a hash under its secret. Two *different* logs that claimed one empty store at the same moment
+could both succeed, until [an independent check](outside-review.md) added bids.
 
 ## What it costs
 

@@ -36,7 +36,7 @@ Rust writes every field that was borrowed mutably, so it was right. Python now w
 assigned. `self.limits["daily"] = 100` on a default that has that item is the same bug, and comparing cannot see
 it. Storing every default that was read would turn reads into writes. So a default's lists, dicts and sets are
 subclasses that note changes, until the field is first stored. A mutable record cannot be watched that way,
-since its equality compares classes. That case remains, and the guide says so.
+since its equality compares classes. [A later check](outside-review.md) had its class note assignments.
 
 ## Names
 
@@ -59,4 +59,4 @@ and a conversion that is left out where both types are integers.
   an operator cannot waive it. The old code must be built again with the field `dropped`.
 - A renamed optional part of a stored struct was lost in the same way, since both decoders skip unknown parts.
   The check now refuses those. In Rust it cannot see into `flatten` or untagged enums. In Python it skips a
-  value that has a dict with records for keys, and parts of tuples and array-like structs.
+  value that has a dict with records for keys.
