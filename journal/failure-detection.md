@@ -4,6 +4,8 @@ Workers move in lockstep, so one that is dead, cut off or slow stops them all. C
 2 s after a kill and 3 s after a freeze, load and replay included. A wrong eviction cannot give a
 wrong answer, since the control log fences it, but it costs everyone a rollback and a replay.
 
+[One rule](suspicion.md) has since replaced the timeouts and backoffs described here. The reasons for each check stand.
+
 ## Witnesses, not a timeout
 
 A timeout at the coordinator was not built, because it measures the wrong links. It misses a cut

@@ -193,6 +193,56 @@ const STORE_MUTANTS: &[Mutant] = &[Mutant {
     edits: &[("engine/src/large.rs", "(Summary::of(value) == self.summary)", "true")],
 }];
 
+/// No answer depends on failure detection, so these cost only time. The timed scenarios of the
+/// simulator and of the coordinators must find them.
+#[rustfmt::skip]
+const DETECTION_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a stalled step does not hasten pings and heartbeats",
+        edits: &[("cluster/src/liveness.rs", "(condition.step > 0)", "false")],
+    },
+    Mutant {
+        bug: "one prober is enough for a quick eviction",
+        edits: &[("cluster/src/coordinator/checks.rs", "nth_back(1)", "nth_back(0)")],
+    },
+    Mutant {
+        bug: "a prober that hears a worker does not clear it",
+        edits: &[("cluster/src/coordinator/checks.rs", "lasted.min(report.silence + standing.unheard_for(prober))", "lasted")],
+    },
+    Mutant {
+        bug: "a coordinator that hears a minority evicts quickly",
+        edits: &[("cluster/src/coordinator/checks.rs", "2 * audible.count()", "99 * audible.count()")],
+    },
+    Mutant {
+        bug: "a recovering worker is evicted quickly",
+        edits: &[("cluster/src/coordinator/roll.rs", "(activity == Activity::Running)", "true")],
+    },
+    Mutant {
+        bug: "stalls do not lengthen timeouts",
+        edits: &[("cluster/src/coordinator/suspicion.rs", ".max(TUNING.noise_factor * self.noise)", "")],
+    },
+    Mutant {
+        bug: "false alarms do not lengthen timeouts",
+        edits: &[("cluster/src/coordinator/suspicion.rs", ".after(alarms)", ".after(0)")],
+    },
+    Mutant {
+        bug: "the workers of one machine are evicted one by one",
+        edits: &[("cluster/src/coordinator/suspicion.rs", "level(it) >= 0.5", "level(it) >= 1.0")],
+    },
+    Mutant {
+        bug: "the crew of a silent hub go on reading the control log slowly",
+        edits: &[("cluster/src/worker/relay.rs", "hub.incarnation == peer", "false")],
+    },
+    Mutant {
+        bug: "a spare waits for a young checkpoint",
+        edits: &[("cluster/src/worker/prospect.rs", "is_growth && ", "false && ")],
+    },
+    Mutant {
+        bug: "a spare waits for any checkpoint",
+        edits: &[("cluster/src/coordinator/moves.rs", "is_overdue && ", "false && ")],
+    },
+];
+
 /// Builds the sources in a folder, and says how they first fail, if they do.
 type Finder = fn(&Path) -> anyhow::Result<Option<String>>;
 
@@ -202,10 +252,11 @@ pub(crate) fn run() -> anyhow::Result<()> {
     for part in ["Cargo.toml", "Cargo.lock", "crates", "examples", "python", "xtask"] {
         copy_tree(Path::new(part), &copy.join(part))?;
     }
-    let survivors =
-        survivors(copy, STORE_MUTANTS, failed_test)? + survivors(copy, MUTANTS, failed_seed)?;
+    let survivors = survivors(copy, STORE_MUTANTS, failed_test)?
+        + survivors(copy, DETECTION_MUTANTS, failed_scenario)?
+        + survivors(copy, MUTANTS, failed_seed)?;
     ensure!(survivors == 0, "{survivors} planted bugs survived the tests and {SEEDS} seeds");
-    let (simulated, tested) = (MUTANTS.len(), STORE_MUTANTS.len());
+    let (simulated, tested) = (MUTANTS.len(), STORE_MUTANTS.len() + DETECTION_MUTANTS.len());
     println!(
         "The simulator found all {simulated} of its planted bugs, and tests the other {tested}."
     );
@@ -242,6 +293,12 @@ fn failed_seed(sources: &Path) -> anyhow::Result<Option<String>> {
 
 fn failed_test(sources: &Path) -> anyhow::Result<Option<String>> {
     let test = "test --package epochwright-snapshot --test snapshots values";
+    failure(sources, test, |line| line.ends_with("... FAILED"))
+}
+
+fn failed_scenario(sources: &Path) -> anyhow::Result<Option<String>> {
+    let test =
+        "test --package epochwright-cluster --package epochwright-sim --lib --test coordinator";
     failure(sources, test, |line| line.ends_with("... FAILED"))
 }
 

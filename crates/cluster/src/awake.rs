@@ -2,20 +2,26 @@
 
 use std::time::Duration;
 
-/// Whoever wakes from a freeze finds that everyone has been silent. Timing silence by this clock
-/// keeps them from blaming the others. It must be read more often than [`Self::LONGEST_GAP`].
+use crate::tuning::TUNING;
+
+/// Whoever wakes from a pause finds that everyone has been silent. Timing silence by this clock
+/// keeps them from blaming the others.
 #[derive(Debug, Default)]
 pub(crate) struct AwakeClock {
+    /// How long its owner means to sleep. Any gap between readings well beyond that is a pause.
+    pub(crate) sleep: Duration,
+    /// The longest pause since its owner last reset this.
+    pub(crate) pause: Duration,
     last_read: Option<Duration>,
     awake: Duration,
 }
 
 impl AwakeClock {
-    const LONGEST_GAP: Duration = Duration::from_millis(200);
-
     pub(crate) fn read(&mut self, now: Duration) -> Duration {
         let gap = now.saturating_sub(self.last_read.replace(now).unwrap_or(now));
-        self.awake += gap.min(Self::LONGEST_GAP);
+        let counted = gap.min(self.sleep + TUNING.tick);
+        self.pause = self.pause.max(gap - counted);
+        self.awake += counted;
         self.awake
     }
 }

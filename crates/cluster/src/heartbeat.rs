@@ -1,10 +1,11 @@
-//! What a worker tells the coordinators, ten times a second.
+//! What a worker tells the coordinators, ten times a second and more often in a stall.
 
 use std::time::Duration;
 
 use epochwright_engine::{Epoch, Malformed, PartitionId};
 use serde::{Deserialize, Serialize};
 
+use crate::tuning::TUNING;
 use crate::{Member, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +29,8 @@ pub struct Condition {
     pub view: ViewNumber,
     pub activity: Activity,
     pub epoch: Epoch,
+    /// The step of the next epoch that it is in while running, or 0.
+    pub step: u32,
     /// It has been told to stop, and waits for a view without it.
     pub leaving: bool,
     /// The fingerprint of the intent that it is ready for.
@@ -36,9 +39,9 @@ pub struct Condition {
 
 /// What one worker has heard of another, by pinging it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct ProbeReport {
     pub incarnation: u64,
-    /// Since its last answer, leaving out any time in which the witness itself was paused.
+    /// Since the first ping that it has not answered, leaving out any pause of the prober itself.
     pub silence: Duration,
     /// Nothing listens at its address, or another process does.
     pub refused: bool,
@@ -55,8 +58,8 @@ pub struct Vitals {
     pub progress: u64,
     /// The engine spent most of its working time waiting for a processor, or most timers were late.
     pub starved: bool,
-    /// CPU time over wall time in its recent sprints: the same short loop on every worker.
-    pub sprint_share: Option<f32>,
+    /// Wall time over CPU time in its recent sprints: the same short loop on every worker.
+    pub sprint_slowdown: Option<f32>,
     /// To the nearest coordinator.
     pub round_trip: Option<Duration>,
 }
@@ -80,12 +83,10 @@ pub struct Heartbeat {
     pub vitals: Vitals,
     pub load: Load,
     /// Of the members that it watches.
-    pub peers: Vec<Testimony>,
+    pub peers: Vec<ProbeReport>,
 }
 
 impl Heartbeat {
-    pub const INTERVAL: Duration = Duration::from_millis(100);
-
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a vector takes any write")
     }
@@ -94,7 +95,17 @@ impl Heartbeat {
         postcard::from_bytes(frame).map_err(|_| Malformed("heartbeat"))
     }
 
-    pub(crate) fn testimony_on(&self, member: &Member) -> Option<&Testimony> {
+    pub(crate) fn may_be_starved(&self) -> bool {
+        self.vitals.starved || self.vitals.sprint_slowdown > Some(TUNING.slowdown)
+    }
+
+    /// Its view and progress, if it is recovering.
+    pub(crate) fn recovery(&self) -> Option<(ViewNumber, u64)> {
+        matches!(self.condition.activity, Activity::Loading | Activity::Replaying)
+            .then_some((self.condition.view, self.vitals.progress))
+    }
+
+    pub(crate) fn report_on(&self, member: &Member) -> Option<&ProbeReport> {
         self.peers.iter().find(|peer| peer.incarnation == member.incarnation)
     }
 }

@@ -22,6 +22,9 @@ pub struct Intent {
 impl Intent {
     pub(crate) const REPEAT: Duration = Duration::from_secs(1);
     pub(crate) const LAPSE: Duration = Duration::from_secs(3);
+    /// A view that adds workers comes once it has been ready for this long, however old the checkpoint.
+    /// Under overload none is ever young, and that is when more workers are needed most.
+    pub(crate) const READY_TIMEOUT: Duration = Duration::from_secs(3);
     /// After this long the view changes, prepared or not, since clean-up cannot wait for ever.
     pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
 

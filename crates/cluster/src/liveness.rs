@@ -1,28 +1,21 @@
 //! A worker's half of failure detection: it gathers evidence, and judges nothing.
 //!
-//! The owner pings each of [`Liveness::watched`], probes the log and the store, and reports what
-//! comes back. Every [`Heartbeat::INTERVAL`] it takes a heartbeat and sends it to every coordinator.
-//! All times are from one monotonic clock.
+//! The owner calls [`Liveness::tick`], which says when to ping each of [`Liveness::watched`] and when
+//! to send every coordinator a heartbeat. Both are rare until a step stalls. A silent worker stalls
+//! the steps of all the others, so all of its probers then ask at once. The owner also probes the log
+//! and the store, and reports what comes back. All times are from one monotonic clock.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use crate::awake::AwakeClock;
-use crate::coordinator::SUSPICION;
-use crate::watchlist::to_watch;
-use crate::{Condition, Heartbeat, Load, Member, Testimony, View, Vitals};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// One pause is forgotten after this long, well before a coordinator would call it slowness.
-const RECENT: Duration = Duration::from_millis(1500);
-const RECENT_SPRINTS: Duration = Duration::from_secs(3);
-/// An engine with less work than this in [`RECENT`] holds nobody up.
-const LEAST_WORK: Duration = Duration::from_millis(150);
-/// Timers on an idle machine are a millisecond or two late.
-const LATE: Duration = Duration::from_millis(3);
-/// Below this share of a processor, a worker may be starved.
-pub(crate) const LOW_SHARE: f32 = 0.35;
+use crate::awake::AwakeClock;
+use crate::tuning::{Probes, TUNING};
+use crate::watchlist::to_watch;
+use crate::{Condition, Heartbeat, Load, Member, ProbeReport, View, Vitals};
 
 /// Something besides its peers that a worker cannot do without.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,18 +25,10 @@ pub enum Service {
 }
 
 impl Service {
-    pub const fn probe_interval(self) -> Duration {
+    pub const fn probes(self) -> Probes {
         match self {
-            Self::Log => Duration::from_millis(250),
-            Self::Store => Duration::from_millis(500),
-        }
-    }
-
-    /// A later answer than this does not count.
-    pub const fn probe_patience(self) -> Duration {
-        match self {
-            Self::Log => Duration::from_secs(2),
-            Self::Store => Duration::from_secs(8),
+            Self::Log => TUNING.log_probes,
+            Self::Store => TUNING.store_probes,
         }
     }
 }
@@ -70,26 +55,31 @@ pub struct Effort {
     pub wall: Duration,
 }
 
-impl Effort {
-    fn share(self) -> Option<f32> {
-        (!self.wall.is_zero()).then(|| self.cpu.div_duration_f32(self.wall))
-    }
-}
-
-impl std::ops::Add for Effort {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self { cpu: self.cpu + other.cpu, wall: self.wall + other.wall }
-    }
+/// What to do now.
+#[derive(Clone, Debug)]
+pub struct Tick {
+    /// Ping each watched peer that has no ping on its way.
+    pub ping: bool,
+    pub heartbeat: bool,
+    /// The peers, by incarnation, that have just stopped answering. The worker wants to know.
+    pub fallen_silent: Vec<u64>,
+    /// Until the next tick.
+    pub sleep: Duration,
 }
 
 #[derive(Debug)]
 struct Watch {
     member: Member,
-    heard: Duration,
+    unanswered_since: Option<Duration>,
     refused: bool,
-    round_trips: Samples<Duration>,
+    is_silent: bool,
+    round_trips: RoundTrips,
+}
+
+impl Watch {
+    fn silence(&self, now: Duration) -> Duration {
+        self.unanswered_since.map_or(Duration::ZERO, |since| now - since)
+    }
 }
 
 #[derive(Debug)]
@@ -99,28 +89,37 @@ pub struct Liveness {
     beat: u64,
     load: Load,
     progress: ProgressCounter,
+    /// The worker's epoch and step, and since when.
+    step: ((u64, u32), Duration),
+    pinged: Duration,
+    next_round: Duration,
     watches: BTreeMap<u64, Watch>,
     reached: BTreeMap<Service, Duration>,
-    work: Samples<Effort>,
-    sprints: Samples<Effort>,
-    oversleeps: Samples<Duration>,
-    coordinator_round_trips: Samples<Duration>,
+    work: Ratio,
+    sprints: Ratio,
+    late_timers: Ratio,
+    coordinators: RoundTrips,
 }
 
 impl Liveness {
     pub fn new(me: Member) -> Self {
+        let (clock, beat, load, progress, step, pinged, next_round) = Default::default();
+        let (watches, reached, work, sprints, late_timers, coordinators) = Default::default();
         Self {
             me,
-            clock: AwakeClock::default(),
-            beat: 0,
-            load: Load::default(),
-            progress: ProgressCounter::default(),
-            watches: BTreeMap::new(),
-            reached: BTreeMap::new(),
-            work: Samples::spanning(RECENT),
-            sprints: Samples::spanning(RECENT_SPRINTS),
-            oversleeps: Samples::spanning(RECENT),
-            coordinator_round_trips: Samples::spanning(RECENT),
+            clock,
+            beat,
+            load,
+            progress,
+            step,
+            pinged,
+            next_round,
+            watches,
+            reached,
+            work,
+            sprints,
+            late_timers,
+            coordinators,
         }
     }
 
@@ -128,18 +127,16 @@ impl Liveness {
     pub fn set_view(&mut self, now: Duration, view: &View) {
         let now = self.clock.read(now);
         let (peers, is_spare) = (to_watch(view, &self.me), view.index_of(&self.me).is_none());
-        self.watches.retain(|_, Watch { member, heard, .. }| {
-            let is_lost = is_spare && now - *heard >= SUSPICION && view.members.contains(member);
-            is_lost || peers.contains(&&*member)
+        self.watches.retain(|_, watch| {
+            let is_lost = is_spare && watch.silence(now) >= TUNING.broken_link / 2;
+            (is_lost && view.members.contains(&watch.member)) || peers.contains(&&watch.member)
         });
-        for peer in peers {
-            self.watches.entry(peer.incarnation).or_insert_with(|| Watch {
-                member: peer.clone(),
-                heard: now,
-                refused: false,
-                round_trips: Samples::spanning(RECENT),
-            });
+        for member in peers.into_iter().cloned() {
+            let (unanswered_since, refused, is_silent, round_trips) = Default::default();
+            let watch = Watch { member, unanswered_since, refused, is_silent, round_trips };
+            self.watches.entry(watch.member.incarnation).or_insert(watch);
         }
+        self.next_round = now;
     }
 
     pub fn set_load(&mut self, load: Load) {
@@ -155,12 +152,47 @@ impl Liveness {
         self.watches.values().map(|watch| &watch.member)
     }
 
-    pub fn peer_answered(&mut self, now: Duration, incarnation: u64, round_trip: Duration) {
+    /// It may also be called early.
+    pub fn tick(&mut self, now: Duration, condition: Condition) -> Tick {
         let now = self.clock.read(now);
+        if self.step.0 != (condition.epoch, condition.step) {
+            self.step = ((condition.epoch, condition.step), now);
+        }
+        let in_step = (condition.step > 0).then_some(now - self.step.1);
+        let unanswered = self.watches.values().filter_map(|it| Some(now - it.unanswered_since?));
+        // After a longer wait than this, no decision depends on haste.
+        let wait = unanswered.chain(in_step).filter(|wait| *wait < TUNING.silent.max).max();
+
+        let is_round = now >= self.next_round;
+        if is_round {
+            // At a fixed interval, pings could fall in step with the time slices of a throttled peer.
+            let percent =
+                60 + xxh3_64_with_seed(&self.beat.to_le_bytes(), self.me.incarnation) % 80;
+            self.next_round = now + TUNING.interval * percent as u32 / 100;
+        }
+        let ping = is_round || (wait >= Some(TUNING.tick) && now >= self.pinged + 2 * TUNING.tick);
+        if ping {
+            self.pinged = now;
+            self.watches.values_mut().for_each(|it| _ = it.unanswered_since.get_or_insert(now));
+        }
+        let fallen_silent = Vec::from_iter(self.watches.iter_mut().filter_map(|(peer, watch)| {
+            let is_silent = watch.refused || watch.silence(now) >= TUNING.stall;
+            (!std::mem::replace(&mut watch.is_silent, is_silent) && is_silent).then_some(*peer)
+        }));
+        let is_idle = !ping && wait.is_none() && now - self.step.1 >= TUNING.interval;
+        self.clock.sleep = if is_idle { self.next_round - now } else { TUNING.tick };
+        Tick {
+            ping,
+            heartbeat: is_round || wait >= Some(TUNING.stall),
+            fallen_silent,
+            sleep: self.clock.sleep,
+        }
+    }
+
+    pub fn peer_answered(&mut self, incarnation: u64, round_trip: Duration) {
         if let Some(watch) = self.watches.get_mut(&incarnation) {
-            watch.heard = now;
-            watch.refused = false;
-            watch.round_trips.push(now, round_trip);
+            (watch.unanswered_since, watch.refused) = (None, false);
+            watch.round_trips.push(round_trip);
         }
     }
 
@@ -171,8 +203,8 @@ impl Liveness {
         watch.is_some_and(|watch| !std::mem::replace(&mut watch.refused, true))
     }
 
-    pub fn coordinator_answered(&mut self, now: Duration, round_trip: Duration) {
-        self.coordinator_round_trips.push(self.clock.read(now), round_trip);
+    pub fn coordinator_answered(&mut self, round_trip: Duration) {
+        self.coordinators.push(round_trip);
     }
 
     pub fn service_answered(&mut self, now: Duration, service: Service) {
@@ -181,81 +213,79 @@ impl Liveness {
 
     /// The engine's work since the last call.
     pub fn worked(&mut self, now: Duration, effort: Effort) {
-        self.work.push(self.clock.read(now), effort);
+        self.work.push(self.clock.read(now), effort.wall.as_secs_f32(), effort.cpu.as_secs_f32());
     }
 
     pub fn sprinted(&mut self, now: Duration, effort: Effort) {
-        self.sprints.push(self.clock.read(now), effort);
+        self.sprints.push(
+            self.clock.read(now),
+            effort.wall.as_secs_f32(),
+            effort.cpu.as_secs_f32(),
+        );
     }
 
-    /// A timer of random length fired this late.
+    /// A tick came this late. Light work fits into short turns on a CPU, so only this shows the waits.
     pub fn overslept(&mut self, now: Duration, by: Duration) {
-        self.oversleeps.push(self.clock.read(now), by);
+        self.late_timers.push(self.clock.read(now), f32::from(by > TUNING.late_timer), 1.0);
     }
 
     pub fn heartbeat(&mut self, now: Duration, condition: Condition) -> Heartbeat {
         let now = self.clock.read(now);
         self.beat += 1;
         let reaches = |service: Service| {
-            self.reached.get(&service).is_some_and(|at| now - *at <= 3 * service.probe_interval())
+            self.reached.get(&service).is_some_and(|at| now - *at <= 3 * service.probes().interval)
         };
+        // An engine that is idle for nine tenths of the time holds nobody up.
+        let slowdown = self.work.over(now, TUNING.window.as_secs_f32() / 10.0);
         let vitals = Vitals {
             reaches_log: reaches(Service::Log),
             reaches_store: reaches(Service::Store),
             progress: self.progress.read(),
-            starved: self.is_starved(now),
-            sprint_share: self.sprints.total(now).share(),
-            round_trip: self.coordinator_round_trips.recent(now).min(),
+            starved: slowdown > Some(TUNING.slowdown)
+                || self.late_timers.over(now, 0.0) > Some(0.5),
+            sprint_slowdown: self.sprints.over(now, 0.0),
+            round_trip: self.coordinators.0.iter().min().copied(),
         };
-        let peers = self.watches.values().map(|watch| Testimony {
+        let peers = self.watches.values().map(|watch| ProbeReport {
             incarnation: watch.member.incarnation,
-            silence: now - watch.heard,
+            silence: watch.silence(now),
             refused: watch.refused,
-            round_trip: (watch.round_trips.total(now))
-                .checked_div(watch.round_trips.recent(now).count() as u32),
+            round_trip: watch.round_trips.mean(),
         });
-        let (member, beat) = (self.me.clone(), self.beat);
-        Heartbeat {
-            member,
-            beat,
-            condition,
-            vitals,
-            load: self.load.clone(),
-            peers: peers.collect(),
-        }
-    }
-
-    /// Light work fits into short turns on a processor, so only the timers show the waits between.
-    fn is_starved(&self, now: Duration) -> bool {
-        let work = self.work.total(now);
-        let late = self.oversleeps.recent(now).filter(|by| *by > LATE).count();
-        (work.wall >= LEAST_WORK && work.share().is_some_and(|share| share < LOW_SHARE))
-            || 2 * late > self.oversleeps.recent(now).count()
+        let (member, load, peers) = (self.me.clone(), self.load.clone(), peers.collect());
+        Heartbeat { member, beat: self.beat, condition, vitals, load, peers }
     }
 }
 
-/// The measurements of the last `span`.
-#[derive(Debug)]
-struct Samples<T> {
-    span: Duration,
-    taken: VecDeque<(Duration, T)>,
+/// The last four. So one pause is soon forgotten, and a peer that pauses again and again stays slow.
+#[derive(Debug, Default)]
+struct RoundTrips(VecDeque<Duration>);
+
+impl RoundTrips {
+    fn push(&mut self, round_trip: Duration) {
+        self.0.truncate(3);
+        self.0.push_front(round_trip);
+    }
+
+    fn mean(&self) -> Option<Duration> {
+        self.0.iter().sum::<Duration>().checked_div(self.0.len() as u32)
+    }
 }
 
-impl<T: Copy + Default + std::ops::Add<Output = T>> Samples<T> {
-    fn spanning(span: Duration) -> Self {
-        Self { span, taken: VecDeque::new() }
+/// One sum divided by another, over the last window.
+#[derive(Debug, Default)]
+struct Ratio(VecDeque<(Duration, f32, f32)>);
+
+impl Ratio {
+    fn push(&mut self, now: Duration, above: f32, below: f32) {
+        while self.0.pop_front_if(|(at, ..)| now - *at > TUNING.window).is_some() {}
+        self.0.push_back((now, above, below));
     }
 
-    fn push(&mut self, now: Duration, sample: T) {
-        while self.taken.pop_front_if(|(at, _)| now - *at > self.span).is_some() {}
-        self.taken.push_back((now, sample));
-    }
-
-    fn recent(&self, now: Duration) -> impl Iterator<Item = T> {
-        self.taken.iter().filter(move |(at, _)| now - *at <= self.span).map(|(_, sample)| *sample)
-    }
-
-    fn total(&self, now: Duration) -> T {
-        self.recent(now).fold(T::default(), T::add)
+    /// `None` unless the first sum exceeds `min`.
+    fn over(&self, now: Duration, min: f32) -> Option<f32> {
+        let recent = self.0.iter().filter(|(at, ..)| now - *at <= TUNING.window);
+        let (above, below) = recent.fold((0.0, 0.0), |sum, it| (sum.0 + it.1, sum.1 + it.2));
+        (above > min).then(|| above / below)
     }
 }

@@ -35,6 +35,11 @@ pub struct View {
 }
 
 impl View {
+    /// Whether it has a member that is not one of these.
+    pub(crate) fn adds_to(&self, members: &[Member]) -> bool {
+        self.members.iter().any(|member| !members.contains(member))
+    }
+
     pub fn index_of(&self, member: &Member) -> Option<WorkerIndex> {
         self.members.iter().position(|m| m == member).map(|index| index as WorkerIndex)
     }

@@ -96,9 +96,10 @@ mod tests {
 
         let mut liveness = Liveness::new(me.clone());
         liveness.set_view(Duration::ZERO, &before);
-        for now in (1..=10).map(|tick| Duration::from_millis(100) * tick) {
+        for now in (1..=100).map(|tick| Duration::from_millis(10) * tick) {
+            liveness.tick(now, Default::default());
             for peer in 0..lost.incarnation {
-                liveness.peer_answered(now, peer, Duration::ZERO);
+                liveness.peer_answered(peer, Duration::ZERO);
             }
         }
         liveness.set_view(Duration::from_secs(1), &after);

@@ -158,7 +158,8 @@ async fn propose(shared: &Shared, log: &dyn Log) {
         timeout(interval, shared.death.notified()).await.ok();
         let proposal = shared.coordinator.lock().poll(shared.started.elapsed());
         if let Some(proposal) = proposal {
-            info!("proposing {proposal}");
+            let noise_ms = shared.coordinator.lock().noise().as_millis();
+            info!(noise_ms, "proposing {proposal}");
             let append = log.append(Stream::Control, proposal.record.encode().into());
             tokio::spawn(async {
                 if let Err(error) = append.await {

@@ -16,6 +16,8 @@
 mod census;
 mod clients;
 mod coordinator;
+#[cfg(test)]
+mod detection;
 mod judge;
 mod log;
 mod nemesis;

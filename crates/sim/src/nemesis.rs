@@ -21,6 +21,8 @@ enum Fault {
     Crash,
     PowerCut,
     Pause,
+    /// One machine after another stands still, each for about as long as the shortest timeout.
+    Stalls,
     Slowness,
     /// All workers are short of processors, and each loses the log or the store now and then.
     Starvation,
@@ -53,10 +55,10 @@ enum Fault {
 use Fault::*;
 
 #[rustfmt::skip]
-const FAULTS: [Fault; 22] = [
+const FAULTS: [Fault; 23] = [
     Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, Cut, Isolation,
     Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, Whim,
-    Shuffle, ShortOfMemory, Upgrade, Starvation,
+    Shuffle, ShortOfMemory, Upgrade, Starvation, Stalls,
 ];
 
 /// Starts faults until `end`, and returns when all are over.
@@ -134,6 +136,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
             worker.set_pressure(Pressure::Low);
         }
         (Pause | Slowness | ShortOfMemory | ClockJump, None) => {}
+        (Stalls, _) => stalls(world).await,
         (Starvation, _) => starve(world).await,
         (CoordinatorCrash, _) => {
             coordinator_scope().end();
@@ -174,6 +177,29 @@ pub(crate) async fn restart_all(world: &Rc<World>) {
     let size = Shape::draw_workers(&mut world.dice.borrow_mut());
     resize(world, size);
     (0..world.shape.coordinators).for_each(|index| world.start_coordinator(index));
+}
+
+async fn stalls(world: &World) {
+    for _ in 0..=world.below(6) {
+        let Some(victim) = world.live_worker(victim(world)) else { continue };
+        let workers = (0..world.size.get()).filter_map(|index| world.live_worker(index));
+        let is_alone = world.shape.hosts == 1;
+        let stalled = Vec::from_iter(workers.filter(|it| {
+            if is_alone {
+                it.member == victim.member
+            } else {
+                it.member.host() == victim.member.host()
+            }
+        }));
+        let view = world.log.borrow().control.view_number();
+        stalled.iter().for_each(|worker| worker.scope.pause());
+        world.linger(40..600).await;
+        stalled.iter().for_each(|worker| worker.scope.resume());
+        if world.log.borrow().control.view_number() > view {
+            world.count("views in a short stall");
+        }
+        world.linger(0..500).await;
+    }
 }
 
 async fn starve(world: &World) {

@@ -35,6 +35,7 @@ pub(crate) struct Shape {
     /// Multiplies the time that workers say they have worked, so that placement goes by load.
     pub(crate) exaggeration: u32,
     pub(crate) clients: usize,
+    pub(crate) damages_redos: bool,
     pub(crate) storm: Duration,
     /// The most calls in a burst at a hot key, or 0 for a run without any.
     pub(crate) hot_calls: usize,
@@ -86,6 +87,7 @@ impl Shape {
             batch_calls: pick(dice, &[1, 4, 12]),
             fault_gap_millis: pick(dice, &[400, 1200, 3000]),
             exaggeration: pick(dice, &[1, 1000]),
+            damages_redos: true,
             clients: pick(dice, &[2, 3, 5]),
             storm: millis(dice, &[3000, 5000, 8000]),
             hot_calls: match dice.below(100) {

@@ -51,6 +51,8 @@ pub(crate) struct World {
     pub(crate) asked_again: RefCell<BTreeSet<u64>>,
     /// How many calls the audit has sent at once.
     pub(crate) audit_calls: Cell<usize>,
+    /// Added to the time that each snapshot takes to store.
+    pub(crate) checkpoint_delay: Cell<Duration>,
     trace: bool,
     fingerprint: Cell<u64>,
     counts: RefCell<Counts>,
@@ -88,6 +90,7 @@ impl World {
             damaged_views: RefCell::default(),
             asked_again: RefCell::default(),
             audit_calls: Cell::default(),
+            checkpoint_delay: Cell::default(),
             trace,
             fingerprint: Cell::default(),
             counts: RefCell::default(),

@@ -56,6 +56,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "upgrades taken back",
         "urgent fills",
         "views ignored",
+        "views in a short stall",
     ] {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
     }

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use anyhow::{Context, anyhow, ensure};
 use clap::{Args, ValueEnum};
 use epochwright_bench::count;
-use rig::{Rig, Run};
+use rig::{Fault, Rig, Run};
 
 use crate::cargo_in;
 use crate::chart::{Axis, Chart};
@@ -69,6 +69,10 @@ enum Part {
     Sale,
     /// The same, with a worker that is killed half way through, and that `up` starts again
     SaleWithKill,
+    /// The same, with a worker that is frozen for ten seconds
+    SaleWithFreeze,
+    /// The same for the first worker, which appends the cuts
+    SaleWithFirstFrozen,
     /// The sale at 100,000, alone and then beside mixed at 5,000
     SaleBesideMixed,
     /// Every function on a few hundred entities, at 20,000
@@ -137,7 +141,11 @@ impl Figures {
         let given = order.rates.first().copied();
         let (workload, target) = match order.part {
             Part::Sale => ("sale", 250_000),
-            Part::SaleWithKill => return self.sale_with_kill(&fresh()?, given.unwrap_or(250_000)),
+            Part::SaleWithKill => return self.sale_with(Fault::Kill(VICTIM), &fresh()?, order),
+            Part::SaleWithFreeze => return self.sale_with(Fault::Freeze(VICTIM), &fresh()?, order),
+            Part::SaleWithFirstFrozen => {
+                return self.sale_with(Fault::Freeze("worker-0"), &fresh()?, order);
+            }
             Part::SaleBesideMixed => {
                 let rate = given.unwrap_or(100_000);
                 return self.sale_beside_mixed(|| start("sale-alone"), fresh, rate);
@@ -185,11 +193,12 @@ impl Figures {
         Ok(())
     }
 
-    fn sale_with_kill(&self, rig: &Rig, rate: u64) -> anyhow::Result<()> {
-        let run = rig.bench_and_kill(&format!("sale --rate {rate}"), self.seconds, Some(VICTIM))?;
+    fn sale_with(&self, fault: Fault, rig: &Rig, order: &Order) -> anyhow::Result<()> {
+        let rate = order.rates.first().unwrap_or(&250_000);
+        let run = rig.bench_with(&format!("sale --rate {rate}"), self.seconds, Some(fault))?;
         let slow = run.each_second("p99_ms").enumerate().filter(|(_, p99)| *p99 > P99_LIMIT_MS);
         let slow = String::from_iter(slow.map(|(second, p99)| format!(" {second}: {p99:.0} ms;")));
-        println!("sale-with-kill {run}");
+        println!("{} {run}", order.name);
         println!("longest gap {:.0} ms; seconds with a slow p99:{slow}", run.longest_gap_ms());
         Ok(())
     }

@@ -17,6 +17,7 @@ use tempfile::{NamedTempFile, TempDir};
 const PROGRAM: &str = "target/release/larkspur";
 const SAMPLE_GAP: Duration = Duration::from_millis(500);
 const IDLE: Duration = Duration::from_secs(10);
+const FROZEN: Duration = Duration::from_secs(10);
 // The units of /proc/PID/stat.
 const TICKS_A_SECOND: f64 = 100.0;
 const PAGE_BYTES: f64 = 4096.0;
@@ -25,6 +26,13 @@ pub(super) struct Rig {
     cluster: Cluster,
     folder: TempDir,
     results: PathBuf,
+}
+
+/// With the name of its victim.
+#[derive(Clone, Copy)]
+pub(super) enum Fault {
+    Kill(&'static str),
+    Freeze(&'static str),
 }
 
 /// A `bench` process, which ends when this is dropped.
@@ -55,15 +63,15 @@ impl Rig {
     }
 
     pub(super) fn bench(&self, arguments: &str, seconds: u32) -> anyhow::Result<Run> {
-        self.bench_and_kill(arguments, seconds, None)
+        self.bench_with(arguments, seconds, None)
     }
 
-    /// Kills `victim` about half way through the load. The usage is then that of the time before.
-    pub(super) fn bench_and_kill(
+    /// Brings about `fault` half way through the load. The usage is then that of the time before.
+    pub(super) fn bench_with(
         &self,
         arguments: &str,
         seconds: u32,
-        victim: Option<&str>,
+        fault: Option<Fault>,
     ) -> anyhow::Result<Run> {
         let (mut json, progress) = (tempfile::tempfile()?, NamedTempFile::new()?);
         let mut command = self.command(arguments, seconds);
@@ -72,10 +80,17 @@ impl Rig {
         while load.0.try_wait()?.is_none() {
             samples.push(self.sample()?);
             sleep(SAMPLE_GAP);
-            if let Some(victim) = victim
+            if let Some(fault) = fault
                 && seconds_of_load(&fs::read_to_string(&progress)?) >= Some(seconds / 2)
             {
-                self.cluster.kill(victim)?;
+                match fault {
+                    Fault::Kill(victim) => self.cluster.kill(victim)?,
+                    Fault::Freeze(victim) => {
+                        self.cluster.freeze(victim)?;
+                        sleep(FROZEN);
+                        self.cluster.thaw(victim)?;
+                    }
+                }
                 break;
             }
         }

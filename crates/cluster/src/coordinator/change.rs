@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use super::roll::Standing;
-use super::{Coordinator, Fault, Imbalance, Reason, failure};
+use super::{Coordinator, Fault, Imbalance, Reason};
+use crate::tuning::Backoff;
 use crate::{Activity, Member};
 
 /// Lets failures with one cause arrive together.
-const EVICTION_DELAY: Duration = Duration::from_millis(30);
-/// The same where all are dead. Deaths are seen at once, and so arrive closer together.
-const BURIAL_DELAY: Duration = Duration::from_millis(8);
+const EVICTION_DELAY: Duration = Duration::from_millis(8);
+/// The same for the workers of a fresh start.
+const START_DELAY: Duration = Duration::from_millis(30);
 /// Lets a coordinator that hears the larger side of a split act first.
 const MINORITY_DELAY: Duration = Duration::from_millis(600);
 /// A stranded worker has often just lost a peer, and the eviction will bring a new view anyway.
@@ -41,14 +42,12 @@ impl Coordinator {
             return None;
         }
         let standing = self.roll.standing(self.log.view());
-        let ailing = self.ailments.examine(now, &standing);
+        let faults = self.suspicions.examine(now, &standing);
         let ready = self.probation.examine(now, &standing);
         if standing.heard.is_empty() {
             return self.founding(&standing);
         }
         self.log.view().into_iter().for_each(|view| self.balance.examine(now, view, &standing));
-        let failed = failure::find(&standing);
-        let faults = if failed.is_empty() { ailing } else { failed };
         self.eviction(&standing, faults)
             .or_else(|| self.eviction(&standing, self.unheard_in_a_stall(now, &standing)))
             .or_else(|| self.renewal(&standing))
@@ -60,8 +59,7 @@ impl Coordinator {
     fn founding(&self, standing: &Standing<'_>) -> Option<Change> {
         let members: Vec<Member> = standing.spares.iter().map(|s| s.member.clone()).collect();
         let is_refused = |member| {
-            let mut testimony = standing.spares.iter().filter_map(|s| s.testimony_on(member));
-            testimony.any(|testimony| testimony.refused)
+            standing.spares.iter().filter_map(|s| s.report_on(member)).any(|report| report.refused)
         };
         // Evicted spares may be the losing side of a split, behind a firewall that refuses.
         let is_fresh_start = standing.members.iter().all(is_refused)
@@ -74,8 +72,8 @@ impl Coordinator {
         let delay = match self.settings.expected_workers {
             _ if !is_fresh_start && is_over => FOUNDING_PATIENCE,
             _ if !is_fresh_start => self.backed_off(FOUNDING_PATIENCE),
-            _ if is_over && self.has_seen_news => EVICTION_DELAY,
-            Some(expected) if members.len() >= expected => EVICTION_DELAY,
+            _ if is_over && self.has_seen_news => START_DELAY,
+            Some(expected) if members.len() >= expected => START_DELAY,
             Some(_) if standing.members.is_empty() || !members.iter().any(has_outlived) => {
                 FOUNDING_PATIENCE
             }
@@ -93,11 +91,7 @@ impl Coordinator {
         let mut members: Vec<Member> =
             standing.members.iter().filter(|member| !is_evicted(member)).cloned().collect();
         let alive = faults.iter().filter(|(_, fault)| *fault != Fault::Dead).count();
-        let delay = match alive {
-            0 => BURIAL_DELAY,
-            _ if alive > members.len() => MINORITY_DELAY,
-            _ => EVICTION_DELAY,
-        };
+        let delay = if alive > members.len() { MINORITY_DELAY } else { EVICTION_DELAY };
         // Other spares would make survivors give up partitions, and lengthen the recovery.
         let is_successor = |spare: &Member| {
             faults.iter().any(|(faulty, _)| faulty.name == spare.name)
@@ -125,7 +119,7 @@ impl Coordinator {
     }
 
     fn renewal(&self, standing: &Standing<'_>) -> Option<Change> {
-        (standing.any_is(Activity::Stranded) && !failure::is_suspected(standing)).then(|| Change {
+        (standing.any_is(Activity::Stranded) && !self.suspicions.doubts_a_link()).then(|| Change {
             members: standing.members.to_vec(),
             reason: Reason::Renewal,
             delay: self.backed_off(RENEWAL_DELAY),
@@ -146,12 +140,12 @@ impl Coordinator {
         let staying = || standing.members.iter().filter(|member| !is_leaving(member));
         ready.retain(|spare| staying().all(|member| member.name != spare.name));
         let members = Vec::from_iter(staying().chain(ready).cloned());
-        (self.is_settled(standing) && !members.is_empty() && members != standing.members)
+        (self.is_settled() && !members.is_empty() && members != standing.members)
             .then_some(Change { members, reason: Reason::Resize, delay: RESIZE_DELAY })
     }
 
     fn rebalance(&self, standing: &Standing<'_>) -> Option<Change> {
-        let imbalance = self.balance.imbalance.filter(|_| self.is_settled(standing))?;
+        let imbalance = self.balance.imbalance.filter(|_| self.is_settled())?;
         let delay = if imbalance == Imbalance::Load { RELIEF_DELAY } else { EVENING_DELAY };
         Some(Change {
             members: standing.members.to_vec(),
@@ -160,12 +154,13 @@ impl Coordinator {
         })
     }
 
-    fn is_settled(&self, standing: &Standing<'_>) -> bool {
-        self.views_since_cut == 0 && !failure::is_suspected(standing)
+    fn is_settled(&self) -> bool {
+        self.views_since_cut == 0 && !self.suspicions.doubts_a_link()
     }
 
     /// Views that lead to no cut come ever more slowly, so that one of them gets time to recover.
     fn backed_off(&self, delay: Duration) -> Duration {
-        delay * (1 << self.views_since_cut.saturating_sub(1).min(3))
+        Backoff { base: delay, factor: 2, max: 8 * delay }
+            .after(self.views_since_cut.saturating_sub(1) as usize)
     }
 }

@@ -6,43 +6,41 @@
 //! replay, so everything here is about time. In order of urgency, a coordinator
 //!
 //! 1. founds a view from the spares, if there is none or none of its members can be heard;
-//! 2. evicts members that peers cannot reach (`failure`), or that hold the rest up (`ailment`);
+//! 2. evicts members that have failed one of the `checks` for long enough (`suspicion`);
 //! 3. renews the view for a stranded member;
 //! 4. admits the spares that have been well for long enough (`probation`), and releases the members
 //!    that were told to stop, once cuts flow again. That can wait, so it is prepared first (`moves`);
 //! 5. moves partitions among the same members, in the same way, if that evens them out (`balance`).
 //!
 //! Two rules keep coordinators from fighting. Its own failure to hear a worker is never enough:
-//! it takes a witness, or a control log with no cuts. And a change is proposed only once it has been
+//! it takes a prober, or a control log with no cuts. And a change is proposed only once it has been
 //! wanted without a break for a while, which is longer the more of the view it would throw away.
 //!
 //! Left out: placement by the size of partitions, or by the speed of machines.
 
-mod ailment;
 mod balance;
 mod change;
-mod failure;
+mod checks;
 mod moves;
 mod probation;
 mod proposal;
 mod roll;
 mod slowness;
-mod wariness;
+mod suspicion;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use epochwright_engine::Secret;
 
-use self::ailment::Ailments;
 use self::balance::Balance;
 pub use self::balance::Imbalance;
 use self::change::Change;
-pub(crate) use self::failure::SUSPICION;
 use self::moves::Moves;
 use self::probation::Probation;
 pub use self::proposal::{Fault, Proposal, Reason};
 use self::roll::Roll;
+use self::suspicion::Suspicions;
 use crate::awake::AwakeClock;
 use crate::{ControlLog, ControlRecord, Heartbeat, View, next_view};
 
@@ -73,7 +71,7 @@ pub struct Coordinator {
     /// It has seen a record arrive, so this is not the whole cluster starting.
     has_seen_news: bool,
     roll: Roll,
-    ailments: Ailments,
+    suspicions: Suspicions,
     probation: Probation,
     moves: Moves,
     balance: Balance,
@@ -83,16 +81,18 @@ pub struct Coordinator {
 
 impl Coordinator {
     pub fn new(settings: Settings) -> Self {
+        let mut clock = AwakeClock::default();
+        clock.sleep = POLL_INTERVAL;
         Self {
             settings,
-            clock: AwakeClock::default(),
+            clock,
             log: ControlLog::default(),
             unread: None,
             progressed: Duration::ZERO,
             views_since_cut: 0,
             has_seen_news: false,
             roll: Roll::default(),
-            ailments: Ailments::default(),
+            suspicions: Suspicions::new(),
             probation: Probation::default(),
             moves: Moves::default(),
             balance: Balance::default(),
@@ -129,7 +129,7 @@ impl Coordinator {
             }
             ControlRecord::Cut(_) => {
                 self.views_since_cut = 0;
-                self.ailments.wariness.cut(now);
+                self.suspicions.cut(now);
                 // It takes every member to make a cut, so they are alive, heard or not.
                 self.pending.take_if(|(change, _)| change.reason == Reason::Founding);
             }
@@ -149,7 +149,12 @@ impl Coordinator {
 
     /// Whether workers should sprint, because one of them may be short of processor time.
     pub fn wants_sprints(&self) -> bool {
-        self.roll.present().any(slowness::may_be_starved)
+        self.roll.present().any(Heartbeat::may_be_starved)
+    }
+
+    /// The longest recent stall that ended by itself. No timeout is less than a few times this.
+    pub fn noise(&self) -> Duration {
+        self.suspicions.noise
     }
 
     pub fn view(&self) -> Option<&View> {
@@ -159,6 +164,7 @@ impl Coordinator {
     pub fn poll(&mut self, now: Duration) -> Option<Proposal> {
         let now = self.clock.read(now);
         self.roll.advance(now);
+        self.suspicions.note_stall(std::mem::take(&mut self.clock.pause));
         let wanted = if self.is_caught_up() { self.wanted_change(now) } else { None };
         if wanted.as_ref() != self.pending.as_ref().map(|(change, _)| change) {
             self.pending = wanted.map(|change| {
@@ -189,7 +195,8 @@ impl Coordinator {
     /// How soon to [`poll`](Self::poll) again, unless there is word of a death first.
     pub fn poll_interval(&self) -> Duration {
         let delay = self.pending.as_ref().map(|(change, _)| change.delay);
-        delay.map_or(POLL_INTERVAL, |delay| delay.min(POLL_INTERVAL))
+        let usual = POLL_INTERVAL / if self.suspicions.is_anyone_silent() { 4 } else { 1 };
+        delay.map_or(usual, |delay| delay.min(usual))
     }
 
     fn is_caught_up(&self) -> bool {

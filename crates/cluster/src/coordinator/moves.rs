@@ -22,6 +22,7 @@ struct Notice {
     intent: Intent,
     fingerprint: u64,
     first_read: Duration,
+    ready_since: Option<Duration>,
     last_read: Duration,
 }
 
@@ -30,7 +31,9 @@ impl Moves {
         let fingerprint = intent.fingerprint();
         let same = self.notice(now).filter(|notice| notice.fingerprint == fingerprint);
         let first_read = same.map_or(now, |notice| notice.first_read);
-        let notice = Notice { intent: intent.clone(), fingerprint, first_read, last_read: now };
+        let ready_since = same.and_then(|it| it.ready_since).or(intent.ready.then_some(now));
+        let notice =
+            Notice { intent: intent.clone(), fingerprint, first_read, ready_since, last_read: now };
         *self = Self { standing: Some(notice), quiet_until: now };
     }
 
@@ -64,7 +67,10 @@ impl Moves {
 impl Notice {
     fn follow_up(&self, now: Duration, standing: &Standing<'_>) -> Option<ControlRecord> {
         let view = &self.intent.view;
-        if now - self.first_read >= Intent::PATIENCE {
+        let is_overdue = self.ready_since.is_some_and(|since| now - since >= Intent::READY_TIMEOUT);
+        if (is_overdue && view.adds_to(standing.members))
+            || now - self.first_read >= Intent::PATIENCE
+        {
             return Some(ControlRecord::View(view.clone()));
         }
         let is_prepared = |member: &Member| {

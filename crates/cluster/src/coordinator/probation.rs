@@ -1,66 +1,53 @@
 //! When a spare may join.
 //!
 //! It must reach every member that it watches, the log and the store, and keep up with the members.
-//! One that was evicted must do so without a break for a while, which doubles each time it is
-//! evicted soon after it returns. Evictions are read from the control log, so all coordinators count
-//! them alike.
-//!
-//! Each change in who may join restarts every preload. So one that has passed need no longer keep
-//! up, since its own preload may slow it, and one that drops out again waits ever longer too.
+//! One that has failed must do so without a break for a while, which backs off. To fail is to be
+//! evicted, or to drop out of a planned view, since that restarts every preload. One that has passed
+//! need no longer keep up, since its own preload may slow it.
 
-use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::failure::SUSPICION;
 use super::roll::Standing;
 use super::slowness::Pace;
+use crate::tuning::TUNING;
 use crate::watchlist::sample;
 use crate::{Heartbeat, Member, View};
 
-const FIRST_TERM: Duration = Duration::from_secs(1);
-const MOST_DOUBLINGS: u32 = 5;
-/// An eviction this soon after an admission suggests that the admission was a mistake.
-const RELAPSE: Duration = Duration::from_secs(10);
-const FORGIVEN: Duration = Duration::from_secs(600);
-
-#[derive(Debug)]
-struct Eviction {
-    at: Duration,
-    relapses: u32,
-}
-
-/// All by incarnation.
 #[derive(Debug, Default)]
-pub(super) struct Probation {
-    admitted: BTreeMap<u64, Duration>,
-    evictions: BTreeMap<u64, Eviction>,
-    well_since: BTreeMap<u64, Duration>,
-    /// Those that may join.
-    passed: BTreeSet<u64>,
-    /// When a spare last dropped out of those, and how often it has in this view.
-    lapses: BTreeMap<u64, (Duration, u32)>,
+struct Record {
+    failures: usize,
+    was_evicted: bool,
+    member_since: Option<Duration>,
+    healthy_since: Option<Duration>,
+    has_passed: bool,
+    last_seen: Duration,
 }
+
+/// By incarnation.
+#[derive(Debug, Default)]
+pub(super) struct Probation(BTreeMap<u64, Record>);
 
 impl Probation {
     /// A view that is not news was read while catching up, so its time is unknown.
     pub(super) fn view_changed(&mut self, now: Duration, view: &View, is_news: bool) {
-        (self.passed, self.lapses) = Default::default();
-        let mut before = std::mem::take(&mut self.admitted);
-        for Member { incarnation, .. } in &view.members {
-            self.admitted.insert(*incarnation, before.remove(incarnation).unwrap_or(now));
+        for member in &view.members {
+            self.0.entry(member.incarnation).or_default().member_since.get_or_insert(now);
         }
-        self.evictions.retain(|_, eviction| now - eviction.at < FORGIVEN);
-        for (incarnation, admitted) in before {
-            let earlier = self.evictions.get(&incarnation);
-            let earlier = earlier.filter(|_| is_news && now - admitted < RELAPSE);
-            let relapses = earlier.map_or(0, |eviction| eviction.relapses + 1);
-            self.evictions.insert(incarnation, Eviction { at: now, relapses });
+        for (worker, record) in &mut self.0 {
+            record.has_passed = false;
+            let has_left = view.members.iter().all(|member| member.incarnation != *worker);
+            if let Some(since) = record.member_since.take_if(|_| has_left) {
+                let has_relapsed = is_news && now - since < TUNING.calm;
+                let failures = if has_relapsed { record.failures + 1 } else { 1 };
+                *record =
+                    Record { failures, was_evicted: true, last_seen: now, ..Record::default() };
+            }
         }
     }
 
     pub(super) fn was_evicted(&self, member: &Member) -> bool {
-        self.evictions.contains_key(&member.incarnation)
+        self.0.get(&member.incarnation).is_some_and(|record| record.was_evicted)
     }
 
     /// Returns the spares that may join now.
@@ -69,43 +56,34 @@ impl Probation {
         now: Duration,
         standing: &Standing<'a>,
     ) -> Vec<&'a Member> {
-        let before = std::mem::take(&mut self.well_since);
-        let passed = std::mem::take(&mut self.passed);
-        let pace = LazyCell::new(|| Pace::of(standing));
-        let mut ready = Vec::new();
+        let (mut healthy, mut ready) = (Vec::new(), Vec::new());
+        let pace = std::cell::LazyCell::new(|| Pace::of(standing));
         for spare in &standing.spares {
-            let incarnation = spare.member.incarnation;
-            let has_passed = passed.contains(&incarnation);
-            if !reaches_all(spare, standing) || !(has_passed || pace.keeps_up(spare)) {
-                continue;
-            }
-            let since = before.get(&incarnation).copied().unwrap_or(now);
-            self.well_since.insert(incarnation, since);
-            if now - since >= self.term(incarnation) {
-                self.passed.insert(incarnation);
-                ready.push(&spare.member);
+            let record = self.0.entry(spare.member.incarnation).or_default();
+            record.last_seen = now;
+            if reaches_all(spare, standing) && (record.has_passed || pace.keeps_up(spare)) {
+                healthy.push(spare.member.incarnation);
+                let term = record.failures.checked_sub(1).map(|it| TUNING.rejoin.after(it));
+                record.has_passed = Some(now - *record.healthy_since.get_or_insert(now)) >= term;
+                ready.extend(record.has_passed.then_some(&spare.member));
             }
         }
-        self.lapses.retain(|_, (at, _)| now - *at < FORGIVEN);
-        for &incarnation in passed.difference(&self.passed) {
-            let (at, lapses) = self.lapses.entry(incarnation).or_default();
-            (*at, *lapses) = (now, *lapses + 1);
-        }
+        self.0.retain(|worker, record| {
+            if !healthy.contains(worker) {
+                record.failures += usize::from(std::mem::take(&mut record.has_passed));
+                record.healthy_since = None;
+            }
+            record.member_since.is_some() || now - record.last_seen < TUNING.memory
+        });
         ready
-    }
-
-    fn term(&self, incarnation: u64) -> Duration {
-        let relapses = self.evictions.get(&incarnation).map(|eviction| eviction.relapses);
-        let lapses = self.lapses.get(&incarnation).map(|(_, lapses)| lapses - 1);
-        let doublings = relapses.max(lapses);
-        doublings.map_or(Duration::ZERO, |count| FIRST_TERM * (1 << count.min(MOST_DOUBLINGS)))
     }
 }
 
 fn reaches_all(spare: &Heartbeat, standing: &Standing<'_>) -> bool {
-    let testimony = |member| spare.testimony_on(member);
-    sample(standing.members, &spare.member).all(|member| testimony(member).is_some())
-        && standing.members.iter().filter_map(testimony).all(|testimony| {
-            testimony.round_trip.is_some() && !testimony.refused && testimony.silence < SUSPICION
+    sample(standing.members, &spare.member).all(|member| spare.report_on(member).is_some())
+        && standing.members.iter().filter_map(|member| spare.report_on(member)).all(|report| {
+            report.round_trip.is_some()
+                && !report.refused
+                && report.silence < TUNING.broken_link / 2
         })
 }

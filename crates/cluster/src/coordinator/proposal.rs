@@ -9,12 +9,17 @@ use crate::ControlRecord;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
     Dead,
+    /// Nobody at all hears it.
     Silent,
     CutFromPeers,
     CutFromLog,
     CutFromStore,
+    ManyCutFromStore,
     StuckLoading,
+    /// It is slow to answer pings.
     Slow,
+    /// It gets much less CPU than the others.
+    Starved,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

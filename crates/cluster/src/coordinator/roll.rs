@@ -1,19 +1,18 @@
-//! The last word from each worker.
+//! The last heartbeat from each worker.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::{Activity, Heartbeat, Member, View, ViewNumber};
-
-/// An older heartbeat is no evidence of anything.
-const FRESH: Duration = Duration::from_millis(400);
-const FORGOTTEN: Duration = Duration::from_secs(60);
+use crate::tuning::TUNING;
+use crate::{Activity, Heartbeat, Member, ProbeReport, View, ViewNumber};
 
 #[derive(Debug)]
 struct Entry {
     heartbeat: Heartbeat,
     first_heard: Duration,
     heard: Duration,
+    /// When its recovery last began, got further or ended.
+    progressed: Duration,
     hung_up: bool,
 }
 
@@ -27,11 +26,13 @@ pub(super) struct Roll {
 impl Roll {
     pub(super) fn hear(&mut self, now: Duration, heartbeat: Heartbeat) {
         self.now = now;
-        let incarnation = heartbeat.member.incarnation;
-        if self.entries.get(&incarnation).is_none_or(|old| old.heartbeat.beat < heartbeat.beat) {
-            let first_heard = self.entries.get(&incarnation).map_or(now, |old| old.first_heard);
-            self.entries
-                .insert(incarnation, Entry { heartbeat, first_heard, heard: now, hung_up: false });
+        let old = self.entries.get(&heartbeat.member.incarnation);
+        if old.is_none_or(|old| old.heartbeat.beat < heartbeat.beat) {
+            let first_heard = old.map_or(now, |old| old.first_heard);
+            let same = old.filter(|old| old.heartbeat.recovery() == heartbeat.recovery());
+            let progressed = same.map_or(now, |old| old.progressed);
+            let entry = Entry { heartbeat, first_heard, heard: now, progressed, hung_up: false };
+            self.entries.insert(entry.heartbeat.member.incarnation, entry);
         }
     }
 
@@ -43,7 +44,7 @@ impl Roll {
 
     pub(super) fn advance(&mut self, now: Duration) {
         self.now = now;
-        self.entries.retain(|_, entry| now - entry.heard < FORGOTTEN);
+        self.entries.retain(|_, entry| now - entry.heard < TUNING.memory);
     }
 
     pub(super) fn was_heard_before(&self, worker: &Member, time: Duration) -> bool {
@@ -52,7 +53,7 @@ impl Roll {
 
     /// The workers that can be heard now.
     pub(super) fn present(&self) -> impl Iterator<Item = &Heartbeat> {
-        let is_present = |entry: &&Entry| !entry.hung_up && self.now - entry.heard <= FRESH;
+        let is_present = |entry: &&Entry| !entry.hung_up && self.now - entry.heard <= TUNING.fresh;
         self.entries.values().filter(is_present).map(|entry| &entry.heartbeat)
     }
 
@@ -67,32 +68,63 @@ impl Roll {
         // Of two processes with one name, the younger is the one that the operator meant.
         spares.sort_by_key(|spare| (&spare.member.name, spare.beat));
         spares.dedup_by_key(|spare| &spare.member.name);
-        let hung_up = members.iter().filter(|member| {
-            self.entries.get(&member.incarnation).is_some_and(|entry| entry.hung_up)
-        });
-        Standing { number, members, heard, hung_up: hung_up.collect(), spares }
+        let mut reports = BTreeMap::<_, Vec<_>>::new();
+        for (prober, report) in heard.iter().flat_map(|it| it.peers.iter().map(move |r| (it, r))) {
+            reports.entry(report.incarnation).or_default().push((&prober.member, report));
+        }
+        Standing { roll: self, number, members, heard, spares, reports }
     }
 }
 
 /// The roll, held against the present view.
 pub(super) struct Standing<'a> {
+    roll: &'a Roll,
     pub(super) number: ViewNumber,
     pub(super) members: &'a [Member],
-    /// From the members that can be heard. Only these are witnesses.
+    /// From the members that can be heard. Only their reports count.
     pub(super) heard: Vec<&'a Heartbeat>,
-    /// The members whose connections have closed.
-    pub(super) hung_up: Vec<&'a Member>,
     /// From the other workers that have read this view, and reach the log and the store.
     pub(super) spares: Vec<&'a Heartbeat>,
+    /// Each with its prober, by the incarnation that it is about.
+    reports: BTreeMap<u64, Vec<(&'a Member, &'a ProbeReport)>>,
 }
 
-impl Standing<'_> {
+impl<'a> Standing<'a> {
     pub(super) fn heard_from(&self, member: &Member) -> Option<&Heartbeat> {
         self.heard.iter().copied().find(|heard| heard.member.incarnation == member.incarnation)
     }
 
     pub(super) fn is_heard(&self, member: &Member) -> bool {
         self.heard_from(member).is_some()
+    }
+
+    pub(super) fn reports_on(
+        &self,
+        member: &Member,
+    ) -> impl Iterator<Item = (&'a Member, &'a ProbeReport)> + use<'a, '_> {
+        self.reports.get(&member.incarnation).into_iter().flatten().copied()
+    }
+
+    pub(super) fn has_hung_up(&self, member: &Member) -> bool {
+        self.entry(member).is_some_and(|entry| entry.hung_up)
+    }
+
+    pub(super) fn unheard_for(&self, member: &Member) -> Duration {
+        self.entry(member).map_or(Duration::MAX, |entry| self.roll.now - entry.heard)
+    }
+
+    /// `None` unless it was running, and so not recovering, when it was last heard.
+    pub(super) fn running_but_unheard_for(&self, member: &Member) -> Option<Duration> {
+        let activity = self.entry(member)?.heartbeat.condition.activity;
+        (activity == Activity::Running).then(|| self.unheard_for(member))
+    }
+
+    pub(super) fn was_heard_after(&self, incarnation: u64, time: Duration) -> bool {
+        self.roll.entries.get(&incarnation).is_some_and(|entry| entry.heard > time)
+    }
+
+    pub(super) fn progressed(&self, member: &Member) -> Duration {
+        self.entry(member).map_or(Duration::ZERO, |entry| entry.progressed)
     }
 
     /// Among the members and the spares.
@@ -103,5 +135,9 @@ impl Standing<'_> {
     pub(super) fn any_is(&self, activity: Activity) -> bool {
         let mut conditions = self.heard.iter().map(|member| member.condition);
         conditions.any(|condition| condition.view == self.number && condition.activity == activity)
+    }
+
+    fn entry(&self, member: &Member) -> Option<&Entry> {
+        self.roll.entries.get(&member.incarnation)
     }
 }

@@ -64,6 +64,8 @@ pub enum Event {
     Note(Note),
     /// A link to this peer is up, for the first time or again. Earlier frames may have been lost.
     Connected(Member),
+    /// The peer with this incarnation has stopped answering pings, perhaps only for a moment.
+    PeerSilent(u64),
 
     /// The store is this cluster's, or why it is not.
     Claimed(Result<Secret, String>),

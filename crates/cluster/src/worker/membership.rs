@@ -104,6 +104,10 @@ impl Membership {
         self.epoch
     }
 
+    pub(super) fn step(&self) -> u32 {
+        self.step
+    }
+
     pub(super) fn is_between_epochs(&self) -> bool {
         self.step == 0
     }

@@ -212,6 +212,7 @@ impl Worker {
             view,
             activity,
             epoch: self.epoch(),
+            step: if let Phase::Running(it) = &self.phase { it.membership.step() } else { 0 },
             leaving: self.departure.is_some(),
             prepared: self.preloads.prepared(&self.context),
         }

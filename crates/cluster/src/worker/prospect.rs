@@ -7,7 +7,8 @@
 //! 2. Future owners `preload` their partitions, and follow each later checkpoint.
 //! 3. When all have said so, the coordinator marks the intent ready. Members-to-be open their shards.
 //! 4. Worker 0 takes checkpoints in quick succession. Right behind the cut that announces a young
-//!    one, it appends the view.
+//!    one, it appends the view. A view that adds workers soon settles for any checkpoint, and then
+//!    for none: a coordinator appends it.
 //!
 //! So the pause is one small delta, and a redo of about the time that it takes to store one. A
 //! failure at any point brings its own view, and the intent is forgotten.
@@ -70,6 +71,8 @@ impl Prospect {
         let prospect = cx.prospect.as_ref()?;
         let waited = prospect.ready_for(cx.now.elapsed)?;
         let is_young = span <= cx.settings.handover_span + waited.mul_f64(LENIENCE);
-        is_young.then(|| prospect.view.clone())
+        let is_growth = prospect.view.adds_to(&cx.history.view()?.members);
+        (is_young || (is_growth && waited >= Intent::READY_TIMEOUT / 2))
+            .then(|| prospect.view.clone())
     }
 }

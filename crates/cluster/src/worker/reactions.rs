@@ -18,6 +18,7 @@ impl Worker {
             (Event::Note(note), _) if note.incarnation == cx.identity.member.incarnation => {
                 self.hear(note.news)?;
             }
+            (Event::PeerSilent(peer), _) => Relay::peer_is_silent(cx, peer),
             (Event::Dismissed, _) => {
                 self.departure.get_or_insert(Departure::hoping(cx.now.elapsed));
             }

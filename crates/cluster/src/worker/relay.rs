@@ -7,7 +7,8 @@
 //! it. A worker takes records only in the order of their offsets, and decides for itself which count.
 //! An evicted hub can therefore tell its crew nothing false, and cannot hide a view from them.
 //!
-//! If a note is lost or the hub fails, the slow reader brings the record a little later.
+//! If a note is lost, the slow reader brings the record a little later. If the hub falls silent, its
+//! crew read quickly again.
 
 use bytes::Bytes;
 use epochwright_engine::WorkerIndex;
@@ -41,6 +42,13 @@ impl Relay {
     /// A hub has passed a record on, so its link is up.
     pub(super) fn heard(cx: &mut Context) {
         Self::read(cx, cx.relay.hub.is_some());
+    }
+
+    /// The view that evicts a hub must not wait for its crew's slow readers.
+    pub(super) fn peer_is_silent(cx: &mut Context, peer: u64) {
+        if cx.relay.hub.as_ref().is_some_and(|hub| hub.incarnation == peer) {
+            Self::read(cx, false);
+        }
     }
 
     /// A worker with a new hub, or none, reads for itself until it hears from one.

@@ -3,6 +3,7 @@
 mod balance;
 mod placement;
 mod rig;
+mod silence;
 mod starvation;
 
 use std::time::Duration;
@@ -51,9 +52,9 @@ fn a_worker_that_restarts_at_once_keeps_its_partitions() {
 
 #[test]
 fn a_frozen_worker_goes_and_accuses_nobody_when_it_wakes() {
-    let mut rig = Rig::running(4);
+    let mut rig = Rig::running(4).quiet();
     rig.frozen = vec![Worker(0)];
-    assert_eq!((rig.run(700), rig.run(400), rig.run(5000)), (0, 1, 0));
+    assert_eq!((rig.run(70), rig.run(80), rig.run(5950)), (0, 1, 0));
     assert_eq!(rig.members(), [1, 2, 3]);
     rig.frozen.clear();
     assert_eq!((rig.run(2000), rig.run(5000)), (1, 0));

@@ -1,5 +1,6 @@
 //! Two real coordinators, and workers of which only the `Liveness` is real, on one clock.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochwright_cluster::coordinator::{Coordinator, Settings};
@@ -9,7 +10,9 @@ use epochwright_cluster::{
 };
 use epochwright_engine::Secret;
 
-const TICK: Duration = Duration::from_millis(20);
+const TICK: Duration = Duration::from_millis(10);
+/// How often workers probe the services, and cuts come.
+const ROUND: Duration = Duration::from_millis(100);
 const RECOVERY: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +29,8 @@ pub(crate) struct Worker {
     view: u64,
     beat: u64,
     dead: bool,
+    /// When each ping was sent that waits for a frozen peer.
+    asked: BTreeMap<u64, Duration>,
     pub(crate) delay: Duration,
     pub(crate) oversleep: Duration,
     pub(crate) engine_share: f64,
@@ -45,8 +50,11 @@ pub(crate) struct Rig {
     records: Vec<ControlRecord>,
     log: ControlLog,
     view_began: Duration,
+    /// It stands still, in the middle of a step, while any member is out of reach.
+    epoch: u64,
     pub(crate) intent: Option<Intent>,
     incarnations: u64,
+    workers_a_machine: usize,
     /// By partition. An engine is always busy, or never, as this is set or not.
     pub(crate) work: Option<Vec<f32>>,
 }
@@ -72,23 +80,36 @@ impl Rig {
             records: Vec::new(),
             log: ControlLog::default(),
             view_began: Duration::ZERO,
+            epoch: 0,
             intent: None,
             incarnations: 0,
+            workers_a_machine: usize::MAX,
             work: None,
         }
     }
 
     pub(crate) fn running(workers: usize) -> Self {
-        let mut rig = Self::empty(workers);
+        Self::running_on_machines(workers, usize::MAX)
+    }
+
+    pub(crate) fn running_on_machines(workers: usize, workers_a_machine: usize) -> Self {
+        let mut rig = Self { workers_a_machine, ..Self::empty(workers) };
         (0..workers).for_each(|worker| rig.start(worker));
         rig.run(2000);
         assert_eq!((rig.view().number, rig.members().len()), (1, workers));
         rig
     }
 
+    /// Runs until the coordinators have seen that the machines are quiet.
+    pub(crate) fn quiet(mut self) -> Self {
+        assert_eq!(self.run(12_000), 0);
+        self
+    }
+
     pub(crate) fn start(&mut self, index: usize) {
         self.incarnations += 1;
-        let (name, address) = (index.to_string(), format!("host:{index}"));
+        let (name, address) =
+            (index.to_string(), format!("host-{}:{index}", index / self.workers_a_machine));
         let member = Member { name, incarnation: self.incarnations, address };
         let worker = Worker {
             liveness: Liveness::new(member.clone()),
@@ -96,6 +117,7 @@ impl Rig {
             view: 0,
             beat: 0,
             dead: false,
+            asked: BTreeMap::new(),
             delay: Duration::ZERO,
             oversleep: Duration::ZERO,
             engine_share: 1.0,
@@ -138,9 +160,12 @@ impl Rig {
         let (end, before) = (self.now + Duration::from_millis(millis), self.log.view_number());
         while self.now < end {
             self.now += TICK;
-            if self.now.subsec_millis().is_multiple_of(100) {
-                (0..self.workers.len()).for_each(|worker| self.beat(worker));
-                self.cut_if_whole();
+            let is_round = self.now.subsec_millis().is_multiple_of(ROUND.subsec_millis());
+            let is_whole = self.is_whole();
+            self.epoch += u64::from(is_whole);
+            (0..self.workers.len()).for_each(|worker| self.tick(worker, is_round));
+            if is_round && is_whole {
+                self.cut();
             }
             (0..self.coordinators.len()).for_each(|coordinator| self.poll(coordinator));
         }
@@ -153,11 +178,58 @@ impl Rig {
             && !self.cuts.iter().any(|cut| *cut == [a, b] || *cut == [b, a])
     }
 
-    fn beat(&mut self, i: usize) {
+    fn tick(&mut self, i: usize, is_round: bool) {
         let (me, now) = (Node::Worker(i), self.now);
         if !self.reaches(me, me) {
             return;
         }
+        let is_round = is_round || self.workers[i].beat == 0;
+        if is_round {
+            self.measure(i);
+        }
+        let worker = &mut self.workers[i];
+        let activity = match self.log.view().and_then(|view| view.index_of(&worker.member)) {
+            Some(_) => worker.stuck.unwrap_or(Activity::Running),
+            None => Activity::Spare,
+        };
+        let prepared = self.intent.as_ref().filter(|_| worker.preloads).map(Intent::fingerprint);
+        let (view, leaving) = (worker.view, worker.leaving);
+        let (epoch, step) = if activity == Activity::Running { (self.epoch, 1) } else { (0, 0) };
+        let condition = Condition { view, activity, epoch, step, leaving, prepared };
+        let tick = worker.liveness.tick(now, condition);
+        if tick.ping || is_round {
+            self.ping(i);
+        }
+        if tick.heartbeat || is_round {
+            let heartbeat = self.workers[i].liveness.heartbeat(now, condition);
+            self.workers[i].beat = heartbeat.beat;
+            for c in 0..self.coordinators.len() {
+                if self.reaches(me, Node::Coordinator(c)) {
+                    self.coordinators[c].0.heartbeat(now, heartbeat.clone());
+                }
+            }
+        }
+    }
+
+    fn ping(&mut self, i: usize) {
+        for peer in self.workers[i].liveness.watched().cloned().collect::<Vec<_>>() {
+            let other = &self.workers[index(&peer)];
+            let round_trip = Duration::from_millis(1) + self.workers[i].delay + other.delay;
+            if other.dead || other.member != peer {
+                self.workers[i].liveness.peer_refused(peer.incarnation);
+            } else if self.reaches(Node::Worker(i), Node::Worker(index(&peer))) {
+                let waited =
+                    self.workers[i].asked.remove(&peer.incarnation).map(|at| self.now - at);
+                let waited = waited.filter(|it| it.as_secs() == 0).unwrap_or_default();
+                self.workers[i].liveness.peer_answered(peer.incarnation, round_trip + waited);
+            } else if self.frozen.contains(&Node::Worker(index(&peer))) {
+                self.workers[i].asked.entry(peer.incarnation).or_insert(self.now);
+            }
+        }
+    }
+
+    fn measure(&mut self, i: usize) {
+        let (me, now) = (Node::Worker(i), self.now);
         for (service, node) in [(Service::Log, Node::Log), (Service::Store, Node::Store)] {
             if self.reaches(me, node) {
                 self.workers[i].liveness.service_answered(now, service);
@@ -167,18 +239,8 @@ impl Rig {
             self.workers[i].view = self.log.view_number();
             self.workers[i].liveness.set_view(now, self.log.view().expect("there is a view"));
         }
-        for peer in self.workers[i].liveness.watched().cloned().collect::<Vec<_>>() {
-            let other = &self.workers[index(&peer)];
-            let round_trip = Duration::from_millis(1) + self.workers[i].delay + other.delay;
-            if other.dead || other.member != peer {
-                self.workers[i].liveness.peer_refused(peer.incarnation);
-            } else if self.reaches(me, Node::Worker(index(&peer))) {
-                self.workers[i].liveness.peer_answered(now, peer.incarnation, round_trip);
-            }
-        }
-        let listeners = [0, 1].map(|c| self.reaches(me, Node::Coordinator(c)));
         let worker = &mut self.workers[i];
-        let effort = |share| Effort { cpu: 5 * TICK.mul_f64(share), wall: 5 * TICK };
+        let effort = |share| Effort { cpu: ROUND.mul_f64(share), wall: ROUND };
         let activity = match self.log.view().and_then(|view| view.index_of(&worker.member)) {
             Some(_) => worker.stuck.unwrap_or(Activity::Running),
             None => Activity::Spare,
@@ -190,7 +252,7 @@ impl Rig {
             worker.liveness.sprinted(now, effort(worker.sprint_share));
         }
         worker.liveness.overslept(now, worker.oversleep);
-        worker.liveness.coordinator_answered(now, Duration::from_millis(1) + worker.delay);
+        worker.liveness.coordinator_answered(Duration::from_millis(1) + worker.delay);
         if let Some(view) = self.log.view()
             && let Some(me) = view.index_of(&worker.member)
         {
@@ -201,26 +263,22 @@ impl Rig {
                 self.work.as_ref().map(|work| (1.0, owned(work))).unwrap_or_default();
             worker.liveness.set_load(Load { view: view.number, busy, work });
         }
-        let prepared = self.intent.as_ref().filter(|_| worker.preloads).map(Intent::fingerprint);
-        let (view, leaving) = (worker.view, worker.leaving);
-        let condition = Condition { view, activity, leaving, prepared, ..Condition::default() };
-        let heartbeat = worker.liveness.heartbeat(now, condition);
-        worker.beat = heartbeat.beat;
-        for ((coordinator, _), _) in self.coordinators.iter_mut().zip(listeners).filter(|c| c.1) {
-            coordinator.heartbeat(now, heartbeat.clone());
-        }
     }
 
-    fn cut_if_whole(&mut self) {
-        let Some(view) = self.log.view() else { return };
-        let is_whole = view.members.iter().all(|member| {
+    fn is_whole(&self) -> bool {
+        let Some(view) = self.log.view() else { return false };
+        view.members.iter().all(|member| {
             let (worker, node) = (&self.workers[index(member)], Node::Worker(index(member)));
             let peers = view.members.iter().map(|peer| Node::Worker(index(peer)));
             worker.member == *member
                 && worker.stuck.is_none()
                 && peers.chain([Node::Log]).all(|peer| self.reaches(node, peer))
-        });
-        if is_whole && self.now >= self.view_began + RECOVERY {
+        })
+    }
+
+    fn cut(&mut self) {
+        let view = self.view();
+        if self.now >= self.view_began + RECOVERY {
             self.append(ControlRecord::Cut(Cut {
                 view: view.number,
                 epoch: self.records.len() as u64,

@@ -2,11 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use epochwright_cluster::Effort;
+use epochwright_cluster::{Effort, TUNING};
 use nix::time::{ClockId, clock_gettime};
-
-/// Several time slices of a scheduler, and several periods' quota at a tenth of a processor.
-const SPRINT: Duration = Duration::from_millis(40);
 
 /// Must be read on the thread that started it.
 pub(super) struct Stopwatch {
@@ -26,7 +23,7 @@ impl Stopwatch {
 
 pub(super) fn sprint() -> Effort {
     let stopwatch = Stopwatch::start();
-    while stopwatch.read().cpu < SPRINT {
+    while stopwatch.read().cpu < TUNING.sprint {
         std::hint::spin_loop();
     }
     stopwatch.read()

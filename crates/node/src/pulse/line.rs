@@ -1,16 +1,16 @@
 //! A connection for one question at a time, which is made again whenever it fails.
 
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use epochwright_cluster::TUNING;
 use epochwright_link::{Link, Links};
+use futures::future::{Either, select};
 use futures::{SinkExt, StreamExt};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
-
-/// TCP backs off for up to minutes during a cut. A new connection notices its end at once.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 type Frames = Framed<Link, LengthDelimitedCodec>;
 
@@ -43,10 +43,10 @@ impl Line {
         Ok((answer, asked.elapsed()))
     }
 
-    /// Waits, but not once the other end has closed the connection.
-    pub(super) async fn rest(&mut self, until: Instant) {
-        let Some(frames) = &mut self.frames else { return sleep_until(until).await };
-        if timeout_at(until, frames.next()).await.is_ok() {
+    /// Waits for `until`, but not once the other end has closed the connection.
+    pub(super) async fn rest(&mut self, until: impl Future) {
+        let Some(frames) = &mut self.frames else { return drop(until.await) };
+        if let Either::Left(_) = select(frames.next(), pin!(until)).await {
             self.frames = None;
             // A dying process closes its sockets one by one, and its listener may be the last.
             sleep(Duration::from_millis(5)).await;
@@ -54,7 +54,7 @@ impl Line {
     }
 
     async fn connect(&self) -> io::Result<Frames> {
-        let mut frames = framed(timeout(PATIENCE, self.links.dial(&self.address)).await??);
+        let mut frames = framed(timeout(TUNING.reconnect, self.links.dial(&self.address)).await??);
         if let Some(greeting) = &self.greeting {
             exchange(&mut frames, greeting.clone()).await?;
         }
@@ -67,5 +67,5 @@ async fn exchange(frames: &mut Frames, question: Bytes) -> io::Result<BytesMut> 
         frames.send(question).await?;
         frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)?
     };
-    timeout(PATIENCE, round_trip).await?
+    timeout(TUNING.reconnect, round_trip).await?
 }

@@ -11,28 +11,23 @@ mod tests;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::{
-    Activity, Condition, Effort, Greeting, Heartbeat, Liveness, Load, Member, ProgressCounter,
-    Service, View,
+    Activity, Condition, Effort, Greeting, Liveness, Load, Member, ProgressCounter, Service,
+    TUNING, View,
 };
 use epochwright_link::{Link, Links};
 use epochwright_log::{Log, Stream};
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, broadcast, oneshot, watch};
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::effort::Stopwatch;
 use self::line::Line;
-
-/// A peer that is alive pings again long before this.
-const ABANDONED: Duration = Duration::from_secs(30);
-const SPRINT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Stops when the last clone is dropped.
 #[derive(Clone)]
@@ -52,6 +47,10 @@ struct Shared {
     effort: Mutex<Effort>,
     /// By the peer's incarnation.
     pingers: Mutex<BTreeMap<u64, AbortHandle>>,
+    /// Changes when it is time to ping.
+    pings: watch::Sender<()>,
+    /// The incarnations of peers as they fall silent.
+    silent: broadcast::Sender<u64>,
     /// There is something to say that should not wait for the next heartbeat.
     news: Notify,
     sprint: Notify,
@@ -68,6 +67,8 @@ impl Pulse {
             condition: Mutex::default(),
             effort: Mutex::default(),
             pingers: Mutex::default(),
+            pings: watch::Sender::default(),
+            silent: broadcast::Sender::new(64),
             news: Notify::new(),
             sprint: Notify::new(),
         });
@@ -109,6 +110,10 @@ impl Pulse {
         self.shared.liveness.lock().progress()
     }
 
+    pub(crate) fn silent_peers(&self) -> broadcast::Receiver<u64> {
+        self.shared.silent.subscribe()
+    }
+
     pub(crate) fn condition(&self) -> Condition {
         *self.shared.condition.lock()
     }
@@ -129,7 +134,7 @@ impl Pulse {
             let mut frames = moved.map(|()| line::framed(link)).ok()?;
             loop {
                 frames.send(answer.clone()).await.ok()?;
-                if !matches!(timeout(ABANDONED, frames.next()).await, Ok(Some(Ok(_)))) {
+                if !matches!(timeout(TUNING.memory, frames.next()).await, Ok(Some(Ok(_)))) {
                     return Some(());
                 }
             }
@@ -166,11 +171,11 @@ impl Pulse {
             loop {
                 let (shared, probe) = (Arc::clone(&shared), probe());
                 tokio::spawn(async move {
-                    if timeout(service.probe_patience(), probe).await == Ok(true) {
+                    if timeout(service.probes().timeout, probe).await == Ok(true) {
                         shared.liveness.lock().service_answered(shared.started.elapsed(), service);
                     }
                 });
-                sleep(service.probe_interval()).await;
+                sleep(service.probes().interval).await;
             }
         });
     }
@@ -185,25 +190,32 @@ impl Drop for Working<'_> {
     fn drop(&mut self) {
         let effort = self.stopwatch.read();
         let mut total = self.total.lock();
-        *total = *total + effort;
+        total.cpu += effort.cpu;
+        total.wall += effort.wall;
     }
 }
 
 impl Shared {
     async fn beat(self: Arc<Self>, heartbeats: watch::Sender<Bytes>) {
+        let mut has_news = false;
         loop {
-            let condition = *self.condition.lock();
-            if condition.activity == Activity::Spare {
-                self.sprint.notify_one();
+            let (condition, now) = (*self.condition.lock(), self.started.elapsed());
+            let tick = self.liveness.lock().tick(now, condition);
+            if tick.ping {
+                self.pings.send_replace(());
             }
-            let effort = std::mem::take(&mut *self.effort.lock());
-            let heartbeat = {
-                let (mut liveness, now) = (self.liveness.lock(), self.started.elapsed());
-                liveness.worked(now, effort);
-                liveness.heartbeat(now, condition)
-            };
-            heartbeats.send_replace(heartbeat.encode().into());
-            timeout(Heartbeat::INTERVAL, self.news.notified()).await.ok();
+            tick.fallen_silent.iter().for_each(|peer| _ = self.silent.send(*peer));
+            if tick.heartbeat || has_news {
+                if condition.activity == Activity::Spare {
+                    self.sprint.notify_one();
+                }
+                let mut liveness = self.liveness.lock();
+                liveness.worked(now, std::mem::take(&mut *self.effort.lock()));
+                heartbeats.send_replace(liveness.heartbeat(now, condition).encode().into());
+            }
+            let due = Instant::now() + tick.sleep;
+            has_news = timeout_at(due, self.news.notified()).await.is_ok();
+            self.liveness.lock().overslept(self.started.elapsed(), due.elapsed());
         }
     }
 
@@ -213,7 +225,7 @@ impl Shared {
         while heartbeats.changed().await.is_ok() {
             let heartbeat = heartbeats.borrow_and_update().clone();
             if let Ok((answer, round_trip)) = line.ask(heartbeat).await {
-                self.liveness.lock().coordinator_answered(self.started.elapsed(), round_trip);
+                self.liveness.lock().coordinator_answered(round_trip);
                 if answer[..] == [1] {
                     self.sprint.notify_one();
                 }
@@ -224,11 +236,11 @@ impl Shared {
     async fn ping(self: Arc<Self>, peer: Member) {
         let mut line =
             Line::to(self.links.clone(), peer.address, Some(Greeting::Probe.encode().into()));
+        let mut pings = self.pings.subscribe();
         loop {
             let is_refused = match line.ask(Bytes::new()).await {
                 Ok((answer, round_trip)) if answer[..] == peer.incarnation.to_be_bytes() => {
-                    let now = self.started.elapsed();
-                    self.liveness.lock().peer_answered(now, peer.incarnation, round_trip);
+                    self.liveness.lock().peer_answered(peer.incarnation, round_trip);
                     false
                 }
                 Ok(_) => true,
@@ -237,10 +249,8 @@ impl Shared {
             if is_refused && self.liveness.lock().peer_refused(peer.incarnation) {
                 self.news.notify_one();
             }
-            // At a fixed interval, pings could fall in step with the time slices of a throttled peer.
-            let until = Instant::now() + Heartbeat::INTERVAL.mul_f64(rand::random_range(0.5..1.5));
-            line.rest(until).await;
-            self.liveness.lock().overslept(self.started.elapsed(), until.elapsed());
+            pings.mark_unchanged();
+            line.rest(pings.changed()).await;
         }
     }
 
@@ -250,7 +260,7 @@ impl Shared {
             if let Ok(effort) = tokio::task::spawn_blocking(effort::sprint).await {
                 self.liveness.lock().sprinted(self.started.elapsed(), effort);
             }
-            sleep(SPRINT_INTERVAL).await;
+            sleep(TUNING.window / 2).await;
         }
     }
 }

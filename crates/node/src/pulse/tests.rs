@@ -1,5 +1,7 @@
 //! Pulses and a coordinator over real sockets, with no worker behind them.
 
+use std::time::Duration;
+
 use epochwright_cluster::coordinator::Settings;
 use epochwright_cluster::{ControlLog, ControlRecord};
 use epochwright_engine::Secret;
@@ -66,7 +68,7 @@ async fn a_dead_worker_is_evicted_although_another_coordinator_is_frozen() {
             let activity = Activity::Running;
             pulse.report(Condition { view: view.number, activity, ..Condition::default() });
         }
-        sleep(5 * Heartbeat::INTERVAL).await;
+        sleep(Duration::from_millis(500)).await;
         patients.pop().unwrap().accepting.shutdown().await;
     }
 }

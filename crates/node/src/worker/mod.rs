@@ -39,6 +39,7 @@ use epochwright_gateway::{Access, serve_metrics};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::broadcast::error::RecvError;
 
 pub(crate) use self::args::WorkerArgs;
 use self::bulletin::Noticeboard;
@@ -121,6 +122,17 @@ async fn serve(
         Storage::new(store, inbox.on(store_threads), &settings, metrics.clone(), pulse.progress());
     pulse.watch_log(Arc::clone(&log));
     pulse.watch_store(storage.probe(epochwright_snapshot::open(&args.store)?));
+
+    let mut silent_peers = pulse.silent_peers();
+    inbox.detach(|inbox| async move {
+        loop {
+            match silent_peers.recv().await {
+                Ok(peer) => inbox.tell(Event::PeerSilent(peer)).await,
+                Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return,
+            }
+        }
+    });
 
     let mut terminations = signal(SignalKind::terminate())?;
     inbox.detach(|inbox| async move {

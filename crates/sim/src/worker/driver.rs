@@ -213,6 +213,7 @@ fn damage_kept_writes(world: &World, frame: &mut PeerFrame) {
     const SHORTEST: usize = 24;
     if (frame.step.epoch, frame.step.step) == (0, 1)
         && let Some(parcel) = frame.parcels.iter_mut().find(|it| it.bytes.len() >= SHORTEST)
+        && world.shape.damages_redos
         && world.one_in(6)
     {
         let mut bytes = parcel.bytes.to_vec();

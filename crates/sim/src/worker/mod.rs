@@ -41,7 +41,7 @@ pub(crate) struct Process {
     node: Node,
     inbox: mpsc::UnboundedSender<Event>,
     liveness: RefCell<Liveness>,
-    condition: Cell<Condition>,
+    pub(crate) condition: Cell<Condition>,
     beat: Cell<u64>,
     /// What it is in the middle of, each named as a crash now would be counted.
     pub(crate) chores: RefCell<Vec<&'static str>>,

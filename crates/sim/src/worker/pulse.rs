@@ -1,7 +1,9 @@
 //! Pings, probes and heartbeats. A ping's fate is decided as it is sent, which keeps a seed cheap.
 
 use std::rc::Rc;
+use std::time::Duration;
 
+use epochwright_cluster::worker::Event;
 use epochwright_cluster::{Effort, Heartbeat, Service};
 
 use super::{Host, Process, machine_of};
@@ -11,10 +13,20 @@ use crate::world::World;
 
 pub(super) async fn beat(Host { world, process }: Host) {
     loop {
-        let heartbeat = listen(&world, &process);
-        process.beat.set(heartbeat.beat);
-        tell_coordinators(&world, &process, || Word::Heartbeat(heartbeat.clone()));
-        world.scheduler.sleep(Heartbeat::INTERVAL).await;
+        let (now, condition) = (world.scheduler.now(), process.condition.get());
+        let tick = process.liveness.borrow_mut().tick(now, condition);
+        if tick.ping {
+            ping(&world, &process);
+        }
+        for peer in tick.fallen_silent {
+            process.inbox.unbounded_send(Event::PeerSilent(peer)).ok();
+        }
+        if tick.heartbeat {
+            let heartbeat = listen(&world, &process);
+            process.beat.set(heartbeat.beat);
+            tell_coordinators(&world, &process, || Word::Heartbeat(heartbeat.clone()));
+        }
+        world.scheduler.sleep(tick.sleep).await;
     }
 }
 
@@ -23,8 +35,8 @@ pub(super) fn hang_up(world: &World, process: &Process) {
     tell_coordinators(world, process, || Word::Closed { incarnation, beat });
 }
 
-fn listen(world: &World, me: &Process) -> Heartbeat {
-    let (now, mut liveness) = (world.scheduler.now(), me.liveness.borrow_mut());
+fn ping(world: &World, me: &Process) {
+    let mut liveness = me.liveness.borrow_mut();
     let peers = Vec::from_iter(liveness.watched().map(|peer| (peer.incarnation, machine_of(peer))));
     let mut traffic = me.traffic.borrow_mut();
     (traffic.beats, traffic.pings) = (traffic.beats + 1, traffic.pings + peers.len() as u32);
@@ -35,18 +47,23 @@ fn listen(world: &World, me: &Process) -> Heartbeat {
         if is_gone && peer.has_power.get() {
             liveness.peer_refused(incarnation);
         } else if !is_gone && !peer.scope.is_paused() {
-            liveness.peer_answered(now, incarnation, round_trip);
+            liveness.peer_answered(incarnation, round_trip);
         }
     }
+}
+
+fn listen(world: &World, me: &Process) -> Heartbeat {
+    let (now, mut liveness) = (world.scheduler.now(), me.liveness.borrow_mut());
     for (service, node) in [(Service::Log, Node::Log), (Service::Store, Node::Store)] {
         if world.round_trip(me.node, node).is_some() {
             liveness.service_answered(now, service);
         }
     }
     if let Some(round_trip) = world.round_trip(me.node, Node::Coordinator(0)) {
-        liveness.coordinator_answered(now, round_trip);
+        liveness.coordinator_answered(round_trip);
     }
-    let effort = Effort { cpu: Heartbeat::INTERVAL / me.slowdown.get(), wall: Heartbeat::INTERVAL };
+    let wall = Duration::from_millis(100);
+    let effort = Effort { cpu: wall / me.slowdown.get(), wall };
     liveness.worked(now, effort);
     liveness.sprinted(now, effort);
     liveness.heartbeat(now, me.condition.get())

@@ -165,6 +165,7 @@ impl Errands {
                     let epoch = snapshot.epoch();
                     let staged = writer.stage(epoch, snapshot.into_changes()).await;
                     persist(&host, async || staged.store().await).await?;
+                    host.world.scheduler.sleep(host.world.checkpoint_delay.get()).await;
                     host.tell(Event::Saved { view: view.number, epoch });
                     compact(&host, &scope, view.number, &writer);
                 }

@@ -1,0 +1,141 @@
+//! What the heartbeats say against each member. How long that must last is up to `suspicion`.
+//!
+//! No check rests on the coordinator's hearing alone, and none blames a member for what is wrong with
+//! all of them.
+
+use std::time::Duration;
+
+use super::Fault;
+use super::roll::Standing;
+use super::slowness::Pace;
+use crate::tuning::TUNING;
+use crate::{Activity, Heartbeat, Member};
+
+pub(super) struct FailedCheck<'a> {
+    pub(super) member: &'a Member,
+    pub(super) fault: Fault,
+    pub(super) since: Since,
+}
+
+pub(super) enum Since {
+    /// The probers have timed it.
+    Measured(Duration),
+    /// From when the check first failed, or from this time if that is later.
+    NotBefore(Duration),
+}
+
+pub(super) fn run<'a>(now: Duration, standing: &Standing<'a>) -> Vec<FailedCheck<'a>> {
+    let mut failed = Vec::new();
+    let mut measured = |member, fault, lasted| {
+        failed.push(FailedCheck {
+            member,
+            fault,
+            since: Since::Measured(now.saturating_sub(lasted)),
+        });
+    };
+    let dead = dead(standing);
+    dead.iter().for_each(|member| measured(*member, Fault::Dead, Duration::ZERO));
+    for member in standing.members {
+        silence(standing, member).into_iter().for_each(|it| measured(member, Fault::Silent, it));
+    }
+    for (member, lasted) in ends_of_broken_links(standing, dead) {
+        measured(member, Fault::CutFromPeers, lasted);
+    }
+
+    // Evicting a member in mid-recovery only makes another start the same work again.
+    let mut fail = |member, fault| {
+        let since = Since::NotBefore(standing.progressed(member));
+        failed.push(FailedCheck { member, fault, since });
+    };
+    let pace = Pace::of(standing);
+    for member in standing.members {
+        pace.fault(member).into_iter().for_each(|fault| fail(member, fault));
+    }
+    let failing = |passes: &dyn Fn(&Heartbeat) -> bool| {
+        let anyone_passes = standing.any_worker(passes);
+        let failing = standing.heard.iter().filter(|heard| anyone_passes && !passes(heard));
+        Vec::from_iter(failing.map(|heard| &heard.member))
+    };
+    // An overloaded store answers some workers and not others, and every new view adds to its load.
+    let without_store = failing(&|it| it.vitals.reaches_store);
+    let is_shared = without_store.len() > (standing.heard.len() / 16).max(2);
+    let fault = if is_shared { Fault::ManyCutFromStore } else { Fault::CutFromStore };
+    without_store.into_iter().for_each(|member| fail(member, fault));
+    for member in
+        failing(&|it| it.condition.activity != Activity::Loading || !it.vitals.reaches_store)
+    {
+        fail(member, Fault::StuckLoading);
+    }
+
+    // Progress is no excuse here, since without the log a recovery may be for a view that is over.
+    let (without_log, from) = if standing.any_worker(|it| it.vitals.reaches_log) {
+        (
+            failing(&|it| it.vitals.reaches_log && it.condition.view == standing.number),
+            Duration::ZERO,
+        )
+    } else {
+        (standing.members.iter().collect(), now + TUNING.after_outage)
+    };
+    failed.extend(without_log.into_iter().map(|member| FailedCheck {
+        member,
+        fault: Fault::CutFromLog,
+        since: Since::NotBefore(from),
+    }));
+    failed
+}
+
+/// A peer's connection was refused. In a large view, all of a member's probers may have died with it.
+fn dead<'a>(standing: &Standing<'a>) -> Vec<&'a Member> {
+    let is_refused = |member| standing.reports_on(member).any(|(_, report)| report.refused);
+    let unheard = || standing.members.iter().filter(|member| !standing.is_heard(member));
+    let has_died_unseen =
+        |member| standing.has_hung_up(member) && standing.reports_on(member).next().is_none();
+    let anyone_died = unheard().any(is_refused);
+    unheard().filter(|it| is_refused(it) || (anyone_died && has_died_unseen(it))).collect()
+}
+
+/// For how long nobody at all has heard from a running member.
+///
+/// One lost packet silences one connection for 200 ms, so two probers must have asked in vain. A prober
+/// that is itself silent may have heard it last. And a coordinator that hears less than half of the view
+/// may be the one that is cut off.
+fn silence(standing: &Standing<'_>, member: &Member) -> Option<Duration> {
+    let mut lasted = standing.running_but_unheard_for(member)?;
+    let mut silences = Vec::new();
+    for (prober, report) in standing.reports_on(member).filter(|it| it.1.round_trip.is_some()) {
+        lasted = lasted.min(report.silence + standing.unheard_for(prober));
+        silences.push(report.silence);
+    }
+    silences.sort_unstable();
+    let lasted = lasted.min(*silences.iter().nth_back(1).filter(|it| **it >= TUNING.stall)?);
+    let audible = standing.members.iter().filter(|other| standing.unheard_for(other) < lasted);
+    (2 * audible.count() >= standing.members.len()).then_some(lasted)
+}
+
+/// The members that must go so that the rest all reach each other, each with its longest silence.
+///
+/// A ping needs both directions, so a one-way cut is just a broken link. An end that the coordinator
+/// cannot hear goes first, then the one with most broken links, and then the later one in the view.
+fn ends_of_broken_links<'a>(
+    standing: &Standing<'a>,
+    mut gone: Vec<&'a Member>,
+) -> Vec<(&'a Member, Duration)> {
+    let mut links = Vec::new();
+    for member in standing.members {
+        // One cut silences many links, whose timers run out one by one. Waiting for each could blame
+        // the wrong end of the first.
+        let broken =
+            standing.reports_on(member).filter(|it| it.1.silence >= TUNING.broken_link / 2);
+        links.extend(broken.map(|(prober, report)| ([prober, member], report.silence)));
+    }
+    let mut ends = Vec::new();
+    loop {
+        links.retain(|(ends, _)| !gone.iter().any(|member| ends.contains(member)));
+        let of = |member| links.iter().filter(move |(ends, _)| ends.contains(&member));
+        let worst = (standing.members.iter().filter(|member| of(member).next().is_some()))
+            .max_by_key(|member| (!standing.is_heard(member), of(member).count()));
+        let Some(worst) = worst else { return ends };
+        ends.extend(of(worst).map(|(_, silence)| (worst, *silence)).max());
+        gone = vec![worst];
+    }
+}

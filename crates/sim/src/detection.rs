@@ -1,0 +1,124 @@
+//! How soon real workers under load get past a silent machine, and take in a spare.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+
+use crate::network::{Node, Trouble};
+use crate::scenario::{self, Shape};
+use crate::world::World;
+use crate::{nemesis, worker};
+
+const WORKERS: usize = 6;
+/// Each rests for most of the time, so it takes this many to keep epochs coming.
+const CLIENTS: usize = 40;
+
+/// Plays `trouble` on six workers with quick networks, and checks every promise afterwards.
+fn under_load(hosts: usize, seconds: u64, trouble: impl AsyncFnOnce(&Rc<World>) + 'static) {
+    let reshape = |world: &mut World| {
+        world.shape = Shape {
+            workers: WORKERS,
+            hosts,
+            partitions: 16,
+            latency: Duration::from_micros(300),
+            log_latency: Duration::from_millis(3),
+            store_latency: Duration::from_millis(3),
+            settings: Default::default(),
+            snapshots: Default::default(),
+            exaggeration: 1,
+            damages_redos: false,
+            ..world.shape.clone()
+        };
+        world.size.set(WORKERS);
+        world.vices = worker::Vices::default();
+    };
+    let play = async move |world: Rc<World>| {
+        nemesis::resize(&world, WORKERS);
+        world.start_coordinator(0);
+        scenario::settle(&world).await;
+        // A new coordinator is in no hurry.
+        world.scheduler.sleep(Duration::from_secs(12)).await;
+        let end = world.scheduler.now() + Duration::from_secs(seconds);
+        let trouble = async {
+            world.linger(500..501).await;
+            trouble(&world).await;
+        };
+        join(join_all((0..CLIENTS).map(|client| world.act_as_client(client, end))), trouble).await;
+        scenario::conclude(&world).await;
+    };
+    assert_eq!(crate::simulate(0, false, reshape, play).failure, None);
+}
+
+fn members(world: &World) -> Vec<usize> {
+    let log = world.log.borrow();
+    log.control.view().unwrap().members.iter().map(|it| it.name.parse().unwrap()).collect()
+}
+
+async fn within(world: &World, millis: u64, what: &str, is_done: impl Fn() -> bool) {
+    let limit = world.scheduler.now() + Duration::from_millis(millis);
+    while !is_done() {
+        assert!(world.scheduler.now() < limit, "{what} took over {millis} ms");
+        world.linger(1..2).await;
+    }
+}
+
+#[test]
+fn cuts_resume_within_250_ms_of_a_freeze_or_a_power_cut() {
+    // On three machines of two, the first worker, a hub, a worker behind a hub, and a whole machine.
+    for (hosts, places) in [(1, 0..1), (1, 3..4), (3, 0..1), (3, 2..3), (3, 3..4), (3, 0..2)] {
+        for is_freeze in [true, false] {
+            let places = places.clone();
+            under_load(hosts, 2, async move |world| {
+                let next = world.log.borrow().control.view_number() + 1;
+                for &victim in &members(world)[places.clone()] {
+                    match world.live_worker(victim) {
+                        Some(worker) if is_freeze => worker.scope.pause(),
+                        _ => world.kill_worker(victim, false),
+                    }
+                }
+                let last_cut_view = || world.log.borrow().control.last_cut().map(|cut| cut.view);
+                within(world, 250, "the pause", || last_cut_view() == Some(next)).await;
+                assert_eq!(members(world).len(), WORKERS - places.len());
+            });
+        }
+    }
+}
+
+#[test]
+fn the_crew_of_a_frozen_hub_read_its_eviction_as_soon_as_others_do() {
+    for hub in [0, 3] {
+        under_load(2, 2, async move |world| {
+            let next = world.log.borrow().control.view_number() + 1;
+            world.live_worker(members(world)[hub]).unwrap().scope.pause();
+            within(world, 250, "the eviction", || members(world).len() < WORKERS).await;
+            let has_read = |index| world.live_worker(index).unwrap().condition.get().view == next;
+            within(world, 20, "reading it", || members(world).into_iter().all(has_read)).await;
+        });
+    }
+}
+
+#[test]
+fn a_spare_that_has_loaded_joins_within_five_seconds_however_slow_checkpoints_are() {
+    for checkpoint_delay in [300, 5000].map(Duration::from_millis) {
+        under_load(1, 8, async move |world| {
+            world.start_worker(WORKERS);
+            let spare = world.live_worker(WORKERS).unwrap();
+            world.checkpoint_delay.set(checkpoint_delay);
+            within(world, 3000, "loading", || spare.condition.get().prepared.is_some()).await;
+            let limit = if checkpoint_delay.as_secs() == 0 { 2500 } else { 5000 };
+            within(world, limit, "joining", || members(world).contains(&WORKERS)).await;
+            world.checkpoint_delay.set(Duration::ZERO);
+        });
+    }
+}
+
+#[test]
+fn a_worker_with_50_ms_of_delay_is_relieved_within_one_and_a_half_seconds() {
+    under_load(usize::MAX, 3, async |world| {
+        let delay = Trouble::Delay(Node::Worker(2), Duration::from_millis(25));
+        world.network.borrow_mut().troubles.push(delay);
+        within(world, 1500, "relief", || !members(world).contains(&2)).await;
+        assert_eq!(members(world).len(), WORKERS - 1);
+    });
+}
