@@ -32,6 +32,7 @@ impl Worker {
                 self.finish_catching_up()?;
             }
             (Event::Control { offset, bytes }, _) => self.read_control(offset, &bytes)?,
+            (Event::ControlTrimmed, _) if cx.relay.reads_slowly => Relay::read(cx, false),
             (Event::ControlTrimmed, _) => self.start_over(),
             (Event::ControlDamaged(detail), _) => return Err(Halt::ControlLog(detail)),
             (Event::Input { view, shard, offset, bytes, read_at }, Some(membership))

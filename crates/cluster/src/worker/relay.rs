@@ -23,7 +23,8 @@ pub(super) struct Relay {
     crew: Vec<(WorkerIndex, u64)>,
     /// This worker's hub in the newest view, unless it is a hub or no member.
     hub: Option<Member>,
-    reads_slowly: bool,
+    /// That reader lags behind the hub, so a trim that overtakes it may have taken nothing unread.
+    pub(super) reads_slowly: bool,
 }
 
 impl Relay {
@@ -63,7 +64,8 @@ impl Relay {
         }
     }
 
-    fn read(cx: &mut Context, slowly: bool) {
+    /// Starts a reader at the first unread record, unless there is one of that speed.
+    pub(super) fn read(cx: &mut Context, slowly: bool) {
         if std::mem::replace(&mut cx.relay.reads_slowly, slowly) != slowly {
             cx.effects.push_back(Effect::ReadControl { from: cx.history.next_offset(), slowly });
         }

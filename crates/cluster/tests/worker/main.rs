@@ -113,6 +113,7 @@ scenarios! {
     unconfirmed_replies
     broken_link
     relayed_records
+    trimmed_slow_reader
     previews
     dead_worker
     evicted_first_worker
