@@ -48,7 +48,14 @@ impl Waiting {
 }
 
 /// Runs until the last clone of the client is dropped.
-pub(crate) async fn dispatch(mut queue: mpsc::Receiver<Waiting>, gateways: Arc<Gateways>) {
+pub(crate) async fn dispatch(queue: mpsc::Receiver<Waiting>, gateways: Arc<Gateways>) {
+    tokio::select! {
+        () = make_batches(queue, &gateways) => {}
+        _ = gateways.watch() => {}
+    }
+}
+
+async fn make_batches(mut queue: mpsc::Receiver<Waiting>, gateways: &Arc<Gateways>) {
     let slots = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
     let mut left_over = None;
     loop {

@@ -1,5 +1,6 @@
 //! Which gateway to try next, and when.
 
+use std::convert::Infallible;
 use std::error::Error as _;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -10,10 +11,11 @@ use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Problem};
+use crate::{Error, Liveness, Problem};
 
-/// How long a gateway may say nothing before the next is tried. Sending twice is safe, so this is
-/// short at first. After that it outlasts the 5 s in which a live gateway answers every call.
+/// How long a request may get nothing from a gateway that [`Liveness`] does not blame, such as one
+/// behind a load balancer. Sending twice is safe, so this is short at first. After that it outlasts
+/// the 5 s in which a live gateway answers every call.
 const FIRST_SILENCE: Duration = Duration::from_secs(2);
 const LATER_SILENCE: Duration = Duration::from_secs(7);
 /// How long a gateway that failed is passed over, while there are others.
@@ -26,6 +28,7 @@ const IDLE_CONNECTION: Duration = Duration::from_secs(30);
 pub(crate) struct Gateways {
     http: reqwest::Client,
     all: Vec<Gateway>,
+    liveness: Liveness,
     turn: AtomicUsize,
     last_trouble: Mutex<String>,
 }
@@ -64,6 +67,7 @@ impl Gateways {
         Ok(Self {
             http: http.map_err(|error| Error::Usage(root_cause(&error)))?,
             turn: AtomicUsize::new(rand::random_range(0..all.len())),
+            liveness: Liveness::new(all.len()),
             all,
             last_trouble: Mutex::new("no reply yet".into()),
         })
@@ -73,11 +77,21 @@ impl Gateways {
         self.last_trouble.lock().clone()
     }
 
-    /// The first from `start` on that is not shunned, or that one if all are.
+    pub(crate) async fn watch(&self) -> Infallible {
+        let probe = |index: usize| {
+            let request = self.http.get(self.all[index].at("/healthz")).send();
+            async { async { request.await?.bytes().await }.await.is_ok() }
+        };
+        self.liveness.watch(probe).await
+    }
+
+    /// The first from `start` on that is not silent and, if possible, not shunned.
     fn usable_from(&self, start: usize) -> usize {
         let (count, now) = (self.all.len(), Instant::now());
-        let mut order = (0..count).map(|step| (start + step) % count);
-        order.find(|&index| *self.all[index].shunned_until.lock() <= now).unwrap_or(start % count)
+        let is_shunned = |index: usize| *self.all[index].shunned_until.lock() > now;
+        let order = (0..count).map(|step| (start + step) % count);
+        let best = order.min_by_key(|&index| (self.liveness.is_silent(index), is_shunned(index)));
+        best.expect("there is a gateway")
     }
 }
 
@@ -88,6 +102,10 @@ impl Gateway {
             Error::Usage(format!("`{text}` is not a gateway's URL, such as http://127.0.0.1:7400"))
         })?;
         Ok(Self { url, shunned_until: Mutex::new(Instant::now()) })
+    }
+
+    fn at(&self, path: &str) -> String {
+        format!("{}{path}", self.url.as_str().trim_end_matches('/'))
     }
 }
 
@@ -112,7 +130,7 @@ impl<'a> Attempts<'a> {
         let silence = if self.made == 0 { FIRST_SILENCE } else { LATER_SILENCE };
         let index = self.gateways.usable_from(self.next);
         (self.next, self.made) = (index + 1, self.made + 1);
-        Attempt { gateways: self.gateways, gateway: &self.gateways.all[index], silence }
+        Attempt { gateways: self.gateways, gateway: &self.gateways.all[index], index, silence }
     }
 }
 
@@ -120,6 +138,7 @@ impl<'a> Attempts<'a> {
 pub(crate) struct Attempt<'a> {
     gateways: &'a Gateways,
     gateway: &'a Gateway,
+    index: usize,
     silence: Duration,
 }
 
@@ -142,7 +161,7 @@ impl Attempt<'_> {
         path: &str,
         body: Vec<u8>,
     ) -> Result<Response, Trouble> {
-        let url = format!("{}{path}", self.gateway.url.as_str().trim_end_matches('/'));
+        let url = self.gateway.at(path);
         self.await_part(self.gateways.http.request(method, url).body(body).send()).await
     }
 
@@ -156,10 +175,10 @@ impl Attempt<'_> {
         &self,
         part: impl Future<Output = reqwest::Result<T>>,
     ) -> Result<T, Trouble> {
-        let part = timeout(self.silence, part).await;
-        part.map_err(|_| format!("silent for {:?}", self.silence))?.map_err(|error| Trouble {
-            cause: root_cause(&error),
-            may_have_arrived: !error.is_connect(),
+        let part = timeout(self.silence, self.gateways.liveness.unless_silent(self.index, part));
+        let part = part.await.map_err(|_| format!("silent for {:?}", self.silence))?;
+        part.ok_or_else(|| "silent, while other gateways answer".to_owned())?.map_err(|error| {
+            Trouble { cause: root_cause(&error), may_have_arrived: !error.is_connect() }
         })
     }
 

@@ -17,6 +17,7 @@
 mod batch;
 mod call;
 mod gateways;
+mod liveness;
 mod reply;
 
 use std::path::PathBuf;
@@ -34,6 +35,7 @@ use tokio::time::timeout;
 use crate::batch::Waiting;
 pub use crate::call::Call;
 use crate::gateways::{Attempts, Gateways};
+pub use crate::liveness::Liveness;
 pub use crate::reply::{Error, Outcome, Problem, Reply};
 
 /// Beyond this many, a call waits for room in its caller's own task.

@@ -91,6 +91,20 @@ async fn dead_and_frozen_gateways_are_passed_over() {
     }
 }
 
+/// Each call has less time than the client would give a gateway whose silence it could not explain.
+#[tokio::test]
+async fn calls_leave_a_frozen_gateway_without_waiting_for_a_timeout() {
+    let (live, batches) = gateway(echo_all).await;
+    let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let frozen_url = format!("http://{}", frozen.local_addr().unwrap());
+    let options = Options { timeout: Duration::from_millis(1990), ..Options::default() };
+    let client = Client::with_options([frozen_url, live], options).unwrap();
+    for n in 0..4 {
+        assert_eq!(call(&client, n).await, Ok(n));
+    }
+    assert_eq!(batches.lock().len(), 4);
+}
+
 #[tokio::test]
 async fn one_id_is_never_twice_in_a_batch() {
     let (url, batches) = gateway(echo_all).await;

@@ -37,8 +37,12 @@ impl Exchange {
     /// Every call ends up settled, or back with the lane for another attempt.
     pub(super) async fn run(mut self, batched: bool) {
         let timeout = self.lane.sender.options.timeout;
+        let (lane, gateway) = (self.lane.clone(), self.gateway());
         let attempt =
             async { if batched { Box::pin(self.batch()).await } else { self.single().await } };
+        let attempt = async {
+            lane.gateways.liveness.unless_silent(gateway, attempt).await.context("it is silent")?
+        };
         let outcome = tokio::time::timeout(timeout, attempt).await.context("no reply in time");
         if let Err(error) = outcome.flatten() {
             let url = &self.lane.gateways.route(self.route).url;
@@ -51,6 +55,10 @@ impl Exchange {
             pool.give_back(connection);
         }
         self.lane.gateways.release(self.route, self.gateway_failed, self.lane.sender.clock.now());
+    }
+
+    fn gateway(&self) -> usize {
+        self.lane.gateways.route(self.route).gateway
     }
 
     async fn batch(&mut self) -> anyhow::Result<()> {
@@ -70,6 +78,7 @@ impl Exchange {
         let mut partial = Vec::new();
         while let Some(frame) = body.frame().await {
             let Ok(data) = frame?.into_data() else { continue };
+            self.lane.gateways.liveness.heard(self.gateway());
             let mut start = 0;
             let now = self.lane.sender.clock.now();
             for end in memchr::memchr_iter(b'\n', &data) {

@@ -1,8 +1,10 @@
 //! One lane's connections, and its choice of a gateway for each HTTP request.
 
 use std::cell::Cell;
+use std::convert::Infallible;
 
 use bytes::Bytes;
+use epochwright_client::Liveness;
 use http_body_util::Full;
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
@@ -18,6 +20,9 @@ const SHUNNED: Micros = 200_000;
 const HTTP2_CONNECTIONS: usize = 8;
 
 pub(super) struct Gateways {
+    pub liveness: Liveness,
+    /// For each gateway, a connection for probes.
+    probes: Vec<Pool>,
     routes: Vec<Route>,
     turn: Cell<usize>,
     most_connections: usize,
@@ -30,6 +35,7 @@ pub(super) enum Way {
 }
 
 pub(super) struct Route {
+    pub gateway: usize,
     pub url: String,
     pub way: Way,
     in_flight: Cell<usize>,
@@ -53,14 +59,25 @@ impl Gateways {
             Way::Http2(client.http2_only(true).build(target.http2.clone()).into())
         };
         let urls = &target.urls;
-        let routes =
-            (0..if http2 { HTTP2_CONNECTIONS } else { 1 }).flat_map(|_| urls).map(|url| Route {
-                url: url.clone(),
-                way: way(url),
-                in_flight: Cell::new(0),
-                shunned_until: Cell::new(0),
-            });
-        Self { routes: routes.collect(), turn: Cell::new(0), most_connections }
+        let each = if http2 { HTTP2_CONNECTIONS } else { 1 };
+        let routes = (0..each).flat_map(|_| urls.iter().enumerate()).map(|(gateway, url)| Route {
+            gateway,
+            url: url.clone(),
+            way: way(url),
+            in_flight: Cell::new(0),
+            shunned_until: Cell::new(0),
+        });
+        Self {
+            liveness: Liveness::new(urls.len()),
+            probes: urls.iter().map(|url| Pool::new(url, target.http1.clone())).collect(),
+            routes: routes.collect(),
+            turn: Cell::new(0),
+            most_connections,
+        }
+    }
+
+    pub(super) async fn watch(&self) -> Infallible {
+        self.liveness.watch(async |gateway| self.probes[gateway].probe().await.is_ok()).await
     }
 
     /// Opens so many HTTP/1.1 connections, over all the gateways.
@@ -70,10 +87,16 @@ impl Gateways {
         }
     }
 
-    /// Takes the least busy route that has not just failed, so a frozen gateway soon gets nothing.
+    /// Takes the least busy route that is not silent and has not just failed.
     pub(super) fn take(&self, now: Micros) -> usize {
         let first = self.turn.replace((self.turn.get() + 1) % self.routes.len());
-        let cost = |route: &Route| (route.shunned_until.get() > now, route.in_flight.get());
+        let cost = |route: &Route| {
+            (
+                self.liveness.is_silent(route.gateway),
+                route.shunned_until.get() > now,
+                route.in_flight.get(),
+            )
+        };
         let in_turn = (first..self.routes.len()).chain(0..first);
         let best = in_turn.min_by_key(|&index| cost(&self.routes[index])).unwrap_or(first);
         self.routes[best].in_flight.update(|count| count + 1);

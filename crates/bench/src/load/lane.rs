@@ -109,7 +109,9 @@ pub(crate) fn drive(
     let gateways = Gateways::new(&sender.target, pace.transport, pace.max_in_flight);
     let lane = Rc::new(Lane { sender, gateways, pace, books });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    LocalSet::new().block_on(&runtime, lane.run(tasks.peekable()));
+    let (local, watcher) = (LocalSet::new(), lane.clone());
+    local.spawn_local(async move { watcher.gateways.watch().await });
+    local.block_on(&runtime, lane.run(tasks.peekable()));
     Ok(std::mem::take(&mut lane.books.borrow_mut().kept))
 }
 

@@ -7,10 +7,10 @@ use std::cell::RefCell;
 
 use anyhow::anyhow;
 use bytes::Bytes;
-use http_body_util::Full;
-use hyper::Uri;
+use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper::header::HeaderValue;
+use hyper::header::{HOST, HeaderValue};
+use hyper::{Request, Uri};
 use tokio::task::spawn_local;
 use tower_service::Service;
 
@@ -51,6 +51,14 @@ impl Pool {
         {
             self.give_back(connection);
         }
+    }
+
+    pub(super) async fn probe(&self) -> anyhow::Result<()> {
+        let request = Request::get("/healthz").header(HOST, &self.host).body(Full::default())?;
+        let mut connection = self.take().await?;
+        connection.send_request(request).await?.into_body().collect().await?;
+        self.give_back(connection);
+        Ok(())
     }
 
     pub(super) fn take_idle(&self) -> Option<Connection> {
