@@ -10,6 +10,10 @@
 //!   well inside their deadline, and drains quickly. Congestion ends when nobody has been refused
 //!   for a while.
 //!
+//! A pause, such as a failover, is not overload: the cluster answers nothing for a while, and then
+//! catches up. So calls may wait longer by the length of the pause, while the wait shrinks and the
+//! backlog can be done in time.
+//!
 //! The bound limits the very rate from which it is worked out, and could hold itself down for good.
 //! So it falls only while calls wait long, and a refusal does not count while they hardly wait.
 //!
@@ -29,6 +33,8 @@ use crate::turnstiles::Signs;
 
 /// The time over which the cluster's rate is measured.
 const WINDOW: Duration = Duration::from_secs(1);
+/// Catching up may take this many times as long as the pause did.
+const CATCH_UP: u32 = 8;
 
 /// A count of something that is held for clients.
 #[derive(Default)]
@@ -137,6 +143,7 @@ pub(crate) struct Governor {
     /// How many calls were answered before each recent adjustment, and since the last.
     history: VecDeque<(Instant, usize)>,
     answered: usize,
+    pause: Pause,
     congested_until: Option<Instant>,
     cramped_until: Option<Instant>,
 }
@@ -155,21 +162,25 @@ impl Governor {
 
     /// `waited` is the age of the oldest call that has not been executed.
     pub(crate) fn adjust(&mut self, waited: Duration, admission: &Admission, now: Instant) {
-        self.history.push_back((now, std::mem::take(&mut self.answered)));
+        let answered = std::mem::take(&mut self.answered);
+        self.history.push_back((now, answered));
         while self.history.pop_front_if(|(at, _)| now - *at >= WINDOW).is_some() {}
+        let lately: usize = self.history.iter().map(|(_, calls)| calls).sum();
+        let rate = lately as f64 / WINDOW.as_secs_f64();
+        self.pause.advance((answered > 0).then_some(rate), waited, now);
 
         admission.cramped.store(self.cramped_until.is_some_and(|until| now < until), Relaxed);
         let refused = admission.refused.swap(false, Relaxed) && waited > limits::SHORT_WAIT;
         self.congested_until.take_if(|until| *until <= now);
         // A few calls that wait, as for a cluster that is starting, say nothing of its capacity.
-        let is_stuck = waited > limits::CONGESTED_AGE
-            && admission.backlog_calls.used() >= limits::LEAST_BACKLOG_CALLS;
+        let backlog = admission.backlog_calls.used();
+        let is_stuck = waited > limits::CONGESTED_AGE + self.pause.excuse(backlog)
+            && backlog >= limits::LEAST_BACKLOG_CALLS;
         if is_stuck || (refused && self.congested_until.is_some()) {
             self.congested_until = Some(now + limits::CONGESTION_ENDS);
         }
         let bound = if self.congested_until.is_some() {
-            let lately: usize = self.history.iter().map(|(_, calls)| calls).sum();
-            let calls = lately as f64 * limits::CONGESTED_BACKLOG.div_duration_f64(WINDOW);
+            let calls = rate * limits::CONGESTED_BACKLOG.as_secs_f64();
             let least = if waited > limits::LONG_WAIT { 0 } else { admission.bound() };
             least.max(calls as usize)
         } else {
@@ -177,5 +188,39 @@ impl Governor {
         };
         let bound = bound.clamp(limits::LEAST_BACKLOG_CALLS, limits::BACKLOG_CALLS);
         admission.bound.store(bound, Relaxed);
+    }
+}
+
+/// The part of the present wait that is put down to a pause.
+#[derive(Default)]
+struct Pause {
+    length: Duration,
+    /// The most calls a second that the cluster has done, since just before the pause.
+    rate: f64,
+    silence: Duration,
+    advanced: Option<Instant>,
+}
+
+impl Pause {
+    /// There is a `rate` if any call was answered since the last time.
+    fn advance(&mut self, rate: Option<f64>, waited: Duration, now: Instant) {
+        let passed = now - self.advanced.replace(now).unwrap_or(now);
+        self.silence += passed;
+        if let Some(rate) = rate {
+            self.rate = if self.length.is_zero() { rate } else { self.rate.max(rate) };
+            self.silence = Duration::ZERO;
+        }
+        let length = if self.silence > limits::SHORT_WAIT {
+            self.length + passed
+        } else {
+            self.length.saturating_sub(passed / CATCH_UP)
+        };
+        self.length = length.min(waited).min(limits::MAX_PAUSED_WAIT - limits::CONGESTED_AGE);
+    }
+
+    /// How much longer than usual calls may wait.
+    fn excuse(&self, backlog: usize) -> Duration {
+        let can_be_done = backlog as f64 <= self.rate * limits::MAX_PAUSED_WAIT.as_secs_f64();
+        if can_be_done { self.length } else { Duration::ZERO }
     }
 }

@@ -34,6 +34,8 @@ pub(crate) const QUEUED_FRAMES: usize = 64;
 
 // Overload: see `admission`.
 pub(crate) const CONGESTED_AGE: Duration = Duration::from_millis(1500);
+/// The same after a pause. It leaves time to answer before the [`DEADLINE`].
+pub(crate) const MAX_PAUSED_WAIT: Duration = Duration::from_millis(3500);
 /// How long calls are refused after a worker says that it has no room for its partitions.
 pub(crate) const CRAMPED: Duration = Duration::from_secs(1);
 pub(crate) const CONGESTED_BACKLOG: Duration = Duration::from_millis(500);

@@ -305,10 +305,27 @@ fn a_hiccup_is_not_refused() {
     assert_eq!(Run::new(400, 3000, 1000..1300, |_| 250).retries(0..3000), 0);
 }
 
+#[test]
+fn a_failover_is_not_refused_though_catching_up_takes_long() {
+    for (capacity, pause) in [(200, 2300), (160, 3000)] {
+        let run = Run::new(capacity, 14_000, 1000..1000 + pause, |_| 125);
+        assert_eq!(run.retries(0..14_000), 0, "after {pause} ms");
+    }
+}
+
+#[test]
+fn a_pause_does_not_excuse_the_overload_that_follows_it() {
+    for load in [50, 100] {
+        let run = Run::new(50, 20_000, 1000..3300, |time| if time < 3300 { 40 } else { load });
+        assert_eq!(run.total(0..20_000, |seen| seen.timed_out), 0, "at {load}");
+        assert!(run.most(18_000..20_000, |seen| seen.latency) < 1200, "at {load}");
+    }
+}
+
 /// As when all those who were refused come back after the same wait.
 #[test]
 fn refusals_end_after_a_stall_though_calls_come_in_bursts() {
-    for (stall, first_burst) in [(2000, 0), (7000, 0), (2000, 2900)] {
+    for (stall, first_burst) in [(4000, 0), (7000, 0), (4000, 4900)] {
         let end = 1000 + stall;
         let load = |time| if time >= first_burst && time % 1000 == 0 { 20_000 } else { 1 };
         let run = Run::new(200, end + 8000, 1000..end, load);
@@ -321,10 +338,10 @@ fn refusals_end_after_a_stall_though_calls_come_in_bursts() {
 fn refusals_end_after_a_stall_though_even_small_epochs_are_slow() {
     for empty_epoch in [100, 200, 300] {
         let cluster = Cluster { empty_epoch, ..Cluster::new(200) };
-        let run = Run::at(rand::random, cluster, 14_000, 3000..5000, |_| 20);
+        let run = Run::at(rand::random, cluster, 16_000, 3000..7000, |_| 20);
         assert_eq!(run.retries(0..3000), 0, "it can carry the load");
-        assert!(run.retries(3000..5000) > 0);
-        assert_eq!(run.retries(10_000..14_000), 0, "with epochs of {empty_epoch} ms");
+        assert!(run.retries(3000..7000) > 0);
+        assert_eq!(run.retries(12_000..16_000), 0, "with epochs of {empty_epoch} ms");
     }
 }
 
