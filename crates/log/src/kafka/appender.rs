@@ -2,8 +2,8 @@
 //!
 //! When librdkafka gives up on one record, it renumbers the rest and sends them again, and Kafka
 //! then stores them twice. So a producer is never allowed to time a record out. If one is overdue,
-//! or the producer has failed, the whole producer is retired with all its appends, and the next
-//! append makes a new one.
+//! or late and sent to a former leader, or the producer has failed, the whole producer is retired
+//! with all its appends, and the next append makes a new one.
 //!
 //! A broker serves a connection's requests one at a time. While one is out, librdkafka seals the
 //! next with its first record, and later ones wait for both. So records are held here until the
@@ -77,9 +77,8 @@ impl Appender {
         let producer: Arc<BaseProducer<_>> = Arc::new(config.create_with_context(deliveries)?);
         producer.context().producer.get_or_init(|| Arc::downgrade(&producer));
         let (tended, slot) = (producer.clone(), Arc::downgrade(&self.slot));
-        let topic = self.place.topic.clone();
         std::thread::spawn(move || {
-            settings::hurry(tended.client(), &topic);
+            tended.context().search.start(tended.client(), &tended.context().place);
             tend(&tended, &slot);
         });
         Ok(producer)
@@ -91,17 +90,19 @@ fn tend(producer: &BaseProducer<Deliveries>, slot: &Weak<Slot>) {
     let reason = loop {
         // Outcomes are passed on as soon as they arrive.
         producer.poll(search::INTERVAL);
-        producer.context().search.advance(producer.client(), &producer.context().place.topic);
+        let Deliveries { place, queue, search, .. } = &**producer.context();
+        let waited = queue.lock().sent.first_key_value().map(|(_, oldest)| oldest.since.elapsed());
+        if waited > Some(search::LATE) && search.finds_successor(place) {
+            break "the stream has a new leader".into();
+        }
         if let Some((_, reason)) = producer.client().fatal_error() {
             break reason;
         }
         let abandoned = slot.strong_count() == 0;
-        match producer.context().queue.lock().sent.first_key_value() {
-            Some((_, oldest)) if oldest.since.elapsed() > PATIENCE => {
-                break "an append is overdue".into();
-            }
-            None if abandoned => return,
-            _ => {}
+        if waited > Some(PATIENCE) {
+            break "an append is overdue".into();
+        } else if abandoned && queue.lock().sent.is_empty() {
+            return;
         }
     };
     tracing::warn!(reason, "giving up a Kafka producer and its pending appends");
@@ -167,7 +168,6 @@ impl ClientContext for Deliveries {
     }
 
     fn error(&self, error: KafkaError, reason: &str) {
-        self.search.note(&error);
         Diagnostics.error(error, reason);
     }
 }

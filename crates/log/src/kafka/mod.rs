@@ -6,7 +6,8 @@
 //! - Each stream has its own idempotent producer, so retries neither reorder nor repeat a record,
 //!   and a stream whose leader is away holds up no other.
 //! - Each reader has its own consumer, which is told its offset and never picks another.
-//! - No client is trusted to recover from an outage. One that makes no progress is replaced.
+//! - No client is trusted to recover from an outage. One that makes no progress is replaced, at once
+//!   if its stream has a new leader.
 //!
 //! Left out: consumer groups, and transactions, whose markers would leave gaps.
 
@@ -37,6 +38,7 @@ use crate::{Log, LogError, Offset, PATIENCE, Record, Stream};
 use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
+use search::LeaderCache;
 use settings::{REQUEST_TIMEOUT, RETRY_PAUSE};
 
 /// Where a stream lives.
@@ -45,6 +47,7 @@ struct Place {
     brokers: Brokers,
     topic: String,
     partition: i32,
+    leaders: LeaderCache,
 }
 
 struct KafkaLog {
@@ -70,13 +73,14 @@ pub(crate) async fn connect(
         }
         prepared => prepared,
     }?;
+    let input_leaders = LeaderCache::default();
     let streams: BTreeMap<_, _> = Stream::all(shards)
         .map(|stream| {
-            let (topic, partition) = match stream {
-                Stream::Control => (control.clone(), 0),
-                Stream::Shard(shard) => (input.clone(), shard.into()),
+            let (topic, partition, leaders) = match stream {
+                Stream::Control => (control.clone(), 0, LeaderCache::default()),
+                Stream::Shard(shard) => (input.clone(), shard.into(), input_leaders.clone()),
             };
-            let place = Place { brokers: brokers.clone(), topic, partition };
+            let place = Place { brokers: brokers.clone(), topic, partition, leaders };
             (stream, (place.clone(), Appender::new(place)))
         })
         .collect();

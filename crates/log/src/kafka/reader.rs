@@ -68,18 +68,23 @@ fn follow(
     let consumer = config.create_with_context(Diagnostics);
     let consumer: Disposable<BaseConsumer<_>> =
         Disposable::new(consumer.map_err(LogError::unavailable)?);
-    settings::hurry(consumer.client(), &place.topic);
+    let (mut silence, search) = (Silence::begin(false), Search::default());
+    search.start(consumer.client(), place);
     assign(&consumer, place, feed.next())?;
-    let (mut silence, search) = (Silence::begin(), Search::default());
     while !feed.is_abandoned() {
-        let is_searching = search.advance(consumer.client(), &place.topic);
-        let wait = if is_searching { search::INTERVAL } else { IDLE_WAIT };
+        let silent = silence.since.elapsed();
+        let is_wary = search.has_lost_a_broker() || (silence.was_busy && silent < search::LENGTH);
+        if is_wary && silent > search::LATE && search.finds_successor(place) {
+            break;
+        }
+        let wait = if is_wary { search::INTERVAL } else { IDLE_WAIT };
         let (records, error) = gather(&consumer, feed, wait)?;
         if records.is_empty() {
             silence.check(place, admin, feed.next())?;
         } else {
+            let was_busy = silence.since.elapsed() < search::LATE;
             block_on(feed.deliver(records))?;
-            silence = Silence::begin();
+            silence = Silence::begin(was_busy);
         }
         match error {
             Some(KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset)) => {
@@ -103,13 +108,17 @@ fn follow(
 
 /// A time in which a consumer has fetched nothing.
 struct Silence {
+    since: Instant,
+    /// The silence before it was short, so a long one may mean that the leader is frozen.
+    was_busy: bool,
     ask_at: Instant,
     is_behind: bool,
 }
 
 impl Silence {
-    fn begin() -> Self {
-        Self { ask_at: Instant::now() + SUSPICIOUS_SILENCE, is_behind: false }
+    fn begin(was_busy: bool) -> Self {
+        let since = Instant::now();
+        Self { since, was_busy, ask_at: since + SUSPICIOUS_SILENCE, is_behind: false }
     }
 
     /// Fails if record `next` was there at the last question, and has still not been fetched.

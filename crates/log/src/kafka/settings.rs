@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use rdkafka::admin::AdminOptions;
-use rdkafka::client::Client;
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::error::KafkaError;
 use rdkafka::{ClientConfig, ClientContext};
@@ -90,14 +89,6 @@ pub(super) fn slow_consumer(brokers: &Brokers) -> ClientConfig {
     let mut config = consumer(brokers);
     config.set("fetch.min.bytes", (1 << 20).to_string()).set("fetch.wait.max.ms", "100");
     config
-}
-
-/// A new client drops its first connections once it learns the brokers' names, and what it had
-/// asked on them, a leader or a producer ID, then waits for a 500 ms timer or for more metadata.
-pub(super) fn hurry(client: &Client<impl ClientContext>, topic: &str) {
-    for _ in 0..2 {
-        let _ = client.fetch_metadata(Some(topic), REQUEST_TIMEOUT / 10);
-    }
 }
 
 pub(super) fn admin_options() -> AdminOptions {

@@ -20,7 +20,12 @@ async fn clients_that_are_stuck_after_all_brokers_were_down_are_replaced() {
     cluster.create_topic("control", 1, 2).unwrap();
     cluster.partition_leader("control", 0, Some(1)).unwrap();
     let brokers = Brokers::new(&[cluster.bootstrap_servers()], None).unwrap();
-    let place = Place { brokers: brokers.clone(), topic: "control".into(), partition: 0 };
+    let place = Place {
+        brokers: brokers.clone(),
+        topic: "control".into(),
+        partition: 0,
+        leaders: Default::default(),
+    };
     let (appender, admin) = (Appender::new(place.clone()), Arc::new(Admin::new(brokers, None)));
     let config = super::settings::consumer(&place.brokers);
     let mut records = reader::start(place.clone(), config, admin.clone(), Stream::Control, 0);
@@ -51,4 +56,25 @@ fn nobody_waits_for_a_client_that_never_closes() {
     let (release, released) = mpsc::channel();
     drop(Disposable::new(Stuck(released)));
     release.send(()).expect("it is still closing");
+}
+
+/// The producer's own questions go to the frozen broker, so by itself it would wait for a timeout and
+/// then send the record again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_producer_is_replaced_once_its_frozen_broker_has_a_successor() {
+    let cluster = MockCluster::new(2).unwrap();
+    cluster.create_topic("control", 1, 2).unwrap();
+    cluster.partition_leader("control", 0, Some(1)).unwrap();
+    let brokers = Brokers::new(&[cluster.bootstrap_servers()], None).unwrap();
+    let place =
+        Place { brokers, topic: "control".into(), partition: 0, leaders: Default::default() };
+    let appender = Appender::new(place);
+    appender.append("before".into()).await.unwrap();
+
+    cluster.broker_round_trip_time(1, Duration::from_secs(600)).unwrap();
+    let stuck = appender.append("stuck".into());
+    sleep(Duration::from_millis(100)).await;
+    cluster.partition_leader("control", 0, Some(2)).unwrap();
+    assert!(stuck.await.unwrap_err().to_string().contains("new leader"));
+    appender.append("after".into()).await.unwrap();
 }
