@@ -51,6 +51,9 @@ pub struct UpArgs {
     /// With --replicated, the size of each store replica's sparse file; keep it twice the live data
     #[arg(long, default_value_t = crate::ceph::DEFAULT_GIB)]
     pub(crate) store_gib: u32,
+    /// With --replicated, leave failures to Kafka's own timeouts, as in a Kafka that you bring
+    #[arg(long)]
+    pub(crate) no_kafka_watchdog: bool,
     /// Leave a dead node dead; running its `command` from cluster.json brings it back
     #[arg(long)]
     pub(crate) no_restart: bool,

@@ -77,6 +77,9 @@ pub struct KafkaArgs {
     /// A file of broker settings that override ours, such as one more listener with TLS
     #[arg(long, value_name = "FILE")]
     pub properties: Option<PathBuf>,
+    /// Leave failures to Kafka's own timeouts, as in a Kafka that you bring
+    #[arg(long)]
+    pub no_watchdog: bool,
     #[command(flatten)]
     pub tools: Tools,
     #[command(flatten)]
@@ -90,10 +93,12 @@ pub fn run(args: KafkaArgs) -> anyhow::Result<Infallible> {
     node.accompany(move |_| {
         classes::archive(&archivist).unwrap_or_else(|error| warn!("{error:#}"))
     });
-    node.accompany(move |_| {
-        let Err(error) = lookout::keep(args.node_id, &args.peers, &args.dir);
-        warn!("{error:#}");
-    });
+    if !args.no_watchdog {
+        node.accompany(move |_| {
+            let Err(error) = lookout::keep(args.node_id, &args.peers, &args.dir);
+            warn!("{error:#}");
+        });
+    }
     Err(node.exec()).context("cannot start Java")
 }
 

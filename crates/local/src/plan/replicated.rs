@@ -56,7 +56,8 @@ impl Planner<'_> {
         let peers = list(&self.addresses("log", ports));
         for index in 0..ports.len() {
             let id = index.to_string();
-            let words = ["kafka", "--node-id", &id, "--peers", &peers, "--tools", tools];
+            let mut words = vec!["kafka", "--node-id", &id, "--peers", &peers, "--tools", tools];
+            words.extend(self.args.no_kafka_watchdog.then_some("--no-watchdog"));
             self.add(&format!("log-{index}"), Role::Log, &words, Some("--dir"));
         }
         let nodes = peers.clone();

@@ -9,6 +9,7 @@ mod profiles;
 mod sale;
 mod scale;
 mod security;
+mod slow_disk;
 mod up;
 mod workers;
 
