@@ -102,6 +102,20 @@ pub(crate) const CATALOGUE: &[Fault] = &[
     fault("kill-everything", PromisesOnly, 2, |c| vec![harm(Kill(Own), c.everyone())]),
 ];
 
+/// These take too long to be drawn at random.
+pub(crate) const LONG_FAULTS: &[Fault] = &[
+    // The store returns as a worker and its keeper are lost, so `resumed` is timed from its start.
+    fault("store-down-then-two-workers", PromisesOnly, 25, |c| {
+        let outage = Duration::from_secs(60);
+        let workers = c.all(Worker);
+        let pair = workers.iter().step_by(workers.len().div_ceil(2).max(1)).cloned().collect();
+        vec![
+            Harm { lasts: Some(outage), ..harm(Kill(Own), c.all(Store)) },
+            Harm { after: outage, ..harm(Kill(Empty), pair) },
+        ]
+    }),
+];
+
 const fn fault(
     name: &'static str,
     target: Target,
@@ -113,7 +127,7 @@ const fn fault(
 
 impl Fault {
     pub(crate) fn named(name: &str) -> Option<&'static Self> {
-        CATALOGUE.iter().find(|fault| fault.name == name)
+        CATALOGUE.iter().chain(LONG_FAULTS).find(|fault| fault.name == name)
     }
 
     /// Its harms, with the victims that `turn` picks. `None` if the cluster has no such nodes.

@@ -10,7 +10,7 @@ use epochwright_local::tools::Tools;
 use epochwright_local::{Cluster, Interrupt, Program, ceph, kafka};
 use serde_json::{Value, json};
 
-use crate::catalogue::{CATALOGUE, Fault};
+use crate::catalogue::{CATALOGUE, Fault, LONG_FAULTS};
 use crate::load::Traffic;
 use crate::network::Network;
 use crate::promises::Evidence;
@@ -166,6 +166,6 @@ impl ChaosArgs {
 }
 
 fn fault_parser() -> impl TypedValueParser<Value = &'static Fault> {
-    PossibleValuesParser::new(CATALOGUE.iter().map(|fault| fault.name))
+    PossibleValuesParser::new(CATALOGUE.iter().chain(LONG_FAULTS).map(|fault| fault.name))
         .map(|name| Fault::named(&name).expect("it is one of the names"))
 }
