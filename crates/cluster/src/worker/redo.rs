@@ -1,7 +1,7 @@
 //! The short way from the checkpoint towards the end of the log: writes are repeated, and not calls.
 //!
 //! Each [trail](super::trail) of the checkpoint's view has one *supplier* in the new view: its
-//! author, or else its keeper. In one step every member sends every other a *supply*: the writes to
+//! author, or else a keeper. In one step every member sends every other a *supply*: the writes to
 //! that member's partitions, and how far they reach. All redo up to the least reach, and replay from
 //! there. If some trail has no supplier, all can tell from the log, and leave the step out.
 //!
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Context;
 use super::membership::Membership;
-use super::trail::{Author, Digest, Leg, keeper};
+use super::trail::{Author, Digest, Leg, keepers};
 use crate::View;
 
 #[derive(Default)]
@@ -159,7 +159,7 @@ fn supplied_by(cx: &Context, view: &View, me: WorkerIndex) -> Option<Vec<Author>
     let place = |worker: WorkerIndex| view.index_of(&old.members[usize::from(worker)]);
     let mut authors = Vec::new();
     for author in 0..old.placement.workers {
-        let supplier = place(author).or_else(|| place(keeper(old, author)))?;
+        let supplier = place(author).or_else(|| keepers(old, author).find_map(place))?;
         authors.extend((supplier == me).then_some((old.number, author)));
     }
     Some(authors)

@@ -40,6 +40,9 @@ impl Room {
         preloads: &mut Preloads,
     ) -> Wake {
         let now = cx.now.elapsed;
+        if cx.pressure > Pressure::Low {
+            cx.trails.make_room();
+        }
         if cx.pressure == Pressure::Full {
             preloads.abandon(cx);
             if holdings.cancel_loads(cx) {

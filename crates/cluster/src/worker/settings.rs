@@ -42,9 +42,9 @@ pub struct Settings {
     /// No input is taken while any worker holds more than this for rollback and checkpoints.
     pub unsaved_bytes: usize,
     /// Nor while the epochs since the last checkpoint took longer than this together, since a
-    /// recovery would take about as long.
+    /// recovery would take about as long. From a tenth of it on, trails have a second keeper.
     pub unsaved_time: Duration,
-    /// The most that is kept of one worker's writes since the checkpoint. Each worker keeps two.
+    /// The most that is kept of one worker's writes since the checkpoint. Each worker keeps up to three.
     pub trail_bytes: usize,
     pub retention: Retention,
     /// How often the logs and the store are cleaned, each time up to the newest checkpoint of the
@@ -84,7 +84,7 @@ impl Default for Settings {
             news_delay: Duration::from_millis(20),
             unsaved_bytes: 1 << 30,
             unsaved_time: Duration::from_secs(20),
-            trail_bytes: 32 << 20,
+            trail_bytes: 256 << 20,
             retention: Retention::default(),
             retire_gap: Duration::from_secs(2),
             compaction_rate: f64::INFINITY,

@@ -2,6 +2,8 @@
 //!
 //! A worker notes each epoch's writes as a *leg* of its *trail*. In the next epoch's first step it
 //! sends that leg to its *keeper*, who so has a copy of the trail when its author dies.
+//! While checkpoints are late the trail grows long, and so would a replay. It is then also sent to a
+//! second keeper, from its start, so that it outlives any two workers.
 //!
 //! - A leg is made before its epoch's cut counts. It is used only if the cut that counted is of the
 //!   same view, which attempted that epoch once.
@@ -34,18 +36,19 @@ impl Leg {
         size_of::<Self>() + self.writes.bytes()
     }
 
-    /// Puts a leg, or the lack of one, in front of an engine's parcel.
-    pub(super) fn enclose(leg: Option<&Self>, parcel: &mut Bytes) {
-        let mut both = Vec::with_capacity(leg.map_or(1, Self::bytes) + parcel.len());
-        postcard::to_io(&leg, &mut both).expect("a vector takes any write");
+    /// Puts some legs, or none, in front of an engine's parcel.
+    pub(super) fn enclose(legs: &[&Self], parcel: &mut Bytes) {
+        let bytes: usize = legs.iter().map(|leg| leg.bytes()).sum();
+        let mut both = Vec::with_capacity(1 + bytes + parcel.len());
+        postcard::to_io(legs, &mut both).expect("a vector takes any write");
         both.extend_from_slice(parcel);
         *parcel = both.into();
     }
 
-    pub(super) fn extract(parcel: &mut Bytes) -> Option<Self> {
-        let (leg, rest) = postcard::take_from_bytes(parcel).expect("bytes from another worker");
+    pub(super) fn extract(parcel: &mut Bytes) -> Vec<Self> {
+        let (legs, rest) = postcard::take_from_bytes(parcel).expect("bytes from another worker");
         *parcel = parcel.slice_ref(rest);
-        leg
+        legs
     }
 }
 
@@ -75,20 +78,32 @@ impl Digest {
     }
 }
 
-/// Half way round the view, which is on another machine unless one has most of the workers.
-pub(super) fn keeper(view: &View, author: WorkerIndex) -> WorkerIndex {
-    (author + view.placement.workers / 2) % view.placement.workers
+/// Half and three quarters of the way round the view, which is on other machines if there are
+/// enough. A view of two has only the first keeper, and a view of one has none.
+pub(super) fn keepers(view: &View, author: WorkerIndex) -> impl Iterator<Item = WorkerIndex> {
+    let workers = view.placement.workers;
+    distances(workers).map(move |distance| (author + distance) % workers)
 }
 
-/// The worker whose trail `keeper` keeps.
-pub(super) fn ward(view: &View, keeper: WorkerIndex) -> WorkerIndex {
-    (keeper + view.placement.workers.div_ceil(2)) % view.placement.workers
+/// The workers whose trails `keeper` keeps.
+pub(super) fn wards(view: &View, keeper: WorkerIndex) -> impl Iterator<Item = WorkerIndex> {
+    let workers = view.placement.workers;
+    distances(workers).map(move |distance| (keeper + workers - distance) % workers)
 }
+
+fn distances(workers: u16) -> impl Iterator<Item = u16> {
+    [workers / 2, workers * 3 / 4].into_iter().take(usize::from(workers) - 1)
+}
+
+/// The most legs that a second keeper gets in one epoch, while it catches up.
+const MAX_LEGS_AT_ONCE: usize = 2;
+/// A worker that is short of memory keeps one part in this many.
+const SHORT_OF_MEMORY: usize = 8;
 
 /// A trail's author, by its place in a view.
 pub(super) type Author = (ViewNumber, WorkerIndex);
 
-/// This worker's own trail and its ward's, from the checkpoint's view and from the present one.
+/// This worker's own trail and its wards', from the checkpoint's view and from the present one.
 pub(super) struct Trails {
     by_author: BTreeMap<Author, Trail>,
     most_bytes: usize,
@@ -99,6 +114,16 @@ struct Trail {
     /// In order.
     legs: VecDeque<Leg>,
     bytes: usize,
+    took: Duration,
+    /// The last leg that was sent to the second keeper.
+    sent: Epoch,
+}
+
+impl Trail {
+    fn forget(&mut self, leg: &Leg) {
+        self.bytes -= leg.bytes();
+        self.took -= leg.took;
+    }
 }
 
 impl Trails {
@@ -111,12 +136,31 @@ impl Trails {
         let trail = self.by_author.entry(author).or_default();
         if trail.bytes + leg.bytes() <= self.most_bytes {
             trail.bytes += leg.bytes();
+            trail.took += leg.took;
             trail.legs.push_back(leg);
         }
     }
 
-    pub(super) fn newest(&self, author: Author) -> Option<&Leg> {
-        self.by_author.get(&author)?.legs.back()
+    /// What to send to each keeper after `epoch`. A trail is long if its epochs took over `long`.
+    pub(super) fn news(&mut self, author: Author, epoch: Epoch, long: Duration) -> [Vec<&Leg>; 2] {
+        let Some(Trail { legs, took, sent, .. }) = self.by_author.get_mut(&author) else {
+            return Default::default();
+        };
+        let unsent = legs.range(legs.partition_point(|leg| leg.epoch <= *sent)..);
+        let second = Vec::from_iter(unsent.take(if *took > long { MAX_LEGS_AT_ONCE } else { 0 }));
+        *sent = second.last().map_or(*sent, |leg| leg.epoch);
+        [Vec::from_iter(legs.back().filter(|leg| leg.epoch == epoch)), second]
+    }
+
+    /// Gives up the ends of long trails, since a replay needs no memory.
+    pub(super) fn make_room(&mut self) {
+        for trail in self.by_author.values_mut() {
+            while trail.bytes > self.most_bytes / SHORT_OF_MEMORY
+                && let Some(leg) = trail.legs.pop_back()
+            {
+                trail.forget(&leg);
+            }
+        }
     }
 
     /// Forgets all that cannot lead on from this checkpoint, or from a later one of its view.
@@ -125,7 +169,7 @@ impl Trails {
         self.by_author.retain(|(view, _), _| *view == checkpoint.view.number);
         for trail in self.by_author.values_mut() {
             while let Some(leg) = trail.legs.pop_front_if(|leg| leg.epoch <= checkpoint.epoch) {
-                trail.bytes -= leg.bytes();
+                trail.forget(&leg);
             }
         }
     }

@@ -119,6 +119,7 @@ scenarios! {
     evicted_first_worker
     failure_during_recovery
     trails
+    long_trails
     planned_move
     stalled_store
     too_much_to_replay
