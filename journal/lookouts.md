@@ -67,6 +67,6 @@ now holds a pipe whose closing kills it, and half a node is always a plain crash
 
 ## What is left
 
-- A broker that its peers reach and its clients do not, and one with a slow disk.
+- A broker that its peers reach and its clients do not. Frozen nodes and slow disks [came later](log-failover.md).
 - Somebody else's Kafka has no lookouts.
 - They trust any datagram, as this Kafka trusts any connection.
