@@ -92,7 +92,14 @@ fn tend(producer: &BaseProducer<Deliveries>, slot: &Weak<Slot>) {
         producer.poll(search::INTERVAL);
         let Deliveries { place, queue, search, .. } = &**producer.context();
         let waited = queue.lock().sent.first_key_value().map(|(_, oldest)| oldest.since.elapsed());
-        if waited > Some(search::LATE) && search.finds_successor(place) {
+        let is_late = waited > Some(search::LATE);
+        if is_late {
+            place.leaders.want(place);
+        } else if waited > Some(search::INTERVAL) {
+            search.hurry(producer.client(), place);
+        }
+        // An idle producer goes too, or its next record would have to be late first.
+        if (is_late || waited.is_none()) && search.has_successor(place) {
             break "the stream has a new leader".into();
         }
         if let Some((_, reason)) = producer.client().fatal_error() {

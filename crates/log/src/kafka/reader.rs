@@ -17,7 +17,7 @@ use super::Place;
 use super::admin::Admin;
 use super::disposable::Disposable;
 use super::search::{self, Search};
-use super::settings::{self, Diagnostics, REQUEST_TIMEOUT, RETRY_PAUSE};
+use super::settings::{Diagnostics, REQUEST_TIMEOUT, RETRY_PAUSE};
 use crate::feed::{BATCH_BYTES, Feed};
 use crate::{LogError, Offset, Record, Stream};
 
@@ -74,8 +74,11 @@ fn follow(
     while !feed.is_abandoned() {
         let silent = silence.since.elapsed();
         let is_wary = search.has_lost_a_broker() || (silence.was_busy && silent < search::LENGTH);
-        if is_wary && silent > search::LATE && search.finds_successor(place) {
-            break;
+        if is_wary && silent > search::LATE {
+            place.leaders.want(place);
+            if search.has_successor(place) {
+                break;
+            }
         }
         let wait = if is_wary { search::INTERVAL } else { IDLE_WAIT };
         let (records, error) = gather(&consumer, feed, wait)?;

@@ -55,6 +55,13 @@ impl Search {
         }
     }
 
+    /// Now and then, two answers are not enough for that.
+    pub(super) fn hurry(&self, client: &Client<impl ClientContext>, place: &Place) {
+        if self.0.lock().leader.is_some_and(|(_, since)| since.elapsed() < LATE) {
+            let _ = client.fetch_metadata(Some(&place.topic), Duration::from_millis(1));
+        }
+    }
+
     pub(super) fn note(&self, error: &KafkaError) {
         if error.rdkafka_error_code() == Some(RDKafkaErrorCode::BrokerTransportFailure) {
             self.0.lock().lost_at.get_or_insert_with(Instant::now);
@@ -67,9 +74,9 @@ impl Search {
         lost_at.is_some()
     }
 
-    /// Whether another broker is known to lead now. If not, the leaders are asked for again.
-    pub(super) fn finds_successor(&self, place: &Place) -> bool {
-        let Some((leader, asked_at)) = place.leaders.of(place) else { return false };
+    /// Whether another broker is known to lead now.
+    pub(super) fn has_successor(&self, place: &Place) -> bool {
+        let Some((leader, asked_at)) = place.leaders.of(place.partition) else { return false };
         let (first, since) = *self.0.lock().leader.get_or_insert((leader, asked_at));
         leader != first && asked_at > since
     }
@@ -88,14 +95,17 @@ struct Cached {
 }
 
 impl LeaderCache {
-    fn of(&self, place: &Place) -> Option<(i32, Instant)> {
-        let mut cached = self.0.lock();
-        if cached.wanted_at.replace(Instant::now()).is_none() {
+    pub(super) fn want(&self, place: &Place) {
+        if self.0.lock().wanted_at.replace(Instant::now()).is_none() {
             let place = place.clone();
             thread::spawn(move || place.leaders.refresh(&place.brokers, &place.topic));
         }
+    }
+
+    fn of(&self, partition: i32) -> Option<(i32, Instant)> {
+        let cached = self.0.lock();
         let (leaders, asked_at) = cached.leaders.as_ref()?;
-        Some((*leaders.get(&place.partition)?, *asked_at))
+        Some((*leaders.get(&partition)?, *asked_at))
     }
 
     fn refresh(&self, brokers: &Brokers, topic: &str) {
