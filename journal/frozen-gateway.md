@@ -25,7 +25,7 @@ One type, `Liveness`, serves the Rust client, the Python client that wraps it, a
 
 `chaos --replicated --workers 8 --rate 250k --fans 300k --fault freeze-gateway --repeat 3`, on a quiet 32-core VM.
 The slowest call during each fault took 293, 289 and 289 ms, where the p99 before was 50 to 56. In two of the trials
-1,551 and 762 calls got `retry`. We did not find out when, or why. The clients themselves were only tested, not timed.
+1,551 and 762 calls got `retry`. We did not find out why, but the build before this change had some too. The clients themselves were only tested, not timed.
 
 ## What is left
 

@@ -140,3 +140,26 @@ checkpoint, to spare the calls, and did so with no call running. After a longer 
 broken the promise of 30 s. The turns now fit within a third of the time that is left until the bound,
 and the same fault gave 2 s. Ceph itself took 6 s to come back. `chaos` reports both runs as a miss,
 since its target for this fault is no pause at all.
+
+## The store down for a minute, and then two workers lost
+
+An [independent check](promise-check.md) lost a worker and its keeper after a long outage of the store, and commits took
+29.1 s of the promised 30. All epochs since the last checkpoint had to be replayed. Any other pair would have fared no
+better, since a trail held only the first 32 MB.
+
+- **A lower bound on unsaved time.** It would stop commits sooner in every outage of the store, and a failover of Ceph takes 3 to 6 s.
+- **Two keepers at all times.** Every write would cross the network once more, for a replay that is usually short.
+- **A second keeper once the trail is long**, which we chose. When its epochs have taken 2 s, the author sends the trail
+  to a second keeper from its start, two legs in each epoch. A trail may hold 256 MiB, and is cut back when memory is short.
+
+`chaos --replicated --workers 8 --rate 250k --fans 300k --fault store-down-then-two-workers`, one trial of each, on a quiet
+32-core VM. Times are in seconds.
+
+| | Ceph starts | rollback, and replay or redo | until a new call commits | in all | from Ceph's return |
+|---|--:|--:|--:|--:|--:|
+| replay (03186eb) | 7.4 | 26.4 | 6.5 | **40.3** | 32.9 |
+| **redo** | 7.1 | 4.0 | 7.7 | **18.8** | 11.7 |
+
+The first row broke the promise. Losing an author and both its keepers, or all workers, still costs that replay, and so
+**can still break it**. After the redo the cluster is still at its bound, so it stores a checkpoint of the whole outage before it takes input, and
+then works through the backlog. We did not time those two apart.
