@@ -68,12 +68,14 @@ These held: huge or malformed aborts, keys and results; swapped and emptied logs
 chains of renames, conversions, drops and returns in Rust. Calls that an old gateway let in during an upgrade were aborted
 for good, 6 of 492, and no reply changed.
 
-**Not fixed.** The guides state all but the last.
+**Fixed afterwards.**
 
 - *The recursion limit is not exact.* At depth 996, 4 calls of 24 passed, and the replay halted. With a regular expression
-  at the bottom, 6 of 24 passed at 990. Counting frames in an evaluation hook would not help against caches. The outcome
-  must be logged: a `too_deep` would go into the plan, as a call that is set aside does, and a replay would get a higher
-  limit. Rust's stack has the same edge: a call that just fitted crashed its replays, though the cluster came back.
+  at the bottom, 6 of 24 passed at 990. Rust's stack had the same edge. The abort [now goes into the plan](same-everywhere.md#recursion),
+  and a replay gives other calls twice the stack.
+
+**Not fixed.** The guides state all but the last.
+
 - *Colliding members of a Python set* held a gateway for 23 s. Integers hash alike under any seed.
 - *An old copy of the log* is believed if every node was restarted. So is a `with_version` that was not changed.
 - *A `msgspec.Raw` result* is passed on unchecked, so a function can make its own reply invalid JSON.

@@ -46,10 +46,26 @@ a check, so they get 1 MiB below the function's 8.
 The Python purchase took 22.7 µs before and 24.4 after, with the audit hook below, at best and run twice
 by the kit. In `benches/invoke.rs` the cost to Rust was lost in the noise, which was tens of nanoseconds.
 
-**Still open.** The last frame is not exact. On 3.11 a call of `len` counts as a frame until the interpreter has
+**The last frame is not exact.** On 3.11 a call of `len` counts as a frame until the interpreter has
 specialized it: the same function reached depth 995 cold and 996 warm. A cache that is being filled takes frames
 too. The interpreter has no hook at the limit, and counting frames in a profile function would slow every call.
-A Rust function that allocates in the last bytes of its stack has the same edge. The guides say to bound recursion.
+A Rust function that allocates in the last bytes of its stack has the same edge.
+
+So running out of stack is a fact about the process, like time, and it goes into the plan. Such a transaction gets
+one fixed abort, whether its run found that or an owner's check. A replay gives that abort without running it.
+Every other call gets twice the limit in a replay: it fitted once, and so did the filling of any cache that it used.
+The same run made twice may differ in this way, so that is not reported as a function that is not deterministic.
+
+A function that caught the error would commit a result that depends on the limit, so it must abort too.
+
+| how to see a `RecursionError` that is caught | why not |
+|---|---|
+| A trace function | It slows every call, and displaces debuggers. |
+| Patch the class's `tp_init` | The stable ABI does not give the offset. |
+| **Point `PyExc_RecursionError` at a subclass with a native constructor** | Chosen. It costs nothing until the limit is reached. Tested only on 3.11. |
+
+It does not see C code that clears the error without looking at it. Code that reaches the limit on purpose now aborts.
+If it does so only to fill a cache, as at import, it aborts in one process and not in another: import it at the top.
 
 ## IO
 

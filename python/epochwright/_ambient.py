@@ -138,6 +138,8 @@ def _install() -> None:
     _guard_randomness()
     _guard_io()
     sys.setrecursionlimit = _IgnoredInFunctions(sys.setrecursionlimit, "", 0)
+    # Under this name `pickle` finds it.
+    globals()["RecursionError"] = _native.watch_recursion()
 
 
 def _note_collection(phase: str, _: object) -> None:

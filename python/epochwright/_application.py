@@ -74,9 +74,6 @@ def _explain(error: BaseException) -> tuple[str, str, bool]:
         return str(error.code), str(error.message), False
     if isinstance(error, _ambient.NotDeterministic):
         return "not_deterministic", str(error), True
-    if isinstance(error, RecursionError):
-        # Its own text depends on which instructions the interpreter has optimized so far.
-        return "too_deep", f"a function may recurse {_native.MAX_FRAMES} frames deep", True
     return "exception", f"{type(error).__name__}: {error}", True
 
 

@@ -15,6 +15,7 @@ use crate::field::{Field, Fields};
 use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
+use crate::recursion::with_own_limit;
 
 /// The least time between two tracebacks of one function.
 const REPORT_GAP: Duration = Duration::from_secs(1);
@@ -99,7 +100,7 @@ impl Functions {
             explained.unwrap_or_else(|_| ("exception".into(), "it has no text".into(), true));
         if is_mistake && self.is_report_due(function) {
             // A log that cannot be written to is no reason to change the outcome.
-            let _ = report.call1(py, (format!("{entity}.{name}"), error));
+            let _ = with_own_limit(1, || Ok(report.call1(py, (format!("{entity}.{name}"), error))));
         }
         Stop::abort(code, message)
     }
@@ -145,29 +146,32 @@ impl epochwright_engine::Application for Functions {
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let index = usize::from(invocation.function.0);
         let function = self.functions[index].get();
-        attach(|py| {
-            let mut frame = Frame {
-                py,
-                functions: self,
-                entity: &function.instance,
-                key: invocation.key,
-                scope,
-                fields: Fields::default(),
-                stop: None,
-            };
-            let returned = isolated(py, || {
-                let returned = frame.enter(|| function.run(py, invocation));
-                returned.map_err(|error| match &frame.stop {
-                    Some(stop) if is_stop(py, &error) => stop.clone(),
-                    _ => self.abort_for(py, index, error),
+        let factor = scope.stack_factor();
+        with_own_limit(factor, || {
+            attach(|py| {
+                let mut frame = Frame {
+                    py,
+                    functions: self,
+                    entity: &function.instance,
+                    key: invocation.key,
+                    scope,
+                    fields: Fields::default(),
+                    stop: None,
+                };
+                let returned = isolated(py, || {
+                    let returned = frame.enter(|| function.run(py, invocation));
+                    returned.map_err(|error| match &frame.stop {
+                        Some(stop) if is_stop(py, &error) => stop.clone(),
+                        _ => self.abort_for(py, index, error),
+                    })
+                });
+                frame.stop.map_or(returned, Err).map_err(|mut stop| {
+                    if let Stop::Abort(abort) = &mut stop {
+                        remove_addresses(&mut abort.code);
+                        remove_addresses(&mut abort.message);
+                    }
+                    stop
                 })
-            });
-            frame.stop.map_or(returned, Err).map_err(|mut stop| {
-                if let Stop::Abort(abort) = &mut stop {
-                    remove_addresses(&mut abort.code);
-                    remove_addresses(&mut abort.message);
-                }
-                stop
             })
         })
     }

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use crate::application::bad_json;
 use crate::frame::Frame;
+use crate::recursion::check_limit;
 
 /// The descriptor that stands in for one field in its class.
 #[pyclass(frozen, module = "epochwright._native")]
@@ -289,6 +290,7 @@ impl Fields {
                 let field = slot.field.get();
                 // A value of the wrong type must stop this call, and not every later one.
                 field.decode.call1(py, (&bytes,)).map_err(|error| field.unfit(py, &error))?;
+                check_limit()?;
                 scope.write(field.id, bytes.as_bytes(py));
                 (slot.stored, slot.changes) = (Some(bytes), None);
             }

@@ -12,7 +12,7 @@ use pyo3::types::{PyFrozenSet, PyString};
 use crate::application::Functions;
 use crate::field::Fields;
 use crate::interpreter::in_new_context;
-use crate::recursion::with_full_limit;
+use crate::recursion::{check_limit, with_full_limit};
 
 create_exception!(epochwright, Pending, PyBaseException, "Ends a run that will be made again.");
 create_exception!(epochwright, Aborting, PyBaseException, "Ends a run whose transaction aborts.");
@@ -81,7 +81,7 @@ impl Frame<'_> {
         // frame nor put something shorter-lived into it.
         let frame = unsafe { frame.as_mut() };
         // Whether a field has to be decoded depends on a cache, so nothing may reach the decoder.
-        isolated(frame.py, || use_frame(frame)).map_err(|stop| {
+        isolated(frame.py, || check_limit().and_then(|()| use_frame(frame))).map_err(|stop| {
             let error = match &stop {
                 Stop::Pending => Pending::new_err(()),
                 Stop::Abort(abort) => Aborting::new_err(abort.code.clone()),
@@ -103,6 +103,7 @@ impl Frame<'_> {
             return Err(abort.clone());
         }
         self.fields.save(py, self.scope)?;
+        check_limit()?;
         let revision = self.scope.revision();
         let result = self.scope.call(Invocation { function, key, arguments, result_used })?;
         if self.scope.revision() != revision {

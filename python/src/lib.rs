@@ -68,12 +68,9 @@ mod _native {
         interpreter::set_class_attribute,
         kit::MemoryCluster,
         main,
-        recursion::call_with_full_limit,
+        recursion::{call_with_full_limit, watch_recursion},
         warn,
     };
-
-    #[pymodule_export]
-    const MAX_FRAMES: i32 = super::recursion::MAX_FRAMES;
 
     #[pymodule_init]
     fn init(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {

@@ -6,6 +6,10 @@
 //! The interpreter counts down in the thread's state: one counter in 3.11 and from 3.14, and a
 //! second one for C code in 3.12 and 3.13. The stable ABI cannot set them, and their offsets differ
 //! between versions. So they are found once, by changing them through that ABI and seeing what moved.
+//!
+//! The limit is still not exact, so a function that reaches it must get `Abort::out_of_stack`, even
+//! if it catches the error. The interpreter has no hook at the limit. But it raises whichever class
+//! `PyExc_RecursionError` points to, so that becomes a subclass whose constructor tells us.
 
 #![allow(unsafe_code)]
 
@@ -13,17 +17,73 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::OnceLock;
 
-use pyo3::exceptions::PyImportError;
+use epochwright_engine::Stop;
+use pyo3::exceptions::{PyImportError, PyRecursionError};
 use pyo3::ffi;
 use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyTuple, PyType};
 
 /// Python's usual limit.
-pub(crate) const MAX_FRAMES: c_int = 1000;
+const MAX_FRAMES: c_int = 1000;
 /// Every version's thread state is larger than this many `int`s, and has its counters among them.
 const SEARCHED_INTS: usize = 16;
 
 /// Indexes into the thread state, seen as `int`s. The two may be the same.
 static COUNTERS: OnceLock<[usize; 2]> = OnceLock::new();
+
+/// The limit of the function that is running on a thread.
+#[derive(Clone, Copy)]
+struct Limit {
+    frames: c_int,
+    is_reached: bool,
+}
+
+thread_local! {
+    static LIMIT: Cell<Limit> = const { Cell::new(Limit { frames: MAX_FRAMES, is_reached: false }) };
+}
+
+/// Has the interpreter report each time that it reaches the limit. Returns the class that it raises.
+#[pyfunction]
+pub(crate) fn watch_recursion(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
+    let members = PyDict::new(py);
+    members.set_item("__init__", wrap_pyfunction!(note_limit, py)?)?;
+    members.set_item("__module__", "epochwright._ambient")?;
+    let bases = (py.get_type::<PyRecursionError>(),);
+    let class = py.get_type::<PyType>().call1(("RecursionError", bases, members))?;
+    // SAFETY: this thread is attached, so no other reads the variable. The reference is never freed.
+    unsafe { ffi::PyExc_RecursionError = class.clone().into_ptr() };
+    Ok(class)
+}
+
+#[pyfunction]
+#[pyo3(signature = (*_arguments))]
+fn note_limit(_arguments: &Bound<'_, PyTuple>) {
+    LIMIT.set(Limit { is_reached: true, ..LIMIT.get() });
+}
+
+/// Fails if the running function has reached its limit. What it does after that must not count.
+pub(crate) fn check_limit() -> Result<(), Stop> {
+    if LIMIT.get().is_reached { Err(Stop::out_of_stack()) } else { Ok(()) }
+}
+
+/// Runs one function with `factor` times the usual limit, and fails if it reaches that.
+pub(crate) fn with_own_limit<T>(
+    factor: usize,
+    run: impl FnOnce() -> Result<T, Stop>,
+) -> Result<T, Stop> {
+    struct Outer(Limit);
+
+    impl Drop for Outer {
+        fn drop(&mut self) {
+            LIMIT.set(self.0);
+        }
+    }
+
+    let own = Limit { frames: MAX_FRAMES * factor as c_int, is_reached: false };
+    let _outer = Outer(LIMIT.replace(own));
+    let returned = run();
+    check_limit().and(returned)
+}
 
 /// # Safety
 /// The result must not be used after the thread has ended.
@@ -66,7 +126,7 @@ pub(crate) fn with_full_limit<T>(py: Python<'_>, run: impl FnOnce() -> T) -> T {
     let state = unsafe { thread_state(py) };
     let indexes = COUNTERS.get().expect("the module is imported");
     let _outer = Restore(indexes.map(|i| (&state[i], state[i].get())));
-    indexes.iter().for_each(|&i| state[i].set(MAX_FRAMES));
+    indexes.iter().for_each(|&i| state[i].set(LIMIT.get().frames));
     run()
 }
 

@@ -59,6 +59,26 @@ class Cart(Entity):
         return [item.number for item in self.items]
 """
 
+EDGE_APP = """
+import re
+from epochwright import Entity
+
+def down(frames, pattern):
+    return down(frames - 1, pattern) if frames else bool(re.match(pattern, "abc"))
+
+class Diver(Entity):
+    dives: int = 0
+
+    def dive(self, frames: int, pattern: str) -> None:
+        self.dives += down(frames, pattern)
+
+    def send(self, other: str, frames: int, pattern: str) -> None:
+        Diver(other).dive(frames, pattern)
+
+    def count(self) -> int:
+        return self.dives
+"""
+
 VERSIONED_APP = """
 from epochwright import Entity
 
@@ -139,6 +159,31 @@ def test_other_workers_replay_sets_and_recursion(
         for name in ("worker-0", "worker-1"):
             cluster.signal(name, signal.SIGKILL)
         assert [cart.numbers() for cart in carts] == before
+
+
+@pytest.mark.slow
+def test_a_replay_agrees_on_calls_at_the_recursion_limit(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Compiling a pattern takes frames, so a call fits only where the pattern is in the cache."""
+    (app := tmp_path / "edge.py").write_text(EDGE_APP)
+    monkeypatch.setenv("EPOCHWRIGHT_CHECKPOINT_GAP", "60s")
+    with up(app, tmp_path / "data") as cluster, Client(cluster.gateways, timeout=60) as client:
+        expected = {}
+        for number in range(60):
+            diver, pattern = client.entity("diver", str(number)), f"(a|b)+c|{number // 10}"
+            if number % 10 == 0:
+                diver.dive(frames=1, pattern=pattern)
+            try:
+                diver.send(other=f"to-{number}", frames=990, pattern=pattern)
+                expected[f"to-{number}"] = 1
+            except Aborted as abort:
+                assert abort.code == "too_deep"
+                expected[f"to-{number}"] = 0
+        assert set(expected.values()) == {0, 1}
+        for name in ("worker-0", "worker-1"):
+            cluster.signal(name, signal.SIGKILL)
+        assert {key: client.entity("diver", key).count() for key in expected} == expected
 
 
 @pytest.mark.slow

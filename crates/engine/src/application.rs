@@ -122,6 +122,14 @@ pub trait Scope {
 
     /// The next of a sequence of random numbers that every replay repeats.
     fn random(&mut self) -> u64;
+
+    /// How many times its usual stack the function must be given: see [`Abort::out_of_stack`].
+    fn stack_factor(&self) -> usize {
+        1
+    }
+
+    /// Makes [`Abort::out_of_stack`] the function's outcome, whatever it goes on to do.
+    fn note_out_of_stack(&mut self) {}
 }
 
 /// The value of a field.
@@ -150,7 +158,28 @@ pub struct Abort {
     pub message: String,
 }
 
+pub(crate) const OUT_OF_STACK: (&str, &str) = ("too_deep", "a function ran out of stack");
+
+impl Abort {
+    /// For a function that has reached its limit on stack or recursion, even if it caught the error.
+    ///
+    /// That is a fact about the process, since filling a cache takes stack too. So this abort goes
+    /// into the [`Plan`](crate::Plan), and a replay gives it without running the transaction. The
+    /// others get more stack in a replay than they had, so none of them runs out.
+    pub fn out_of_stack() -> Self {
+        Self { code: OUT_OF_STACK.0.into(), message: OUT_OF_STACK.1.into() }
+    }
+
+    pub(crate) fn is_out_of_stack(&self) -> bool {
+        (&*self.code, &*self.message) == OUT_OF_STACK
+    }
+}
+
 impl Stop {
+    pub fn out_of_stack() -> Self {
+        Self::Abort(Box::new(Abort::out_of_stack()))
+    }
+
     pub fn abort(code: impl Into<String>, message: impl Into<String>) -> Self {
         Self::Abort(Box::new(Abort { code: code.into(), message: message.into() }))
     }

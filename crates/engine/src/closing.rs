@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::admission::Fate;
+use crate::application::OUT_OF_STACK;
 use crate::commit::{self, Attempt, Commit, Loans, Policy, Status};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyRef};
@@ -131,7 +132,7 @@ pub(crate) fn count(commit: &mut Commit, tally: &mut Tally) {
     for Attempt { transaction, status, .. } in commit.attempts() {
         let count = match status {
             Status::Finished(Ok(_)) => &mut tally.committed,
-            Status::Finished(Err(_)) | Status::SetAside => &mut tally.aborted,
+            Status::Finished(Err(_)) | Status::SetAside | Status::OutOfStack => &mut tally.aborted,
             Status::Shed => {
                 tally.shed += 1;
                 continue;
@@ -155,6 +156,10 @@ fn answer(epoch: Epoch, attempt: &Attempt) -> Option<Answer<'_>> {
         Status::SetAside => {
             Some(Answer::Aborted { position, code: "set_aside", message: SET_ASIDE })
         }
+        Status::OutOfStack => {
+            let (code, message) = OUT_OF_STACK;
+            Some(Answer::Aborted { position, code, message })
+        }
         Status::Deferred(_) | Status::Shed => None,
         Status::Ready | Status::Elsewhere => unreachable!("a transaction was left without a fate"),
     }
@@ -166,6 +171,8 @@ fn exception(status: &Status) -> Option<Exception> {
         Status::Deferred(_) => Some(Exception::Deferred),
         Status::Shed => Some(Exception::Shed),
         Status::SetAside => Some(Exception::SetAside),
+        Status::OutOfStack => Some(Exception::OutOfStack),
+        Status::Finished(Err(abort)) if abort.is_out_of_stack() => Some(Exception::OutOfStack),
         _ => None,
     }
 }

@@ -67,7 +67,8 @@ pub(crate) struct Context<'a> {
 
 impl Engine {
     /// Room for a Python function at its recursion limit, at each level of calls. It is only reserved.
-    pub const STACK_BYTES: usize = crate::limits::DEPTH as usize * (2 << 20);
+    pub const STACK_BYTES: usize =
+        crate::limits::DEPTH as usize * crate::limits::REPLAY_STACK_FACTOR * (2 << 20);
 
     pub fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
         let runner = Runner::new(application, monitor);
@@ -139,7 +140,7 @@ impl Engine {
         let (mut post, mut tally) = (Post::new(state.placement.workers), Tally::default());
         post.facts.stamp = opening.stamp;
         post.facts.short_of_memory = self.short_of_memory;
-        runner.begin_epoch();
+        runner.begin_epoch(directions.is_replay());
         let cx = &mut Context {
             state,
             runner,

@@ -31,11 +31,19 @@ pub(crate) enum Exception {
     /// It was not admitted: its ID was known or may have been, or memory was short. Which IDs a
     /// worker has at hand differs from run to run, so a replay admits exactly the other calls.
     Dropped,
+    /// It got [`Abort::out_of_stack`](crate::Abort::out_of_stack).
+    OutOfStack,
 }
 
 impl Exception {
-    const ALL: [Self; 5] =
-        [Self::Deferred, Self::DeferredToSerial, Self::Shed, Self::SetAside, Self::Dropped];
+    const ALL: [Self; 6] = [
+        Self::Deferred,
+        Self::DeferredToSerial,
+        Self::Shed,
+        Self::SetAside,
+        Self::Dropped,
+        Self::OutOfStack,
+    ];
 }
 
 /// The kind of entry after which the rest of a plan is its hints.
@@ -92,6 +100,7 @@ pub(crate) enum Direction {
     Defer(Lane),
     Shed,
     SetAside,
+    OutOfStack,
     Drop,
 }
 
@@ -155,6 +164,7 @@ impl Directions {
                 Some(Exception::DeferredToSerial) => Direction::Defer(Lane::Serial),
                 Some(Exception::Shed) => Direction::Shed,
                 Some(Exception::SetAside) => Direction::SetAside,
+                Some(Exception::OutOfStack) => Direction::OutOfStack,
                 Some(Exception::Dropped) => Direction::Drop,
             },
             None => match self.rulings.get(&request) {

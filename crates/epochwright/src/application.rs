@@ -169,7 +169,7 @@ impl epochwright_engine::Application for Application {
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
         let run = self.declarations[usize::from(invocation.function.0)].run;
-        stack::on_own_stack(|stack_limit| {
+        stack::on_own_stack(scope.stack_factor(), |stack_limit| {
             let mut frame = Frame { application: self, key: invocation.key, scope, stack_limit };
             frame.enter(|| run(invocation)).map_err(|Error(stop)| stop)
         })

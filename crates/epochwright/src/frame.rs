@@ -50,7 +50,7 @@ impl Frame<'_> {
         // one. `use_frame` must accept any lifetime, so it can neither keep a part of the frame
         // nor put something shorter-lived into it.
         let frame = unsafe { frame.as_mut() };
-        frame.stack_limit.check();
+        frame.stack_limit.check(frame.scope);
         use_frame(frame)
     }
 }

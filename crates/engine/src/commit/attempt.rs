@@ -23,6 +23,8 @@ pub(crate) enum Status {
     Deferred(Lane),
     Shed,
     SetAside,
+    /// This is a replay, and it ran out of stack the first time.
+    OutOfStack,
     /// Its fate is not this worker's to tell: it was not admitted, or was handed over.
     Elsewhere,
 }
@@ -76,6 +78,7 @@ impl Attempt {
             Direction::Defer(lane) => policy::defer(transaction.order, lane),
             Direction::Shed => Status::Shed,
             Direction::SetAside => Status::SetAside,
+            Direction::OutOfStack => Status::OutOfStack,
             Direction::Drop => Status::Elsewhere,
         };
         let must_finish = cx.directions.is_replay() && status == Status::Ready;

@@ -175,7 +175,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         }
         let Context { runner, state, tally, .. } = &mut *self.cx;
         let (trace, row) = (&traces[visit.trace.clone()], self.entities.row(before));
-        let Checked { verdict, copy, size, output } =
+        let Checked { verdict, copy, size, output, .. } =
             runner.check(key, visitor.request, trace, row);
         self.budget.charge(payer, runner.monitor.elapsed(), output);
         state.charge(key.hash(), Work::Check);

@@ -27,6 +27,8 @@ pub(crate) struct Checked {
     /// As for a [`Run`](super::Run), but without what the trace holds.
     pub(crate) size: usize,
     pub(crate) output: usize,
+    /// If so, another check on the same state may differ.
+    pub(super) is_out_of_stack: bool,
 }
 
 pub(super) fn check(
@@ -36,26 +38,29 @@ pub(super) fn check(
     trace: &[u8],
     row: &Row,
 ) -> Checked {
-    let Runner { application, decoded, stamp, .. } = runner;
+    let Runner { application, decoded, stamp, stack_factor, .. } = runner;
     let mut check = Check {
         application: &**application,
         decoded,
         stamp: *stamp,
+        stack_factor: *stack_factor,
         key,
         request,
         trace,
         copy: WorkingCopy::of(row.clone()),
         size: row.small.len(),
         output: 0,
+        is_out_of_stack: false,
         verdict: None,
     };
     check.until_answer();
-    let Check { verdict, copy, size, output, .. } = check;
+    let Check { verdict, copy, size, output, is_out_of_stack, .. } = check;
     Checked {
         verdict: verdict.expect("no call is waiting at the end of a trace"),
         copy,
         size,
         output,
+        is_out_of_stack,
     }
 }
 
@@ -63,6 +68,7 @@ struct Check<'a> {
     application: &'a dyn Application,
     decoded: &'a mut DecodedFields,
     stamp: Stamp,
+    stack_factor: usize,
     key: &'a EntityKey,
     request: RequestHash,
     /// What is left of it.
@@ -70,6 +76,7 @@ struct Check<'a> {
     copy: WorkingCopy,
     size: usize,
     output: usize,
+    is_out_of_stack: bool,
     /// Once there is one, the functions that are still running are only unwound.
     verdict: Option<Verdict>,
 }
@@ -98,6 +105,7 @@ impl<'a> Check<'a> {
     }
 
     fn exit(&mut self, returned: &Result<Json, Stop>) {
+        self.is_out_of_stack |= matches!(returned, Err(Stop::Abort(it)) if it.is_out_of_stack());
         match Event::exit(returned) {
             Some(event) => self.expect(&event),
             None if self.verdict.is_none() => self.exit(&Err(super::stray_pending())),
@@ -149,6 +157,14 @@ impl Scope for Check<'_> {
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
         self.expect(&Event::Call(invocation));
         self.until_answer().ok_or(Stop::Pending)
+    }
+
+    fn stack_factor(&self) -> usize {
+        self.stack_factor
+    }
+
+    fn note_out_of_stack(&mut self) {
+        self.exit(&Err(Stop::out_of_stack()));
     }
 
     fn revision(&self) -> u32 {

@@ -93,6 +93,11 @@ impl Run {
         matches!(self.outcome, Some(Err(_)))
     }
 
+    /// If so, another run on the same state may differ.
+    pub(super) fn is_out_of_stack(&self) -> bool {
+        matches!(&self.outcome, Some(Err(abort)) if abort.is_out_of_stack())
+    }
+
     pub(crate) fn is_too_large(&self) -> bool {
         self.size > limits::TRANSACTION_BYTES
     }
@@ -328,6 +333,14 @@ impl Scope for Execution<'_, '_> {
         let result = self.enter(&key, invocation).map_err(|stop| self.keep(stop))?;
         self.record(self.current, &Event::Answer(&result));
         Ok(result)
+    }
+
+    fn stack_factor(&self) -> usize {
+        self.runner.stack_factor
+    }
+
+    fn note_out_of_stack(&mut self) {
+        self.exit(Err(Stop::out_of_stack())).map_err(|stop| self.keep(stop)).ok();
     }
 
     fn revision(&self) -> u32 {

@@ -39,6 +39,9 @@ pub mod limits {
     pub const KEY_BYTES: usize = 8 << 10;
     /// Calls within calls: `too_deep`.
     pub const DEPTH: u32 = 256;
+    /// A replay gives a function this many times its usual stack. The function has fitted once, and
+    /// so has the filling of any cache that it found full.
+    pub const REPLAY_STACK_FACTOR: usize = 2;
     /// `too_many_calls`.
     pub const CALLS: u32 = 1_000_000;
     /// One encoded field: `state_too_large`.
@@ -63,6 +66,7 @@ pub(crate) struct Runner {
     pub(crate) monitor: Box<dyn Monitor>,
     decoded: DecodedFields,
     pub(crate) stamp: Stamp,
+    stack_factor: usize,
     /// Counts runs and checks, to choose those that are made twice.
     turns: u64,
     /// By function, for runs that must guess.
@@ -75,11 +79,22 @@ impl Runner {
         let catalog = Catalog::new(&*application);
         let last_results = vec![None; application.functions().len()];
         let (decoded, stamp, buffers) = Default::default();
-        Self { application, catalog, monitor, decoded, stamp, turns: 0, last_results, buffers }
+        Self {
+            application,
+            catalog,
+            monitor,
+            decoded,
+            stamp,
+            stack_factor: 1,
+            turns: 0,
+            last_results,
+            buffers,
+        }
     }
 
-    /// Frees what an unusually large run has left in the buffers.
-    pub(crate) fn begin_epoch(&mut self) {
+    pub(crate) fn begin_epoch(&mut self, is_replay: bool) {
+        self.stack_factor = if is_replay { limits::REPLAY_STACK_FACTOR } else { 1 };
+        // Frees what an unusually large run has left in them.
         self.buffers = Buffers::default();
     }
 
@@ -107,10 +122,12 @@ impl Runner {
             row
         });
         // A run without an outcome may have guessed, and the second would guess differently.
-        if let Some(found) = found.filter(|_| run.outcome.is_some())
-            && run != execution::run(self, transaction, manner, &mut |key| found.get(key)?.clone())
-        {
-            self.diverged(function);
+        if let Some(found) = found.filter(|_| run.outcome.is_some() && !run.is_out_of_stack()) {
+            let second =
+                execution::run(self, transaction, manner, &mut |key| found.get(key)?.clone());
+            if run != second && !second.is_out_of_stack() {
+                self.diverged(function);
+            }
         }
         self.monitor.leave();
         run
@@ -126,8 +143,11 @@ impl Runner {
     ) -> Checked {
         self.monitor.enter(Running { request, function: None, suspect: false, on_trial: false });
         let checked = check::check(self, key, request, trace, row);
-        if self.repeats() && checked != check::check(self, key, request, trace, row) {
-            self.diverged(first_function(trace));
+        if self.repeats() && !checked.is_out_of_stack {
+            let second = check::check(self, key, request, trace, row);
+            if checked != second && !second.is_out_of_stack {
+                self.diverged(first_function(trace));
+            }
         }
         self.monitor.leave();
         checked

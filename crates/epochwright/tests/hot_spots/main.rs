@@ -9,7 +9,7 @@ use epochwright_engine::{Partition, Placement, RequestHash, Ruling, Secret};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
-use crate::node::{CLOCK, READ};
+use crate::node::{CLOCK, EXTRA_KIB, READ};
 
 const MAX_STEPS: u32 = 7;
 
@@ -441,4 +441,32 @@ fn runaway_recursion_is_a_final_abort() {
     };
     let thread = std::thread::Builder::new().stack_size(epochwright_engine::Engine::STACK_BYTES);
     thread.spawn(body).unwrap().join().unwrap();
+}
+
+/// Digs at the root and in visits, and replays that with another need for stack.
+fn dig_and_replay(extra_kib: usize, extra_kib_in_replay: usize) -> Vec<Result<String, String>> {
+    let mut cluster = Cluster::new();
+    for n in 0..8 {
+        cluster.send(n, "dig", r#"{"kib":8000}"#);
+        cluster.send(n, "dig_at", &format!(r#"{{"other":"{}","kib":8000}}"#, n + 8));
+    }
+    EXTRA_KIB.set(extra_kib);
+    while cluster.replies.len() < 16 {
+        cluster.epoch();
+    }
+    EXTRA_KIB.set(extra_kib_in_replay);
+    cluster.finish();
+    cluster.replies.into_values().map(|(outcome, _)| outcome).collect()
+}
+
+#[test]
+fn a_call_that_ran_out_of_stack_aborts_in_a_replay_that_would_not() {
+    assert_eq!(dig_and_replay(400, 0), vec![Err("too_deep".into()); 16]);
+}
+
+#[test]
+fn a_call_that_just_fitted_commits_in_a_replay_that_needs_more_stack() {
+    for extra_kib in [400, 4000] {
+        assert_eq!(dig_and_replay(0, extra_kib), vec![Ok("null".into()); 16]);
+    }
 }

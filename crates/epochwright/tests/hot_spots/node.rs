@@ -1,6 +1,8 @@
 //! An entity with one function for each kind of trouble, and the clock that they spend.
 
 use std::cell::Cell;
+use std::hint::black_box;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use epochwright::{Result, abort, all, entity, functions};
@@ -10,6 +12,8 @@ use epochwright_engine::{Monitor, Running};
 pub(crate) const READ: Duration = Duration::from_micros(20);
 
 thread_local! {
+    /// The stack that `dig` needs in this process beyond what it is asked for, as for a cold cache.
+    pub(crate) static EXTRA_KIB: Cell<usize> = const { Cell::new(0) };
     /// Time passes only between steps, and where a function says so.
     pub(crate) static CLOCK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static ON_TRIAL: Cell<bool> = const { Cell::new(false) };
@@ -36,6 +40,17 @@ pub struct Node {
 
 #[functions]
 impl Node {
+    /// Uses a field with `kib` of stack in use, and goes on even if that unwinds.
+    pub fn dig(&mut self, kib: usize) {
+        let top = 0u8;
+        let bottom = (&raw const top).addr() - ((kib + EXTRA_KIB.get()) << 10);
+        _ = catch_unwind(AssertUnwindSafe(|| descend(bottom, &mut || self.value += 1)));
+    }
+
+    pub fn dig_at(&self, other: &str, kib: usize) -> Result<()> {
+        self.entity::<Node>(other).dig(kib)
+    }
+
     pub fn add(&mut self, amount: u64) {
         self.value += amount;
     }
@@ -186,4 +201,14 @@ impl Node {
     pub fn recurse(&self) -> Result<()> {
         self.entity::<Node>(&format!("{}", self.random())).recurse()
     }
+}
+
+fn descend(address: usize, then: &mut dyn FnMut()) {
+    let frame = black_box([0u8; 4096]);
+    if frame.as_ptr().addr() < address {
+        then()
+    } else {
+        descend(address, then)
+    }
+    black_box(&frame);
 }
