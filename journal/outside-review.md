@@ -73,9 +73,14 @@ for good, 6 of 492, and no reply changed.
 - *The recursion limit is not exact.* At depth 996, 4 calls of 24 passed, and the replay halted. With a regular expression
   at the bottom, 6 of 24 passed at 990. Rust's stack had the same edge. The abort [now goes into the plan](same-everywhere.md#recursion),
   and a replay gives other calls twice the stack.
+- *Colliding members of a Python set* held a gateway for 23 s. Integers hash alike under any seed. A limit on size would
+  refuse honest arguments. Counting equal hashes misses distinct ones that fill one path through the table. A timeout would
+  differ in a replay. So arguments of 1 KiB or more are walked first, and a copy of CPython's probing counts the steps for each
+  set and dict. Over 100 a member is a `bad_request`, or `unreadable_arguments` in a call from a function.
+  In a debug build the 40,000 are refused in 0.05 s of CPU. As many honest ones take 0.03 s, where they took 0.007. The worst
+  1 MiB that I could make, colliding members among 450,000 cheap ones, took 0.5 s.
 
 **Not fixed.** The guides state all but the last.
 
-- *Colliding members of a Python set* held a gateway for 23 s. Integers hash alike under any seed.
 - *An old copy of the log* is believed if every node was restarted. So is a `with_version` that was not changed.
 - *A `msgspec.Raw` result* is passed on unchecked, so a function can make its own reply invalid JSON.

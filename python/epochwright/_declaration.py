@@ -14,6 +14,7 @@ import msgspec
 from msgspec import inspect as kinds
 
 from . import _native, _schema
+from ._collisions import careful_decoder
 from ._entity import Entity
 from ._hashing import all_parts, check_sets
 from ._reference import reference_type
@@ -176,7 +177,7 @@ def _function(instance: Entity, name: str) -> Function:
         internal=hasattr(method, "_internal"),
         instance=instance,
         method=method,
-        decode_arguments=msgspec.json.Decoder(arguments).decode,
+        decode_arguments=careful_decoder(arguments),
         unpack_arguments=msgspec.structs.astuple,
         encode_result=to_json,
         decode_result=decode_result,

@@ -81,7 +81,11 @@ def _address_hashes(
 
 def all_parts(hint: Any) -> Iterator[kinds.Type]:
     """The type, and every type inside it."""
-    return _all_parts(kinds.type_info(hint), set())
+    return parts_of(kinds.type_info(hint))
+
+
+def parts_of(kind: kinds.Type) -> Iterator[kinds.Type]:
+    return _all_parts(kind, set())
 
 
 def _all_parts(kind: kinds.Type, seen: set[int]) -> Iterator[kinds.Type]:

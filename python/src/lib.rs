@@ -19,6 +19,7 @@
 
 mod application;
 mod client;
+mod collisions;
 mod field;
 mod frame;
 mod function;
@@ -62,6 +63,7 @@ mod _native {
     use super::{
         application::Application,
         client::Connection,
+        collisions::{collides, json_entries},
         field::Field,
         frame::{Aborting, AuditHook, Pending, abort, is_running, key, now, random},
         function::Function,
