@@ -79,8 +79,16 @@ for good, 6 of 492, and no reply changed.
   set and dict. Over 100 a member is a `bad_request`, or `unreadable_arguments` in a call from a function.
   In a debug build the 40,000 are refused in 0.05 s of CPU. As many honest ones take 0.03 s, where they took 0.007. The worst
   1 MiB that I could make, colliding members among 450,000 cheap ones, took 0.5 s.
+- *A `with_version` that was not changed* skipped the check of stored data. It now replaces only the first part of the version.
+  The hash stays, and also covers the JSON Schema of each field's type, so it sees a `#[value]` from another crate. A hash of
+  the schema alone would miss a removed serde alias, and a changed conversion.
+- *A `Vec` that became a set* lost its repeats. The check now encodes each value again, and compares the number of items at
+  each path. As elsewhere only data decides, so a list without repeats passes. Python missed repeats in one of several inner lists.
 
-**Not fixed.** The guides state all but the last.
+Then 54,480 Python calls, many within 25 frames of the limit and half of them catching the error, went through four kills and two
+crashes of everything. 9,881 got `too_deep`. No replay differed, every result matched a serial model, and each reply came again unchanged.
 
-- *An old copy of the log* is believed if every node was restarted. So is a `with_version` that was not changed.
+**Not fixed.** The guides state the first.
+
+- *An old copy of the log* is believed if every node was restarted.
 - *A `msgspec.Raw` result* is passed on unchecked, so a function can make its own reply invalid JSON.

@@ -3,6 +3,7 @@
 The rules are the engine's, in `schema.rs`.
 """
 
+import collections
 import contextlib
 import dataclasses
 import inspect
@@ -78,7 +79,7 @@ def _old_type(conversion: Conversion) -> Any:
 
 
 def refuse_lost_parts(stored: bytes, value: Any) -> None:
-    """Raises if decoding `stored` as `value` skipped a part of a record."""
+    """Raises if decoding `stored` as `value` skipped a part of a record, or dropped a repeat."""
     again = msgspec.msgpack.encode(value)
     # A dict whose keys are records has no untyped form.
     with contextlib.suppress(TypeError, msgspec.DecodeError):
@@ -86,8 +87,8 @@ def refuse_lost_parts(stored: bytes, value: Any) -> None:
             raise ValueError(f"its part `{min(lost)}` would be lost")
 
 
-def _paths(encoded: bytes) -> set[str]:
-    """The paths of its keys and items. Those inside an item lack its index, since sets reorder."""
+def _paths(encoded: bytes) -> collections.Counter[str]:
+    """Counts the paths of its keys and items. Those inside an item lack its index: sets reorder."""
 
     def walk(value: Any, prefix: str) -> Iterator[str]:
         if isinstance(value, dict):
@@ -99,4 +100,4 @@ def _paths(encoded: bytes) -> set[str]:
                 yield f"{prefix}[{index}]"
                 yield from walk(item, f"{prefix}[].")
 
-    return set(walk(msgspec.msgpack.decode(encoded), ""))
+    return collections.Counter(walk(msgspec.msgpack.decode(encoded), ""))

@@ -4,10 +4,12 @@ import copy
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import pytest
 
 from cluster import run, up
 from epochwright import Client, Entity, field
+from epochwright._schema import refuse_lost_parts
 from epochwright._watch import watch
 from epochwright.testing import Kit
 
@@ -143,6 +145,17 @@ def test_the_check_reads_stored_values_as_a_function_would(tmp_path: Path) -> No
         drawn = "; zip: int; id: uuid.UUID = msgspec.field(default_factory=uuid.uuid4)"
         versions.refuse(make(drawn), "uuid.uuid4() would differ in a replay")
         versions.refuse(make(""), "its part `[1]` would be lost")
+
+
+def test_repeats_that_a_set_would_drop_are_found_at_any_depth() -> None:
+    def check(stored: object, hint: object) -> None:
+        encoded = msgspec.msgpack.encode(stored)
+        refuse_lost_parts(encoded, msgspec.msgpack.decode(encoded, type=hint))
+
+    check([[3, 2, 1], [5, 4]], list[set[int]])
+    for stored, hint in [([4, 4], set[int]), ([[1, 2, 3], [4, 4]], list[set[int]])]:
+        with pytest.raises(ValueError, match="would be lost"):
+            check(stored, hint)
 
 
 def test_a_watched_default_behaves_as_a_plain_one() -> None:

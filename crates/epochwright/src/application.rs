@@ -55,7 +55,7 @@ impl Application {
         }
     }
 
-    /// Adds an entity type, and works its source code into the version.
+    /// Adds an entity type, and works its source code and the types of its fields into the version.
     ///
     /// # Panics
     /// If there is already a type with the same name.
@@ -76,7 +76,9 @@ impl Application {
         }
         assert!(u16::try_from(self.functions.len()).is_ok(), "the limit is 65,535 functions");
 
-        self.with_code(E::NAME, E::FIELDS_FINGERPRINT).with_code(E::NAME, E::FUNCTIONS_FINGERPRINT)
+        self.with_code(E::NAME, E::FIELDS_FINGERPRINT)
+            .with_code(E::NAME, E::FUNCTIONS_FINGERPRINT)
+            .with_code(E::NAME, crate::schema::fingerprint::<E>())
     }
 
     /// Gives up the data of entity types that earlier versions stored under these names.
@@ -103,17 +105,19 @@ impl Application {
     #[must_use]
     pub fn with_code(mut self, name: &str, fingerprint: u64) -> Self {
         self.fingerprint = xxh3_64_with_seed(name.as_bytes(), self.fingerprint ^ fingerprint);
-        self.version = format!("{}+{:016x}", self.release, self.fingerprint);
-        self
+        let release = std::mem::take(&mut self.release);
+        self.with_version(release)
     }
 
-    /// Replaces the whole version, for instance with a commit hash. Call it last.
+    /// Replaces the first part of the version, for instance with a commit hash.
     ///
-    /// The default notices changes in the calling crate's `src` folder and in the entity types' own
-    /// blocks, but not in other dependencies.
+    /// The hash that follows it stays, so stored data is checked even if this is not changed. That
+    /// hash covers the calling crate's `src` folder, the entity types' own blocks and the structure
+    /// of their fields, but not the behaviour of other dependencies.
     #[must_use]
     pub fn with_version(mut self, version: impl Into<String>) -> Self {
-        self.version = version.into();
+        self.release = version.into();
+        self.version = format!("{}+{:016x}", self.release, self.fingerprint);
         self
     }
 

@@ -49,6 +49,10 @@ pub trait Entity: Sized + 'static {
     #[doc(hidden)]
     fn schema() -> TypeSchema;
 
+    /// The JSON Schema of each field's type, where that has one.
+    #[doc(hidden)]
+    fn field_types(generator: &mut schemars::SchemaGenerator) -> Vec<serde_json::Value>;
+
     #[doc(hidden)]
     fn check_field(id: FieldId, value: &[u8]) -> Result<(), String>;
 

@@ -3,7 +3,10 @@
 use std::panic::catch_unwind;
 
 use epochwright_engine::{Claim, FieldId, FieldSchema};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::item_counts::loses_items;
 
 /// One field, as `#[entity]` describes it.
 pub struct Layout<T: 'static> {
@@ -39,7 +42,17 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8], unknown: Parts) -> Result<T, St
     }
 }
 
-impl<T: DeserializeOwned> Layout<T> {
+/// For a value that no conversion is declared for.
+fn decode_unconverted<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+    unknown: Parts,
+) -> Result<T, String> {
+    let value = decode(bytes, unknown)?;
+    let again = rmp_serde::to_vec_named(&value).map_err(|error| error.to_string())?;
+    if loses_items(bytes, &again) { Err("repeated items would be lost".into()) } else { Ok(value) }
+}
+
+impl<T: Serialize + DeserializeOwned> Layout<T> {
     pub fn schema(&self) -> FieldSchema {
         let parts = self.conversions.iter().map(|name| name.to_string()).collect();
         FieldSchema { name: self.name.into(), stored: self.stored.into(), claim: self.claim, parts }
@@ -47,7 +60,8 @@ impl<T: DeserializeOwned> Layout<T> {
 
     /// Whether all of `bytes` can be read, if `id` is `current` or one of the earlier ones.
     pub fn check(&self, current: FieldId, id: FieldId, bytes: &[u8]) -> Result<(), String> {
-        let mut types = self.earlier.iter().copied().chain([(current, decode::<T> as Decode<T>)]);
+        let mut types =
+            self.earlier.iter().copied().chain([(current, decode_unconverted::<T> as Decode<T>)]);
         let Some((_, decode)) = types.find(|(known, _)| *known == id) else { return Ok(()) };
         let decoded = catch_unwind(|| decode(bytes, Parts::Refuse).map(drop));
         decoded.unwrap_or_else(|_| Err("its conversion panicked".into())).map_err(|problem| {

@@ -57,6 +57,7 @@ mod field;
 mod frame;
 mod hash_order;
 mod integer;
+mod item_counts;
 mod layout;
 mod route;
 mod schema;
@@ -111,6 +112,7 @@ pub mod glue {
     pub use epochwright_macros::sources_fingerprint;
     pub use epochwright_node::main;
     pub use mimalloc::MiMalloc;
+    pub use serde_json::Value as JsonValue;
     pub use {schemars, serde};
 
     pub use crate::application::{Declaration, run};

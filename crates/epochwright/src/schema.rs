@@ -1,4 +1,4 @@
-//! JSON Schemas of a function's arguments and result.
+//! JSON Schemas of a function's arguments and result, and of an entity's fields.
 //!
 //! A type needs only serde's traits to be an argument, so it may have no schema. Method lookup
 //! tells the two kinds apart: `(&Probe::<T>::NEW).schema(..)` finds [`Described`] if `T` has one,
@@ -9,6 +9,9 @@ use std::marker::PhantomData;
 use epochwright_engine::Signature;
 use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Map, Value, json};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Entity;
 
 pub struct Probe<T: ?Sized>(PhantomData<T>);
 
@@ -48,4 +51,24 @@ pub fn signature(doc: &[&str], parameters: &[(&str, Value, bool)], result: Value
         "additionalProperties": false,
     });
     Signature { doc: doc.join("\n"), arguments, result }
+}
+
+/// A hash of the structure of `E`'s fields, wherever their types are defined.
+pub(crate) fn fingerprint<E: Entity>() -> u64 {
+    let mut generator = SchemaGenerator::default();
+    let mut all = json!([E::field_types(&mut generator), generator.take_definitions(false)]);
+    remove_prose(&mut all);
+    xxh3_64(all.to_string().as_bytes())
+}
+
+fn remove_prose(schema: &mut Value) {
+    match schema {
+        Value::Array(items) => items.iter_mut().for_each(remove_prose),
+        Value::Object(parts) => {
+            // A property with one of these names has a schema as its value, and not a string.
+            parts.retain(|key, it| !(it.is_string() && matches!(&**key, "title" | "description")));
+            parts.values_mut().for_each(remove_prose);
+        }
+        _ => {}
+    }
 }

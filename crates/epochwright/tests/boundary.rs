@@ -255,12 +255,14 @@ fn bad_arguments_are_named() {
 }
 
 #[test]
-fn the_version_follows_the_code_unless_it_is_replaced() {
+fn the_version_follows_the_code_even_with_a_name_of_its_own() {
     let one = application!(Shelf);
     assert!(one.version().starts_with(env!("CARGO_PKG_VERSION")));
     assert_eq!(one.version(), application!(Shelf).version());
     assert_ne!(one.version(), application!(Shelf, Depot).version());
-    assert_eq!(one.with_version("f00d").version(), "f00d");
+    let named = one.with_version("f00d");
+    assert!(named.version().starts_with("f00d+"));
+    assert_ne!(named.version(), application!(Shelf, Depot).with_version("f00d").version());
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 #![allow(unreachable_pub)]
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochwright::{Application, application, entity, functions, value};
 use epochwright_engine::{
-    Action, Answer, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Placement, Reply,
+    Action, Answer, Batch, BatchWriter, Call, Engine, GatewayId, Input, Lockstep, Placement, Reply,
     Request, SchemaHistory, Unmonitored, vet,
 };
 
@@ -28,7 +29,10 @@ impl Cluster {
 
     fn try_upgrade(&mut self, next: Application) -> Result<(), String> {
         let next: Arc<dyn epochwright_engine::Application> = Arc::new(next);
-        for partition in self.engines.engines.iter().flat_map(|engine| engine.partitions()) {
+        // As workers do, it reads the state through only for another version.
+        let is_other = |engine: &&Engine| engine.application().version() != next.version();
+        let engines = self.engines.engines.iter().filter(is_other);
+        for partition in engines.flat_map(|engine| engine.partitions()) {
             vet(&*next, &self.history, partition, || ()).map_err(|error| error.to_string())?;
         }
         let mut engines = Lockstep::new(&next, &Placement::even(8, 1), || Box::new(Unmonitored));
@@ -233,4 +237,78 @@ fn assigning_a_default_stores_it() {
     }
     let mut cluster = Cluster::new(first(), "0");
     assert_eq!(cluster.upgrade(version!(Purse() { funds: Limit })).get(), "0");
+}
+
+#[test]
+fn changed_fields_are_checked_although_the_version_was_set_to_the_same() {
+    let mut cluster = Cluster::new(first().with_version("1"), "7");
+    cluster.refuse(version!(Purse() { balance: u64 }).with_version("1"), "would be lost");
+    cluster.refuse(version!(Purse() { funds: String }).with_version("1"), "does not fit");
+}
+
+/// The entity's own code is the same, as when the value comes from another crate.
+#[test]
+fn a_change_inside_the_type_of_a_field_is_checked() {
+    macro_rules! with_part {
+        ($(#[$doc:meta])* $part:ident) => {{
+            #[value]
+            struct Home {
+                $(#[$doc])*
+                $part: Option<String>,
+            }
+            version!(Purse() { home: Option<Home> }).with_version("1")
+        }};
+    }
+    let mut cluster = Cluster::new(with_part!(town), r#"{"town":"Ely"}"#);
+    cluster.refuse(with_part!(city), "its part `town` would be lost");
+
+    let version = |it: Application| epochwright_engine::Application::version(&it).to_owned();
+    assert_eq!(
+        version(with_part!(town)),
+        version(with_part!(
+            #[doc = "Prose."]
+            town
+        ))
+    );
+}
+
+#[test]
+fn a_list_with_repeats_becomes_a_set_only_by_a_conversion() {
+    fn to_set(list: Vec<u64>) -> BTreeSet<u64> {
+        list.into_iter().collect()
+    }
+    let list = || version!(Purse() { coins: Vec<u64> });
+    let set = || version!(Purse() { coins: BTreeSet<u64> });
+    let mut cluster = Cluster::new(list(), "[5,1,5]");
+    cluster.refuse(set(), "repeated items would be lost");
+    cluster.upgrade(version!(Purse() { #[field(convert = [to_set])] coins: BTreeSet<u64> }));
+    assert_eq!(cluster.get(), "[1,5]");
+    assert_eq!(Cluster::new(list(), "[5,1]").upgrade(set()).get(), "[1,5]");
+}
+
+#[test]
+fn repeats_are_found_at_any_depth_and_behind_other_changes() {
+    #[value]
+    struct Old {
+        coins: Vec<u64>,
+    }
+    #[value]
+    struct Grown {
+        coins: BTreeSet<u64>,
+        #[serde(default)]
+        spare: [u64; 4],
+    }
+    #[value]
+    struct Renamed {
+        #[serde(alias = "coins")]
+        cash: BTreeSet<u64>,
+    }
+    let old = || version!(Purse() { bags: BTreeMap<u8, Vec<Old>> });
+    let grown = || version!(Purse() { bags: BTreeMap<u8, Vec<Grown>> });
+    let renamed = || version!(Purse() { bags: BTreeMap<u8, Vec<Renamed>> });
+    let mut cluster = Cluster::new(old(), r#"{"1":[{"coins":[1,2,3]},{"coins":[4,4]}]}"#);
+    cluster.refuse(grown(), "repeated items would be lost");
+    cluster.refuse(renamed(), "repeated items would be lost");
+    cluster.set(r#"{"1":[{"coins":[2,1]}]}"#);
+    cluster.upgrade(grown()).upgrade(renamed());
 }

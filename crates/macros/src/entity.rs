@@ -29,6 +29,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     let fields = fields.collect::<syn::Result<Vec<_>>>()?;
     let idents = Vec::from_iter(fields.iter().map(|field| &field.declared.ident));
     let layouts = Vec::from_iter(fields.iter().map(|field| &field.layout_name));
+    let types = fields.iter().map(|field| &field.declared.ty);
     let definitions = fields.iter().map(|field| &field.layout);
     let current_ids = Vec::from_iter(fields.iter().map(|field| field.ids.last()));
     let all_ids = Vec::from_iter(fields.iter().flat_map(|field| &field.ids));
@@ -78,6 +79,13 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
                         #(::epochwright::glue::FieldSchema::dropped(#dropped),)*
                     ],
                 }
+            }
+
+            #[allow(unused_variables)]
+            fn field_types(generator: &mut ::epochwright::glue::schemars::SchemaGenerator) -> ::std::vec::Vec<::epochwright::glue::JsonValue> {
+                #[allow(unused_imports)]
+                use ::epochwright::glue::{Described as _, Undescribed as _};
+                ::std::vec![#((&::epochwright::glue::Probe::<#types>::NEW).schema(generator)),*]
             }
 
             #[allow(unused_variables)]
