@@ -18,6 +18,8 @@ use crate::transaction::Lane;
 /// The large values that a worker lends when an epoch begins, shared equally by the borrowers. So
 /// none receives more either. A transaction that goes without ends up in the serial lane's rounds.
 const MAX_LENT_BYTES: usize = 128 << 20;
+/// An entity whose large values come to no more is lent whole, which may save an epoch.
+const WHOLE_BYTES: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Copy<'a> {
@@ -72,10 +74,16 @@ impl Loans {
                 }
                 let row = state.read(key);
                 let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
-                let bytes: usize = lengths.filter(|bytes| need.covers(*bytes)).sum();
-                let need = if bytes <= room { *need } else { Need::Row };
+                let sent =
+                    if lengths.clone().sum::<usize>() <= WHOLE_BYTES { Need::ALL } else { *need };
+                let bytes: usize = lengths.filter(|bytes| sent.covers(*bytes)).sum();
+                let (need, sent) =
+                    if bytes <= room { (*need, sent) } else { (Need::Row, Need::Row) };
                 room = room.checked_sub(bytes).unwrap_or(room);
-                send(borrower.unwrap_or(serial_worker), Copy::of(lane, key, need, &row));
+                send(
+                    borrower.unwrap_or(serial_worker),
+                    Copy { need, ..Copy::of(lane, key, sent, &row) },
+                );
             }
         }
         self.0.remove(&None).unwrap_or_default()

@@ -44,6 +44,8 @@ pub(crate) enum Need {
 }
 
 impl Need {
+    pub(crate) const ALL: Self = Self::LargeFields(u8::MAX);
+
     fn for_value(bytes: usize) -> Self {
         Self::LargeFields(bytes.ilog2() as u8 + 1)
     }
