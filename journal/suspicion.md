@@ -56,7 +56,11 @@ Its own late timers count too, which is how a starved machine shows.
 - A hub passes the control log on, and its crew read the log only every 100 ms. So a hub's eviction reached them up to
   100 ms late. A worker whose hub stops answering pings now reads quickly again. Doing that on every
   stalled step would open a Kafka consumer on most of the cluster.
-- The detector was meant to get shorter, and grew from about 1,370 lines to 1,540. The rule replaced three files, but
+- Random chaos on Kafka (seed 2193415589) cut one worker from one broker, and nothing committed for the 30 s that it lasted. The
+  worker had run a [preview](previews.md), and could not read its record. Its probes passed, since they ask only the control log's leader.
+  A worker now says when a cut or a replay waits for its reader, and goes after 5 s without a cut. Probing every shard would
+  multiply the probes, and probing only its own would evict readers in any slow failover. It may return and fail again, ever more rarely.
+- The detector was meant to get shorter, and grew from about 1,370 lines to 1,560. The rule replaced three files, but
   timing silence to 10 ms and learning the noise are new. Dropping the sprints would save about 190 lines, and lose the
   worker that shares its CPU with a hog. We kept them.
 

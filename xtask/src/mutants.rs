@@ -234,6 +234,10 @@ const DETECTION_MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/relay.rs", "hub.incarnation == peer", "false")],
     },
     Mutant {
+        bug: "a reader that cannot read its shard stays",
+        edits: &[("cluster/src/coordinator/checks.rs", "it.condition.awaits_input &&", "false &&")],
+    },
+    Mutant {
         bug: "a spare waits for a young checkpoint",
         edits: &[("cluster/src/worker/prospect.rs", "is_growth && ", "false && ")],
     },

@@ -52,6 +52,8 @@ pub struct Tuning {
     pub(crate) service: Backoff,
     /// Added after an outage of the whole log, since its clients have backed off.
     pub(crate) after_outage: Duration,
+    /// Longer than the log takes to give a shard a new leader.
+    pub(crate) input: Backoff,
     /// For a load without progress, and for a store that fails many workers at once.
     pub(crate) stuck: Duration,
 
@@ -97,6 +99,7 @@ pub const TUNING: Tuning = Tuning {
     starved: Backoff { base: ms(3000), factor: 2, max: MAX_TIMEOUT },
     service: Backoff { base: ms(1500), factor: 2, max: MAX_TIMEOUT },
     after_outage: ms(3500),
+    input: Backoff { base: ms(5000), factor: 2, max: MAX_TIMEOUT },
     stuck: ms(30_000),
     noise_factor: 3,
     rejoin: Backoff { base: ms(1000), factor: 2, max: ms(32_000) },

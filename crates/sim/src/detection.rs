@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use epochwright_cluster::shard_reader;
 use futures::future::{join, join_all};
 
 use crate::network::{Node, Trouble};
@@ -99,8 +100,28 @@ fn the_crew_of_a_frozen_hub_read_its_eviction_as_soon_as_others_do() {
 }
 
 #[test]
+fn a_reader_that_cannot_read_its_shard_does_not_stop_cuts_for_long() {
+    under_load(1, 20, async |world| {
+        let view = world.log.borrow().control.view().unwrap().clone();
+        let reader =
+            members(world)[usize::from(shard_reader(0, world.shape.shards.into(), WORKERS))];
+        let has_run_a_preview = || world.live_worker(reader).unwrap().condition.get().awaits_input;
+        within(world, 5000, "a preview", has_run_a_preview).await;
+        world.network.borrow_mut().troubles.push(Trouble::NoInput(Node::Worker(reader)));
+        let last_cut = || world.log.borrow().control.last_cut().map(|cut| cut.epoch);
+        for _ in 0..20 {
+            world.linger(500..501).await;
+            let before = last_cut();
+            within(world, 7000, "the next cut", || last_cut() > before).await;
+        }
+        assert!(world.log.borrow().control.view_number() > view.number, "no cut was held up");
+        world.network.borrow_mut().troubles.clear();
+    });
+}
+
+#[test]
 fn a_spare_that_has_loaded_joins_within_five_seconds_however_slow_checkpoints_are() {
-    for checkpoint_delay in [300, 5000].map(Duration::from_millis) {
+    for checkpoint_delay in [300, 10_000].map(Duration::from_millis) {
         under_load(1, 8, async move |world| {
             world.start_worker(WORKERS);
             let spare = world.live_worker(WORKERS).unwrap();

@@ -26,6 +26,8 @@ pub(crate) enum Trouble {
     Delay(Node, Duration),
     /// This percentage of its messages is lost.
     Loss(Node, usize),
+    /// It can read no shard, as if it could not reach their leaders, but still reaches the control log.
+    NoInput(Node),
 }
 
 #[derive(Default)]

@@ -24,7 +24,11 @@ pub(super) enum Since {
     NotBefore(Duration),
 }
 
-pub(super) fn run<'a>(now: Duration, standing: &Standing<'a>) -> Vec<FailedCheck<'a>> {
+pub(super) fn run<'a>(
+    now: Duration,
+    last_cut: Duration,
+    standing: &Standing<'a>,
+) -> Vec<FailedCheck<'a>> {
     let mut failed = Vec::new();
     let mut measured = |member, fault, lasted| {
         failed.push(FailedCheck {
@@ -65,6 +69,14 @@ pub(super) fn run<'a>(now: Duration, standing: &Standing<'a>) -> Vec<FailedCheck
         failing(&|it| it.condition.activity != Activity::Loading || !it.vitals.reaches_store)
     {
         fail(member, Fault::StuckLoading);
+    }
+
+    // A reader often waits for a record. That is a fault only while no cut comes. If the log takes no
+    // appends then many wait, and the view might be stored when it recovers, so only two go at once.
+    let waiting = failing(&|it| !(it.condition.awaits_input && it.vitals.reaches_log));
+    for member in waiting.into_iter().take(2) {
+        let since = Since::NotBefore(last_cut.max(standing.progressed(member)));
+        failed.push(FailedCheck { member, fault: Fault::CutFromInput, since });
     }
 
     // Progress is no excuse here, since without the log a recovery may be for a view that is over.

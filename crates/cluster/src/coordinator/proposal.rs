@@ -13,6 +13,8 @@ pub enum Fault {
     Silent,
     CutFromPeers,
     CutFromLog,
+    /// It reaches the control log, but not a shard that it must read.
+    CutFromInput,
     CutFromStore,
     ManyCutFromStore,
     StuckLoading,

@@ -59,7 +59,7 @@ impl Suspicions {
         now: Duration,
         standing: &Standing<'a>,
     ) -> Vec<(&'a Member, Fault)> {
-        let failed = checks::run(now, standing);
+        let failed = checks::run(now, self.last_cut, standing);
         let before = std::mem::take(&mut self.since);
         for FailedCheck { member, fault, since } in &failed {
             let key = (member.incarnation, *fault);
@@ -119,6 +119,7 @@ impl Suspicions {
             Fault::Slow => TUNING.slow,
             Fault::Starved => TUNING.starved,
             Fault::CutFromLog | Fault::CutFromStore => TUNING.service,
+            Fault::CutFromInput => TUNING.input,
             Fault::ManyCutFromStore | Fault::StuckLoading => fixed(TUNING.stuck),
         };
         let timeout =

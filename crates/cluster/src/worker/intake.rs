@@ -89,6 +89,10 @@ impl Intake {
         self.shards.iter().all(Shard::is_empty)
     }
 
+    pub(super) fn awaits_record(&self) -> bool {
+        self.shards.iter().any(Shard::awaits_record)
+    }
+
     /// Takes a new epoch's share of each shard.
     pub(super) fn take_share(&mut self, cx: &mut Context) -> Input {
         let bytes = self.epoch_size.stretch(cx.settings.epoch_bytes * self.workers);

@@ -213,6 +213,11 @@ impl Worker {
             activity,
             epoch: self.epoch(),
             step: if let Phase::Running(it) = &self.phase { it.membership.step() } else { 0 },
+            awaits_input: match &self.phase {
+                Phase::Replaying(replaying) => replaying.awaits_input,
+                Phase::Running(running) => running.membership.intake.awaits_record(),
+                _ => false,
+            },
             leaving: self.departure.is_some(),
             prepared: self.preloads.prepared(&self.context),
         }

@@ -61,6 +61,11 @@ impl Shard {
         self.waiting.is_empty() && self.previews.is_empty()
     }
 
+    /// Whether an epoch has taken a preview whose record has not come from the log.
+    pub(super) fn awaits_record(&self) -> bool {
+        self.awaited().next().is_some()
+    }
+
     /// Takes the log's next record. An error describes damage.
     pub(super) fn accept(
         &mut self,

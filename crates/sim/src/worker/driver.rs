@@ -18,6 +18,7 @@ use super::monitor::{Erratic, tick_limit_micros};
 use super::snapshots::Errands;
 use super::{Host, machine_of};
 use crate::log::{Stream, Trimmed};
+use crate::network::Trouble;
 use crate::poison::{self, Kind};
 use crate::scheduler::Scope;
 use crate::upgrade::go_back;
@@ -253,7 +254,11 @@ async fn read_shard(host: Host, view: ViewNumber, shard: u16, from: u64, paused:
         while paused.get() {
             world.linger(5..20).await;
         }
-        match world.read(host.process.node, Stream::Shard(shard), offset).await {
+        let read = world.read(host.process.node, Stream::Shard(shard), offset).await;
+        while world.network.borrow().troubles.contains(&Trouble::NoInput(host.process.node)) {
+            world.linger(5..20).await;
+        }
+        match read {
             Ok(records) => records.into_iter().for_each(|bytes| {
                 host.tell(Event::Input { view, shard, offset, bytes, read_at: Duration::ZERO });
                 offset += 1;
