@@ -30,7 +30,16 @@ ended. All the numbers are in `crates/cluster/src/tuning.rs`.
   timeout for a slow worker could fall from 3 s to 0.9. A worker that answers pings promptly but loses its CPU to other
   processes is still found by sprints, after 3 s.
 
+## Measured
+
+[On one machine](../docs/benchmarks-failures.md#a-worker-that-freezes-or-is-slow) the minute's p99 is now 53 to 69 ms, and the pause 217 to 302.
+About 100 ms of that is detection, and 5 the view's append. The rollback takes 11 to 20 ms, the heirs' load 55 to 90 more, and the redo
+and replay 1 to 46. That leaves over 100 ms unexplained in the run that froze the first worker. We suspect its successor's first append.
+
 ## Wrong evictions
+
+Eight real workers under light load, on 32 cores that compilers kept at a load average of 37 to 166, made no new view in
+20 minutes with an early build, nor in 12 with the final rule.
 
 In simulated time, one of six workers stalled every second for 20 minutes, from a fresh start. One stall in ten was over
 100 ms. These are mean evictions over 12 seeds, by the tail of the stalls:
