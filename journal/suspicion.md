@@ -69,7 +69,7 @@ Its own late timers count too, which is how a starved machine shows.
   worker had run a [preview](previews.md), and could not read its record. Its probes passed, since they ask only the control log's leader.
   A worker now says when a cut or a replay waits for its reader, and goes after 5 s without a cut. Probing every shard would
   multiply the probes, and probing only its own would evict readers in any slow failover. It may return and fail again, ever more rarely.
-- The detector was meant to get shorter, and grew from about 1,370 lines to 1,560. The rule replaced three files, but
+- The detector was meant to get shorter, and grew from about 1,370 lines to 1,585. The rule replaced three files, but
   timing silence to 10 ms and learning the noise are new. Dropping the sprints would save about 190 lines, and lose the
   worker that shares its CPU with a hog. We kept them.
 
