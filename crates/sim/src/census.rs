@@ -35,7 +35,8 @@ impl Traffic {
                 (self.epochs, self.steps) = (self.epochs + 1, self.steps + tally.steps);
             }
             // A hub summons its crew once an epoch, however many steps that has.
-            Effect::Send(frame) if frame.hop == Hop::ToHub && frame.from < frame.to => {}
+            Effect::Send(frame)
+                if frame.step.step == 1 && frame.hop == Hop::ToHub && frame.from < frame.to => {}
             Effect::Send(_) => self.frames += 1,
             _ => {}
         }
