@@ -130,6 +130,45 @@ The gauge's silence fits [a known limit](floods.md#what-it-leaves): a slow funct
 So only the second cluster had a pooled verdict to lose, and there the gauge had fallen to 0 just before the first member was killed.
 It rose at both gateways while that member was frozen, and while it was cut off.
 
+## After previews, deferred calls and fast eviction
+
+A new and shorter check, again with its own client, model of Larkspur and checker. **It found no wrong answer, lost
+commit, repeated effect or lasting outage**, in 11 clusters and 12 million requests. Two errors planted in each record were all caught.
+
+| build | clusters | requests | faults |
+|---|---|--:|---|
+| `8f66b26` | one embedded, one replicated | 1.8 million | most of the next row |
+| `b73652e` | three embedded, two replicated | 5.8 million | workers killed, frozen, slowed, paused for 100 to 400 ms, and cut from peers, the log or one broker; the first worker too; gateways cut from the log and then killed, so that only their previews arrived; Kafka nodes killed or frozen; the store down until commits stopped, then two or four workers wiped; rounds of kills that set off screening; restarts of everything, also on another number of workers |
+| the same, but evicting after 40 ms with no backoff | two of each | 4.4 million | overlapping short faults, which made 830 views; a wiped Kafka node |
+
+Clusters had 3 to 8 workers and 2,000 to 8,000 calls a second, on a machine with a load average of 25 to 80. The calls
+contended: best available, floors, orders, refunds and broke fans, with IDs repeated, raced, reused and looked up. Some took dozens of epochs.
+Every reply matched the model in position order, positions followed real time, and money and seats were conserved.
+
+The longest gap between commits was **27.0 s**, when four workers of six were wiped after the store's outage. Commits came 23.3 s
+after the store was started. With two wiped that took 4.5 s. These missed a target, but no promise:
+
+- **A worker cut from the log stopped commits for 12.7 and 12.8 s**, after other workers had been frozen or cut. The target is 3 s,
+  and alone it took 2.0. One of those sequences took 3.4 s at `cb628a7`. It seems that an alarm of any check now lengthens every timeout.
+- A worker cut from one broker stopped commits for 5 to 11 s.
+- A freeze soon after a wrong eviction took about 1 s, not 250 ms. A worker stopped for 9 ms in every 10 went after 4.9 and 6.5 s, not 1.5.
+
+Four clusters reported nodes that had stopped. In three, the check had started a killed worker while its port was still held, and a
+worker does not wait for its port. That left one cluster with no worker for 75 s. In the fourth, two workers were frozen as the check's
+shell ended, which sends such processes SIGHUP. We reproduced that with other processes, but had not recorded these two's exit status.
+
+| changed test | verdict |
+|---|---|
+| Simulated clients obey "come again" at once (`8a5af59`) | Looser, but a gateway does the same. With slow clients one seed in 2,000 takes 32 s, and commits go on in it. Real clusters cleared their backlog within 3 s of such kills. |
+| The audit's clock is capped (`8a5af59`) | Looser, and hides no stall. Without the cap one seed in 5,000 is late, with replies at most 2.3 s apart. |
+| A second of preemption (`e58e3da`) | Stricter than just before. It allows four epochs where `cb628a7` allowed one, since an epoch's time is now bounded. Three fail, and nothing may be shed. |
+| The census leaves out summons (`6e81650`) | **Too loose**: a hub that summoned in every step passed. Now only the first step's are left out, and that fails. |
+| Two gateway tests stall for 4 s, not 2 (`a6420d3`) | As strict. A stall of 2 s no longer makes refusals while it lasts. Each test still fails without the rule that it guards. |
+| The detector's tests (`a9b578b`, `53021e4`) | None was removed, and the freeze's limit is tighter. The starvation tests are unchanged, and also pass with a coordinator that has seen only quiet. |
+
+Not covered: peak load, Python, several machines, added network delay, slow or old disks, power cuts, bad code and `scale`.
+Which calls were deferred, and which previews ran, cannot be seen from outside. We only made the conditions.
+
 ## Fault tests that their authors had changed
 
 Each round also read every fault test that had changed since the one before. Most were as strict or
