@@ -98,6 +98,7 @@ fn profiles_read_back_after_failures_compaction_moves_and_a_restart() {
     let mut wallets = Wallets { seeds: BTreeMap::new(), calls: 0 };
     wallets.write(&cluster, 1, 0);
     await_checkpoint(&cluster);
+    let loaded = objects(&cluster, ".checkpoint");
 
     // The heirs take writes at once, some of them of the very profile that they are still loading.
     cluster.kill("worker-0").unwrap();
@@ -106,7 +107,10 @@ fn profiles_read_back_after_failures_compaction_moves_and_a_restart() {
     cluster.kill("worker-1").unwrap();
     wallets.verify(&cluster);
 
-    let first = objects(&cluster, "").into_iter().max_by_key(|(_, bytes)| *bytes).unwrap().0;
+    // Later objects may hold only the replies to those reads, which no rewrite makes garbage.
+    let still_stored = objects(&cluster, "").into_iter().filter(|it| loaded.contains_key(&it.0));
+    let first = still_stored.max_by_key(|(_, bytes)| *bytes).unwrap().0;
+    assert!(loaded[&first] > 1 << 20, "the first profiles were merged before they were rewritten");
     let mut round = 1;
     eventually("the biggest object to be merged away", || {
         round += 1;
