@@ -187,3 +187,4 @@ stricter. These were not, or needed more than reading:
 | The gateway's tests of floods, after refusals moved to the connections' threads | The same assertions. But a function of the tests now stands in for that thread, so these no longer run the code that refuses. This check's floods do. | |
 | The engine's random applications gained hubs | Stricter: the old seeds draw what they did, and 500 are new. | |
 | The gateway's tests of crowds, for pooled counts | They moved with the same assertions, and gained cases. One went with [its rule](floods.md#one-verdict-for-all-gateways), and a new one demands the opposite. | |
+| The test of profiles waits for the biggest object that holds profiles (`d37c1f5`), changed after it failed once | Right. The biggest of all usually holds stored replies, which are never garbage: with forced timing one outlived 90 s of working compaction. The test still fails if large fields are not merged or nothing is cleaned up. | It no longer notices that replies are not merged, which a test in `snapshot` does. |
