@@ -227,15 +227,19 @@ const DETECTION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the workers of one machine are evicted one by one",
-        edits: &[("cluster/src/coordinator/suspicion.rs", "level(it) >= 0.5", "level(it) >= 1.0")],
+        edits: &[("cluster/src/coordinator/suspicion.rs", "at(0.5)", "at(1.0)")],
     },
     Mutant {
         bug: "the crew of a silent hub go on reading the control log slowly",
         edits: &[("cluster/src/worker/relay.rs", "hub.incarnation == peer", "false")],
     },
     Mutant {
-        bug: "a reader that cannot read its shard stays",
-        edits: &[("cluster/src/coordinator/checks.rs", "it.condition.awaits_input &&", "false &&")],
+        bug: "an eviction that brought cuts back delays finding a cut from the log",
+        edits: &[("cluster/src/coordinator/suspicion.rs", "!it.was_eviction ||", "true ||")],
+    },
+    Mutant {
+        bug: "suspicions that overlap each raise an alarm",
+        edits: &[("cluster/src/coordinator/suspicion.rs", "since < last.raised", "false")],
     },
     Mutant {
         bug: "a spare waits for a young checkpoint",

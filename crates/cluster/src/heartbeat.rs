@@ -31,8 +31,6 @@ pub struct Condition {
     pub epoch: Epoch,
     /// The step of the next epoch that it is in while running, or 0.
     pub step: u32,
-    /// The next cut waits until it has read a record of the input log.
-    pub awaits_input: bool,
     /// It has been told to stop, and waits for a view without it.
     pub leaving: bool,
     /// The fingerprint of the intent that it is ready for.

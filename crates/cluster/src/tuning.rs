@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::coordinator::Fault;
+
 /// A wait that grows by `factor` with each recent failure.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Backoff {
@@ -49,11 +51,10 @@ pub struct Tuning {
     /// Several sprints.
     pub(crate) starved: Backoff,
     /// Workers find a new leader of the log, or another gateway of the store, at different times.
-    pub(crate) service: Backoff,
+    pub(crate) log: Backoff,
+    pub(crate) store: Backoff,
     /// Added after an outage of the whole log, since its clients have backed off.
     pub(crate) after_outage: Duration,
-    /// Longer than the log takes to give a shard a new leader.
-    pub(crate) input: Backoff,
     /// For a load without progress, and for a store that fails many workers at once.
     pub(crate) stuck: Duration,
 
@@ -76,6 +77,23 @@ pub struct Tuning {
     pub(crate) late_timer: Duration,
 }
 
+impl Tuning {
+    /// For how long a fault must last. A death is certain at once.
+    pub(crate) fn timeout(&self, fault: Fault) -> Option<Backoff> {
+        let fixed = |timeout| Backoff { base: timeout, factor: 1, max: timeout };
+        Some(match fault {
+            Fault::Dead => return None,
+            Fault::Silent => self.silent,
+            Fault::CutFromPeers => fixed(self.broken_link),
+            Fault::Slow => self.slow,
+            Fault::Starved => self.starved,
+            Fault::CutFromLog => self.log,
+            Fault::CutFromStore => self.store,
+            Fault::ManyCutFromStore | Fault::StuckLoading => fixed(self.stuck),
+        })
+    }
+}
+
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -93,13 +111,13 @@ pub const TUNING: Tuning = Tuning {
     store_probes: Probes { interval: ms(500), timeout: ms(8000) },
     reconnect: ms(1000),
     sprint: ms(40),
-    silent: Backoff { base: ms(70), factor: 3, max: ms(850) },
+    silent: Backoff { base: ms(70), factor: 1, max: ms(850) },
     broken_link: ms(850),
     slow: Backoff { base: ms(900), factor: 3, max: MAX_TIMEOUT },
     starved: Backoff { base: ms(3000), factor: 2, max: MAX_TIMEOUT },
-    service: Backoff { base: ms(1500), factor: 2, max: MAX_TIMEOUT },
+    log: Backoff { base: ms(1500), factor: 4, max: ms(6000) },
+    store: Backoff { base: ms(1500), factor: 3, max: MAX_TIMEOUT },
     after_outage: ms(3500),
-    input: Backoff { base: ms(5000), factor: 2, max: MAX_TIMEOUT },
     stuck: ms(30_000),
     noise_factor: 3,
     rejoin: Backoff { base: ms(1000), factor: 2, max: ms(32_000) },

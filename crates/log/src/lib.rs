@@ -111,6 +111,11 @@ pub trait Log: Send + Sync {
     /// The offsets that the stream holds now.
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError>;
 
+    /// Succeeds if the leader of every stream answers.
+    async fn probe(&self) -> Result<(), LogError> {
+        self.bounds(Stream::Control).await.map(drop)
+    }
+
     /// Forgets exactly the records before `first`, which must not be beyond the end.
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError>;
 }

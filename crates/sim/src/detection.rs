@@ -105,16 +105,17 @@ fn a_reader_that_cannot_read_its_shard_does_not_stop_cuts_for_long() {
         let view = world.log.borrow().control.view().unwrap().clone();
         let reader =
             members(world)[usize::from(shard_reader(0, world.shape.shards.into(), WORKERS))];
-        let has_run_a_preview = || world.live_worker(reader).unwrap().condition.get().awaits_input;
+        let has_run_a_preview = || world.live_worker(reader).unwrap().awaits_record.get();
         within(world, 5000, "a preview", has_run_a_preview).await;
         world.network.borrow_mut().troubles.push(Trouble::NoInput(Node::Worker(reader)));
         let last_cut = || world.log.borrow().control.last_cut().map(|cut| cut.epoch);
         for _ in 0..20 {
             world.linger(500..501).await;
             let before = last_cut();
-            within(world, 7000, "the next cut", || last_cut() > before).await;
+            within(world, 2500, "the next cut", || last_cut() > before).await;
         }
-        assert!(world.log.borrow().control.view_number() > view.number, "no cut was held up");
+        assert_eq!(world.log.borrow().control.view_number(), view.number + 1, "it goes once");
+        assert!(!members(world).contains(&reader));
         world.network.borrow_mut().troubles.clear();
     });
 }

@@ -3,6 +3,7 @@
 //! No check rests on the coordinator's hearing alone, and none blames a member for what is wrong with
 //! all of them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Fault;
@@ -11,88 +12,61 @@ use super::slowness::Pace;
 use crate::tuning::TUNING;
 use crate::{Activity, Heartbeat, Member};
 
-pub(super) struct FailedCheck<'a> {
-    pub(super) member: &'a Member,
-    pub(super) fault: Fault,
-    pub(super) since: Since,
-}
-
-pub(super) enum Since {
-    /// The probers have timed it.
-    Measured(Duration),
-    /// From when the check first failed, or from this time if that is later.
-    NotBefore(Duration),
-}
-
-pub(super) fn run<'a>(
+/// Returns since when each member, by its incarnation, has failed each check.
+pub(super) fn run(
     now: Duration,
-    last_cut: Duration,
-    standing: &Standing<'a>,
-) -> Vec<FailedCheck<'a>> {
-    let mut failed = Vec::new();
-    let mut measured = |member, fault, lasted| {
-        failed.push(FailedCheck {
-            member,
-            fault,
-            since: Since::Measured(now.saturating_sub(lasted)),
-        });
-    };
+    standing: &Standing<'_>,
+    before: &BTreeMap<(u64, Fault), Duration>,
+) -> BTreeMap<(u64, Fault), Duration> {
+    // The probers have timed these.
     let dead = dead(standing);
-    dead.iter().for_each(|member| measured(*member, Fault::Dead, Duration::ZERO));
-    for member in standing.members {
-        silence(standing, member).into_iter().for_each(|it| measured(member, Fault::Silent, it));
-    }
-    for (member, lasted) in ends_of_broken_links(standing, dead) {
-        measured(member, Fault::CutFromPeers, lasted);
-    }
+    let timed = (dead.iter().map(|it| (*it, Fault::Dead, Duration::ZERO)))
+        .chain(
+            standing
+                .members
+                .iter()
+                .filter_map(|it| Some((it, Fault::Silent, silence(standing, it)?))),
+        )
+        .chain(ends_of_broken_links(standing, dead.clone()));
+    let mut failed =
+        BTreeMap::from_iter(timed.map(|(member, fault, lasted)| {
+            ((member.incarnation, fault), now.saturating_sub(lasted))
+        }));
 
-    // Evicting a member in mid-recovery only makes another start the same work again.
-    let mut fail = |member, fault| {
-        let since = Since::NotBefore(standing.progressed(member));
-        failed.push(FailedCheck { member, fault, since });
+    let anyone_reaches_log = standing.any_worker(|it| it.vitals.reaches_log);
+    let mut fail = |members: Vec<&Member>, fault| {
+        for member in members {
+            // Evicting a member in mid-recovery only makes another start the same work again. But
+            // without the log, a recovery may be for a view that is over.
+            let not_before = match fault {
+                Fault::CutFromLog if anyone_reaches_log => Duration::ZERO,
+                Fault::CutFromLog => now + TUNING.after_outage,
+                _ => standing.progressed(member),
+            };
+            let key = (member.incarnation, fault);
+            failed.insert(key, not_before.max(*before.get(&key).unwrap_or(&now)));
+        }
     };
-    let pace = Pace::of(standing);
-    for member in standing.members {
-        pace.fault(member).into_iter().for_each(|fault| fail(member, fault));
-    }
     let failing = |passes: &dyn Fn(&Heartbeat) -> bool| {
         let anyone_passes = standing.any_worker(passes);
         let failing = standing.heard.iter().filter(|heard| anyone_passes && !passes(heard));
         Vec::from_iter(failing.map(|heard| &heard.member))
     };
+    let pace = Pace::of(standing);
+    for fault in [Fault::Slow, Fault::Starved] {
+        fail(standing.members.iter().filter(|it| pace.fault(it) == Some(fault)).collect(), fault);
+    }
     // An overloaded store answers some workers and not others, and every new view adds to its load.
     let without_store = failing(&|it| it.vitals.reaches_store);
     let is_shared = without_store.len() > (standing.heard.len() / 16).max(2);
-    let fault = if is_shared { Fault::ManyCutFromStore } else { Fault::CutFromStore };
-    without_store.into_iter().for_each(|member| fail(member, fault));
-    for member in
-        failing(&|it| it.condition.activity != Activity::Loading || !it.vitals.reaches_store)
-    {
-        fail(member, Fault::StuckLoading);
-    }
-
-    // A reader often waits for a record. That is a fault only while no cut comes. If the log takes no
-    // appends then many wait, and the view might be stored when it recovers, so only two go at once.
-    let waiting = failing(&|it| !(it.condition.awaits_input && it.vitals.reaches_log));
-    for member in waiting.into_iter().take(2) {
-        let since = Since::NotBefore(last_cut.max(standing.progressed(member)));
-        failed.push(FailedCheck { member, fault: Fault::CutFromInput, since });
-    }
-
-    // Progress is no excuse here, since without the log a recovery may be for a view that is over.
-    let (without_log, from) = if standing.any_worker(|it| it.vitals.reaches_log) {
-        (
-            failing(&|it| it.vitals.reaches_log && it.condition.view == standing.number),
-            Duration::ZERO,
-        )
-    } else {
-        (standing.members.iter().collect(), now + TUNING.after_outage)
-    };
-    failed.extend(without_log.into_iter().map(|member| FailedCheck {
-        member,
-        fault: Fault::CutFromLog,
-        since: Since::NotBefore(from),
-    }));
+    fail(without_store, if is_shared { Fault::ManyCutFromStore } else { Fault::CutFromStore });
+    let is_not_loading = |it: &Heartbeat| it.condition.activity != Activity::Loading;
+    fail(failing(&|it| is_not_loading(it) || !it.vitals.reaches_store), Fault::StuckLoading);
+    let behind = failing(&|it| it.vitals.reaches_log && it.condition.view == standing.number);
+    fail(
+        if anyone_reaches_log { behind } else { standing.members.iter().collect() },
+        Fault::CutFromLog,
+    );
     failed
 }
 
@@ -131,7 +105,7 @@ fn silence(standing: &Standing<'_>, member: &Member) -> Option<Duration> {
 fn ends_of_broken_links<'a>(
     standing: &Standing<'a>,
     mut gone: Vec<&'a Member>,
-) -> Vec<(&'a Member, Duration)> {
+) -> Vec<(&'a Member, Fault, Duration)> {
     let mut links = Vec::new();
     for member in standing.members {
         // One cut silences many links, whose timers run out one by one. Waiting for each could blame
@@ -147,7 +121,7 @@ fn ends_of_broken_links<'a>(
         let worst = (standing.members.iter().filter(|member| of(member).next().is_some()))
             .max_by_key(|member| (!standing.is_heard(member), of(member).count()));
         let Some(worst) = worst else { return ends };
-        ends.extend(of(worst).map(|(_, silence)| (worst, *silence)).max());
+        ends.extend(of(worst).map(|(_, silence)| (worst, Fault::CutFromPeers, *silence)).max());
         gone = vec![worst];
     }
 }

@@ -12,9 +12,8 @@ pub enum Fault {
     /// Nobody at all hears it.
     Silent,
     CutFromPeers,
+    /// It does not reach the leader of every stream, and others do.
     CutFromLog,
-    /// It reaches the control log, but not a shard that it must read.
-    CutFromInput,
     CutFromStore,
     ManyCutFromStore,
     StuckLoading,

@@ -90,6 +90,10 @@ pub(super) struct Standing<'a> {
 }
 
 impl<'a> Standing<'a> {
+    pub(super) fn member(&self, incarnation: u64) -> Option<&'a Member> {
+        self.members.iter().find(|member| member.incarnation == incarnation)
+    }
+
     pub(super) fn heard_from(&self, member: &Member) -> Option<&Heartbeat> {
         self.heard.iter().copied().find(|heard| heard.member.incarnation == member.incarnation)
     }

@@ -11,30 +11,37 @@
 //!   Hayashibara and others (2004). So a quiet cluster evicts a frozen worker after 70 ms, and one whose
 //!   machines have lately stalled for 100 ms waits for 300.
 //! - An *alarm* is a suspicion that reached ½ without backoff and then ended, by an eviction or by itself.
-//!   On a starved machine one worker after another fails some check, and no eviction helps. A member's own
-//!   alarms do not count for it, or one whose fault flickers would never go. All are forgotten once cuts
-//!   have flowed for a while with no suspect.
+//!   On a starved machine one worker after another is slow or misses a probe, and no eviction helps.
+//!   Checks with a factor of 1, such as silence, neither raise alarms nor heed them. Suspicions that overlap
+//!   make one alarm. All are forgotten once cuts have flowed for a while with no suspect.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Fault;
-use super::checks::{self, FailedCheck, Since};
 use super::roll::Standing;
+use super::{Fault, checks};
 use crate::Member;
-use crate::tuning::{Backoff, TUNING};
+use crate::tuning::TUNING;
 
-/// Twice as many as take every timeout to its maximum, since some may be a member's own.
+/// Twice as many as take every timeout to its maximum, since some may not count.
 const MAX_ALARMS: usize = 8;
+
+#[derive(Debug)]
+struct Alarm {
+    workers: Vec<u64>,
+    raised: Duration,
+    was_eviction: bool,
+}
 
 /// Workers are known by their incarnations.
 #[derive(Debug, Default)]
 pub(super) struct Suspicions {
+    /// Since when each check has failed.
     since: BTreeMap<(u64, Fault), Duration>,
-    /// Those at ½ or more, without backoff.
-    suspects: BTreeSet<(u64, Fault)>,
-    /// For each alarm, the workers that stopped being suspects together. The newest is first.
-    alarms: VecDeque<BTreeSet<u64>>,
+    /// Those of them at ½ or more, without backoff.
+    suspects: BTreeMap<(u64, Fault), Duration>,
+    /// The newest is first.
+    alarms: Vec<Alarm>,
     /// For how long cuts have flowed with no suspect.
     calm: Duration,
     last_cut: Duration,
@@ -59,31 +66,18 @@ impl Suspicions {
         now: Duration,
         standing: &Standing<'a>,
     ) -> Vec<(&'a Member, Fault)> {
-        let failed = checks::run(now, self.last_cut, standing);
-        let before = std::mem::take(&mut self.since);
-        for FailedCheck { member, fault, since } in &failed {
-            let key = (member.incarnation, *fault);
-            let since = match *since {
-                Since::Measured(since) => since,
-                Since::NotBefore(limit) => limit.max(*before.get(&key).unwrap_or(&now)),
-            };
-            self.since.insert(key, since);
-        }
+        self.since = checks::run(now, standing, &self.since);
         self.measure_noise(now, standing);
-        self.count_alarms(now);
+        self.raise_alarms(now, standing);
 
-        let level = |check: &FailedCheck| {
-            let worker = check.member.incarnation;
-            let of_others = self.alarms.iter().filter(|alarm| !alarm.contains(&worker));
-            self.level(now, (worker, check.fault), of_others.count())
+        let at = |level| {
+            let keys = self.since.keys().copied();
+            keys.filter(|key| self.level(now, *key, self.alarms_for(*key)) >= level).collect()
         };
-        let due =
-            BTreeSet::from_iter(failed.iter().filter(|it| level(it) >= 1.0).map(|it| it.fault));
-        let evicted = failed.iter().filter(|it| due.contains(&it.fault) && level(it) >= 0.5);
-        let mut evicted = Vec::from_iter(evicted.map(|it| (it.member, it.fault)));
-        evicted.sort_unstable();
-        evicted.dedup_by_key(|(member, _)| *member);
-        evicted
+        let (due, mut evicted): (Vec<_>, Vec<_>) = (at(1.0), at(0.5));
+        evicted.retain(|(_, fault)| due.iter().any(|(_, other)| other == fault));
+        evicted.dedup_by_key(|(worker, _)| *worker);
+        evicted.iter().filter_map(|(it, fault)| Some((standing.member(*it)?, *fault))).collect()
     }
 
     pub(super) fn cut(&mut self, now: Duration) {
@@ -107,25 +101,44 @@ impl Suspicions {
 
     /// Whether a member may be about to be evicted as unreachable.
     pub(super) fn doubts_a_link(&self) -> bool {
-        self.suspects.iter().any(|(_, fault)| *fault <= Fault::CutFromPeers)
+        self.suspects.keys().any(|(_, fault)| *fault <= Fault::CutFromPeers)
     }
 
     fn level(&self, now: Duration, key: (u64, Fault), alarms: usize) -> f32 {
-        let fixed = |timeout| Backoff { base: timeout, factor: 1, max: timeout };
-        let backoff = match key.1 {
-            Fault::Dead => return 1.0,
-            Fault::Silent => TUNING.silent,
-            Fault::CutFromPeers => fixed(TUNING.broken_link),
-            Fault::Slow => TUNING.slow,
-            Fault::Starved => TUNING.starved,
-            Fault::CutFromLog | Fault::CutFromStore => TUNING.service,
-            Fault::CutFromInput => TUNING.input,
-            Fault::ManyCutFromStore | Fault::StuckLoading => fixed(TUNING.stuck),
-        };
-        let timeout =
-            Backoff { base: backoff.base.max(TUNING.noise_factor * self.noise), ..backoff }
-                .after(alarms);
-        now.saturating_sub(self.since[&key]).div_duration_f32(timeout)
+        let Some(mut timeout) = TUNING.timeout(key.1) else { return 1.0 };
+        timeout.base = timeout.base.max(TUNING.noise_factor * self.noise);
+        now.saturating_sub(self.since[&key]).div_duration_f32(timeout.after(alarms))
+    }
+
+    /// A worker's own alarms do not count, or one whose fault flickers would never go.
+    fn alarms_for(&self, (worker, fault): (u64, Fault)) -> usize {
+        let alarms = self.alarms.iter().filter(|alarm| !alarm.workers.contains(&worker));
+        if fault != Fault::CutFromLog {
+            return alarms.count();
+        }
+        // Commits wait for this check, so it takes a pattern: two alarms, of which neither was an
+        // eviction that cuts have followed.
+        alarms.filter(|it| !it.was_eviction || it.raised > self.last_cut).skip(1).count()
+    }
+
+    fn raise_alarms(&mut self, now: Duration, standing: &Standing<'_>) {
+        let mut suspects = self.since.clone();
+        suspects.retain(|key, _| self.level(now, *key, 0) >= 0.5);
+        for ((worker, fault), since) in std::mem::replace(&mut self.suspects, suspects) {
+            if TUNING.timeout(fault).is_none_or(|timeout| timeout.factor == 1) {
+                continue;
+            }
+            self.calm = Duration::ZERO;
+            let was_eviction = standing.member(worker).is_none();
+            match self.alarms.first_mut() {
+                _ if self.suspects.contains_key(&(worker, fault)) => {}
+                Some(last) if since < last.raised => last.workers.push(worker),
+                _ => self
+                    .alarms
+                    .insert(0, Alarm { workers: vec![worker], raised: now, was_eviction }),
+            }
+        }
+        self.alarms.truncate(MAX_ALARMS);
     }
 
     fn measure_noise(&mut self, now: Duration, standing: &Standing<'_>) {
@@ -136,8 +149,8 @@ impl Suspicions {
         self.noise = self.noise.mul_f64(memory.div_duration_f64(memory + elapsed));
 
         for (worker, since) in std::mem::take(&mut self.silences) {
-            let is_member = standing.members.iter().any(|member| member.incarnation == worker);
-            let is_cleared = is_member && !self.since.contains_key(&(worker, Fault::Silent));
+            let is_cleared = standing.member(worker).is_some()
+                && !self.since.contains_key(&(worker, Fault::Silent));
             if standing.was_heard_after(worker, since) {
                 self.note_stall(now - since);
                 self.stalls += u32::from(now - since >= TUNING.stall);
@@ -147,23 +160,5 @@ impl Suspicions {
         }
         let silent = self.since.iter().filter(|((_, fault), _)| *fault == Fault::Silent);
         self.silences.extend(silent.map(|((worker, _), since)| (*worker, *since)));
-    }
-
-    fn count_alarms(&mut self, now: Duration) {
-        let suspects = self.since.keys().copied().filter(|key| self.level(now, *key, 0) >= 0.5);
-        let suspects = BTreeSet::from_iter(suspects);
-        // A death is certain, so it is no sign of a starved machine.
-        let workers = |suspects: &BTreeSet<(u64, Fault)>| {
-            BTreeSet::from_iter(suspects.iter().filter(|it| it.1 != Fault::Dead).map(|it| it.0))
-        };
-        let ended = &workers(&self.suspects) - &workers(&suspects);
-        if !ended.is_empty() {
-            self.alarms.push_front(ended);
-            self.alarms.truncate(MAX_ALARMS);
-        }
-        if !workers(&suspects).is_empty() {
-            self.calm = Duration::ZERO;
-        }
-        self.suspects = suspects;
     }
 }

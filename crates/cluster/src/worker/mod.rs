@@ -213,14 +213,14 @@ impl Worker {
             activity,
             epoch: self.epoch(),
             step: if let Phase::Running(it) = &self.phase { it.membership.step() } else { 0 },
-            awaits_input: match &self.phase {
-                Phase::Replaying(replaying) => replaying.awaits_input,
-                Phase::Running(running) => running.membership.intake.awaits_record(),
-                _ => false,
-            },
             leaving: self.departure.is_some(),
             prepared: self.preloads.prepared(&self.context),
         }
+    }
+
+    /// Whether an epoch has run a preview whose record has not come from the log.
+    pub fn awaits_record(&self) -> bool {
+        matches!(&self.phase, Phase::Running(it) if it.membership.intake.awaits_record())
     }
 
     pub fn engine(&self) -> &Engine {

@@ -31,8 +31,6 @@ pub(super) struct Replaying {
     last: Epoch,
     /// The transactions that the last epoch left to the next.
     carried: u64,
-    /// The next epoch's input has not been read yet.
-    pub(super) awaits_input: bool,
     began: Duration,
     times: RecoveryTimes,
 }
@@ -90,15 +88,7 @@ impl Loading {
             ..RecoveryTimes::default()
         };
         let Self { membership, redo, .. } = *self;
-        let replaying = Replaying {
-            membership,
-            redo,
-            last,
-            carried: 0,
-            awaits_input: false,
-            began: now,
-            times,
-        };
+        let replaying = Replaying { membership, redo, last, carried: 0, began: now, times };
         Ok((Phase::Replaying(Box::new(replaying)), Some(now)))
     }
 }
@@ -152,8 +142,7 @@ impl Replaying {
             return Ok((Phase::Running(Box::new(running)), Some(now)));
         }
         let progressed = if self.membership.is_between_epochs() {
-            self.awaits_input = !self.begin_epoch(cx);
-            !self.awaits_input
+            self.begin_epoch(cx)
         } else {
             match self.membership.turn(cx)? {
                 Turn::Waiting => false,

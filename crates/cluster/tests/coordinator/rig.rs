@@ -195,8 +195,7 @@ impl Rig {
         let prepared = self.intent.as_ref().filter(|_| worker.preloads).map(Intent::fingerprint);
         let (view, leaving) = (worker.view, worker.leaving);
         let (epoch, step) = if activity == Activity::Running { (self.epoch, 1) } else { (0, 0) };
-        let condition =
-            Condition { view, activity, epoch, step, leaving, prepared, awaits_input: false };
+        let condition = Condition { view, activity, epoch, step, leaving, prepared };
         let tick = worker.liveness.tick(now, condition);
         if tick.ping || is_round {
             self.ping(i);

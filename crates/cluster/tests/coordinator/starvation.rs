@@ -73,3 +73,43 @@ fn a_worker_gains_no_time_by_its_own_false_alarms_or_by_failing_with_others() {
     rig.separate(&[Log], &[Worker(0), Worker(1), Worker(2)]);
     assert_eq!((rig.run(2500), rig.members().len()), (1, 5));
 }
+
+#[test]
+fn real_faults_of_other_workers_do_not_delay_finding_a_cut_from_the_log() {
+    let faults: [fn(&mut Rig); _] = [
+        |rig| rig.frozen.push(Worker(0)),
+        |rig| rig.separate(&[Worker(1)], &[Worker(2)]),
+        |rig| rig.workers[3].delay = Duration::from_millis(100),
+        |rig| rig.separate(&[Store], &[Worker(4)]),
+    ];
+    let mut rig = Rig::running(10).quiet();
+    for fault in faults {
+        fault(&mut rig);
+        assert_eq!(rig.run(7000), 1);
+    }
+    for worker in 5..8 {
+        rig.separate(&[Log], &[Worker(worker)]);
+        assert_eq!((rig.run(2500), rig.run(500)), (1, 0));
+    }
+}
+
+#[test]
+fn one_failover_that_workers_get_over_one_by_one_does_not_delay_it_either() {
+    let mut rig = Rig::running(8);
+    rig.separate(&[Log], &[Worker(0), Worker(1), Worker(2)]);
+    assert_eq!(rig.run(1600), 0);
+    while rig.cuts.pop().is_some() {
+        assert_eq!(rig.run(200), 0);
+    }
+    rig.separate(&[Log], &[Worker(3)]);
+    assert_eq!(rig.run(2500), 1);
+}
+
+#[test]
+fn false_alarms_delay_it_by_a_few_seconds_at_most() {
+    let mut rig = Rig::running(8);
+    afflict_in_turn(&mut rig, (0..7).cycle().take(21), 2000);
+    rig.separate(&[Log], &[Worker(7)]);
+    rig.run(7000);
+    assert!(!rig.members().contains(&7));
+}

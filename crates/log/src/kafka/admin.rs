@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rdkafka::TopicPartitionList;
 use rdkafka::admin::AdminClient;
+use rdkafka::bindings::rd_kafka_offsets_for_times;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 
 use super::Place;
 use super::brokers::{self, Brokers};
@@ -41,6 +43,23 @@ impl Admin {
     pub(super) fn bounds(&self, place: &Place, wait: Duration) -> Result<Range<Offset>, LogError> {
         let marks = self.client()?.inner().fetch_watermarks(&place.topic, place.partition, wait);
         self.note(marks).map(|(first, end)| first as Offset..end as Offset)
+    }
+
+    /// Asks where all of `places` end, with one request to each of their leaders. Blocks.
+    #[allow(unsafe_code, reason = "the rdkafka crate offers this call only on a consumer")]
+    pub(super) fn probe(&self, places: &[Place], wait: Duration) -> Result<(), LogError> {
+        let (client, mut ends) = (self.client()?, TopicPartitionList::new());
+        for place in places {
+            ends.add_partition_offset(&place.topic, place.partition, rdkafka::Offset::End)
+                .map_err(LogError::unavailable)?;
+        }
+        let (handle, millis) = (client.inner().native_ptr(), wait.as_millis() as i32);
+        // SAFETY: The client and the list outlive the call, which keeps neither pointer.
+        let code = unsafe { rd_kafka_offsets_for_times(handle, ends.ptr(), millis) };
+        self.note(match RDKafkaErrorCode::from(code) {
+            RDKafkaErrorCode::NoError => ends.elements().iter().try_for_each(|end| end.error()),
+            code => Err(KafkaError::MetadataFetch(code)),
+        })
     }
 
     pub(super) async fn trim(&self, place: &Place, first: Offset) -> Result<(), LogError> {

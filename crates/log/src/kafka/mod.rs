@@ -120,19 +120,32 @@ impl Log for KafkaLog {
 
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
         let (admin, place) = (self.admin.clone(), self.streams[&stream].0.clone());
-        let ask = move || {
-            let deadline = Instant::now() + PATIENCE - REQUEST_TIMEOUT;
-            loop {
-                match admin.bounds(&place, REQUEST_TIMEOUT) {
-                    Err(_) if Instant::now() < deadline => std::thread::sleep(RETRY_PAUSE),
-                    outcome => return outcome,
-                }
-            }
-        };
-        tokio::task::spawn_blocking(ask).await.map_err(LogError::unavailable)?
+        ask_until_answered(move || admin.bounds(&place, REQUEST_TIMEOUT)).await
+    }
+
+    async fn probe(&self) -> Result<(), LogError> {
+        let places = Vec::from_iter(self.streams.values().map(|(place, _)| place.clone()));
+        let admin = self.admin.clone();
+        ask_until_answered(move || admin.probe(&places, REQUEST_TIMEOUT)).await
     }
 
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
         self.trimmer.trim(&self.streams[&stream].0, first).await
     }
+}
+
+/// Repeats a blocking question for a few seconds.
+async fn ask_until_answered<T: Send + 'static>(
+    question: impl Fn() -> Result<T, LogError> + Send + 'static,
+) -> Result<T, LogError> {
+    let ask = move || {
+        let deadline = Instant::now() + PATIENCE - REQUEST_TIMEOUT;
+        loop {
+            match question() {
+                Err(_) if Instant::now() < deadline => std::thread::sleep(RETRY_PAUSE),
+                outcome => return outcome,
+            }
+        }
+    };
+    tokio::task::spawn_blocking(ask).await.map_err(LogError::unavailable)?
 }

@@ -78,3 +78,20 @@ async fn a_producer_is_replaced_once_its_frozen_broker_has_a_successor() {
     assert!(stuck.await.unwrap_err().to_string().contains("new leader"));
     appender.append("after".into()).await.unwrap();
 }
+
+#[test]
+fn a_probe_fails_while_the_leader_of_any_stream_does_not_answer() {
+    let cluster = MockCluster::new(2).unwrap();
+    let brokers = Brokers::new(&[cluster.bootstrap_servers()], None).unwrap();
+    let places = [("control", 1), ("input", 2)].map(|(topic, leader)| {
+        cluster.create_topic(topic, 1, 2).unwrap();
+        cluster.partition_leader(topic, 0, Some(leader)).unwrap();
+        let (brokers, leaders) = (brokers.clone(), Default::default());
+        Place { brokers, topic: topic.into(), partition: 0, leaders }
+    });
+    let admin = Admin::new(brokers, None);
+    admin.probe(&places, PATIENCE).unwrap();
+    cluster.broker_down(2).unwrap();
+    admin.probe(&places, Duration::from_millis(300)).unwrap_err();
+    admin.probe(&places[..1], PATIENCE).unwrap();
+}

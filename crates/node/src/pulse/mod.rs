@@ -18,7 +18,7 @@ use epochwright_cluster::{
     TUNING, View,
 };
 use epochwright_link::{Link, Links};
-use epochwright_log::{Log, Stream};
+use epochwright_log::Log;
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -149,7 +149,7 @@ impl Pulse {
     pub(crate) fn watch_log(&self, log: Arc<dyn Log>) {
         self.watch(Service::Log, move || {
             let log = Arc::clone(&log);
-            async move { log.bounds(Stream::Control).await.is_ok() }
+            async move { log.probe().await.is_ok() }
         });
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use epochwright_cluster::coordinator::Settings;
 use epochwright_cluster::{ControlLog, ControlRecord};
 use epochwright_engine::Secret;
+use epochwright_log::Stream;
 use epochwright_log::embedded::Server;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;

@@ -87,6 +87,7 @@ impl Driver {
                 self.carry_out(effect);
             }
             process.condition.set(self.worker.condition());
+            process.awaits_record.set(self.worker.awaits_record());
 
             let mut event = match wake.map(|wake| wake.saturating_sub(scheduler.now())) {
                 None => events.next().await,

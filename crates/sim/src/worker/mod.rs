@@ -42,6 +42,7 @@ pub(crate) struct Process {
     inbox: mpsc::UnboundedSender<Event>,
     liveness: RefCell<Liveness>,
     pub(crate) condition: Cell<Condition>,
+    pub(crate) awaits_record: Cell<bool>,
     beat: Cell<u64>,
     /// What it is in the middle of, each named as a crash now would be counted.
     pub(crate) chores: RefCell<Vec<&'static str>>,
@@ -126,6 +127,7 @@ impl World {
             scope: Rc::default(),
             clock: Cell::new(1 << 50),
             slowdown: Cell::new(1),
+            awaits_record: Cell::new(false),
             has_power: Cell::new(true),
             node: Node::Worker(index),
             inbox,

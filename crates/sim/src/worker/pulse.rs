@@ -8,7 +8,7 @@ use epochwright_cluster::{Effort, Heartbeat, Service};
 
 use super::{Host, Process, machine_of};
 use crate::coordinator::Word;
-use crate::network::Node;
+use crate::network::{Node, Trouble};
 use crate::world::World;
 
 pub(super) async fn beat(Host { world, process }: Host) {
@@ -55,7 +55,9 @@ fn ping(world: &World, me: &Process) {
 fn listen(world: &World, me: &Process) -> Heartbeat {
     let (now, mut liveness) = (world.scheduler.now(), me.liveness.borrow_mut());
     for (service, node) in [(Service::Log, Node::Log), (Service::Store, Node::Store)] {
-        if world.round_trip(me.node, node).is_some() {
+        let misses_a_leader = service == Service::Log
+            && world.network.borrow().troubles.contains(&Trouble::NoInput(me.node));
+        if world.round_trip(me.node, node).is_some() && !misses_a_leader {
             liveness.service_answered(now, service);
         }
     }
