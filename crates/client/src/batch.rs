@@ -32,6 +32,11 @@ impl Waiting {
         Self { call, answer, in_doubt: false }
     }
 
+    fn accepts(&self, reply: &Reply) -> bool {
+        let is_overloaded = || reply.error.as_ref().is_some_and(|it| it.code == "overloaded");
+        reply.outcome != Outcome::Retry || (self.call.yields_to_overload && is_overloaded())
+    }
+
     fn finish(self, reply: Reply) {
         let id = self.call.id().to_owned();
         // A rejection speaks only for its own attempt, unless the ID is known to be another call's.
@@ -125,9 +130,11 @@ impl Batch {
 
         if status != StatusCode::OK {
             let for_all = parse(&attempt.await_part(response.bytes()).await?)?;
-            if for_all.outcome == Outcome::Rejected {
-                self.calls.drain().for_each(|(_, waiting)| waiting.finish(for_all.clone()));
-            } else {
+            if matches!(for_all.outcome, Outcome::Rejected | Outcome::Retry) {
+                let answered = self.calls.extract_if(|_, waiting| waiting.accepts(&for_all));
+                answered.for_each(|(_, waiting)| waiting.finish(for_all.clone()));
+            }
+            if !self.calls.is_empty() {
                 attempt.postponed(&for_all.problem());
             }
             return Ok(());
@@ -146,10 +153,11 @@ impl Batch {
     }
 
     fn receive(&mut self, reply: Reply, attempt: &Attempt<'_>) {
-        if reply.outcome == Outcome::Retry {
+        let id = reply.id.as_deref().unwrap_or_default();
+        if self.calls.get(id).is_some_and(|waiting| waiting.accepts(&reply)) {
+            self.calls.remove(id).expect("it was just found").finish(reply);
+        } else if reply.outcome == Outcome::Retry {
             attempt.postponed(&reply.problem());
-        } else if let Some(waiting) = reply.id.as_ref().and_then(|id| self.calls.remove(id)) {
-            waiting.finish(reply);
         }
     }
 }

@@ -10,6 +10,7 @@ pub struct Call {
     id: String,
     /// A JSON object with everything but the ID.
     rest: Vec<u8>,
+    pub(crate) yields_to_overload: bool,
 }
 
 #[derive(Serialize)]
@@ -32,13 +33,20 @@ impl Call {
             .map_err(|error| Error::Usage(format!("the arguments are not JSON: {error}")))?;
         // Raw JSON may have line breaks between its tokens.
         rest.retain(|&byte| byte != b'\n');
-        Ok(Self { id: format!("{:032x}", rand::random::<u128>()), rest })
+        Ok(Self { id: format!("{:032x}", rand::random::<u128>()), rest, yields_to_overload: false })
     }
 
     /// Calls with the same ID take effect once, whoever sends them and whenever.
     #[must_use]
     pub fn with_id(self, id: impl Into<String>) -> Self {
         Self { id: id.into(), ..self }
+    }
+
+    /// If the cluster says `overloaded`, that is this call's reply, and it is not sent again. As
+    /// after any `retry`, it may still take effect.
+    #[must_use]
+    pub fn unless_overloaded(self) -> Self {
+        Self { yields_to_overload: true, ..self }
     }
 
     pub fn id(&self) -> &str {

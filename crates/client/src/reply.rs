@@ -6,7 +6,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 
-/// A reply, as the HTTP API has it. A client never hands out one that says `retry`.
+/// A reply, as the HTTP API has it. A client hands out one that says `retry` only for
+/// [`Call::unless_overloaded`](crate::Call::unless_overloaded).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply {
     pub id: Option<String>,

@@ -81,6 +81,22 @@ async fn only_unanswered_calls_are_sent_again_and_under_the_same_ids() {
 }
 
 #[tokio::test]
+async fn a_call_may_ask_not_to_be_sent_again_to_an_overloaded_cluster() {
+    let (url, batches) = gateway(|number, lines| match number {
+        0 => (StatusCode::OK, refuse(&lines[0]["id"], "retry", "unavailable")),
+        1 => (StatusCode::OK, refuse(&lines[0]["id"], "retry", "overloaded")),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, refuse(&Value::Null, "retry", "overloaded")),
+    })
+    .await;
+    let client = Client::new([url]).unwrap();
+    for sent in [2, 3] {
+        let call = Call::new("counter", "a", "echo", &json!({})).unwrap().unless_overloaded();
+        assert_eq!(client.send(call).await.unwrap().error.unwrap().code, "overloaded");
+        assert_eq!(batches.lock().len(), sent);
+    }
+}
+
+#[tokio::test]
 async fn dead_and_frozen_gateways_are_passed_over() {
     let (live, _) = gateway(echo_all).await;
     let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
