@@ -1,41 +1,14 @@
 //! The commit rule alone: Larkspur's hot spots on a cluster of engines in one thread.
 //!
 //!     cargo bench --bench engine -- [WORKERS] [CALLS_PER_EPOCH] [WORKLOAD,...]
-//!
-//! The critical path is the sum, over an epoch's steps, of the slowest worker's time in that step:
-//! what the epoch would take with a core for each worker and a network that costs nothing. The last
-//! column adds [`EXCHANGE`] for each step. Times are those of the median epoch.
 
-use std::cell::Cell;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+mod rig;
 
 use epochwright_engine::testing::Dice;
-use epochwright_engine::{
-    Action, Application, Batch, BatchWriter, Call, EpochReport, GatewayId, Input, Lockstep,
-    Monitor, Placement, Request,
-};
+use rig::{Line, Workload};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-const EPOCHS: u64 = 200;
-/// About what a step costs on one busy machine, beyond the engines' own work.
-const EXCHANGE: Duration = Duration::from_micros(500);
 const FANS: u64 = 1_000_000;
 const TRADERS: u64 = 10_000;
-
-/// Entity, key, function and arguments.
-type Line = (&'static str, String, &'static str, String);
-
-type MakeCall = dyn Fn(u64, &mut Dice) -> Line;
-
-struct Workload {
-    name: &'static str,
-    setup: Box<dyn Iterator<Item = Line>>,
-    /// Makes the n-th call.
-    call: Box<MakeCall>,
-}
 
 fn workloads(calls: u64) -> Vec<Workload> {
     let fund = |n, amount: u64| {
@@ -186,117 +159,6 @@ fn mixed(n: u64, dice: &mut Dice) -> Line {
     }
 }
 
-thread_local! {
-    /// When the present step began, had the workers run side by side, and when this worker's part did.
-    static STEP: Cell<(Duration, Instant)> = Cell::new((Duration::ZERO, Instant::now()));
-}
-
-struct Clock;
-
-impl Monitor for Clock {
-    fn elapsed(&self) -> Duration {
-        let (step, part) = STEP.get();
-        step + part.elapsed()
-    }
-}
-
-fn input(lines: &[Line], ids: &mut impl Iterator<Item = u64>) -> Input {
-    let mut writers: Vec<_> = (0..8).map(|_| BatchWriter::new(GatewayId(0))).collect();
-    for (n, ((entity, key, function, arguments), ticket)) in lines.iter().zip(ids).enumerate() {
-        let action = Action::Run(Call { entity, key, function, arguments: arguments.as_bytes() });
-        writers[n % 8].push(&Request { ticket, id: &format!("request-{ticket}"), action });
-    }
-    let batch = |writer: BatchWriter| vec![Batch::verify(writer.finish().into()).unwrap()];
-    Input { shards: writers.into_iter().map(batch).collect(), ..Input::default() }
-}
-
-struct Timed {
-    reports: Vec<EpochReport>,
-    total: Duration,
-    critical: Duration,
-}
-
-fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
-    let (mut total, mut critical, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
-    let last = cluster.engines.len() - 1;
-    STEP.set((STEP.get().0, Instant::now()));
-    let reports = cluster.run_watched(input, |worker, _| {
-        let (mut step, part) = STEP.get();
-        let took = part.elapsed();
-        (total, slowest) = (total + took, slowest.max(took));
-        if worker == last {
-            step += slowest + EXCHANGE;
-            critical += std::mem::take(&mut slowest);
-        }
-        STEP.set((step, Instant::now()));
-    });
-    Timed { reports, total, critical }
-}
-
-fn measure(workload: Workload, workers: u16, size: u64) {
-    let application: Arc<dyn Application> = Arc::new(larkspur::application());
-    let placement = Placement::even(1024, workers);
-    let mut cluster = Lockstep::new(&application, &placement, || Box::new(Clock));
-    let (ids, dice) = (&mut (0..), &mut Dice(1));
-    let setup = Vec::from_iter(workload.setup);
-    for lines in setup.chunk_by(|a, b| a.2 == b.2).flat_map(|lines| lines.chunks(2_000)) {
-        let mut carried = run(&mut cluster, &input(lines, ids)).reports[0].carried;
-        while carried > 0 {
-            carried = run(&mut cluster, &input(&[], ids)).reports[0].carried;
-        }
-    }
-
-    let mut epochs = Vec::new();
-    for epoch in 0..EPOCHS {
-        let lines: Vec<_> = (0..size).map(|n| (workload.call)(epoch * size + n, dice)).collect();
-        if epoch % 10 == 0 {
-            for engine in &mut cluster.engines {
-                engine.checkpoint(cluster.epoch);
-                engine.release(cluster.epoch);
-            }
-        }
-        epochs.push(run(&mut cluster, &input(&lines, ids)));
-    }
-    let median = |time: fn(&Timed) -> Duration| {
-        let mut times = Vec::from_iter(epochs.iter().map(time));
-        times.select_nth_unstable(epochs.len() / 2).1.as_secs_f64()
-    };
-    let reports = Vec::from_iter(epochs.iter().map(|epoch| &epoch.reports));
-    let tallies = || reports.iter().copied().flatten().map(|report| &report.tally);
-    let finished = tallies().map(|tally| tally.committed + tally.aborted).sum::<u64>() as f64;
-    let epochs_to_finish: [u64; 8] =
-        std::array::from_fn(|at| tallies().map(|tally| tally.epochs_to_finish[at]).sum());
-    println!(
-        "{:20} {:8.1}% {:6.2} {:7.1}% {:6.2} {:7.2} {:6.1}% {:7.2} {:8.2}% {:5} {:8.2} {:12.2} {:9.1}",
-        workload.name,
-        100.0 * finished / (EPOCHS * size) as f64,
-        reports.iter().map(|epoch| f64::from(epoch[0].tally.steps)).sum::<f64>() / EPOCHS as f64,
-        100.0 * reports.iter().filter(|epoch| epoch[0].tally.steps <= 4).count() as f64
-            / EPOCHS as f64,
-        tallies().map(|tally| tally.runs).sum::<u64>() as f64 / finished,
-        tallies().map(|tally| tally.checks).sum::<u64>() as f64 / finished,
-        100.0 * tallies().map(|tally| tally.serial).sum::<u64>() as f64 / finished,
-        (1..).zip(epochs_to_finish).map(|(epochs, calls)| epochs * calls).sum::<u64>() as f64
-            / finished,
-        100.0 * epochs_to_finish[..4].iter().sum::<u64>() as f64 / finished,
-        reports.iter().map(|epoch| epoch[0].most_epochs).max().unwrap_or(0),
-        median(|epoch| epoch.total) * 1e6 / size as f64,
-        median(|epoch| epoch.critical) * 1e6 / size as f64,
-        median(|epoch| epoch.critical + EXCHANGE * epoch.reports[0].tally.steps) * 1e3,
-    );
-}
-
 fn main() {
-    let arguments: Vec<_> =
-        std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
-    let workers = arguments.first().map_or(8, |n| n.parse().expect("a number of workers"));
-    let size = arguments.get(1).map_or(2_500, |n| n.parse().expect("a number of calls"));
-    println!(
-        "workload              finished  steps  up to 4   runs  checks  serial  epochs   up to 4  most   CPU µs  critical µs  epoch ms"
-    );
-    for workload in workloads(EPOCHS * size) {
-        if arguments.get(2).is_none_or(|name| name.split(',').any(|name| workload.name == name)) {
-            measure(workload, workers, size);
-        }
-    }
+    rig::main(larkspur::application(), workloads);
 }
