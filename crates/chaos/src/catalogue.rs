@@ -114,6 +114,14 @@ pub(crate) const LONG_FAULTS: &[Fault] = &[
             Harm { after: outage, ..harm(Kill(Empty), pair) },
         ]
     }),
+    // The same, but every worker is lost, and starts again at once with an empty disk.
+    fault("store-down-then-all-workers", PromisesOnly, 25, |c| {
+        let (outage, moment) = (Duration::from_secs(60), Duration::from_millis(200));
+        vec![
+            Harm { lasts: Some(outage), ..harm(Kill(Own), c.all(Store)) },
+            Harm { after: outage, lasts: Some(moment), ..harm(Kill(Empty), c.all(Worker)) },
+        ]
+    }),
 ];
 
 const fn fault(

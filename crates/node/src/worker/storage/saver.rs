@@ -1,6 +1,6 @@
 //! Stores one view's snapshots, compacts them as they pile up, and finds old replies in them.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use epochwright_cluster::View;
 use epochwright_cluster::worker::{Event, Snapshot};
@@ -19,6 +19,8 @@ use crate::worker::metrics::Metrics;
 /// IDs that are sought together share reads.
 const RECALLS_IN_A_BATCH: usize = 512;
 const BATCHES_AT_ONCE: usize = 4;
+/// A checkpoint that takes longer is logged.
+const LATE_CHECKPOINT: Duration = Duration::from_secs(1);
 
 pub(super) struct Saver {
     pub(super) view: View,
@@ -62,6 +64,10 @@ impl Saver {
                     let sent = Instant::now();
                     self.patience.insist(|| staged.store()).await?;
                     self.pace.after_checkpoint(sent.elapsed());
+                    if began.elapsed() > LATE_CHECKPOINT {
+                        let (bytes, encoding, storing) = (staged.bytes(), sent - began, sent.elapsed());
+                        tracing::info!(epoch, bytes, ?encoding, ?storing, "stored a checkpoint late");
+                    }
                     self.metrics.saved(staged.bytes() as u64, began.elapsed());
                     self.inbox.tell(Event::Saved { view: self.view.number, epoch }).await;
                 }
