@@ -73,8 +73,12 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/shard.rs", "later.chain(first_waiting)", "later.take(0).chain(first_waiting)")],
     },
     Mutant {
-        bug: "a previewed record that is late is never appended",
-        edits: &[("cluster/src/worker/shard.rs", "cx.effects.push_back(Effect::AppendInput { shard, record });", "")],
+        bug: "a previewed record that is late never goes into its cut",
+        edits: &[("cluster/src/worker/shard.rs", "(it.late_at <= now)", "false")],
+    },
+    Mutant {
+        bug: "a replay leaves out the records that a cut holds",
+        edits: &[("cluster/src/worker/shard.rs", "records.iter().map(|record| match", "records.iter().filter(|it| it.offset().is_some()).map(|record| match")],
     },
     Mutant {
         bug: "a reader's lost report is never sent again",

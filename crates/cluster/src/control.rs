@@ -20,6 +20,7 @@
 //! decides nothing until some record names an anchor that it has seen, and then goes on from that
 //! anchor. The log is trimmed only up to an anchor that has been named.
 
+use bytes::Bytes;
 use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
@@ -35,8 +36,8 @@ pub struct Cut {
     pub epoch: Epoch,
     /// The hash of the cut before, or 0.
     pub previous: u128,
-    /// The shards that gave the epoch input, each with its records' offsets in the order taken.
-    pub inputs: Vec<(u16, Vec<u64>)>,
+    /// The shards that gave the epoch input, each with its records in the order taken.
+    pub inputs: Vec<(u16, Vec<InputRecord>)>,
     /// By shard: every record before this offset has run, in this epoch or an earlier one.
     pub ends: Vec<u64>,
     pub stamp: Stamp,
@@ -54,6 +55,24 @@ pub struct Cut {
     pub checkpoint: Option<Checkpoint>,
     /// Empty without a checkpoint.
     pub legacy: Legacy,
+}
+
+/// How a cut names one record of its input.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputRecord {
+    /// Its offset in the shard.
+    At(u64),
+    /// The record itself. It ran from a preview, and its append to the shard was late.
+    Inline(Bytes),
+}
+
+impl InputRecord {
+    pub fn offset(&self) -> Option<u64> {
+        match self {
+            Self::At(offset) => Some(*offset),
+            Self::Inline(_) => None,
+        }
+    }
 }
 
 /// What must outlive the records that established it.

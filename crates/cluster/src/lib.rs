@@ -31,7 +31,7 @@ mod watchlist;
 pub mod worker;
 
 pub use bulletin::{Bulletin, ClosedSteps, HotEntity, Recovery};
-pub use control::{Checkpoint, ControlLog, ControlRecord, Cut, Legacy};
+pub use control::{Checkpoint, ControlLog, ControlRecord, Cut, InputRecord, Legacy};
 pub use docket::{Accusation, Docket, Offence, Rulings};
 pub use exchange::{Frame, Hop, Parcel, Routes, StepId};
 pub use greeting::Greeting;

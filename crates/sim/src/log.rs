@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use epochwright_cluster::{ControlLog, ControlRecord};
+use epochwright_cluster::{ControlLog, ControlRecord, InputRecord};
 use epochwright_engine::{Epoch, Stamp};
 use futures::channel::oneshot;
 
@@ -161,7 +161,11 @@ impl World {
                 if !counts {
                     return;
                 }
-                for (shard, offsets) in &cut.inputs {
+                for (shard, records) in &cut.inputs {
+                    let offsets = Vec::from_iter(records.iter().filter_map(InputRecord::offset));
+                    if offsets.len() < records.len() {
+                        self.count("late records in cuts");
+                    }
                     let logged = log.stream(Stream::Shard(*shard)).all.len() as u64;
                     if offsets.iter().any(|offset| *offset >= logged) {
                         self.fail(format!("the cut of epoch {epoch} came before its input"));

@@ -34,7 +34,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "crashes in a move",
         "cuts ignored",
         "epochs with 100 checks on one worker",
-        "late records appended by their readers",
+        "late records in cuts",
         "old replies found in the store",
         "preloads that failed",
         "prepared moves",

@@ -37,11 +37,6 @@ pub enum Effect {
         shard: u16,
         from: u64,
     },
-    /// Append a record that a gateway previewed. The shard's reader shows whether that succeeds.
-    AppendInput {
-        shard: u16,
-        record: Bytes,
-    },
     /// Advice: these shards may be read within seconds, from these offsets or later ones.
     ExpectShards(Vec<(u16, u64)>),
     PauseShard {
@@ -118,6 +113,8 @@ pub struct Horizon {
 /// For metrics, logs and heartbeats.
 #[derive(Debug)]
 pub enum Observation {
+    /// A previewed record goes into its cut, because its append is late.
+    LateRecord,
     /// The newest view, whether or not this worker is in it.
     View(View),
     /// The epoch that is about to begin has taken a record of the input log.

@@ -4,13 +4,14 @@
 //! being appended. So the append and the epoch overlap. Once the reader has found all of an epoch's
 //! records in its shard, it reports their offsets to worker 0, who appends no cut without them.
 //!
-//! - A cut names only records that are in the log, so nothing is answered before its input is durable.
+//! - A cut names only records that are in the log, or holds them, so nothing is answered before its input is durable.
 //! - An epoch may take a preview ahead of an older record. A cut therefore lists its records, and
 //!   its `ends` stop at the first record that has not run.
 //! - A new view reads on from those ends, and may run a record again. That is safe because an ID
 //!   runs once.
-//! - A gateway's append may fail, or the gateway may die. So the reader itself appends a previewed
-//!   record that is late. Until it is in the log, no later epoch is answered either.
+//! - A shard may stall, or a gateway may die before its append, and every later epoch's replies would
+//!   wait. So the reader reports a late record whole, and the cut holds it. If it lands in the shard
+//!   after all, it is taken again as a repeat.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,17 +23,17 @@ use serde::{Deserialize, Serialize};
 use super::epoch_size::EpochSize;
 use super::shard::Shard;
 use super::{Context, Effect, Halt, Wake};
-use crate::{Cut, Preview, View, shard_reader};
+use crate::{Cut, InputRecord, Preview, View, shard_reader};
 
 /// An epoch's records, by shard.
 pub(super) type Input = Vec<(u16, Vec<Batch>)>;
 
-/// What one shard gave one epoch, all of which is in the log.
+/// What one shard gave one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Logged {
     pub(super) epoch: Epoch,
     pub(super) shard: u16,
-    pub(super) offsets: Vec<u64>,
+    pub(super) records: Vec<InputRecord>,
     /// Every record before this offset has run, in that epoch or an earlier one.
     pub(super) end: u64,
 }
@@ -79,9 +80,9 @@ impl Intake {
         accepted.map_err(|detail| Halt::InputLog { shard: number, detail })
     }
 
-    pub(super) fn preview(&mut self, cx: &Context, preview: Preview, read_at: Duration) {
+    pub(super) fn preview(&mut self, preview: Preview, read_at: Duration) {
         if let Some(shard) = self.shard(preview.shard) {
-            shard.preview(cx, preview, read_at);
+            shard.preview(preview, read_at);
         }
     }
 
@@ -113,25 +114,25 @@ impl Intake {
     pub(super) fn take_cut(&mut self, cx: &mut Context, cut: &Cut) -> Option<Input> {
         let part = |shard: &Shard| {
             let listed = cut.inputs.iter().find(|(number, _)| *number == shard.number);
-            listed.map(|(_, offsets)| (&offsets[..], cut.ends[usize::from(shard.number)]))
+            listed.map(|(_, records)| (&records[..], cut.ends[usize::from(shard.number)]))
         };
         let mut giving =
             Vec::from_iter(self.shards.iter_mut().filter_map(|shard| Some((part(shard)?, shard))));
         let is_here =
-            giving.iter_mut().all(|((offsets, end), shard)| shard.reach(cx, offsets, *end));
+            giving.iter_mut().all(|((records, end), shard)| shard.reach(cx, records, *end));
         let taken = giving
             .into_iter()
-            .map(|((offsets, end), shard)| (shard.number, shard.take_listed(cx, offsets, end)));
+            .map(|((records, end), shard)| (shard.number, shard.take_listed(cx, records, end)));
         is_here.then(|| taken.collect())
     }
 
     /// What worker 0 should be told now, which is nothing or all that it may lack.
-    pub(super) fn report(&mut self, cx: &Context) -> Vec<Logged> {
+    pub(super) fn report(&mut self, cx: &mut Context) -> Vec<Logged> {
         let (now, counted) = (cx.now.elapsed, cx.history.last_cut().map_or(0, |cut| cut.epoch));
         self.reports.retain(|logged| logged.epoch > counted);
         let known = self.reports.len();
         for shard in &mut self.shards {
-            self.reports.extend(std::iter::from_fn(|| shard.next_logged()));
+            self.reports.extend(std::iter::from_fn(|| shard.next_logged(cx)));
         }
         if self.reports.len() == known && now < self.report_at {
             return Vec::new();
@@ -140,10 +141,10 @@ impl Intake {
         self.reports.iter().cloned().collect()
     }
 
-    /// Appends the previewed records that are late.
-    pub(super) fn advance(&mut self, cx: &mut Context) -> Wake {
-        let appends = self.shards.iter_mut().filter_map(|shard| shard.append_late(cx));
-        appends.chain((!self.reports.is_empty()).then_some(self.report_at)).min()
+    /// When there will next be something to report, unless a record comes first.
+    pub(super) fn next_report(&self, now: Duration) -> Wake {
+        let late = self.shards.iter().filter_map(|shard| shard.next_late(now));
+        late.chain((!self.reports.is_empty()).then_some(self.report_at)).min()
     }
 
     fn shard(&mut self, number: u16) -> Option<&mut Shard> {

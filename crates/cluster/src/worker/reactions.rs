@@ -41,7 +41,7 @@ impl Worker {
                 membership.intake.accept(cx, shard, offset, bytes, read_at)?;
             }
             (Event::Preview { preview, read_at }, Some(membership)) => {
-                membership.intake.preview(cx, preview, read_at);
+                membership.intake.preview(preview, read_at);
             }
             (Event::InputLost { view, shard, detail }, Some(membership))
                 if membership.is_in(view) =>

@@ -136,7 +136,7 @@ impl Running {
                 return Ok(Some(now));
             }
         }
-        let late = self.membership.intake.advance(cx);
+        let late = self.membership.intake.next_report(now);
         self.cadence.hurried = cx.prospect.as_ref().is_some_and(|it| it.ready_for(now).is_some())
             || (cx.is_held() && !self.cadence.is_settled());
         let retry = self.scribe.as_mut().and_then(|scribe| scribe.advance(cx));

@@ -119,7 +119,7 @@ impl Scribe {
         self.append_complete(cx);
     }
 
-    /// Appends the oldest drafts, as far as all their input is in the log.
+    /// Appends the oldest drafts, as far as all their input has been reported.
     pub(super) fn append_complete(&mut self, cx: &mut Context) {
         while !self.has_given_up
             && let Some(Draft { mut cut, shards, next_view }) = self.drafts.pop_front_if(|draft| {
@@ -132,7 +132,7 @@ impl Scribe {
             let epoch = cut.epoch;
             for logged in shards.iter().filter_map(|shard| self.reports.remove(&(epoch, *shard))) {
                 self.ends[usize::from(logged.shard)] = logged.end;
-                cut.inputs.push((logged.shard, logged.offsets));
+                cut.inputs.push((logged.shard, logged.records));
             }
             (cut.previous, cut.ends) = (self.previous, self.ends.clone());
             (self.previous, self.completed) = (cut.hash(), epoch);

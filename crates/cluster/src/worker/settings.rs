@@ -17,8 +17,8 @@ pub struct Settings {
     pub epoch_bytes: usize,
     /// The input that a reader holds for one shard before it stops reading ahead.
     pub read_ahead_bytes: usize,
-    /// If a record that an epoch took from its preview is not in the log after this long, its reader
-    /// appends it too.
+    /// If a record that an epoch took from its preview is not in the log after this long, it goes
+    /// into the epoch's cut.
     pub preview_timeout: Duration,
     /// How far execution may run ahead of the control log.
     pub unconfirmed_epochs: usize,

@@ -9,12 +9,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::intake::Logged;
 use super::{Context, Effect, Observation, Wake};
-use crate::Preview;
+use crate::{InputRecord, Preview};
 
 /// How many previews may await their records, and how many records a preview may be late by.
 const MAX_PREVIEWS: usize = 64;
-/// A late record is appended again at doubling intervals, up to this.
-const MAX_APPEND_GAP: Duration = Duration::from_secs(1);
 
 pub(super) struct Shard {
     pub(super) number: u16,
@@ -28,7 +26,7 @@ pub(super) struct Shard {
     recent: VecDeque<u64>,
     /// Neither taken by an epoch, nor found in the log.
     previews: Vec<Record>,
-    /// Each share and its epoch, until it has all been found in the log. Oldest first.
+    /// Each share and its epoch, until it has been reported. Oldest first.
     taken: VecDeque<(Option<Epoch>, Vec<Place>)>,
 }
 
@@ -47,8 +45,8 @@ enum Place {
 
 struct Awaited {
     bytes: Bytes,
-    since: Duration,
-    append_at: Duration,
+    /// From then on it goes into the cut instead.
+    late_at: Duration,
 }
 
 impl Shard {
@@ -99,8 +97,8 @@ impl Shard {
         Ok(())
     }
 
-    /// Keeps a preview only if its record is still to come, and is likely to come soon.
-    pub(super) fn preview(&mut self, cx: &Context, preview: Preview, read_at: Duration) {
+    /// Keeps a preview only if its record is still to come.
+    pub(super) fn preview(&mut self, preview: Preview, read_at: Duration) {
         let Preview { earliest, record: bytes, .. } = preview;
         let Some(read_since) = self.next.checked_sub(earliest) else { return };
         let is_new = read_since <= self.recent.len() as u64
@@ -109,9 +107,7 @@ impl Shard {
                 .iter()
                 .take(read_since as usize)
                 .all(|read| *read != fingerprint(&bytes));
-        let is_late = |it: &Awaited| it.since + cx.settings.preview_timeout <= cx.now.elapsed;
         if is_new
-            && !self.awaited().any(is_late)
             && self.previews.len() + self.awaited().count() < MAX_PREVIEWS
             && let Ok(batch) = Batch::verify(bytes.clone())
         {
@@ -129,11 +125,11 @@ impl Shard {
             bytes <= share
         });
         let count = fitting.count().max(1);
-        let (since, append_at) = (cx.now.elapsed, cx.now.elapsed + cx.settings.preview_timeout);
+        let late_at = cx.now.elapsed + cx.settings.preview_timeout;
         let logged = self.remove(cx, count.min(self.waiting.len())).into_iter();
         let logged = logged.map(|(offset, record)| (Place::Logged(offset), record));
         let previewed = self.previews.drain(..).map(|record| {
-            (Place::Awaited(Awaited { bytes: record.bytes.clone(), since, append_at }), record)
+            (Place::Awaited(Awaited { bytes: record.bytes.clone(), late_at }), record)
         });
         let taken = logged.chain(previewed).take(count);
         let (places, batches) = taken.map(|(place, record)| (place, record.take(cx))).unzip();
@@ -147,8 +143,9 @@ impl Shard {
     }
 
     /// Says whether a cut's records are here, and reads on if they are not.
-    pub(super) fn reach(&mut self, cx: &mut Context, offsets: &[u64], end: u64) -> bool {
-        let is_here = end <= self.next && offsets.iter().all(|offset| *offset < self.next);
+    pub(super) fn reach(&mut self, cx: &mut Context, records: &[InputRecord], end: u64) -> bool {
+        let mut offsets = records.iter().filter_map(InputRecord::offset);
+        let is_here = end <= self.next && offsets.all(|offset| offset < self.next);
         if !is_here {
             self.pause(cx, false);
         }
@@ -159,42 +156,41 @@ impl Shard {
     pub(super) fn take_listed(
         &mut self,
         cx: &mut Context,
-        offsets: &[u64],
+        records: &[InputRecord],
         end: u64,
     ) -> Vec<Batch> {
-        let batches = Vec::from_iter(offsets.iter().map(|offset| {
-            let index = self.waiting.binary_search_by_key(offset, |(offset, _)| *offset);
-            let index = index.expect("no cut lists a record before the previous cut's end");
-            self.waiting[index].1.clone().take(cx)
+        let batches = Vec::from_iter(records.iter().map(|record| match record {
+            InputRecord::At(offset) => {
+                let index = self.waiting.binary_search_by_key(offset, |(offset, _)| *offset);
+                let index = index.expect("no cut lists a record before the previous cut's end");
+                self.waiting[index].1.clone().take(cx)
+            }
+            InputRecord::Inline(bytes) => {
+                Batch::verify(bytes.clone()).expect("it was verified, and a cut has a checksum")
+            }
         }));
         self.remove(cx, self.waiting.partition_point(|(offset, _)| *offset < end));
         batches
     }
 
-    /// The oldest epoch's input that has not been reported, once it is all in the log.
-    pub(super) fn next_logged(&mut self) -> Option<Logged> {
+    /// The oldest epoch's input that has not been reported, once each record is in the log or late.
+    pub(super) fn next_logged(&mut self, cx: &mut Context) -> Option<Logged> {
         let (epoch, places) = self.taken.front()?;
-        let (epoch, offsets) =
-            ((*epoch)?, places.iter().map(Place::offset).collect::<Option<_>>()?);
+        let (epoch, now) = ((*epoch)?, cx.now.elapsed);
+        let records: Vec<_> =
+            places.iter().map(|place| place.for_cut(now)).collect::<Option<_>>()?;
+        let late = places.iter().filter_map(Place::awaited);
+        cx.effects.extend(late.map(|_| Effect::Observe(Observation::LateRecord)));
         self.taken.pop_front();
         let later = self.taken.iter().flat_map(|(_, places)| places).filter_map(Place::offset);
         let first_waiting = self.waiting.front().map(|(offset, _)| *offset);
         let end = later.chain(first_waiting).min().unwrap_or(self.next);
-        Some(Logged { epoch, shard: self.number, offsets, end })
+        Some(Logged { epoch, shard: self.number, records, end })
     }
 
-    pub(super) fn append_late(&mut self, cx: &mut Context) -> Wake {
-        let now = cx.now.elapsed;
-        for place in self.taken.iter_mut().flat_map(|(_, places)| places) {
-            if let Place::Awaited(awaited) = place
-                && awaited.append_at <= now
-            {
-                awaited.append_at = now + (now - awaited.since).min(MAX_APPEND_GAP);
-                let (shard, record) = (self.number, awaited.bytes.clone());
-                cx.effects.push_back(Effect::AppendInput { shard, record });
-            }
-        }
-        self.awaited().map(|awaited| awaited.append_at).min()
+    /// When the next awaited record becomes late.
+    pub(super) fn next_late(&self, now: Duration) -> Wake {
+        self.awaited().map(|awaited| awaited.late_at).find(|late_at| *late_at > now)
     }
 
     fn awaited(&self) -> impl Iterator<Item = &Awaited> {
@@ -229,6 +225,13 @@ impl Record {
 }
 
 impl Place {
+    fn for_cut(&self, now: Duration) -> Option<InputRecord> {
+        match self {
+            Self::Logged(offset) => Some(InputRecord::At(*offset)),
+            Self::Awaited(it) => (it.late_at <= now).then(|| InputRecord::Inline(it.bytes.clone())),
+        }
+    }
+
     fn offset(&self) -> Option<u64> {
         match self {
             Self::Logged(offset) => Some(*offset),

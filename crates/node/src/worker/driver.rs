@@ -125,10 +125,6 @@ impl Driver {
             Effect::Append { view, attempt, cut, record } => {
                 self.logs.append(view, attempt, cut, record);
             }
-            Effect::AppendInput { shard, record } => {
-                self.metrics.late_record();
-                self.logs.append_input(shard, record);
-            }
             Effect::ReadShard { view, shard, from } => self.logs.read_shard(view, shard, from),
             Effect::ExpectShards(shards) => self.logs.expect_shards(shards),
             Effect::PauseShard { shard, paused } => self.logs.pause_shard(shard, paused),

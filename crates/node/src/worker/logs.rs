@@ -87,17 +87,6 @@ impl Logs {
         });
     }
 
-    /// An append fails when the shard gets a new leader, so a second one is likely to succeed.
-    pub(super) fn append_input(&self, shard: u16, record: Bytes) {
-        let log = Arc::clone(&self.log);
-        self.inbox.runtime().spawn(async move {
-            let append = || log.append(Stream::Shard(shard), record.clone());
-            if append().await.is_err() {
-                drop(append());
-            }
-        });
-    }
-
     pub(super) fn expect_shards(&mut self, shards: Vec<(u16, u64)>) {
         let _runtime = self.inbox.runtime().enter();
         let open = |shard, from| EarlyReader::keep(self.log.read(Stream::Shard(shard), from));

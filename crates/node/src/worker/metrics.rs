@@ -82,7 +82,11 @@ impl Default for Metrics {
             ),
             confirm_seconds: add(r, "confirm_seconds", "The wait for each cut", seconds()),
             requests: new(r, "requests", "Requests, by outcome"),
-            late_records: new(r, "late_records", "Appends of previewed records that were late"),
+            late_records: new(
+                r,
+                "late_records",
+                "Previewed records that went into a cut, being late",
+            ),
             runs: new(r, "runs", "Runs of whole transactions, discarded ones included"),
             serial: new(r, "serial", "Transactions that took the fallback"),
             finished: new(r, "finished", "Transactions, by the epochs that they took"),
@@ -146,6 +150,7 @@ impl Metrics {
                 m.busy.set(load.busy.into());
                 m.work.set(load.work.iter().map(|(_, work)| f64::from(*work)).sum());
             }
+            Observation::LateRecord => _ = m.late_records.inc(),
             Observation::Confirmed { waited } => m.confirm_seconds.observe(waited.as_secs_f64()),
             Observation::Checkpoint(epoch) => {
                 m.checkpoint_epoch.set(*epoch as i64);
@@ -181,10 +186,6 @@ impl Metrics {
     /// Returns how often that function has now diverged.
     pub(super) fn diverged(&self, function: &str) -> u64 {
         self.0.diverged.get_or_create(&[("function", function.into())]).inc() + 1
-    }
-
-    pub(super) fn late_record(&self) {
-        self.0.late_records.inc();
     }
 
     pub(super) fn saved(&self, bytes: u64, took: Duration) {

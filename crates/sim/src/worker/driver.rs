@@ -131,10 +131,6 @@ impl Driver {
                 self.paused_shards.insert(shard, Rc::clone(&paused));
                 host.spawn(&self.shard_readers, |host| read_shard(host, view, shard, from, paused));
             }
-            Effect::AppendInput { shard, record } => {
-                world.count("late records appended by their readers");
-                drop(world.append(node, Stream::Shard(shard), record));
-            }
             Effect::PauseShard { shard, paused } => self.paused_shards[&shard].set(paused),
             Effect::Link(peers) => self.links.keep(host, peers),
             Effect::Send(mut frame) => {

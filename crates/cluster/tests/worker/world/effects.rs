@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
-use epochwright_cluster::{Attempt, Checkpoint, ControlRecord, Intent};
+use epochwright_cluster::{Attempt, Checkpoint, ControlRecord, InputRecord, Intent};
 use epochwright_engine::{Answer, Partition, PartitionId, Reply, WorkerIndex};
 
 use super::World;
@@ -30,10 +30,6 @@ impl World {
                 self.say(name, if slowly { "reads slowly" } else { "reads quickly" });
             }
             Effect::Append { record, .. } => self.append(record),
-            Effect::AppendInput { shard, record } => {
-                self.say(name, "appends a late record");
-                self.shards[usize::from(shard)].records.push(record);
-            }
             Effect::ReadShard { view, shard, from } => {
                 self.node(name).readers.insert(shard, (view, from));
             }
@@ -131,10 +127,17 @@ impl World {
             }
             ControlRecord::Cut(cut) => {
                 let ends = |shard: u16| cut.ends[usize::from(shard)];
-                let is_plain = cut.inputs.iter().all(|(shard, offsets)| {
-                    offsets.iter().copied().rev().eq((0..ends(*shard)).rev().take(offsets.len()))
+                let is_plain = cut.inputs.iter().all(|(shard, records)| {
+                    let last = (0..ends(*shard)).rev().take(records.len()).map(Some);
+                    records.iter().rev().map(InputRecord::offset).eq(last)
                 });
-                let inputs = (!is_plain).then(|| format!(", takes {:?}", cut.inputs));
+                let name =
+                    |it: &InputRecord| it.offset().map_or("inline".into(), |at| at.to_string());
+                let inputs = cut.inputs.iter().map(|(shard, records)| {
+                    format!("({shard}, [{}])", Vec::from_iter(records.iter().map(name)).join(", "))
+                });
+                let inputs =
+                    (!is_plain).then(|| format!(", takes [{}]", Vec::from_iter(inputs).join(", ")));
                 let news = cut.checkpoint.map(|c| format!(", announces checkpoint {}", c.epoch));
                 let news = inputs.into_iter().chain(news).reduce(|one, other| one + &other);
                 format!(
