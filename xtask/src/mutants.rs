@@ -137,6 +137,14 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/redo.rs", "digests.get(&epoch)", "digests.get(&epoch.min(reach))")],
     },
     Mutant {
+        bug: "a spilled redo log is taken for input",
+        edits: &[("cluster/src/worker/shard.rs", "spill::body(&bytes).is_some()", "false")],
+    },
+    Mutant {
+        bug: "spilled writes are redone as another worker's",
+        edits: &[("cluster/src/worker/redo.rs", "cx.trails.extend(author, leg)", "cx.trails.extend((author.0, authors[0].1), leg)")],
+    },
+    Mutant {
         bug: "damaged writes are redone",
         edits: &[("cluster/src/worker/redo.rs", "if difference != 0", "if false")],
     },

@@ -42,6 +42,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "records that ran ahead of older ones",
         "recoveries with a redo",
         "recoveries with a replay",
+        "redos from the log",
         "redos refused",
         "replies: ID reused",
         "replies: not found",

@@ -37,6 +37,18 @@ pub enum Effect {
         shard: u16,
         from: u64,
     },
+    /// Append part of a redo log to a shard, again and again until that succeeds or the view is left.
+    Spill {
+        view: ViewNumber,
+        shard: u16,
+        record: Bytes,
+    },
+    /// Read a shard up to its present end, for the sake of its spilled records.
+    ReadSpilled {
+        view: ViewNumber,
+        shard: u16,
+        from: u64,
+    },
     /// Advice: these shards may be read within seconds, from these offsets or later ones.
     ExpectShards(Vec<(u16, u64)>),
     PauseShard {

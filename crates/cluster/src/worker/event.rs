@@ -60,6 +60,16 @@ pub enum Event {
         detail: String,
     },
 
+    Spilled {
+        view: ViewNumber,
+    },
+    /// The next record of those asked for. `None` ends them, also if the rest is trimmed or damaged.
+    SpillRead {
+        view: ViewNumber,
+        shard: u16,
+        record: Option<Bytes>,
+    },
+
     Frame(PeerFrame),
     Note(Note),
     /// A link to this peer is up, for the first time or again. Earlier frames may have been lost.

@@ -11,7 +11,7 @@ use epochwright_engine::{
 use super::agenda::{Agenda, StepFacts};
 use super::backfill::Backfill;
 use super::intake::Intake;
-use super::trail::{Digest, Leg, keepers, wards};
+use super::trail::{Digest, Leg, keeper, ward};
 use super::{Context, Effect, Halt, Observation};
 use crate::exchange::{Exchange, Routes, StepId};
 use crate::{Member, View, ViewNumber};
@@ -116,10 +116,9 @@ impl Membership {
         assert!(self.is_between_epochs() && opening.epoch == self.epoch + 1);
         self.is_replay = opening.replay.is_some();
         let mut outbox = cx.engine.begin(opening);
-        let long = cx.settings.unsaved_time / 10;
-        let news = cx.trails.news((self.view.number, self.me), self.epoch, long);
-        for (keeper, legs) in keepers(&self.view, self.me).zip(news) {
-            Leg::enclose(&legs, &mut outbox.parcels[usize::from(keeper)]);
+        if let Some(keeper) = keeper(&self.view, self.me) {
+            let leg = cx.trails.news((self.view.number, self.me), self.epoch);
+            Leg::enclose(leg, &mut outbox.parcels[usize::from(keeper)]);
         }
         self.post(cx, outbox, agenda);
         let began = Observation::Began { epoch: self.epoch + 1, at: cx.now.elapsed };
@@ -176,10 +175,10 @@ impl Membership {
         if self.step == 1 {
             check_versions(cx, &agenda)?;
             self.agenda = agenda;
-            for ward in wards(&self.view, self.me) {
-                for leg in Leg::extract(&mut delivery.parcels[usize::from(ward)]) {
-                    cx.trails.extend((self.view.number, ward), leg);
-                }
+            if let Some(ward) = ward(&self.view, self.me)
+                && let Some(leg) = Leg::extract(&mut delivery.parcels[usize::from(ward)])
+            {
+                cx.trails.extend((self.view.number, ward), leg);
             }
         }
         Ok(Some(Inbox { parcels: delivery.parcels, facts }))

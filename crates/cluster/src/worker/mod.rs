@@ -54,6 +54,7 @@ mod screening;
 mod scribe;
 mod settings;
 mod shard;
+mod spill;
 mod trail;
 
 use std::time::Duration;

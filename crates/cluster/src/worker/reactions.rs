@@ -48,6 +48,20 @@ impl Worker {
             {
                 self.doubt(Halt::InputLog { shard, detail });
             }
+            (Event::Spilled { view }, Some(membership)) if membership.is_in(view) => {
+                if let Phase::Running(running) = &mut self.phase {
+                    running.spiller.appended(cx.now.elapsed);
+                }
+            }
+            (Event::SpillRead { view, shard, record }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                match &mut self.phase {
+                    Phase::Loading(loading) => loading.redo.read(cx, shard, record),
+                    Phase::Replaying(replaying) => replaying.redo.read(cx, shard, record),
+                    _ => {}
+                }
+            }
             (Event::Claimed(claimed), _) => {
                 self.claim = StoreClaim::Made(claimed.map_err(Halt::Claim)?)
             }

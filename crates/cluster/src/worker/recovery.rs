@@ -17,7 +17,7 @@ use crate::Cut;
 
 pub(super) struct Loading {
     pub(super) membership: Membership,
-    redo: Redo,
+    pub(super) redo: Redo,
     began: Duration,
     has_rolled_back: bool,
     /// Known only when time is next given.
@@ -27,7 +27,7 @@ pub(super) struct Loading {
 
 pub(super) struct Replaying {
     pub(super) membership: Membership,
-    redo: Redo,
+    pub(super) redo: Redo,
     last: Epoch,
     /// The transactions that the last epoch left to the next.
     carried: u64,

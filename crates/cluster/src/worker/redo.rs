@@ -1,9 +1,10 @@
 //! The short way from the checkpoint towards the end of the log: writes are repeated, and not calls.
 //!
 //! Each [trail](super::trail) of the checkpoint's view has one *supplier* in the new view: its
-//! author, or else a keeper. In one step every member sends every other a *supply*: the writes to
+//! author, or else its keeper, or else the reader of the shard to which it may have been
+//! [spilled](super::spill). In one step every member sends every other a *supply*: the writes to
 //! that member's partitions, and how far they reach. All redo up to the least reach, and replay from
-//! there. If some trail has no supplier, all can tell from the log, and leave the step out.
+//! there.
 //!
 //! Nothing is redone before it is checked. In a second step each member tells all the difference
 //! between the [digests](Digest) of the legs that it supplied and of the writes that it received.
@@ -20,10 +21,10 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Partition, PartitionId, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use super::Context;
 use super::membership::Membership;
-use super::trail::{Author, Digest, Leg, keepers};
-use crate::View;
+use super::trail::{Author, Digest, Leg, keeper};
+use super::{Context, Effect, spill};
+use crate::{View, shard_reader};
 
 #[derive(Default)]
 pub(super) struct Redo {
@@ -39,6 +40,11 @@ pub(super) struct Redo {
 
 #[derive(Default)]
 enum Stage {
+    /// Reading these shards, for spilled trails of these authors.
+    Reading {
+        shards: BTreeSet<u16>,
+        authors: Vec<Author>,
+    },
     /// With the digests of the legs that this member supplies.
     Supplying(Vec<(Epoch, u64)>),
     Checking,
@@ -56,19 +62,67 @@ struct Supply<'a> {
 
 impl Redo {
     pub(super) fn begin(cx: &mut Context, membership: &mut Membership) -> Self {
-        let Some(authors) = supplied_by(cx, &membership.view, membership.me) else {
+        let Some(old) = cx.history.checkpoint().map(|checkpoint| checkpoint.view.clone()) else {
             membership.start_after(cx, cx.history.base());
             return Self::default();
         };
-        let trails = Vec::from_iter(authors.iter().map(|it| cx.trails.usable(*it, &cx.history)));
-        let supplied = trails.iter().flatten().map(|leg| (leg.epoch, leg.digest)).collect();
-        let supplies = supplies(cx, &membership.view, &trails);
-        membership.confer(cx, 1, supplies);
-        Self { stage: Stage::Supplying(supplied), ..Self::default() }
+        let (view, me) = (&membership.view, membership.me);
+        let place = |worker: WorkerIndex| view.index_of(&old.members[usize::from(worker)]);
+        let (mut shards, mut authors) = (BTreeSet::new(), Vec::new());
+        for author in 0..old.placement.workers {
+            let holder = place(author).or_else(|| place(keeper(&old, author)?));
+            let shard = spill::shard_of(cx, author);
+            let reader = shard_reader(shard, cx.identity.shards.into(), view.members.len());
+            if holder.unwrap_or(reader) == me {
+                authors.push((old.number, author));
+                shards.extend(holder.is_none().then_some(shard));
+            }
+        }
+        let from = cx.ends_after(cx.history.base()).expect("cuts are kept from the checkpoint on");
+        cx.effects.extend(shards.iter().map(|&shard| Effect::ReadSpilled {
+            view: view.number,
+            shard,
+            from: from[usize::from(shard)],
+        }));
+        let mut redo = Self { stage: Stage::Reading { shards, authors }, ..Self::default() };
+        redo.supply(cx, membership);
+        redo
+    }
+
+    /// Takes the next record of a shard that is being read, or `None` at its end.
+    pub(super) fn read(&mut self, cx: &mut Context, shard: u16, record: Option<Bytes>) {
+        let Stage::Reading { shards, authors } = &mut self.stage else { return };
+        cx.progress.advance();
+        let Some(record) = record else {
+            shards.remove(&shard);
+            return;
+        };
+        if let Some((author, legs)) = spill::decode(&record).filter(|it| authors.contains(&it.0)) {
+            let needed = legs.into_iter().filter(|leg| leg.epoch > cx.history.base());
+            needed.for_each(|leg| cx.trails.extend(author, leg));
+        }
+    }
+
+    /// Begins the first step, once the shards have been read.
+    fn supply(&mut self, cx: &mut Context, membership: &mut Membership) {
+        if let Stage::Reading { shards, authors } = &self.stage
+            && shards.is_empty()
+        {
+            let trails =
+                Vec::from_iter(authors.iter().map(|it| cx.trails.usable(*it, &cx.history)));
+            let supplied = trails.iter().flatten().map(|leg| (leg.epoch, leg.digest)).collect();
+            let supplies = supplies(cx, &membership.view, &trails);
+            membership.confer(cx, 1, supplies);
+            self.stage = Stage::Supplying(supplied);
+        }
     }
 
     /// Takes each step once it is here, and says whether it is known where the replay starts.
     pub(super) fn agree(&mut self, cx: &mut Context, membership: &mut Membership) -> bool {
+        self.supply(cx, membership);
+        if matches!(self.stage, Stage::Reading { .. }) {
+            return false;
+        }
         while !matches!(self.stage, Stage::Agreed) {
             let Some(parcels) = membership.conferred(cx) else { return false };
             match std::mem::take(&mut self.stage) {
@@ -151,18 +205,6 @@ impl Redo {
         }
         true
     }
-}
-
-/// The trails that `me` supplies, unless some trail has nobody to supply it.
-fn supplied_by(cx: &Context, view: &View, me: WorkerIndex) -> Option<Vec<Author>> {
-    let old = &cx.history.checkpoint()?.view;
-    let place = |worker: WorkerIndex| view.index_of(&old.members[usize::from(worker)]);
-    let mut authors = Vec::new();
-    for author in 0..old.placement.workers {
-        let supplier = place(author).or_else(|| keepers(old, author).find_map(place))?;
-        authors.extend((supplier == me).then_some((old.number, author)));
-    }
-    Some(authors)
 }
 
 /// One for each member.

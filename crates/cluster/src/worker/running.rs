@@ -20,6 +20,7 @@ use super::note::{News, Note};
 use super::prospect::Prospect;
 use super::screening::{Screening, Share};
 use super::scribe::Scribe;
+use super::spill::Spiller;
 use super::{Context, Effect, Halt, Observation, Wake};
 use crate::Checkpoint;
 
@@ -38,6 +39,7 @@ pub(super) struct Running {
     scribe: Option<Scribe>,
     cadence: Cadence,
     screening: Screening,
+    pub(super) spiller: Spiller,
     /// Each with the time when it finished.
     unconfirmed: VecDeque<(Unconfirmed, Duration)>,
     /// The size of their replies.
@@ -79,6 +81,7 @@ impl Running {
             screening: Screening::new(cx, membership.view.number, membership.me),
             membership,
             cadence,
+            spiller: Spiller::default(),
             unconfirmed: VecDeque::new(),
             unconfirmed_bytes: 0,
             began: cx.now.elapsed + if is_at_risk { replay } else { Duration::ZERO },
@@ -136,6 +139,7 @@ impl Running {
                 return Ok(Some(now));
             }
         }
+        self.spiller.advance(cx, (self.membership.view.number, self.membership.me));
         let late = self.membership.intake.next_report(now);
         self.cadence.hurried = cx.prospect.as_ref().is_some_and(|it| it.ready_for(now).is_some())
             || (cx.is_held() && !self.cadence.is_settled());

@@ -42,9 +42,9 @@ pub struct Settings {
     /// No input is taken while any worker holds more than this for rollback and checkpoints.
     pub unsaved_bytes: usize,
     /// Nor while the epochs since the last checkpoint took longer than this together, since a
-    /// recovery would take about as long. From a tenth of it on, trails have a second keeper.
+    /// recovery would take about as long. From a tenth of it on, trails are spilled to the log.
     pub unsaved_time: Duration,
-    /// The most that is kept of one worker's writes since the checkpoint. Each worker keeps up to three.
+    /// The most that is kept of one worker's writes since the checkpoint. Each worker keeps two.
     pub trail_bytes: usize,
     pub retention: Retention,
     /// How often the logs and the store are cleaned, each time up to the newest checkpoint of the

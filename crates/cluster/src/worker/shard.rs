@@ -8,7 +8,7 @@ use epochwright_engine::{Batch, Epoch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::intake::Logged;
-use super::{Context, Effect, Observation, Wake};
+use super::{Context, Effect, Observation, Wake, spill};
 use crate::{InputRecord, Preview};
 
 /// How many previews may await their records, and how many records a preview may be late by.
@@ -78,6 +78,9 @@ impl Shard {
         self.next += 1;
         self.recent.truncate(MAX_PREVIEWS);
         self.recent.push_front(fingerprint(&bytes));
+        if spill::body(&bytes).is_some() {
+            return Ok(());
+        }
         self.previews.retain(|preview| preview.bytes != bytes);
 
         let mut places = self.taken.iter_mut().flat_map(|(_, places)| places);

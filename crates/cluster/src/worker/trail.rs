@@ -2,8 +2,8 @@
 //!
 //! A worker notes each epoch's writes as a *leg* of its *trail*. In the next epoch's first step it
 //! sends that leg to its *keeper*, who so has a copy of the trail when its author dies.
-//! While checkpoints are late the trail grows long, and so would a replay. It is then also sent to a
-//! second keeper, from its start, so that it outlives any two workers.
+//! While checkpoints are late the trail grows long, and so would a replay. It is then also
+//! [spilled](super::spill) to the input log.
 //!
 //! - A leg is made before its epoch's cut counts. It is used only if the cut that counted is of the
 //!   same view, which attempted that epoch once.
@@ -36,19 +36,18 @@ impl Leg {
         size_of::<Self>() + self.writes.bytes()
     }
 
-    /// Puts some legs, or none, in front of an engine's parcel.
-    pub(super) fn enclose(legs: &[&Self], parcel: &mut Bytes) {
-        let bytes: usize = legs.iter().map(|leg| leg.bytes()).sum();
-        let mut both = Vec::with_capacity(1 + bytes + parcel.len());
-        postcard::to_io(legs, &mut both).expect("a vector takes any write");
+    /// Puts a leg, or none, in front of an engine's parcel.
+    pub(super) fn enclose(leg: Option<&Self>, parcel: &mut Bytes) {
+        let mut both = Vec::with_capacity(1 + leg.map_or(0, Self::bytes) + parcel.len());
+        postcard::to_io(&leg, &mut both).expect("a vector takes any write");
         both.extend_from_slice(parcel);
         *parcel = both.into();
     }
 
-    pub(super) fn extract(parcel: &mut Bytes) -> Vec<Self> {
-        let (legs, rest) = postcard::take_from_bytes(parcel).expect("bytes from another worker");
+    pub(super) fn extract(parcel: &mut Bytes) -> Option<Self> {
+        let (leg, rest) = postcard::take_from_bytes(parcel).expect("bytes from another worker");
         *parcel = parcel.slice_ref(rest);
-        legs
+        leg
     }
 }
 
@@ -78,32 +77,25 @@ impl Digest {
     }
 }
 
-/// Half and three quarters of the way round the view, which is on other machines if there are
-/// enough. A view of two has only the first keeper, and a view of one has none.
-pub(super) fn keepers(view: &View, author: WorkerIndex) -> impl Iterator<Item = WorkerIndex> {
+/// Half way round the view, which is on another machine if there are several. A view of one has none.
+pub(super) fn keeper(view: &View, author: WorkerIndex) -> Option<WorkerIndex> {
     let workers = view.placement.workers;
-    distances(workers).map(move |distance| (author + distance) % workers)
+    (workers > 1).then(|| (author + workers / 2) % workers)
 }
 
-/// The workers whose trails `keeper` keeps.
-pub(super) fn wards(view: &View, keeper: WorkerIndex) -> impl Iterator<Item = WorkerIndex> {
+/// The worker whose trail `keeper` keeps.
+pub(super) fn ward(view: &View, keeper: WorkerIndex) -> Option<WorkerIndex> {
     let workers = view.placement.workers;
-    distances(workers).map(move |distance| (keeper + workers - distance) % workers)
+    (workers > 1).then(|| (keeper + workers - workers / 2) % workers)
 }
 
-fn distances(workers: u16) -> impl Iterator<Item = u16> {
-    [workers / 2, workers * 3 / 4].into_iter().take(usize::from(workers) - 1)
-}
-
-/// The most legs that a second keeper gets in one epoch, while it catches up.
-const MAX_LEGS_AT_ONCE: usize = 2;
 /// A worker that is short of memory keeps one part in this many.
 const SHORT_OF_MEMORY: usize = 8;
 
 /// A trail's author, by its place in a view.
 pub(super) type Author = (ViewNumber, WorkerIndex);
 
-/// This worker's own trail and its wards', from the checkpoint's view and from the present one.
+/// This worker's own trail and its ward's, from the checkpoint's view and from the present one.
 pub(super) struct Trails {
     by_author: BTreeMap<Author, Trail>,
     most_bytes: usize,
@@ -115,8 +107,8 @@ struct Trail {
     legs: VecDeque<Leg>,
     bytes: usize,
     took: Duration,
-    /// The last leg that was sent to the second keeper.
-    sent: Epoch,
+    /// The last leg that was spilled.
+    spilled: Epoch,
 }
 
 impl Trail {
@@ -131,25 +123,43 @@ impl Trails {
         Self { by_author: BTreeMap::new(), most_bytes }
     }
 
-    /// A leg that does not fit leaves a gap, until a checkpoint has passed it.
+    /// A leg that does not fit leaves a gap, until a checkpoint has passed it. A repeat is ignored.
     pub(super) fn extend(&mut self, author: Author, leg: Leg) {
         let trail = self.by_author.entry(author).or_default();
-        if trail.bytes + leg.bytes() <= self.most_bytes {
+        let is_new = trail.legs.back().is_none_or(|last| last.epoch < leg.epoch);
+        if is_new && trail.bytes + leg.bytes() <= self.most_bytes {
             trail.bytes += leg.bytes();
             trail.took += leg.took;
             trail.legs.push_back(leg);
         }
     }
 
-    /// What to send to each keeper after `epoch`. A trail is long if its epochs took over `long`.
-    pub(super) fn news(&mut self, author: Author, epoch: Epoch, long: Duration) -> [Vec<&Leg>; 2] {
-        let Some(Trail { legs, took, sent, .. }) = self.by_author.get_mut(&author) else {
-            return Default::default();
-        };
-        let unsent = legs.range(legs.partition_point(|leg| leg.epoch <= *sent)..);
-        let second = Vec::from_iter(unsent.take(if *took > long { MAX_LEGS_AT_ONCE } else { 0 }));
-        *sent = second.last().map_or(*sent, |leg| leg.epoch);
-        [Vec::from_iter(legs.back().filter(|leg| leg.epoch == epoch)), second]
+    /// What to send to the keeper after `epoch`.
+    pub(super) fn news(&self, author: Author, epoch: Epoch) -> Option<&Leg> {
+        self.by_author.get(&author)?.legs.back().filter(|leg| leg.epoch == epoch)
+    }
+
+    /// The next legs to spill, if the trail's epochs took over `long`. They reach no further than
+    /// `confirmed`, and fit in `room` bytes unless there is only one.
+    pub(super) fn take_unspilled(
+        &mut self,
+        author: Author,
+        confirmed: Epoch,
+        long: Duration,
+        room: usize,
+    ) -> Vec<&Leg> {
+        let trail = self.by_author.get_mut(&author).filter(|trail| trail.took > long);
+        let Some(Trail { legs, spilled, .. }) = trail else { return Vec::new() };
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        for leg in legs.range(legs.partition_point(|leg| leg.epoch <= *spilled)..) {
+            bytes += leg.bytes();
+            if leg.epoch > confirmed || (bytes > room && !taken.is_empty()) {
+                break;
+            }
+            *spilled = leg.epoch;
+            taken.push(leg);
+        }
+        taken
     }
 
     /// Gives up the ends of long trails, since a replay needs no memory.

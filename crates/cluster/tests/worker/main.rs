@@ -120,6 +120,7 @@ scenarios! {
     failure_during_recovery
     trails
     long_trails
+    all_workers_lost
     planned_move
     stalled_store
     too_much_to_replay

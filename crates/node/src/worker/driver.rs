@@ -126,6 +126,8 @@ impl Driver {
                 self.logs.append(view, attempt, cut, record);
             }
             Effect::ReadShard { view, shard, from } => self.logs.read_shard(view, shard, from),
+            Effect::Spill { view, shard, record } => self.logs.spill(view, shard, record),
+            Effect::ReadSpilled { view, shard, from } => self.logs.read_spilled(view, shard, from),
             Effect::ExpectShards(shards) => self.logs.expect_shards(shards),
             Effect::PauseShard { shard, paused } => self.logs.pause_shard(shard, paused),
             Effect::ClaimStore(secret) => self.storage.claim(secret),

@@ -1,6 +1,7 @@
 //! A worker's readers, appends and trims.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ pub(super) struct Logs {
     /// Each reader, and whether it is paused.
     shards: BTreeMap<u16, (Task, watch::Sender<bool>)>,
     early: BTreeMap<u16, EarlyReader>,
+    spill: Option<Task>,
+    spill_readers: Vec<Task>,
     trim: Option<Task>,
 }
 
@@ -44,19 +47,27 @@ impl Logs {
         settings: &Settings,
     ) -> Self {
         let retry_pause = settings.retry_pause;
-        let (control, shards, early, trim) = Default::default();
-        Self { log, inbox, gateways, retry_pause, control, shards, early, trim }
+        let (control, shards, early, spill, spill_readers, trim) = Default::default();
+        Self {
+            log,
+            inbox,
+            gateways,
+            retry_pause,
+            control,
+            shards,
+            early,
+            spill,
+            spill_readers,
+            trim,
+        }
     }
 
     pub(super) fn open_control(&mut self) {
         let (log, retry_pause) = (Arc::clone(&self.log), self.retry_pause);
         self.control = Some(self.inbox.spawn(|inbox| async move {
-            let bounds = loop {
-                match log.bounds(Stream::Control).await {
-                    Ok(bounds) => break bounds,
-                    Err(LogError::Unavailable(_)) => sleep(retry_pause).await,
-                    Err(error) => return inbox.tell(control_ending(error)).await,
-                }
+            let bounds = match bounds(&*log, Stream::Control, retry_pause).await {
+                Ok(bounds) => bounds,
+                Err(error) => return inbox.tell(control_ending(error)).await,
             };
             let records = log.read(Stream::Control, bounds.start);
             inbox.tell(Event::ControlOpened { bounds }).await;
@@ -85,6 +96,29 @@ impl Logs {
                     .broadcast(timing::frame(Timing::CutAppended { epoch, at: ORIGIN.elapsed() }));
             }
         });
+    }
+
+    pub(super) fn spill(&mut self, view: ViewNumber, shard: u16, record: Bytes) {
+        let (log, retry_pause) = (Arc::clone(&self.log), self.retry_pause);
+        self.spill = Some(self.inbox.spawn(|inbox| async move {
+            while log.append(Stream::Shard(shard), record.clone()).await.is_err() {
+                sleep(retry_pause).await;
+            }
+            inbox.tell(Event::Spilled { view }).await;
+        }));
+    }
+
+    pub(super) fn read_spilled(&mut self, view: ViewNumber, shard: u16, from: u64) {
+        let (log, retry_pause) = (Arc::clone(&self.log), self.retry_pause);
+        self.spill_readers.push(self.inbox.spawn(|inbox| async move {
+            let records = log.read(Stream::Shard(shard), from);
+            let end = bounds(&*log, Stream::Shard(shard), retry_pause).await.map_or(0, |it| it.end);
+            let mut records = records.take((from..end).count());
+            while let Some(Ok(Record { bytes, .. })) = records.next().await {
+                inbox.tell(Event::SpillRead { view, shard, record: Some(bytes) }).await;
+            }
+            inbox.tell(Event::SpillRead { view, shard, record: None }).await;
+        }));
     }
 
     pub(super) fn expect_shards(&mut self, shards: Vec<(u16, u64)>) {
@@ -121,6 +155,8 @@ impl Logs {
 
     pub(super) fn close_shards(&mut self) {
         self.shards.clear();
+        self.spill_readers.clear();
+        self.spill = None;
     }
 
     /// Does nothing while the last trim is still going on.
@@ -139,6 +175,16 @@ impl Logs {
                 sleep(pause).await;
             }
         }));
+    }
+}
+
+/// Asks until the log is available.
+async fn bounds(log: &dyn Log, stream: Stream, pause: Duration) -> Result<Range<u64>, LogError> {
+    loop {
+        match log.bounds(stream).await {
+            Err(LogError::Unavailable(_)) => sleep(pause).await,
+            answer => return answer,
+        }
     }
 }
 

@@ -32,6 +32,8 @@ pub(super) struct Driver {
     control_reader: Rc<Scope>,
     shard_readers: Rc<Scope>,
     paused_shards: BTreeMap<u16, Rc<Cell<bool>>>,
+    /// The last view in which this worker looked for spilled redo logs.
+    read_spilled_in: ViewNumber,
 }
 
 impl Driver {
@@ -54,6 +56,7 @@ impl Driver {
             control_reader: Scope::inside(&process.scope),
             shard_readers: Scope::inside(&process.scope),
             paused_shards: BTreeMap::new(),
+            read_spilled_in: 0,
             host,
         }
     }
@@ -131,6 +134,19 @@ impl Driver {
                 self.paused_shards.insert(shard, Rc::clone(&paused));
                 host.spawn(&self.shard_readers, |host| read_shard(host, view, shard, from, paused));
             }
+            Effect::Spill { view, shard, record } => {
+                host.spawn(&self.shard_readers, async move |host| {
+                    let append = || host.world.append(node, Stream::Shard(shard), record.clone());
+                    while append().await.is_none() {
+                        host.world.linger(5..50).await;
+                    }
+                    host.tell(Event::Spilled { view });
+                });
+            }
+            Effect::ReadSpilled { view, shard, from } => {
+                self.read_spilled_in = view;
+                host.spawn(&self.shard_readers, |host| read_spilled(host, view, shard, from));
+            }
             Effect::PauseShard { shard, paused } => self.paused_shards[&shard].set(paused),
             Effect::Link(peers) => self.links.keep(host, peers),
             Effect::Send(mut frame) => {
@@ -178,6 +194,9 @@ impl Driver {
                 world.trace(format_args!("{node:?}: {times:?}"));
                 if times.redone_epochs > 0 {
                     world.count("recoveries with a redo");
+                    if self.read_spilled_in == times.view {
+                        world.count("redos from the log");
+                    }
                 }
                 if times.redo_refused {
                     world.count("redos refused");
@@ -243,6 +262,19 @@ async fn follow_control(host: Host, mut offset: u64, slowly: bool) {
         }
     }
     host.tell(Event::ControlTrimmed);
+}
+
+async fn read_spilled(host: Host, view: ViewNumber, shard: u16, from: u64) {
+    let (world, node) = (&host.world, host.process.node);
+    let mut offsets = from..world.bounds(node, Stream::Shard(shard)).await.end;
+    while !offsets.is_empty()
+        && let Ok(records) = world.read(node, Stream::Shard(shard), offsets.start).await
+    {
+        for (record, _) in records.into_iter().zip(&mut offsets) {
+            host.tell(Event::SpillRead { view, shard, record: Some(record) });
+        }
+    }
+    host.tell(Event::SpillRead { view, shard, record: None });
 }
 
 async fn read_shard(host: Host, view: ViewNumber, shard: u16, from: u64, paused: Rc<Cell<bool>>) {

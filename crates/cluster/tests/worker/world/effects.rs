@@ -33,6 +33,18 @@ impl World {
             Effect::ReadShard { view, shard, from } => {
                 self.node(name).readers.insert(shard, (view, from));
             }
+            Effect::Spill { view, shard, record } => {
+                self.say(name, format!("spills to shard {shard}"));
+                self.shards[usize::from(shard)].records.push(record);
+                self.tell(name, Event::Spilled { view });
+            }
+            Effect::ReadSpilled { view, shard, from } => {
+                let records = &self.shards[usize::from(shard)].records;
+                let records = records[from as usize..].to_vec();
+                for record in records.into_iter().map(Some).chain([None]) {
+                    self.tell(name, Event::SpillRead { view, shard, record });
+                }
+            }
             Effect::LeaveView => self.node(name).readers.clear(),
             Effect::Link(peers) => self.node(name).peers = peers.into_iter().collect(),
             Effect::Send(mut frame) => {

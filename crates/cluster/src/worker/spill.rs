@@ -1,0 +1,88 @@
+//! Spilling a long redo log to the input log, so that it outlives every worker.
+//!
+//! While the store is down, commits go on and the [redo logs](super::trail) grow. A replay of those
+//! epochs takes as long as they took to run, and a redo about a sixth of that. The input log must be up
+//! for as long as anything commits. So a worker whose redo log has grown long appends it to one shard,
+//! from its start. If a recovery finds both the author and its backup gone, that shard's reader looks
+//! there and supplies what it finds.
+//!
+//! - Only entries of confirmed epochs are spilled. They lie after the checkpoint's input, and so are
+//!   trimmed with the input and no sooner.
+//! - One append is in flight at a time, and is repeated until it succeeds. So the first copy of each
+//!   entry is in order.
+//! - No answer depends on a spilled record. Readers of input skip it, and a redo checks its digests.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_engine::WorkerIndex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::trail::{Author, Leg};
+use super::{Context, Effect};
+
+/// The first byte, where a record of calls has its format. A checksum of the rest follows.
+const TAG: u8 = 0x80;
+const HEADER_BYTES: usize = 1 + 8;
+/// A redo log is long once its epochs took this fraction of `unsaved_time`.
+const LONG_DIVISOR: u32 = 10;
+/// The size of a record and the pause after it bound a worker's rate, since calls share the shard.
+const TARGET_BYTES: usize = 512 << 10;
+const PAUSE: Duration = Duration::from_millis(10);
+
+/// The writing end, in one view.
+#[derive(Default)]
+pub(super) struct Spiller {
+    is_appending: bool,
+    next_at: Duration,
+}
+
+impl Spiller {
+    /// Needs no timer of its own, since even an idle cluster has epochs.
+    pub(super) fn advance(&mut self, cx: &mut Context, author: Author) {
+        if self.is_appending || cx.now.elapsed < self.next_at {
+            return;
+        }
+        let confirmed = cx.history.last_cut().map_or(0, |cut| cut.epoch);
+        let long = cx.settings.unsaved_time / LONG_DIVISOR;
+        let legs = cx.trails.take_unspilled(author, confirmed, long, TARGET_BYTES);
+        if legs.is_empty() {
+            return;
+        }
+        let record = encode(author, &legs);
+        // An entry that is too large leaves a gap, and a recovery replays from there.
+        if record.len() <= cx.settings.record_bytes {
+            self.is_appending = true;
+            let (view, shard) = (author.0, shard_of(cx, author.1));
+            cx.effects.push_back(Effect::Spill { view, shard, record });
+        }
+    }
+
+    pub(super) fn appended(&mut self, now: Duration) {
+        (self.is_appending, self.next_at) = (false, now + PAUSE);
+    }
+}
+
+pub(super) fn shard_of(cx: &Context, author: WorkerIndex) -> u16 {
+    author % cx.identity.shards
+}
+
+fn encode(author: Author, legs: &[&Leg]) -> Bytes {
+    let mut record = vec![TAG; HEADER_BYTES];
+    postcard::to_io(&(author, legs), &mut record).expect("a vector takes any write");
+    let checksum = xxh3_64(&record[HEADER_BYTES..]);
+    record[1..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    record.into()
+}
+
+/// `None` for a record of calls, and for a damaged record of either kind.
+pub(super) fn body(record: &[u8]) -> Option<&[u8]> {
+    let ([TAG, checksum @ ..], body) = record.split_first_chunk::<HEADER_BYTES>()? else {
+        return None;
+    };
+    (*checksum == xxh3_64(body).to_le_bytes()).then_some(body)
+}
+
+pub(super) fn decode(record: &[u8]) -> Option<(Author, Vec<Leg>)> {
+    postcard::from_bytes(body(record)?).ok()
+}
