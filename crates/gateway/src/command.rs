@@ -1,5 +1,6 @@
 //! The `gateway` subcommand.
 
+use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -55,7 +56,8 @@ impl Args {
         let threads = threads::start(threads)?;
 
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let listener = listen(&self.listen).await.with_context(|| {
+            let bound = epochwright_link::when_port_is_free(&self.listen, || listen(&self.listen));
+            let listener = bound.await.with_context(|| {
                 format!("cannot listen on {}; choose another --listen", self.listen)
             })?;
             let access = Access::new(listener.local_addr()?, &self.security, &tokens)?;
@@ -72,10 +74,11 @@ impl Args {
     }
 }
 
-async fn listen(address: &str) -> anyhow::Result<TcpListener> {
-    let address = lookup_host(address).await?.next().context("the host has no address")?;
+async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = lookup_host(address).await?.next();
+    let address = address.ok_or_else(|| io::Error::other("the host has no address"))?;
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    Ok(socket.listen(WAITING_CONNECTIONS)?)
+    socket.listen(WAITING_CONNECTIONS)
 }

@@ -44,7 +44,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     let links = args.security.links_listening_on(&args.listen)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let listener = TcpListener::bind(&args.listen).await.with_context(|| {
+        let bound =
+            epochwright_link::when_port_is_free(&args.listen, || TcpListener::bind(&args.listen));
+        let listener = bound.await.with_context(|| {
             format!("cannot listen on {}; choose another --listen", args.listen)
         })?;
         let log = epochwright_log::connect_over(&links, &args.log).await?;

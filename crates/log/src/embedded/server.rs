@@ -6,14 +6,13 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochwright_link::{Links, SecurityArgs};
+use epochwright_link::{Links, SecurityArgs, when_port_is_free};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::folder::{Folder, Identity};
 use super::old_copy::{Alarm, Ends};
@@ -23,7 +22,6 @@ use crate::{DEFAULT_SHARDS, LogAddress, LogError, Offset, PATIENCE, Stream};
 
 /// How many appends of one connection may await their acknowledgement.
 const MAX_UNANSWERED: usize = 4096;
-const PORT_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct ServerArgs {
@@ -76,7 +74,7 @@ impl Server {
         let (streams, writers) = spawn_blocking(move || Streams::open(&path, shards))
             .await?
             .map_err(|error| explain(error, format!("cannot open the log in {}", dir.display())))?;
-        let listener = bind(listen)
+        let listener = when_port_is_free(listen, || TcpListener::bind(listen))
             .await
             .map_err(|error| explain(error, format!("cannot listen on {listen}")))?;
         let address = listener.local_addr()?;
@@ -95,19 +93,6 @@ impl Server {
         for writer in self.writers {
             let _ = spawn_blocking(|| writer.join()).await;
         }
-    }
-}
-
-/// The port may outlive the last server, in a process that is ending or has yet to exec.
-async fn bind(address: &str) -> io::Result<TcpListener> {
-    let start = Instant::now();
-    loop {
-        let bound = TcpListener::bind(address).await;
-        let is_taken = bound.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse);
-        if !is_taken || start.elapsed() >= PORT_PATIENCE {
-            return bound;
-        }
-        sleep(Duration::from_millis(10)).await;
     }
 }
 

@@ -36,6 +36,7 @@ use epochwright_cluster::Member;
 use epochwright_cluster::worker::{Event, Identity, Worker};
 use epochwright_engine::{Application, Engine};
 use epochwright_gateway::{Access, serve_metrics};
+use epochwright_link::when_port_is_free;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -176,5 +177,6 @@ async fn serve(
 }
 
 async fn bind(address: &str) -> anyhow::Result<TcpListener> {
-    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+    let bound = when_port_is_free(address, || TcpListener::bind(address)).await;
+    bound.with_context(|| format!("cannot listen on {address}"))
 }
