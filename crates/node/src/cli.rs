@@ -21,6 +21,15 @@ struct Arguments {
     /// Log one JSON object a line. RUST_LOG sets the level
     #[arg(long, global = true, env = "EPOCHWRIGHT_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
     log_json: bool,
+    /// Memory that a worker or a gateway keeps ready for a sudden load
+    #[arg(
+        long,
+        global = true,
+        value_name = "MIB",
+        env = "EPOCHWRIGHT_MEMORY_RESERVE",
+        default_value_t = 160
+    )]
+    memory_reserve: u32,
 }
 
 #[derive(Subcommand)]
@@ -91,7 +100,7 @@ pub fn main_with(
     } else {
         logger.init();
     }
-    match run(arguments.command, application) {
+    match run(arguments, application) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -100,9 +109,16 @@ pub fn main_with(
     }
 }
 
-fn run(command: Command, application: Arc<dyn Application>) -> anyhow::Result<()> {
+fn run(arguments: Arguments, application: Arc<dyn Application>) -> anyhow::Result<()> {
+    let command = arguments.command;
+    match &command {
+        Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::respect),
+        // Its only state is the calls in flight.
+        Command::Gateway(_) => crate::heap::expect(crate::heap::SLACK_BYTES),
+        _ => {}
+    }
     if matches!(command, Command::Worker(_) | Command::Gateway(_) | Command::Bench(_)) {
-        crate::heap::tend()?;
+        crate::heap::tend(u64::from(arguments.memory_reserve) << 20)?;
     }
     match command {
         Command::Demo(args) => crate::demo::run(&args, &*application),

@@ -3,9 +3,9 @@
 //! The first touch of a page is slow, above all in a virtual machine, whose host must find the
 //! memory first. A worker's state grows all the time, and one worker's fault stops every worker. So:
 //!
-//! - A thread touches the memory that the allocator will hand out next, before it does.
-//! - Freed memory is kept while the process is busy, and given back once it has become quiet, or
-//!   if a burst has left far more than the state explains.
+//! - A thread keeps a reserve: it touches the memory that the allocator will hand out next. The reserve
+//!   holds what an idle process needs when it suddenly becomes busy, as it does when a sale opens.
+//! - Freed memory is kept, unless a burst has left far more than the state explains.
 //!
 //! Both cost memory, so both stop well short of the process's limit.
 
@@ -17,23 +17,18 @@ use std::{fs, io, thread};
 
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_option_set_default, mi_option_t};
 use nix::libc::{MADV_POPULATE_WRITE, madvise};
-use nix::time::{ClockId, clock_gettime};
 
 const PAGE_BYTES: usize = 4 << 10;
 /// Nearly one of the chunks that mimalloc gives over to blocks of one size, so only a chunk that is
 /// wholly free has room for it.
 const PROBE_BYTES: usize = 31 << 20;
-/// The reserve is this share of a small process, so that many can share a machine.
-const RESERVE_DIVISOR: usize = 4;
-const MOST_PROBES: usize = 2;
+/// The reserve is at most this share of the process's limit.
+const RESERVE_DIVISOR: u64 = 32;
 const TICK: Duration = Duration::from_millis(100);
 
-/// A process is quiet if it has used less than a tenth of a core for this long.
-const QUIET: Duration = Duration::from_secs(5);
-
 /// More than a busy worker needs beside its state, for buffers, compaction and the reserve.
-const SLACK_BYTES: usize = 512 << 20;
-/// What is given back may have to be faulted in again, so a busy process does it seldom.
+pub(crate) const SLACK_BYTES: usize = 512 << 20;
+/// What is given back may have to be faulted in again, so that is done seldom.
 const TRIM_GAP: Duration = Duration::from_secs(30);
 
 /// `mi_option_purge_delay`, which the bindings do not name.
@@ -43,7 +38,7 @@ const A_DAY_IN_MILLIS: std::ffi::c_long = 86_400_000;
 /// The most memory that the process may use.
 static LIMIT: AtomicU64 = AtomicU64::new(u64::MAX);
 
-/// The memory that a worker's state should take at most.
+/// The memory that the process's state should take at most.
 static EXPECTED: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 pub(crate) fn expect(bytes: usize) {
@@ -55,28 +50,20 @@ pub(crate) fn respect(limit: u64) {
 }
 
 /// Looks after the heap for as long as the process lives.
-pub(crate) fn tend() -> io::Result<()> {
+pub(crate) fn tend(reserve_bytes: u64) -> io::Result<()> {
     // SAFETY: It sets one integer, and no other thread has been started yet.
     unsafe { mi_option_set_default(PURGE_DELAY, A_DAY_IN_MILLIS) };
-    let work = || {
-        let (mut was_busy, mut may_trim_at) = (false, Instant::now());
+    let work = move || {
+        let mut may_trim_at = Instant::now();
         loop {
-            let (began, used) = (Instant::now(), processor_time());
-            while began.elapsed() < QUIET {
-                thread::sleep(TICK);
-                match resident_bytes() {
-                    used if used as u64 > LIMIT.load(Relaxed) / 3 * 2 => give_back(),
-                    used if used as u64 > LIMIT.load(Relaxed) / 2 => {}
-                    used => touch_ahead(used / RESERVE_DIVISOR),
-                }
-            }
-            let is_busy = processor_time() - used > QUIET / 10;
-            let is_bloated = resident_bytes().saturating_sub(EXPECTED.load(Relaxed)) > SLACK_BYTES;
-            if std::mem::replace(&mut was_busy, is_busy) && !is_busy {
-                give_back();
-            } else if is_bloated && may_trim_at <= Instant::now() {
+            thread::sleep(TICK);
+            let (used, limit) = (resident_bytes(), LIMIT.load(Relaxed));
+            let is_bloated = used.saturating_sub(EXPECTED.load(Relaxed)) > SLACK_BYTES;
+            if used as u64 > limit / 3 * 2 || is_bloated && may_trim_at <= Instant::now() {
                 give_back();
                 may_trim_at = Instant::now() + TRIM_GAP;
+            } else if used as u64 <= limit / 2 {
+                touch_ahead(reserve_bytes.min(limit / RESERVE_DIVISOR) as usize);
             }
         }
     };
@@ -86,7 +73,7 @@ pub(crate) fn tend() -> io::Result<()> {
 /// Finds the next free memory by allocating it, and frees it before touching it, so that no other
 /// thread is pushed past it meanwhile.
 fn touch_ahead(bytes: usize) {
-    let count = (bytes / PROBE_BYTES).min(MOST_PROBES);
+    let count = bytes / PROBE_BYTES;
     // SAFETY: Each block is freed once, and never read or written. Populating a range changes
     // none of its contents, whoever owns it by then, and fails harmlessly if it is not mapped.
     unsafe {
@@ -111,8 +98,4 @@ fn give_back() {
 fn resident_bytes() -> usize {
     let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
     sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0) * PAGE_BYTES
-}
-
-fn processor_time() -> Duration {
-    clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
 }

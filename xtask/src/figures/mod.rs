@@ -75,6 +75,8 @@ enum Part {
     SaleWithFirstFrozen,
     /// The sale at 100,000, alone and then beside mixed at 5,000
     SaleBesideMixed,
+    /// From idle to 250,000 at once: transfers on a new cluster, and the sale with 9M fans
+    Opening,
     /// Every function on a few hundred entities, at 20,000
     Mixed,
     /// The highest rate with a p99 of 100 ms and no refusal, as are the next six
@@ -150,6 +152,7 @@ impl Figures {
                 let rate = given.unwrap_or(100_000);
                 return self.sale_beside_mixed(|| start("sale-alone"), fresh, rate);
             }
+            Part::Opening => return self.opening(fresh, given.unwrap_or(250_000)),
             Part::Mixed => ("mixed", 20_000),
             Part::AllBuy => ("all-buy", 400_000),
             Part::ManyPromoters => ("all-buy --promoters 1000", 400_000),
@@ -200,6 +203,19 @@ impl Figures {
         let slow = String::from_iter(slow.map(|(second, p99)| format!(" {second}: {p99:.0} ms;")));
         println!("{} {run}", order.name);
         println!("longest gap {:.0} ms; seconds with a slow p99:{slow}", run.longest_gap_ms());
+        Ok(())
+    }
+
+    fn opening(&self, fresh: impl Fn() -> anyhow::Result<Rig>, rate: u64) -> anyhow::Result<()> {
+        // The sale's time allows for funding the fans, and for half a minute of idling.
+        for (workload, seconds_to_start) in [(TRANSFER, 1), ("sale --all-fans", 60)] {
+            let rig = fresh()?;
+            let start = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + seconds_to_start;
+            let load = format!("{workload} --rate {rate} --start-at {start}");
+            let run = rig.bench(&load, self.seconds)?;
+            let p99s = run.each_second("p99_ms").map(|p99| format!(" {p99:.0}"));
+            println!("{workload}: {run}\neach second's p99 in ms:{}", String::from_iter(p99s));
+        }
         Ok(())
     }
 

@@ -173,6 +173,10 @@ impl Planner<'_> {
         ];
         let step_delay = self.args.step_delay.map(|delay| format!("--step-delay={delay}"));
         words.extend(step_delay.as_deref());
+        // Workers that outnumber the cores cannot all be busy, and their reserves would add up.
+        if usize::from(self.args.workers.most) > std::thread::available_parallelism()?.get() {
+            words.push("--memory-reserve=0");
+        }
         let url = self.security.url(&metrics);
         let worker = self.add(&name, Role::Worker, &words, Some("--data-dir"));
         worker.metrics = Some(format!("{url}/metrics"));

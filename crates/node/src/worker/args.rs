@@ -63,6 +63,10 @@ pub(crate) struct WorkerArgs {
 }
 
 impl WorkerArgs {
+    pub(crate) fn memory_limit(&self) -> Option<u64> {
+        self.memory.limit()
+    }
+
     pub(super) fn settings(&self) -> Settings {
         let mut settings =
             Settings { accept_replay_through: self.accept_replay_through, ..Settings::default() };

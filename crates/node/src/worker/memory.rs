@@ -51,7 +51,6 @@ impl MemoryArgs {
 }
 
 pub(super) async fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
-    limit.into_iter().for_each(crate::heap::respect);
     let mut pressure = Pressure::Low;
     while let (Some(limit), Some(used)) = (limit, figure("/proc/self/status", "VmRSS:")) {
         metrics.memory(used, limit);
