@@ -254,6 +254,14 @@ const DETECTION_MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/coordinator/suspicion.rs", "since < last.raised", "false")],
     },
     Mutant {
+        bug: "a slow sprint is not compared with new sprints of the others",
+        edits: &[("cluster/src/liveness.rs", "has_doubts || self.is_sprint_wanted", "has_doubts")],
+    },
+    Mutant {
+        bug: "a starved engine does not start a sprint",
+        edits: &[("cluster/src/liveness.rs", "self.starved > self.sprint_began ||", "")],
+    },
+    Mutant {
         bug: "a spare waits for a young checkpoint",
         edits: &[("cluster/src/worker/prospect.rs", "is_growth && ", "false && ")],
     },

@@ -5,7 +5,6 @@ use std::time::Duration;
 use epochwright_engine::{Epoch, Malformed, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::tuning::TUNING;
 use crate::{Member, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,9 +55,9 @@ pub struct Vitals {
     pub reaches_store: bool,
     /// Its [`ProgressCounter`](crate::ProgressCounter).
     pub progress: u64,
-    /// The engine spent most of its working time waiting for a processor, or most timers were late.
+    /// Its engine has just spent most of its working time waiting for a CPU, or most timers were late.
     pub starved: bool,
-    /// Wall time over CPU time in its recent sprints: the same short loop on every worker.
+    /// Wall time over CPU time in its last sprint: the same short loop on every worker.
     pub sprint_slowdown: Option<f32>,
     /// To the nearest coordinator.
     pub round_trip: Option<Duration>,
@@ -93,10 +92,6 @@ impl Heartbeat {
 
     pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
         postcard::from_bytes(frame).map_err(|_| Malformed("heartbeat"))
-    }
-
-    pub(crate) fn may_be_starved(&self) -> bool {
-        self.vitals.starved || self.vitals.sprint_slowdown > Some(TUNING.slowdown)
     }
 
     /// Its view and progress, if it is recovering.

@@ -13,25 +13,9 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::awake::AwakeClock;
-use crate::tuning::{Probes, TUNING};
+use crate::tuning::{Service, TUNING};
 use crate::watchlist::to_watch;
 use crate::{Condition, Heartbeat, Load, Member, ProbeReport, View, Vitals};
-
-/// Something besides its peers that a worker cannot do without.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Service {
-    Log,
-    Store,
-}
-
-impl Service {
-    pub const fn probes(self) -> Probes {
-        match self {
-            Self::Log => TUNING.log_probes,
-            Self::Store => TUNING.store_probes,
-        }
-    }
-}
 
 /// Rises whenever a recovery gets further. Clones share it, so that it reaches the heartbeats from
 /// any thread, also in the middle of a long piece of work.
@@ -48,26 +32,21 @@ impl ProgressCounter {
     }
 }
 
-/// A stretch in which a thread had work to do.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Effort {
-    pub cpu: Duration,
-    pub wall: Duration,
-}
-
 /// What to do now.
 #[derive(Clone, Debug)]
 pub struct Tick {
     /// Ping each watched peer that has no ping on its way.
     pub ping: bool,
     pub heartbeat: bool,
+    /// Spin briefly on another thread, and then call [`Liveness::sprinted`].
+    pub sprint: bool,
     /// The peers, by incarnation, that have just stopped answering. The worker wants to know.
     pub fallen_silent: Vec<u64>,
     /// Until the next tick.
     pub sleep: Duration,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Watch {
     member: Member,
     unanswered_since: Option<Duration>,
@@ -82,7 +61,7 @@ impl Watch {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Liveness {
     me: Member,
     clock: AwakeClock,
@@ -95,32 +74,19 @@ pub struct Liveness {
     next_round: Duration,
     watches: BTreeMap<u64, Watch>,
     reached: BTreeMap<Service, Duration>,
-    work: Ratio,
-    sprints: Ratio,
-    late_timers: Ratio,
+    /// One bit for each of the last eight ticks.
+    late_ticks: u8,
+    /// When it last had to wait long for a CPU.
+    starved: Option<Duration>,
+    sprint_began: Option<Duration>,
+    sprint_slowdown: Option<f32>,
+    is_sprint_wanted: bool,
     coordinators: RoundTrips,
 }
 
 impl Liveness {
     pub fn new(me: Member) -> Self {
-        let (clock, beat, load, progress, step, pinged, next_round) = Default::default();
-        let (watches, reached, work, sprints, late_timers, coordinators) = Default::default();
-        Self {
-            me,
-            clock,
-            beat,
-            load,
-            progress,
-            step,
-            pinged,
-            next_round,
-            watches,
-            reached,
-            work,
-            sprints,
-            late_timers,
-            coordinators,
-        }
+        Self { me, ..Self::default() }
     }
 
     /// A spare goes on watching a member that it cannot reach, since that may be why it is a spare.
@@ -132,9 +98,7 @@ impl Liveness {
             (is_lost && view.members.contains(&watch.member)) || peers.contains(&&watch.member)
         });
         for member in peers.into_iter().cloned() {
-            let (unanswered_since, refused, is_silent, round_trips) = Default::default();
-            let watch = Watch { member, unanswered_since, refused, is_silent, round_trips };
-            self.watches.entry(watch.member.incarnation).or_insert(watch);
+            self.watches.entry(member.incarnation).or_insert(Watch { member, ..Watch::default() });
         }
         self.next_round = now;
     }
@@ -161,7 +125,7 @@ impl Liveness {
         let in_step = (condition.step > 0).then_some(now - self.step.1);
         let unanswered = self.watches.values().filter_map(|it| Some(now - it.unanswered_since?));
         // After a longer wait than this, no decision depends on haste.
-        let wait = unanswered.chain(in_step).filter(|wait| *wait < TUNING.silent.max).max();
+        let wait = unanswered.chain(in_step).filter(|wait| *wait < TUNING.broken_link).max();
 
         let is_round = now >= self.next_round;
         if is_round {
@@ -181,12 +145,28 @@ impl Liveness {
         }));
         let is_idle = !ping && wait.is_none() && now - self.step.1 >= TUNING.interval;
         self.clock.sleep = if is_idle { self.next_round - now } else { TUNING.tick };
+        let heartbeat = is_round || wait >= Some(TUNING.stall);
         Tick {
             ping,
-            heartbeat: is_round || wait >= Some(TUNING.stall),
+            heartbeat,
+            sprint: self.begin_sprint(now),
             fallen_silent,
             sleep: self.clock.sleep,
         }
+    }
+
+    /// A worker sprints at its start, and while it seems starved. When a coordinator wants a sprint
+    /// for comparison, it does so a third as often.
+    fn begin_sprint(&mut self, now: Duration) -> bool {
+        let has_doubts =
+            self.starved > self.sprint_began || self.sprint_slowdown > Some(TUNING.slowdown);
+        let interval = TUNING.sprint_interval * if has_doubts { 1 } else { 3 };
+        let is_wanted = has_doubts || self.is_sprint_wanted;
+        let is_due = self.sprint_began.is_none_or(|began| is_wanted && now - began >= interval);
+        if is_due {
+            (self.sprint_began, self.is_sprint_wanted) = (Some(now), false);
+        }
+        is_due
     }
 
     pub fn peer_answered(&mut self, incarnation: u64, round_trip: Duration) {
@@ -203,47 +183,47 @@ impl Liveness {
         watch.is_some_and(|watch| !std::mem::replace(&mut watch.refused, true))
     }
 
-    pub fn coordinator_answered(&mut self, round_trip: Duration) {
+    pub fn coordinator_answered(&mut self, round_trip: Duration, wants_sprint: bool) {
         self.coordinators.push(round_trip);
+        self.is_sprint_wanted |= wants_sprint;
     }
 
     pub fn service_answered(&mut self, now: Duration, service: Service) {
         self.reached.insert(service, self.clock.read(now));
     }
 
-    /// The engine's work since the last call.
-    pub fn worked(&mut self, now: Duration, effort: Effort) {
-        self.work.push(self.clock.read(now), effort.wall.as_secs_f32(), effort.cpu.as_secs_f32());
+    /// For how long the engine's thread has run, and waited for a CPU, since the last call.
+    pub fn worked(&mut self, now: Duration, ran: Duration, waited: Duration) {
+        if waited >= TUNING.tick && ran + waited > ran.mul_f32(TUNING.slowdown) {
+            self.starved = Some(self.clock.read(now));
+        }
     }
 
-    pub fn sprinted(&mut self, now: Duration, effort: Effort) {
-        self.sprints.push(
-            self.clock.read(now),
-            effort.wall.as_secs_f32(),
-            effort.cpu.as_secs_f32(),
-        );
-    }
-
-    /// A tick came this late. Light work fits into short turns on a CPU, so only this shows the waits.
+    /// A tick came this late. That shows a process that is often stopped, or has little to do.
     pub fn overslept(&mut self, now: Duration, by: Duration) {
-        self.late_timers.push(self.clock.read(now), f32::from(by > TUNING.late_timer), 1.0);
+        self.late_ticks = self.late_ticks << 1 | u8::from(by > TUNING.late_timer);
+        if self.late_ticks.count_ones() > u8::BITS / 2 {
+            self.starved = Some(self.clock.read(now));
+        }
+    }
+
+    pub fn sprinted(&mut self, slowdown: f32) {
+        self.sprint_slowdown = Some(slowdown);
     }
 
     pub fn heartbeat(&mut self, now: Duration, condition: Condition) -> Heartbeat {
         let now = self.clock.read(now);
         self.beat += 1;
         let reaches = |service: Service| {
-            self.reached.get(&service).is_some_and(|at| now - *at <= 3 * service.probes().interval)
+            let (interval, _) = service.interval_and_timeout();
+            self.reached.get(&service).is_some_and(|at| now - *at <= 3 * interval)
         };
-        // An engine that is idle for nine tenths of the time holds nobody up.
-        let slowdown = self.work.over(now, TUNING.window.as_secs_f32() / 10.0);
         let vitals = Vitals {
             reaches_log: reaches(Service::Log),
             reaches_store: reaches(Service::Store),
             progress: self.progress.read(),
-            starved: slowdown > Some(TUNING.slowdown)
-                || self.late_timers.over(now, 0.0) > Some(0.5),
-            sprint_slowdown: self.sprints.over(now, 0.0),
+            starved: self.starved.is_some_and(|at| now - at <= TUNING.fresh),
+            sprint_slowdown: self.sprint_slowdown,
             round_trip: self.coordinators.0.iter().min().copied(),
         };
         let peers = self.watches.values().map(|watch| ProbeReport {
@@ -269,23 +249,5 @@ impl RoundTrips {
 
     fn mean(&self) -> Option<Duration> {
         self.0.iter().sum::<Duration>().checked_div(self.0.len() as u32)
-    }
-}
-
-/// One sum divided by another, over the last window.
-#[derive(Debug, Default)]
-struct Ratio(VecDeque<(Duration, f32, f32)>);
-
-impl Ratio {
-    fn push(&mut self, now: Duration, above: f32, below: f32) {
-        while self.0.pop_front_if(|(at, ..)| now - *at > TUNING.window).is_some() {}
-        self.0.push_back((now, above, below));
-    }
-
-    /// `None` unless the first sum exceeds `min`.
-    fn over(&self, now: Duration, min: f32) -> Option<f32> {
-        let recent = self.0.iter().filter(|(at, ..)| now - *at <= TUNING.window);
-        let (above, below) = recent.fold((0.0, 0.0), |sum, it| (sum.0 + it.1, sum.1 + it.2));
-        (above > min).then(|| above / below)
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub type ViewNumber = u64;
 
 /// One run of one worker process.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
     /// Random, and new at every start, so that a restarted worker needs a new view.

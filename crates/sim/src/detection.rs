@@ -136,6 +136,17 @@ fn a_spare_that_has_loaded_joins_within_five_seconds_however_slow_checkpoints_ar
 }
 
 #[test]
+fn a_worker_with_a_tenth_of_a_cpu_is_relieved_within_one_and_a_half_seconds() {
+    under_load(usize::MAX, 3, async |world| {
+        let worker = world.live_worker(2).unwrap();
+        worker.slowdown.set(10);
+        within(world, 1500, "relief", || !members(world).contains(&2)).await;
+        assert_eq!(members(world).len(), WORKERS - 1);
+        worker.slowdown.set(1);
+    });
+}
+
+#[test]
 fn a_worker_with_50_ms_of_delay_is_relieved_within_one_and_a_half_seconds() {
     under_load(usize::MAX, 3, async |world| {
         let delay = Trouble::Delay(Node::Worker(2), Duration::from_millis(25));

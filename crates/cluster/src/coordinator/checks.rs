@@ -53,9 +53,7 @@ pub(super) fn run(
         Vec::from_iter(failing.map(|heard| &heard.member))
     };
     let pace = Pace::of(standing);
-    for fault in [Fault::Slow, Fault::Starved] {
-        fail(standing.members.iter().filter(|it| pace.fault(it) == Some(fault)).collect(), fault);
-    }
+    fail(standing.members.iter().filter(|it| pace.is_slow(it)).collect(), Fault::Slow);
     // An overloaded store answers some workers and not others, and every new view adds to its load.
     let without_store = failing(&|it| it.vitals.reaches_store);
     let is_shared = without_store.len() > (standing.heard.len() / 16).max(2);

@@ -17,10 +17,8 @@ pub enum Fault {
     CutFromStore,
     ManyCutFromStore,
     StuckLoading,
-    /// It is slow to answer pings.
+    /// It answers pings much later than the others, or gets much less CPU.
     Slow,
-    /// It gets much less CPU than the others.
-    Starved,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

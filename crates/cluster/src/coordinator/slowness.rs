@@ -6,13 +6,12 @@
 //!
 //! - Lag: how long it takes to answer a ping, on a thread that does little else. This finds a slow
 //!   network, and a process that is stopped or throttled for most of the time.
-//! - Sprint: its share of a CPU while it spins briefly. Workers sprint only when one of them reports
-//!   being starved. That report alone would not do, because a crowded machine's scheduler favours
-//!   threads that sleep often, and so starves exactly the worker that has the hot key.
+//! - Sprint: its share of a CPU while it spins briefly, which it does when it seems starved. Seeming so
+//!   is not enough, because a crowded machine's scheduler favours threads that sleep often, and so starves
+//!   exactly the worker that has the hot key. A slow sprint makes the others sprint too.
 
 use std::time::Duration;
 
-use super::Fault;
 use super::roll::Standing;
 use crate::tuning::TUNING;
 use crate::{Heartbeat, Member};
@@ -36,16 +35,13 @@ impl<'a> Pace<'a> {
         }
     }
 
-    pub(super) fn fault(&self, member: &Member) -> Option<Fault> {
+    pub(super) fn is_slow(&self, member: &Member) -> bool {
         let lag = lag(self.standing, member);
         let own = self.standing.heard_from(member).map(|it| it.vitals).unwrap_or_default();
         // Two members see the same lag. The way to the coordinators shows whose it is.
-        let is_far = is_far_above(own.round_trip, self.round_trip) && lag > Some(TUNING.lag_margin);
-        if is_far || is_far_above(lag, self.lag) {
-            return Some(Fault::Slow);
-        }
-        let is_starved = own.starved && own.sprint_slowdown? > self.slowdown? * TUNING.slowdown;
-        is_starved.then_some(Fault::Starved)
+        is_far_above(lag, self.lag)
+            || (is_far_above(own.round_trip, self.round_trip) && lag > Some(TUNING.lag_margin))
+            || (own.starved && own.sprint_slowdown > self.slowdown.map(|it| it * TUNING.slowdown))
     }
 
     /// A spare must do clearly better than what gets a member evicted, or it would come and go.

@@ -21,10 +21,12 @@ use std::time::Duration;
 use super::roll::Standing;
 use super::{Fault, checks};
 use crate::Member;
-use crate::tuning::TUNING;
+use crate::tuning::{TUNING, timeout};
 
 /// Twice as many as take every timeout to its maximum, since some may not count.
 const MAX_ALARMS: usize = 8;
+/// For how long a new coordinator remembers noise, and what each stall adds to that.
+const MIN_MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 struct Alarm {
@@ -57,7 +59,7 @@ pub(super) struct Suspicions {
 impl Suspicions {
     /// A new coordinator has yet to see that the machines are quiet.
     pub(super) fn new() -> Self {
-        Self { noise: TUNING.silent.max / 2, ..Self::default() }
+        Self { noise: TUNING.broken_link / 2, ..Self::default() }
     }
 
     /// Returns the members to evict.
@@ -90,7 +92,7 @@ impl Suspicions {
     /// A worker, or this coordinator, stood still for so long and then went on.
     pub(super) fn note_stall(&mut self, stall: Duration) {
         // No timeout would have waited for a longer one, so that was a real fault.
-        if stall < TUNING.silent.max {
+        if stall < TUNING.broken_link {
             self.noise = self.noise.max(stall);
         }
     }
@@ -105,7 +107,7 @@ impl Suspicions {
     }
 
     fn level(&self, now: Duration, key: (u64, Fault), alarms: usize) -> f32 {
-        let Some(mut timeout) = TUNING.timeout(key.1) else { return 1.0 };
+        let Some(mut timeout) = timeout(key.1) else { return 1.0 };
         timeout.base = timeout.base.max(TUNING.noise_factor * self.noise);
         now.saturating_sub(self.since[&key]).div_duration_f32(timeout.after(alarms))
     }
@@ -125,7 +127,7 @@ impl Suspicions {
         let mut suspects = self.since.clone();
         suspects.retain(|key, _| self.level(now, *key, 0) >= 0.5);
         for ((worker, fault), since) in std::mem::replace(&mut self.suspects, suspects) {
-            if TUNING.timeout(fault).is_none_or(|timeout| timeout.factor == 1) {
+            if timeout(fault).is_none_or(|timeout| timeout.factor == 1) {
                 continue;
             }
             self.calm = Duration::ZERO;
@@ -144,7 +146,7 @@ impl Suspicions {
     fn measure_noise(&mut self, now: Duration, standing: &Standing<'_>) {
         // Processes that are starting stall each other, so a young coordinator forgets sooner, unless
         // stalls keep coming.
-        let memory = (now / 2 + TUNING.window * self.stalls).clamp(TUNING.window, TUNING.memory);
+        let memory = (now / 2 + MIN_MEMORY * self.stalls).clamp(MIN_MEMORY, TUNING.memory);
         let elapsed = now - std::mem::replace(&mut self.examined, now);
         self.noise = self.noise.mul_f64(memory.div_duration_f64(memory + elapsed));
 
@@ -154,7 +156,7 @@ impl Suspicions {
             if standing.was_heard_after(worker, since) {
                 self.note_stall(now - since);
                 self.stalls += u32::from(now - since >= TUNING.stall);
-            } else if !is_cleared && now - since < TUNING.silent.max {
+            } else if !is_cleared && now - since < TUNING.broken_link {
                 self.silences.insert(worker, since);
             }
         }

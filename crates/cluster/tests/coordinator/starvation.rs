@@ -113,3 +113,31 @@ fn false_alarms_delay_it_by_a_few_seconds_at_most() {
     rig.run(7000);
     assert!(!rig.members().contains(&7));
 }
+
+fn starve(rig: &mut Rig, workers: std::ops::Range<usize>) {
+    rig.workers[workers].iter_mut().for_each(|it| (it.engine_share, it.sprint_share) = (0.1, 0.1));
+}
+
+#[test]
+fn a_starved_machine_goes_in_one_view_within_one_and_a_half_seconds() {
+    let mut rig = Rig::running_on_machines(32, 8).quiet();
+    starve(&mut rig, 8..16);
+    assert_eq!((rig.run(1500), rig.run(20_000), rig.members().len()), (1, 0, 24));
+}
+
+#[test]
+fn starving_most_of_the_workers_evicts_none() {
+    for starved in 5..=8 {
+        let mut rig = Rig::running(8).quiet();
+        starve(&mut rig, 0..starved);
+        assert_eq!(rig.run(20_000), 0);
+    }
+}
+
+#[test]
+fn the_owner_of_a_hot_key_stays_when_its_machine_becomes_crowded() {
+    let mut rig = Rig::running(4).quiet();
+    rig.workers.iter_mut().for_each(|worker| worker.sprint_share = 0.1);
+    starve(&mut rig, 0..1);
+    assert_eq!(rig.run(20_000), 0);
+}

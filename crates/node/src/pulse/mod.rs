@@ -3,22 +3,22 @@
 //! They have a thread and connections of their own, so that neither a long step nor a queue of
 //! frames makes a worker look dead. What they mean is up to [`Liveness`] and the coordinators.
 
-mod effort;
+mod cpu;
 mod line;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::{
-    Activity, Condition, Effort, Greeting, Liveness, Load, Member, ProgressCounter, Service,
-    TUNING, View,
+    Condition, Greeting, Liveness, Load, Member, ProgressCounter, Service, TUNING, View,
 };
 use epochwright_link::{Link, Links};
-use epochwright_log::Log;
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -26,7 +26,6 @@ use tokio::sync::{Notify, broadcast, oneshot, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::effort::Stopwatch;
 use self::line::Line;
 
 /// Stops when the last clone is dropped.
@@ -43,8 +42,8 @@ struct Shared {
     started: Instant,
     liveness: Mutex<Liveness>,
     condition: Mutex<Condition>,
-    /// The engine's, since the last heartbeat.
-    effort: Mutex<Effort>,
+    /// The kernel's statistics of the engine's thread.
+    schedstat: OnceLock<PathBuf>,
     /// By the peer's incarnation.
     pingers: Mutex<BTreeMap<u64, AbortHandle>>,
     /// Changes when it is time to ping.
@@ -53,7 +52,6 @@ struct Shared {
     silent: broadcast::Sender<u64>,
     /// There is something to say that should not wait for the next heartbeat.
     news: Notify,
-    sprint: Notify,
 }
 
 impl Pulse {
@@ -65,12 +63,11 @@ impl Pulse {
             started: Instant::now(),
             liveness: Mutex::new(Liveness::new(me)),
             condition: Mutex::default(),
-            effort: Mutex::default(),
+            schedstat: OnceLock::new(),
             pingers: Mutex::default(),
             pings: watch::Sender::default(),
             silent: broadcast::Sender::new(64),
             news: Notify::new(),
-            sprint: Notify::new(),
         });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let heartbeats = watch::Sender::new(Bytes::new());
@@ -78,7 +75,6 @@ impl Pulse {
             runtime.spawn(Arc::clone(&shared).inform(address, heartbeats.subscribe()));
         }
         runtime.spawn(Arc::clone(&shared).beat(heartbeats));
-        runtime.spawn(Arc::clone(&shared).sprint_when_asked());
         let (running, dropped) = oneshot::channel();
         let handle = runtime.handle().clone();
         std::thread::Builder::new()
@@ -141,63 +137,38 @@ impl Pulse {
         });
     }
 
-    /// Times the calling thread until the result is dropped. It must not wait for anything.
-    pub(crate) fn working(&self) -> Working<'_> {
-        Working { total: &self.shared.effort, stopwatch: Stopwatch::start() }
+    /// The calling thread is the engine's.
+    pub(crate) fn watch_this_thread(&self) {
+        if let Ok(path) = std::fs::canonicalize("/proc/thread-self/schedstat") {
+            self.shared.schedstat.get_or_init(|| path);
+        }
     }
 
-    pub(crate) fn watch_log(&self, log: Arc<dyn Log>) {
-        self.watch(Service::Log, move || {
-            let log = Arc::clone(&log);
-            async move { log.probe().await.is_ok() }
-        });
-    }
-
-    /// `probe` makes any cheap request, and says whether the store answered.
-    pub(crate) fn watch_store<F>(&self, probe: impl Fn() -> F + Send + 'static)
+    /// `probe` makes any cheap request, and says whether the service answered. Probes overlap, so
+    /// that one that hangs does not hide the service's return.
+    pub(crate) fn watch<F>(&self, service: Service, probe: impl Fn() -> F + Send + 'static)
     where
         F: Future<Output = bool> + Send + 'static,
     {
-        self.watch(Service::Store, probe);
-    }
-
-    /// Probes overlap, so that one that hangs does not hide the service's return.
-    fn watch<F>(&self, service: Service, probe: impl Fn() -> F + Send + 'static)
-    where
-        F: Future<Output = bool> + Send + 'static,
-    {
+        let (interval, limit) = service.interval_and_timeout();
         let shared = Arc::clone(&self.shared);
         self.runtime.spawn(async move {
             loop {
                 let (shared, probe) = (Arc::clone(&shared), probe());
                 tokio::spawn(async move {
-                    if timeout(service.probes().timeout, probe).await == Ok(true) {
+                    if timeout(limit, probe).await == Ok(true) {
                         shared.liveness.lock().service_answered(shared.started.elapsed(), service);
                     }
                 });
-                sleep(service.probes().interval).await;
+                sleep(interval).await;
             }
         });
     }
 }
 
-pub(crate) struct Working<'a> {
-    total: &'a Mutex<Effort>,
-    stopwatch: Stopwatch,
-}
-
-impl Drop for Working<'_> {
-    fn drop(&mut self) {
-        let effort = self.stopwatch.read();
-        let mut total = self.total.lock();
-        total.cpu += effort.cpu;
-        total.wall += effort.wall;
-    }
-}
-
 impl Shared {
     async fn beat(self: Arc<Self>, heartbeats: watch::Sender<Bytes>) {
-        let mut has_news = false;
+        let (mut has_news, mut engine) = (false, [Duration::ZERO; 2]);
         loop {
             let (condition, now) = (*self.condition.lock(), self.started.elapsed());
             let tick = self.liveness.lock().tick(now, condition);
@@ -205,12 +176,20 @@ impl Shared {
                 self.pings.send_replace(());
             }
             tick.fallen_silent.iter().for_each(|peer| _ = self.silent.send(*peer));
+            if tick.sprint {
+                let this = Arc::clone(&self);
+                tokio::task::spawn_blocking(move || {
+                    let slowdown = cpu::sprint();
+                    this.liveness.lock().sprinted(slowdown);
+                    this.news.notify_one();
+                });
+            }
             if tick.heartbeat || has_news {
-                if condition.activity == Activity::Spare {
-                    self.sprint.notify_one();
-                }
+                let before = engine;
+                engine =
+                    self.schedstat.get().and_then(|it| cpu::ran_and_waited(it)).unwrap_or(before);
                 let mut liveness = self.liveness.lock();
-                liveness.worked(now, std::mem::take(&mut *self.effort.lock()));
+                liveness.worked(now, engine[0] - before[0], engine[1] - before[1]);
                 heartbeats.send_replace(liveness.heartbeat(now, condition).encode().into());
             }
             let due = Instant::now() + tick.sleep;
@@ -225,10 +204,7 @@ impl Shared {
         while heartbeats.changed().await.is_ok() {
             let heartbeat = heartbeats.borrow_and_update().clone();
             if let Ok((answer, round_trip)) = line.ask(heartbeat).await {
-                self.liveness.lock().coordinator_answered(round_trip);
-                if answer[..] == [1] {
-                    self.sprint.notify_one();
-                }
+                self.liveness.lock().coordinator_answered(round_trip, answer[..] == [1]);
             }
         }
     }
@@ -251,16 +227,6 @@ impl Shared {
             }
             pings.mark_unchanged();
             line.rest(pings.changed()).await;
-        }
-    }
-
-    async fn sprint_when_asked(self: Arc<Self>) {
-        loop {
-            self.sprint.notified().await;
-            if let Ok(effort) = tokio::task::spawn_blocking(effort::sprint).await {
-                self.liveness.lock().sprinted(self.started.elapsed(), effort);
-            }
-            sleep(TUNING.window / 2).await;
         }
     }
 }

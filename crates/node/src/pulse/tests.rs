@@ -1,12 +1,10 @@
 //! Pulses and a coordinator over real sockets, with no worker behind them.
 
-use std::time::Duration;
-
 use epochwright_cluster::coordinator::Settings;
-use epochwright_cluster::{ControlLog, ControlRecord};
+use epochwright_cluster::{Activity, ControlLog, ControlRecord};
 use epochwright_engine::Secret;
-use epochwright_log::Stream;
 use epochwright_log::embedded::Server;
+use epochwright_log::{Log, Stream};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -24,8 +22,12 @@ impl Patient {
         let address = listener.local_addr().unwrap().to_string();
         let member = Member { name: name.into(), incarnation: rand::random(), address };
         let pulse = Pulse::start(member, Links::default(), coordinators.to_vec()).unwrap();
-        pulse.watch_log(Arc::clone(log));
-        pulse.watch_store(|| async { true });
+        let log = Arc::clone(log);
+        pulse.watch(Service::Log, move || {
+            let log = Arc::clone(&log);
+            async move { log.probe().await.is_ok() }
+        });
+        pulse.watch(Service::Store, || async { true });
         let (mut accepting, answerer) = (JoinSet::new(), pulse.clone());
         accepting.spawn(async move {
             loop {

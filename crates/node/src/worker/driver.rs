@@ -40,12 +40,12 @@ pub(super) struct Driver {
 impl Driver {
     pub(super) fn run(mut self, poll: Poll, mut arrivals: Receiver<Arrival>) -> anyhow::Result<()> {
         self.guard.start()?;
-        let (origin, pulse) = (*ORIGIN, self.pulse.clone());
+        self.pulse.watch_this_thread();
+        let origin = *ORIGIN;
         let (mut waiter, mut ready) = (Waiter::new(poll), Events::with_capacity(256));
         let mut wake = Some(Duration::ZERO);
         loop {
             waiter.wait(&mut ready, wake.map(|at| origin + at))?;
-            let _working = pulse.working();
             let woken = now(origin);
             for link in ready.iter().filter(|event| event.token() != inbox::WAKER) {
                 self.peers.serve(link, |event| {
@@ -84,7 +84,7 @@ impl Driver {
             if sent {
                 waiter.expect_frames();
             }
-            pulse.report(self.worker.condition());
+            self.pulse.report(self.worker.condition());
             self.noticeboard.worked(origin.elapsed() - woken.elapsed);
         }
     }

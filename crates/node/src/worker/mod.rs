@@ -32,8 +32,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use epochwright_cluster::Member;
 use epochwright_cluster::worker::{Event, Identity, Worker};
+use epochwright_cluster::{Member, Service};
 use epochwright_engine::{Application, Engine};
 use epochwright_gateway::{Access, serve_metrics};
 use epochwright_link::when_port_is_free;
@@ -121,8 +121,12 @@ async fn serve(
     tokio::spawn(memory::tell_gateways(pulse.clone(), gateways.clone()));
     let storage =
         Storage::new(store, inbox.on(store_threads), &settings, metrics.clone(), pulse.progress());
-    pulse.watch_log(Arc::clone(&log));
-    pulse.watch_store(storage.probe(epochwright_snapshot::open(&args.store)?));
+    let probed = Arc::clone(&log);
+    pulse.watch(Service::Log, move || {
+        let log = Arc::clone(&probed);
+        async move { log.probe().await.is_ok() }
+    });
+    pulse.watch(Service::Store, storage.probe(epochwright_snapshot::open(&args.store)?));
 
     let mut silent_peers = pulse.silent_peers();
     inbox.detach(|inbox| async move {

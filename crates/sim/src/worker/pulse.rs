@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use epochwright_cluster::worker::Event;
-use epochwright_cluster::{Effort, Heartbeat, Service};
+use epochwright_cluster::{Heartbeat, Service};
 
 use super::{Host, Process, machine_of};
 use crate::coordinator::Word;
@@ -17,6 +17,9 @@ pub(super) async fn beat(Host { world, process }: Host) {
         let tick = process.liveness.borrow_mut().tick(now, condition);
         if tick.ping {
             ping(&world, &process);
+        }
+        if tick.sprint {
+            process.liveness.borrow_mut().sprinted(process.slowdown.get() as f32);
         }
         for peer in tick.fallen_silent {
             process.inbox.unbounded_send(Event::PeerSilent(peer)).ok();
@@ -62,12 +65,11 @@ fn listen(world: &World, me: &Process) -> Heartbeat {
         }
     }
     if let Some(round_trip) = world.round_trip(me.node, Node::Coordinator(0)) {
-        liveness.coordinator_answered(round_trip);
+        liveness.coordinator_answered(round_trip, true);
     }
     let wall = Duration::from_millis(100);
-    let effort = Effort { cpu: wall / me.slowdown.get(), wall };
-    liveness.worked(now, effort);
-    liveness.sprinted(now, effort);
+    let ran = wall / me.slowdown.get();
+    liveness.worked(now, ran, wall - ran);
     liveness.heartbeat(now, me.condition.get())
 }
 
