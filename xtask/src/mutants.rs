@@ -255,7 +255,7 @@ const DETECTION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a slow sprint is not compared with new sprints of the others",
-        edits: &[("cluster/src/liveness.rs", "has_doubts || self.is_sprint_wanted", "has_doubts")],
+        edits: &[("cluster/src/liveness.rs", " || self.is_sprint_wanted", "")],
     },
     Mutant {
         bug: "a starved engine does not start a sprint",

@@ -145,23 +145,16 @@ impl Liveness {
         }));
         let is_idle = !ping && wait.is_none() && now - self.step.1 >= TUNING.interval;
         self.clock.sleep = if is_idle { self.next_round - now } else { TUNING.tick };
-        let heartbeat = is_round || wait >= Some(TUNING.stall);
-        Tick {
-            ping,
-            heartbeat,
-            sprint: self.begin_sprint(now),
-            fallen_silent,
-            sleep: self.clock.sleep,
-        }
+        let (heartbeat, sprint) = (is_round || wait >= Some(TUNING.stall), self.begin_sprint(now));
+        Tick { ping, heartbeat, sprint, fallen_silent, sleep: self.clock.sleep }
     }
 
-    /// A worker sprints at its start, and while it seems starved. When a coordinator wants a sprint
-    /// for comparison, it does so a third as often.
+    /// A worker sprints at its start, when it seems starved and when a coordinator asks. It repeats a slow
+    /// sprint soon, since an eviction takes several. After a quick one it rests three times as long.
     fn begin_sprint(&mut self, now: Duration) -> bool {
-        let has_doubts =
-            self.starved > self.sprint_began || self.sprint_slowdown > Some(TUNING.slowdown);
-        let interval = TUNING.sprint_interval * if has_doubts { 1 } else { 3 };
-        let is_wanted = has_doubts || self.is_sprint_wanted;
+        let was_slow = self.sprint_slowdown > Some(TUNING.slowdown);
+        let interval = TUNING.sprint_interval * if was_slow { 1 } else { 3 };
+        let is_wanted = was_slow || self.starved > self.sprint_began || self.is_sprint_wanted;
         let is_due = self.sprint_began.is_none_or(|began| is_wanted && now - began >= interval);
         if is_due {
             (self.sprint_began, self.is_sprint_wanted) = (Some(now), false);

@@ -84,7 +84,7 @@ pub struct Tuning {
     pub(crate) late_timer: Duration,
     /// CPU time: several time slices of a scheduler, and two periods' quota at a tenth of a CPU.
     pub sprint: Duration,
-    /// Between the sprints of a worker that seems starved. It also bounds their length.
+    /// From a slow sprint to the next. It also bounds their length.
     pub sprint_interval: Duration,
 }
 

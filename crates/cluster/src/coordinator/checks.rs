@@ -18,20 +18,18 @@ pub(super) fn run(
     standing: &Standing<'_>,
     before: &BTreeMap<(u64, Fault), Duration>,
 ) -> BTreeMap<(u64, Fault), Duration> {
-    // The probers have timed these.
+    let mut failed = BTreeMap::new();
+    let mut timed_by_probers = |member: &Member, fault, lasted| {
+        failed.insert((member.incarnation, fault), now.saturating_sub(lasted));
+    };
     let dead = dead(standing);
-    let timed = (dead.iter().map(|it| (*it, Fault::Dead, Duration::ZERO)))
-        .chain(
-            standing
-                .members
-                .iter()
-                .filter_map(|it| Some((it, Fault::Silent, silence(standing, it)?))),
-        )
-        .chain(ends_of_broken_links(standing, dead.clone()));
-    let mut failed =
-        BTreeMap::from_iter(timed.map(|(member, fault, lasted)| {
-            ((member.incarnation, fault), now.saturating_sub(lasted))
-        }));
+    dead.iter().for_each(|member| timed_by_probers(member, Fault::Dead, Duration::ZERO));
+    for member in standing.members {
+        silence(standing, member).inspect(|it| timed_by_probers(member, Fault::Silent, *it));
+    }
+    for (member, lasted) in ends_of_broken_links(standing, dead) {
+        timed_by_probers(member, Fault::CutFromPeers, lasted);
+    }
 
     let anyone_reaches_log = standing.any_worker(|it| it.vitals.reaches_log);
     let mut fail = |members: Vec<&Member>, fault| {
@@ -61,10 +59,8 @@ pub(super) fn run(
     let is_not_loading = |it: &Heartbeat| it.condition.activity != Activity::Loading;
     fail(failing(&|it| is_not_loading(it) || !it.vitals.reaches_store), Fault::StuckLoading);
     let behind = failing(&|it| it.vitals.reaches_log && it.condition.view == standing.number);
-    fail(
-        if anyone_reaches_log { behind } else { standing.members.iter().collect() },
-        Fault::CutFromLog,
-    );
+    let without_log = if anyone_reaches_log { behind } else { standing.members.iter().collect() };
+    fail(without_log, Fault::CutFromLog);
     failed
 }
 
@@ -103,7 +99,7 @@ fn silence(standing: &Standing<'_>, member: &Member) -> Option<Duration> {
 fn ends_of_broken_links<'a>(
     standing: &Standing<'a>,
     mut gone: Vec<&'a Member>,
-) -> Vec<(&'a Member, Fault, Duration)> {
+) -> Vec<(&'a Member, Duration)> {
     let mut links = Vec::new();
     for member in standing.members {
         // One cut silences many links, whose timers run out one by one. Waiting for each could blame
@@ -119,7 +115,7 @@ fn ends_of_broken_links<'a>(
         let worst = (standing.members.iter().filter(|member| of(member).next().is_some()))
             .max_by_key(|member| (!standing.is_heard(member), of(member).count()));
         let Some(worst) = worst else { return ends };
-        ends.extend(of(worst).map(|(_, silence)| (worst, Fault::CutFromPeers, *silence)).max());
+        ends.extend(of(worst).map(|(_, silence)| (worst, *silence)).max());
         gone = vec![worst];
     }
 }

@@ -180,6 +180,7 @@ impl Shared {
                 let this = Arc::clone(&self);
                 tokio::task::spawn_blocking(move || {
                     let slowdown = cpu::sprint();
+                    tracing::debug!(slowdown, "sprinted");
                     this.liveness.lock().sprinted(slowdown);
                     this.news.notify_one();
                 });
