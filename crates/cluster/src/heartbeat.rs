@@ -55,7 +55,7 @@ pub struct Vitals {
     pub reaches_store: bool,
     /// Its [`ProgressCounter`](crate::ProgressCounter).
     pub progress: u64,
-    /// Its engine has just spent most of its working time waiting for a CPU, or most timers were late.
+    /// Its engine has just spent most of its working time waiting for a CPU, or half its timers were late.
     pub starved: bool,
     /// Wall time over CPU time in its last sprint: the same short loop on every worker.
     pub sprint_slowdown: Option<f32>,

@@ -195,7 +195,7 @@ impl Liveness {
     /// A tick came this late. That shows a process that is often stopped, or has little to do.
     pub fn overslept(&mut self, now: Duration, by: Duration) {
         self.late_ticks = self.late_ticks << 1 | u8::from(by > TUNING.late_timer);
-        if self.late_ticks.count_ones() > u8::BITS / 2 {
+        if self.late_ticks.count_ones() >= u8::BITS / 2 {
             self.starved = Some(self.clock.read(now));
         }
     }
