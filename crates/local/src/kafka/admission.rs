@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::broker::{Broker, Partition};
 use super::log::CONTROLLERS;
 use super::mending::mend;
-use super::{IDENTITY, KafkaArgs, directory_id};
+use super::{IDENTITY, KafkaArgs, all_but, directory_id};
 use crate::disk::{Grounds, Home, RollCall, Trust};
 
 /// How an empty node is formatted.
@@ -87,7 +87,7 @@ fn found(disks: &BTreeMap<usize, NewDisk>) -> Option<Admission> {
 
 /// Succeeds once both peers hold every record, the controllers' included.
 fn leave_all_to_the_others(args: &KafkaArgs, is_needed: &mut bool) -> anyhow::Result<()> {
-    let peers: BTreeSet<_> = args.others().collect();
+    let peers: BTreeSet<_> = all_but(args.node_id).collect();
     let reach = |&node: &usize| {
         let broker = Broker::reach(&args.peers[node])
             .with_context(|| format!("node {node} does not serve; start all three nodes"))?;

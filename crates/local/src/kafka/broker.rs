@@ -17,7 +17,7 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 
 use super::Peer;
 
-const TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RESPONSE_BYTES: u32 = 16 << 20;
 
 pub(super) struct Partition {
@@ -35,7 +35,7 @@ pub(super) struct Broker {
 
 impl Broker {
     pub(super) fn reach(peer: &Peer) -> anyhow::Result<Broker> {
-        let socket = connect(peer)?;
+        let socket = peer.connect(TIMEOUT)?;
         let metadata = call(&socket, 12, MetadataRequest::default().with_topics(None))?;
         let mut partitions = Vec::new();
         for topic in metadata.topics {
@@ -66,12 +66,6 @@ impl Broker {
         let current = voters.filter(|voter| voter.log_end_offset >= quorum.high_watermark.max(0));
         Ok(current.map(|voter| voter.replica_id.0 as usize).collect())
     }
-}
-
-pub(super) fn connect(address: &Peer) -> std::io::Result<TcpStream> {
-    let socket = TcpStream::connect_timeout(&address.resolve()?, TIMEOUT)?;
-    socket.set_read_timeout(Some(TIMEOUT))?;
-    Ok(socket)
 }
 
 pub(super) fn succeeded(error_code: i16) -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ use kafka_protocol::messages::{
 };
 
 use super::Peer;
-use super::broker::{call, connect, succeeded};
+use super::broker::{TIMEOUT, call, succeeded};
 
 /// A resignation from this term is refused, with the present term and its leader.
 const PAST_TERM: i32 = -1;
@@ -21,7 +21,7 @@ pub(super) struct Controller(TcpStream);
 
 impl Controller {
     pub(super) fn reach(peer: &Peer) -> anyhow::Result<Self> {
-        Ok(Self(connect(&peer.controller())?))
+        Ok(Self(peer.controller().connect(TIMEOUT)?))
     }
 
     /// Ends a broker's session, so that replicas that hold everything take over its partitions. If it
@@ -33,11 +33,6 @@ impl Controller {
             .with_current_metadata_offset(registration as i64)
             .with_want_fence(true);
         succeeded(call(&self.0, 0, request)?.error_code)
-    }
-
-    /// Whether this controller takes `node` for the active one.
-    pub(super) fn follows(&self, node: usize) -> bool {
-        self.resign(node, PAST_TERM, &[]).is_ok_and(|present| present.leader_id == node as i32)
     }
 
     /// Has this controller stop waiting for `node`, if it takes that for the active one. The

@@ -1,4 +1,4 @@
-//! Lets the other nodes read this one's disk, while it waits and while Kafka runs.
+//! Lets the other nodes read this one's disk and its lookout's report, while it waits and while Kafka runs.
 //!
 //! Kafka's own protocol would not do: a broker answers nothing until a majority of the controllers
 //! is up, and the one who asks is kept from making that majority.
@@ -10,26 +10,26 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use nix::poll::{PollFd, PollFlags, poll};
 use serde::{Deserialize, Serialize};
 
 use super::Peer;
 use super::leadership::Leadership;
 use super::log::{CONTROLLERS, Log, Part, is_part};
+use super::lookout::{self, Report};
 use crate::daemon::Lifetime;
 use crate::folder::read_json;
 use crate::readiness::wait_until;
 
 /// How long either side may be silent.
 const TIMEOUT: Duration = Duration::from_secs(5);
-const POLL_MILLISECONDS: u8 = 100;
+const REPORT_TIMEOUT: Duration = Duration::from_millis(100);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 const MAX_REQUEST_BYTES: u64 = 1024;
 
 /// Where a controller notes its epoch and its vote, beside its log.
@@ -37,6 +37,7 @@ pub(super) const VOTE: &str = "quorum-state";
 
 #[derive(Serialize, Deserialize)]
 enum Request {
+    Report,
     Survey,
     File { log: String, file: String, size: u64 },
 }
@@ -77,26 +78,27 @@ impl Lender {
         Ok(Lender { listener, data })
     }
 
-    /// With a thread for each node that may ask.
     pub(super) fn serve(&self, lifetime: &Lifetime) {
-        let serve = || {
+        thread::scope(|scope| {
             while lifetime.lasts() {
-                if let Ok((socket, _)) = self.listener.accept() {
-                    // The one who asked will notice, and ask again.
-                    let _ = self.answer(&socket);
+                match self.listener.accept() {
+                    // After a failure, the one who asked will ask again.
+                    Ok((socket, _)) => _ = scope.spawn(move || self.answer(&socket)),
+                    Err(_) => thread::sleep(ACCEPT_PAUSE),
                 }
-                let caller = PollFd::new(self.listener.as_fd(), PollFlags::POLLIN);
-                let _ = poll(&mut [caller], POLL_MILLISECONDS);
             }
-        };
-        thread::scope(|scope| (0..3).for_each(|_| _ = scope.spawn(serve)));
+        });
     }
 
     fn answer(&self, mut socket: &TcpStream) -> anyhow::Result<()> {
-        limit_silence(socket)?;
+        socket.set_read_timeout(Some(TIMEOUT))?;
+        socket.set_write_timeout(Some(TIMEOUT))?;
         let mut request = String::new();
         BufReader::new(socket.take(MAX_REQUEST_BYTES)).read_line(&mut request)?;
         match serde_json::from_str(&request)? {
+            Request::Report => {
+                socket.write_all(&serde_json::to_vec(&lookout::report().clone())?)?
+            }
             Request::Survey => {
                 // A large disk takes long to read. Spaces show progress, and JSON ignores them.
                 let survey = Survey::take(&self.data, || socket.write_all(b" "));
@@ -156,7 +158,8 @@ fn is_log(name: &str) -> bool {
 }
 
 pub(super) fn survey(peer: &Peer) -> anyhow::Result<Survey> {
-    let survey: Result<Survey, String> = serde_json::from_slice(&ask(peer, &Request::Survey)?)?;
+    let survey: Result<Survey, String> =
+        serde_json::from_slice(&ask(peer, &Request::Survey, TIMEOUT)?)?;
     let survey = survey.map_err(|error| anyhow!(error))?;
     let is_sound = |(name, log): (&String, &Log)| {
         is_log(name) && log.parts.iter().all(|part| is_part(&part.file))
@@ -167,23 +170,22 @@ pub(super) fn survey(peer: &Peer) -> anyhow::Result<Survey> {
 
 pub(super) fn borrow(peer: &Peer, log: &str, part: &Part) -> anyhow::Result<Vec<u8>> {
     let (file, size) = (part.file.clone(), part.size as u64);
-    let bytes = ask(peer, &Request::File { log: log.to_owned(), file: file.clone(), size })?;
+    let bytes =
+        ask(peer, &Request::File { log: log.to_owned(), file: file.clone(), size }, TIMEOUT)?;
     ensure!(Part::new(file, &bytes) == *part, "{} has changed at {peer}", part.file);
     Ok(bytes)
 }
 
-fn ask(peer: &Peer, request: &Request) -> anyhow::Result<Vec<u8>> {
-    let mut socket = TcpStream::connect_timeout(&peer.lender().resolve()?, TIMEOUT)?;
-    limit_silence(&socket)?;
+pub(super) fn report(peer: &Peer) -> Option<Report> {
+    serde_json::from_slice(&ask(peer, &Request::Report, REPORT_TIMEOUT).ok()?).ok()
+}
+
+fn ask(peer: &Peer, request: &Request, timeout: Duration) -> anyhow::Result<Vec<u8>> {
+    let mut socket = peer.lender().connect(timeout)?;
     socket.write_all((serde_json::to_string(request)? + "\n").as_bytes())?;
     let mut answer = Vec::new();
     socket.read_to_end(&mut answer)?;
     Ok(answer)
-}
-
-fn limit_silence(socket: &TcpStream) -> io::Result<()> {
-    socket.set_read_timeout(Some(TIMEOUT))?;
-    socket.set_write_timeout(Some(TIMEOUT))
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use tracing::info;
 
 use super::lender::{self, Election, Survey, VOTE};
 use super::log::{CONTROLLERS, Log};
-use super::{CLUSTER_ID, IDENTITY, KafkaArgs, Peer, directory_id, move_into, sync_tree};
+use super::{CLUSTER_ID, IDENTITY, KafkaArgs, Peer, all_but, directory_id, move_into, sync_tree};
 use crate::disk::Home;
 
 struct Disk<'a> {
@@ -65,7 +65,7 @@ pub(super) fn mend(args: &KafkaArgs, home: &Home) -> anyhow::Result<()> {
 /// This node's comes last, so that it wins a tie.
 fn survey(args: &KafkaArgs) -> anyhow::Result<Vec<Disk<'_>>> {
     let mut disks = Vec::new();
-    for node in args.others().chain([args.node_id]) {
+    for node in all_but(args.node_id).chain([args.node_id]) {
         let peer = &args.peers[node];
         let survey = lender::survey(peer)
             .with_context(|| format!("start all three nodes; node {node} shows no disk"))?;

@@ -94,10 +94,7 @@ pub fn run(args: KafkaArgs) -> anyhow::Result<Infallible> {
         classes::archive(&archivist).unwrap_or_else(|error| warn!("{error:#}"))
     });
     if !args.no_watchdog {
-        node.accompany(move |_| {
-            let Err(error) = lookout::keep(args.node_id, &args.peers, &args.dir);
-            warn!("{error:#}");
-        });
+        node.accompany(move |_| lookout::keep(&args).unwrap_or_else(|error| warn!("{error}")));
     }
     Err(node.exec()).context("cannot start Java")
 }
@@ -210,13 +207,13 @@ pub fn all_vote(peer: &Peer) -> bool {
         .is_ok_and(|voters| voters.len() == 3)
 }
 
+fn all_but(node: usize) -> impl Iterator<Item = usize> {
+    (0..3).filter(move |&other| other != node)
+}
+
 impl KafkaArgs {
     fn me(&self) -> &Peer {
         &self.peers[self.node_id]
-    }
-
-    fn others(&self) -> impl Iterator<Item = usize> {
-        (0..self.peers.len()).filter(|&node| node != self.node_id)
     }
 
     fn controllers(&self) -> String {

@@ -2,12 +2,13 @@
 
 use std::fmt;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
-/// For clients, for the controller, and for lending the disk.
+/// For clients, for the controller, and for the lender.
 pub(crate) const PORTS: u16 = 3;
 
 /// Where a node serves clients. Its other ports follow.
@@ -28,6 +29,12 @@ impl Peer {
 
     pub(super) fn resolve(&self) -> io::Result<SocketAddr> {
         self.to_string().to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    /// The timeout also applies to each read.
+    pub(super) fn connect(&self, timeout: Duration) -> io::Result<TcpStream> {
+        let socket = TcpStream::connect_timeout(&self.resolve()?, timeout)?;
+        socket.set_read_timeout(Some(timeout)).map(|()| socket)
     }
 }
 
