@@ -1,0 +1,88 @@
+#!/bin/bash
+# Starts one machine's share of the cluster in docs/benchmarks-many-machines.md, and returns.
+# Run it on every machine, in any order, with the same four lists of hosts. Running it again
+# restarts a machine whose processes have died. The network must be closed: nothing is authenticated.
+set -eu
+
+if [ $# -ne 7 ]; then
+    cat >&2 <<USAGE
+usage: $0 ROLE INDEX FOLDER KAFKA_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
+
+  ROLE     kafka, ceph, gateway (with a coordinator) or worker
+  INDEX    this machine's place in its role's list, from 0
+  FOLDER   for this machine's data
+  *_HOSTS  names, separated by commas: 3 for Kafka, and 3 or more for Ceph
+
+  LARKSPUR      the program [target/release/larkspur]
+  LOGS          the folder for logs [FOLDER/logs]
+  PREFIX        a new one gives an empty cluster on the same Kafka and Ceph [sales]
+  WORKERS_EACH  workers on each worker machine [8]
+  KAFKA_FLAGS   such as --no-watchdog
+USAGE
+    exit 2
+fi
+role=$1 index=$2 folder=$3
+IFS=, read -ra kafka <<<"$4"
+IFS=, read -ra ceph <<<"$5"
+IFS=, read -ra gateways <<<"$6"
+IFS=, read -ra workers <<<"$7"
+larkspur=${LARKSPUR:-target/release/larkspur} logs=${LOGS:-$folder/logs}
+prefix=${PREFIX:-sales} each=${WORKERS_EACH:-8}
+
+# The test store's fixed keys.
+export EPOCHWRIGHT_INSECURE=1 AWS_ACCESS_KEY_ID=epochwright AWS_SECRET_ACCESS_KEY=not-a-secret
+mkdir -p "$folder" "$logs"
+
+# start NAME ARGUMENTS...
+start() {
+    "$larkspur" "${@:2}" >>"$logs/$1.log" 2>&1 </dev/null &
+}
+# list FORMAT HOSTS...
+list() {
+    local all
+    all=$(printf "$1," "${@:2}")
+    echo "${all%,}"
+}
+# Ceph takes no host names.
+ip() {
+    for host; do getent ahostsv4 "$host" | awk 'NR == 1 { print $1 }'; done
+}
+
+brokers=$(list %s:9092 "${kafka[@]}")
+log=kafka://$brokers/$prefix
+
+case $role in
+kafka)
+    start kafka kafka --dir "$folder/kafka" --node-id "$index" --peers "$brokers" ${KAFKA_FLAGS:-}
+    ;;
+ceph)
+    me=$(ip "${ceph[index]}")
+    monitors=(--monitors "$(list %s:3300 $(ip "${ceph[@]:0:3}"))")
+    if ((index < 3)); then
+        start mon ceph mon --dir "$folder/mon" --listen "$me:3300" "${monitors[@]}"
+    fi
+    start osd ceph osd --dir "$folder/osd" --listen "$me:6800" "${monitors[@]}" --name "osd-$index"
+    start s3 ceph gateway --dir "$folder/s3" --listen "$me:7480" "${monitors[@]}" \
+        $( ((index == 0)) && echo --first)
+    ;;
+gateway)
+    start coordinator coordinator --listen 0.0.0.0:7300 --log "$log" \
+        --expect-workers $((each * ${#workers[@]}))
+    start gateway gateway --listen 0.0.0.0:7400 --log "$log"
+    ;;
+worker)
+    store="s3://epochwright/$prefix?endpoint=$(list http://%s:7480 $(ip "${ceph[@]}"))"
+    mebibytes=$(awk -v each="$each" '/MemTotal/ { print int($2 / 1024 / each) }' /proc/meminfo)
+    for ((i = 0; i < each; i++)); do
+        name=$(printf w%03d $((index * each + i)))
+        start "$name" worker --name "$name" --data-dir "$folder/$name" --memory-limit "$mebibytes" \
+            --listen "0.0.0.0:$((7500 + i))" --advertise "${workers[index]}:$((7500 + i))" \
+            --metrics-listen "0.0.0.0:$((7600 + i))" \
+            --log "$log" --store "$store" --coordinators "$(list %s:7300 "${gateways[@]}")"
+    done
+    ;;
+*)
+    echo "unknown role: $role" >&2
+    exit 2
+    ;;
+esac
