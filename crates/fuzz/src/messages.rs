@@ -8,9 +8,10 @@ use epochwright_cluster::{
     Bulletin, ControlLog, ControlRecord, Greeting, Heartbeat, Preview, Rumour,
 };
 use epochwright_engine::{Batch, BatchWriter, Malformed, Reply};
+use epochwright_snapshot::SharedRead;
 use xxhash_rust::xxh3::xxh3_64;
 
-const WIRE_KINDS: u8 = 8;
+const WIRE_KINDS: u8 = 9;
 const CONTROL_VARIANTS: u8 = 4;
 
 pub(crate) fn wire(input: &[u8]) -> bool {
@@ -27,6 +28,11 @@ pub(crate) fn wire(input: &[u8]) -> bool {
         }),
         5 => is_stable(bytes, |bytes| Ok(Note::decode(bytes)?.encode())),
         6 => is_stable(bytes, |bytes| Ok(Preview::decode(bytes)?.encode())),
+        7 => is_stable(bytes, |frame| {
+            let read = SharedRead::decode(frame)?;
+            read.cut(&Bytes::from_static(b"a span"));
+            Ok(read.encode())
+        }),
         _ => is_stable(bytes, |bytes| {
             Reply::read_all(bytes).try_fold(Vec::new(), |mut again, reply| {
                 reply?.write(&mut again);

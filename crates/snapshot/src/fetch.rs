@@ -7,7 +7,7 @@ use crate::name::ObjectName;
 use crate::{Error, Part, Snapshots};
 
 /// How many requests one operation has in flight.
-pub(crate) const PARALLEL_REQUESTS: usize = 16;
+pub(crate) const PARALLEL_REQUESTS: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Extent {
@@ -61,7 +61,7 @@ impl Snapshots {
 
 /// Sorted, disjoint spans with each extent inside one. A span stops growing at `enough` bytes, so
 /// that a big read uses several connections.
-fn cover(extents: &[Extent], widest_gap: u64, enough: u64) -> Vec<Extent> {
+pub(crate) fn cover(extents: &[Extent], widest_gap: u64, enough: u64) -> Vec<Extent> {
     let mut spans = extents.to_vec();
     spans.sort_unstable();
     spans.dedup_by(|next, span| {

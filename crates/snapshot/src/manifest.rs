@@ -31,7 +31,7 @@ const NO_OFFSET: u64 = u64::MAX;
 const MOST_OBJECT_BYTES: u64 = 1 << 40;
 
 /// A generous guess, so that one request usually gets the whole manifest.
-const BYTES_PER_PARTITION: u64 = 1024;
+const BYTES_PER_PARTITION: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StackId {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
@@ -24,7 +25,7 @@ pub trait ObjectStore: Send + Sync + 'static {
 }
 
 /// Some bytes of an object, at least one.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Part {
     Range(Range<u64>),
     Last(u64),

@@ -175,6 +175,7 @@ impl Driver {
         match observation {
             Observation::View(view) => {
                 self.pulse.set_view(view);
+                self.storage.set_view(view);
                 let activity = self.worker.condition().activity;
                 tracing::info!(
                     view = view.number,

@@ -13,11 +13,12 @@ use super::bulletin::Noticeboard;
 use super::gateways::Gateways;
 use super::grapevine::Grapevine;
 use super::inbox::{Arrival, Inbox};
+use super::storage::SpanCache;
 use super::{detour, frames, previews};
 use crate::pulse::Pulse;
 
 const GREETING_WAIT: Duration = Duration::from_secs(5);
-/// The connections that may be waiting to greet, or carry detours, rumours or previews.
+/// The connections that may be waiting to greet, or carry detours, rumours, previews or shared reads.
 const MOST_UNROUTED: usize = 1024;
 
 /// The parts of a worker that take connections.
@@ -30,6 +31,7 @@ pub(super) struct Handlers {
     pub(super) grapevine: Grapevine,
     pub(super) pulse: Pulse,
     pub(super) noticeboard: Noticeboard,
+    pub(super) spans: SpanCache,
 }
 
 pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
@@ -57,7 +59,8 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 }
 
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
-    let Handlers { incarnation, links, inbox, gateways, grapevine, pulse, noticeboard } = handlers;
+    let Handlers { incarnation, links, inbox, gateways, grapevine, pulse, noticeboard, spans } =
+        handlers;
     let mut socket = links.accept(socket).await?;
     match timeout(GREETING_WAIT, frames::read_greeting(&mut socket)).await?? {
         Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_polled()?)).await,
@@ -70,8 +73,9 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         Greeting::Previews(wanted) if wanted == incarnation => {
             previews::receive(socket, &inbox).await?
         }
+        Greeting::SharedReads(wanted) if wanted == incarnation => spans.serve(socket).await?,
         // They were meant for an earlier process at this address, which may have had another log.
-        Greeting::Previews(_) => {}
+        Greeting::Previews(_) | Greeting::SharedReads(_) => {}
         Greeting::Probe => pulse.answer_probes(socket),
         Greeting::Bulletin => {
             let bulletin = noticeboard.read().encode();

@@ -53,7 +53,7 @@ use self::logs::Logs;
 use self::metrics::Metrics;
 use self::peers::Peers;
 use self::step_delay::StepDelay;
-use self::storage::Storage;
+use self::storage::{SpanCache, Storage};
 use self::timing::{EpochTimer, StepClosers};
 use crate::pulse::Pulse;
 
@@ -112,6 +112,7 @@ async fn serve(
         grapevine: Grapevine::default(),
         pulse: pulse.clone(),
         noticeboard: noticeboard.clone(),
+        spans: SpanCache::new(Arc::clone(&store), store_threads.clone()),
     };
     tokio::spawn(listener::accept(listener, handlers));
 
@@ -119,8 +120,14 @@ async fn serve(
     let guard = Guard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
     store_threads.spawn(memory::watch(args.memory.limit(), inbox.clone(), metrics.clone()));
     tokio::spawn(memory::tell_gateways(pulse.clone(), gateways.clone()));
-    let storage =
-        Storage::new(store, inbox.on(store_threads), &settings, metrics.clone(), pulse.progress());
+    let storage = Storage::new(
+        store,
+        links.clone(),
+        inbox.on(store_threads),
+        &settings,
+        metrics.clone(),
+        pulse.progress(),
+    );
     let probed = Arc::clone(&log);
     pulse.watch(Service::Log, move || {
         let log = Arc::clone(&probed);

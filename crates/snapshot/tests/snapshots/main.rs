@@ -6,5 +6,6 @@ mod damage;
 mod identity;
 mod model;
 mod recall;
+mod sharing;
 mod unreliable;
 mod values;

@@ -4,23 +4,27 @@ mod pace;
 mod paced_store;
 mod patience;
 mod saver;
+mod shared_reads;
 
 use std::sync::Arc;
 
 use epochwright_cluster::worker::{Event, Fill, Settings, Snapshot};
-use epochwright_cluster::{Checkpoint, ProgressCounter, View};
+use epochwright_cluster::{Checkpoint, Member, ProgressCounter, View};
 use epochwright_engine::{Partition, PartitionId, Recall, Secret, WorkerIndex};
+use epochwright_link::Links;
 use epochwright_snapshot::{
     Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner, Values,
 };
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, stream};
-use tokio::sync::{OnceCell, mpsc};
+use tokio::sync::{Notify, OnceCell, mpsc};
 
 use self::pace::Pace;
 use self::paced_store::PacedStore;
 use self::patience::Patience;
 use self::saver::Saver;
+use self::shared_reads::Peers;
+pub(super) use self::shared_reads::SpanCache;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
 
@@ -31,6 +35,9 @@ const PARTS_AT_ONCE: usize = 2;
 pub(super) struct Storage {
     store: Arc<dyn ObjectStore>,
     snapshots: Checked,
+    links: Links,
+    /// Of the newest view.
+    members: Arc<[Member]>,
     inbox: Inbox,
     patience: Patience,
     compaction_rate: f64,
@@ -39,6 +46,8 @@ pub(super) struct Storage {
     progress: ProgressCounter,
     /// This view's.
     saver: Option<(Task, mpsc::Sender<Snapshot>)>,
+    /// Tells the saver that it has work.
+    needed: Arc<Notify>,
     /// The engine bounds how many it asks for.
     recalls: Option<mpsc::UnboundedSender<Recall>>,
     loads: Vec<Task>,
@@ -51,6 +60,7 @@ pub(super) struct Storage {
 impl Storage {
     pub(super) fn new(
         store: Arc<dyn ObjectStore>,
+        links: Links,
         inbox: Inbox,
         settings: &Settings,
         metrics: Metrics,
@@ -65,6 +75,8 @@ impl Storage {
         Self {
             store,
             snapshots,
+            links,
+            members: Arc::default(),
             inbox,
             patience,
             compaction_rate: settings.compaction_rate,
@@ -72,6 +84,7 @@ impl Storage {
             metrics,
             progress,
             saver,
+            needed: Arc::default(),
             recalls,
             loads,
             preload,
@@ -97,6 +110,10 @@ impl Storage {
         }
     }
 
+    pub(super) fn set_view(&mut self, view: &View) {
+        self.members = view.members.as_slice().into();
+    }
+
     pub(super) fn claim(&mut self, secret: Secret) {
         let (snapshots, patience) = (self.snapshots.snapshots.clone(), self.patience);
         self.inbox.detach(|inbox| async move {
@@ -108,7 +125,8 @@ impl Storage {
     pub(super) fn open(&mut self, view: View, me: WorkerIndex, from: Option<Checkpoint>) {
         let (queue, queued) = mpsc::channel(1);
         let (recalls, asked) = mpsc::unbounded_channel();
-        self.recalls = Some(recalls);
+        (self.recalls, self.needed) = (Some(recalls), Arc::default());
+        let needed = Arc::clone(&self.needed);
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         let (patience, compaction_rate) = (self.patience, self.compaction_rate);
         let saver = self.inbox.spawn(|inbox| async move {
@@ -116,6 +134,8 @@ impl Storage {
             let saver = Saver { view, pace, patience, metrics, inbox };
             let serving = async {
                 let snapshots = patience.insist(|| snapshots.get(&saver.view)).await?;
+                // Every member reads manifests to resume, which would delay the loads that all wait for.
+                needed.notified().await;
                 let resume = || snapshots.resume(&saver.view, me, from.as_ref());
                 let writer = patience.insist(resume).await?;
                 tokio::try_join!(saver.run(&writer, queued), saver.recall(&writer, asked))
@@ -133,11 +153,13 @@ impl Storage {
         // It is closed if the saver found damage, which the worker is about to hear.
         let is_full = matches!(queue.try_send(snapshot), Err(mpsc::error::TrySendError::Full(_)));
         assert!(!is_full, "two checkpoints in flight");
+        self.needed.notify_one();
     }
 
     pub(super) fn recall(&self, recalls: Vec<Recall>) {
         let queue = self.recalls.as_ref().expect("a view opens its snapshots before it runs");
         recalls.into_iter().for_each(|recall| drop(queue.send(recall)));
+        self.needed.notify_one();
     }
 
     pub(super) fn close(&mut self) {
@@ -154,22 +176,32 @@ impl Storage {
     ) {
         let (snapshots, patience) = (self.snapshots.clone(), self.patience);
         let counter = self.progress.clone();
+        let peers = Arc::new(Peers::new(self.links.clone(), Arc::clone(&self.members)));
         self.loads.retain(|load| !load.is_finished());
         self.loads.push(self.inbox.spawn(|inbox| async move {
             let parts = Vec::from_iter(partitions.chunks(PARTITIONS_IN_A_PART).map(<[_]>::to_vec));
             let (snapshots, from, checkpoint) = (&snapshots, &checkpoint, checkpoint.epoch);
+            let sharing =
+                async { snapshots.get(&from.view).await?.sharing(from, &partitions, peers).await };
+            let sharing = &sharing.await.ok();
             let loading = stream::iter(parts).for_each_concurrent(PARTS_AT_ONCE, |part| {
                 let (inbox, progress) = (&inbox, LoadProgress::new(&counter));
                 async move {
-                    let load = || async {
-                        let snapshots = progress.attempt(snapshots.get(&from.view).await?);
+                    let load = async |snapshots: Snapshots| {
+                        let snapshots = progress.attempt(&snapshots);
                         if whole {
                             snapshots.load(from, &part).await
                         } else {
                             snapshots.load_lean(from, &part).await
                         }
                     };
-                    let event = match patience.insist(load).await {
+                    let direct = || async { load(snapshots.get(&from.view).await?.clone()).await };
+                    // Only what the store itself says can show that a snapshot is damaged.
+                    let loaded = match OptionFuture::from(sharing.clone().map(&load)).await {
+                        Some(Ok(partitions)) => Ok(partitions),
+                        _ => patience.insist(direct).await,
+                    };
+                    let event = match loaded {
                         Ok(partitions) => Event::Loaded { checkpoint, partitions },
                         Err(damage) => Event::LoadFailed { checkpoint, detail: damage.to_string() },
                     };

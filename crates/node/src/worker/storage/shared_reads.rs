@@ -1,0 +1,213 @@
+//! Both ends of a [`SharedRead`]: asking another worker for bytes of the store, and answering.
+//!
+//! A connection carries many requests at once, and their answers in the same order. An empty answer
+//! is a refusal. After a refusal or any failure, the worker that asked reads the store itself.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use epochwright_cluster::{Greeting, Member};
+use epochwright_engine::WorkerIndex;
+use epochwright_link::{Link, Links};
+use epochwright_snapshot::{ObjectStore, Part, SharedRead, SharedReaders};
+use futures::channel::{mpsc, oneshot};
+use futures::future::{BoxFuture, Shared, try_join};
+use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_util::codec::{Framed, LengthDelimitedCodec};
+
+use crate::worker::frames;
+use crate::worker::inbox::Task;
+
+/// A worker that has not answered by then is not asked again in that load.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The other worker may vanish without closing it.
+const CONNECTION_LIFE: Duration = Duration::from_secs(30);
+/// How long a span is kept for the others who will ask for it.
+const SPAN_LIFE: Duration = Duration::from_secs(1);
+const MAX_SPAN_BYTES: u64 = 4 << 20;
+const MAX_CACHED_BYTES: usize = 64 << 20;
+/// For each connection.
+const MAX_OPEN_REQUESTS: usize = 256;
+
+type Request = (SharedRead, oneshot::Sender<Bytes>);
+
+/// One load's connections.
+pub(super) struct Peers {
+    links: Links,
+    members: Arc<[Member]>,
+    connections: Mutex<HashMap<WorkerIndex, (mpsc::UnboundedSender<Request>, Task)>>,
+}
+
+impl Peers {
+    pub(super) fn new(links: Links, members: Arc<[Member]>) -> Self {
+        Self { links, members, connections: Mutex::default() }
+    }
+
+    /// Multiples of the golden ratio spread neighbours, who fail together, evenly over the view.
+    fn reader_for(&self, owner: WorkerIndex) -> &Member {
+        let fraction = usize::from(owner.wrapping_add(1).wrapping_mul(0x9e37));
+        &self.members[(fraction * self.members.len()) >> WorkerIndex::BITS]
+    }
+}
+
+#[async_trait]
+impl SharedReaders for Peers {
+    async fn read(&self, owner: WorkerIndex, read: SharedRead) -> Option<Bytes> {
+        let connect = || {
+            let (links, reader) = (self.links.clone(), self.reader_for(owner).clone());
+            let (queue, requests) = mpsc::unbounded();
+            let asking = tokio::spawn(async move {
+                if let Err(error) = ask(&links, &reader, requests).await {
+                    tracing::debug!(peer = reader.name, %error, "cannot share reads");
+                }
+            });
+            (queue, Task::new(asking))
+        };
+        let (answer, answered) = oneshot::channel();
+        let request = (read, answer);
+        self.connections
+            .lock()
+            .entry(owner)
+            .or_insert_with(connect)
+            .0
+            .unbounded_send(request)
+            .ok()?;
+        answered.await.ok().filter(|bytes| !bytes.is_empty())
+    }
+}
+
+async fn ask(
+    links: &Links,
+    reader: &Member,
+    requests: mpsc::UnboundedReceiver<Request>,
+) -> io::Result<()> {
+    let mut link = timeout(ANSWER_TIMEOUT, links.dial(&reader.address)).await??;
+    frames::write(&mut link, &Greeting::SharedReads(reader.incarnation).encode()).await?;
+    let (outgoing, mut answers) = Framed::new(link, LengthDelimitedCodec::new()).split();
+    let (sent, mut waiting) = mpsc::unbounded();
+    let frames = requests.map(|(read, answer)| {
+        sent.unbounded_send(answer).map_err(io::Error::other)?;
+        Ok(Bytes::from(read.encode()))
+    });
+    let receiving = async {
+        while let Some(answer) = waiting.next().await {
+            let frame = timeout(ANSWER_TIMEOUT, answers.try_next()).await??;
+            let _ = answer.send(frame.ok_or(io::ErrorKind::UnexpectedEof)?.freeze());
+        }
+        Ok(())
+    };
+    try_join(frames.forward(outgoing), receiving).await.map(drop)
+}
+
+type Span = Shared<BoxFuture<'static, Option<Bytes>>>;
+
+/// Reads spans of the store for other workers, each only once.
+#[derive(Clone)]
+pub(in crate::worker) struct SpanCache {
+    store: Arc<dyn ObjectStore>,
+    runtime: Handle,
+    spans: Arc<Mutex<HashMap<(String, Part), Span>>>,
+    /// In bytes.
+    room: Arc<Semaphore>,
+}
+
+impl SpanCache {
+    pub(in crate::worker) fn new(store: Arc<dyn ObjectStore>, runtime: Handle) -> Self {
+        let room = Arc::new(Semaphore::new(MAX_CACHED_BYTES));
+        Self { store, runtime, spans: Arc::default(), room }
+    }
+
+    /// Lasts until the other worker's load is over.
+    pub(in crate::worker) async fn serve(&self, link: Link) -> io::Result<()> {
+        let (mut outgoing, requests) = Framed::new(link, LengthDelimitedCodec::new()).split();
+        let answers = requests.map_ok(|frame| async move {
+            let read = SharedRead::decode(&frame).map_err(io::Error::other)?;
+            let span = match self.span(&read) {
+                Some(span) => span.await,
+                None => None,
+            };
+            Ok(span.map(|span| read.cut(&span)).unwrap_or_default())
+        });
+        let mut answers = answers.try_buffered(MAX_OPEN_REQUESTS);
+        timeout(CONNECTION_LIFE, outgoing.send_all(&mut answers)).await?
+    }
+
+    fn span(&self, read: &SharedRead) -> Option<Span> {
+        let key = (read.object.clone(), read.span.clone());
+        let mut spans = self.spans.lock();
+        if let Some(span) = spans.get(&key) {
+            return Some(span.clone());
+        }
+        let range = read.span.within(u64::MAX);
+        let bytes =
+            range.end.checked_sub(range.start).filter(|it| (1..=MAX_SPAN_BYTES).contains(it))?;
+        let room = Arc::clone(&self.room).try_acquire_many_owned(bytes as u32).ok()?;
+        let (sender, receiver) = oneshot::channel();
+        let span = receiver.map(Result::ok).boxed().shared();
+        spans.insert(key.clone(), span.clone());
+        let cache = self.clone();
+        self.runtime.spawn(async move {
+            let read = cache.store.get(&key.0, key.1.clone()).await;
+            let _ = sender.send(read.unwrap_or_default());
+            sleep(SPAN_LIFE).await;
+            cache.spans.lock().remove(&key);
+            drop(room);
+        });
+        Some(span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochwright_snapshot::MemoryStore;
+    use tokio::net::TcpListener;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    fn peers(listener: &TcpListener) -> Peers {
+        let address = listener.local_addr().unwrap().to_string();
+        Peers::new(Links::default(), [Member { name: "a".into(), incarnation: 1, address }].into())
+    }
+
+    fn read(object: &str, wanted: std::ops::Range<u64>) -> SharedRead {
+        SharedRead { object: object.into(), span: Part::Range(2..8), wanted: Part::Range(wanted) }
+    }
+
+    #[tokio::test]
+    async fn a_span_is_read_once_and_a_missing_object_is_refused() {
+        let (store, listener) =
+            (Arc::<MemoryStore>::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        store.put("object", "0123456789".into()).await.unwrap();
+        let (peers, cache) = (peers(&listener), SpanCache::new(store.clone(), Handle::current()));
+        tokio::spawn(async move {
+            let socket = listener.accept().await.unwrap().0;
+            let mut link = Links::default().accept(socket).await.unwrap();
+            frames::read_greeting(&mut link).await.unwrap();
+            cache.serve(link).await
+        });
+        let (missing, first) =
+            tokio::join!(peers.read(0, read("other", 0..2)), peers.read(0, read("object", 0..2)));
+        assert_eq!((missing, first), (None, Some("23".into())));
+        store.delete("object").await.unwrap();
+        assert_eq!(peers.read(0, read("object", 3..6)).await.unwrap(), "567");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frozen_reader_is_waited_for_only_once() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (peers, began) = (peers(&listener), Instant::now());
+        for _ in 0..10 {
+            assert_eq!(peers.read(0, read("object", 0..2)).await, None);
+        }
+        assert!(began.elapsed() <= 2 * ANSWER_TIMEOUT);
+    }
+}

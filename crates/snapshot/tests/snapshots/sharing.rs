@@ -1,0 +1,72 @@
+//! Loads that share their reads: what they save, and that no answer depends on the shared reader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use epochwright_engine::{Placement, WorkerIndex};
+use epochwright_snapshot::{Error, ObjectStore, Settings, SharedRead, SharedReaders};
+use futures::executor::block_on;
+use futures::lock::Mutex;
+
+use crate::cluster::{Cluster, Map};
+use crate::unreliable::{Traffic, Unreliable};
+
+const HEIRS: u32 = 12;
+
+struct Reader {
+    store: Arc<Unreliable>,
+    spans: Mutex<BTreeMap<String, Bytes>>,
+    requests: AtomicU64,
+    /// Is given each answer and its number.
+    harm: fn(u64, Bytes) -> Option<Bytes>,
+}
+
+#[async_trait]
+impl SharedReaders for Reader {
+    async fn read(&self, _: WorkerIndex, read: SharedRead) -> Option<Bytes> {
+        let (mut spans, key) =
+            (self.spans.lock().await, format!("{} {:?}", read.object, read.span));
+        if !spans.contains_key(&key) {
+            spans.insert(key.clone(), self.store.get(&read.object, read.span.clone()).await.ok()?);
+        }
+        (self.harm)(self.requests.fetch_add(1, Ordering::Relaxed), read.cut(&spans[&key]))
+    }
+}
+
+/// Loads each partition of the only worker by itself, and counts the store's requests.
+fn divide(harm: fn(u64, Bytes) -> Option<Bytes>) -> Result<u64, Error> {
+    let mut cluster = Cluster::new(Settings::default(), Placement::even(HEIRS, 1));
+    for round in 0..30_u8 {
+        for partition in 0..HEIRS as usize {
+            cluster.write(partition, vec![b'e', round % 20], Some(vec![round, partition as u8]));
+        }
+        cluster.checkpoint();
+        cluster.compact();
+    }
+    *cluster.store.traffic.lock() = Traffic::default();
+    let (store, (spans, requests)) = (cluster.store.clone(), Default::default());
+    let reader = Arc::new(Reader { store, spans, requests, harm });
+    let newest = cluster.announced.last().unwrap();
+    for id in 0..HEIRS {
+        let snapshots = block_on(cluster.snapshots.sharing(newest, &[id], reader.clone()))?;
+        let loaded: Vec<Map> = block_on(snapshots.load_lean(newest, &[id]))?;
+        assert_eq!(loaded, [cluster.state[id as usize].clone()]);
+    }
+    let gets = cluster.store.traffic.lock().gets;
+    Ok(gets)
+}
+
+#[test]
+fn twelve_new_owners_ask_the_store_about_as_often_as_one() {
+    let (shared, refused) = (divide(|_, it| Some(it)).unwrap(), divide(|_, _| None).unwrap());
+    assert!(shared * u64::from(HEIRS) <= refused, "{shared} and {refused}");
+}
+
+#[test]
+fn the_store_makes_up_for_refusals_and_wrong_bytes_are_noticed() {
+    divide(|number, it| (number % 3 > 0).then_some(it)).unwrap();
+    divide(|number, it| Some(if number == 4 { vec![0; it.len()].into() } else { it })).unwrap_err();
+}
