@@ -7,8 +7,9 @@
 //! 2. Future owners `preload` their partitions, and follow each later checkpoint.
 //! 3. When all have said so, the coordinator marks the intent ready. Members-to-be open their shards.
 //! 4. Worker 0 takes checkpoints in quick succession. Right behind the cut that announces a young
-//!    one, it appends the view. A view that adds workers soon settles for any checkpoint, and then
-//!    for none: a coordinator appends it.
+//!    one, it appends the view. A view that adds workers soon stops waiting for a young one. It
+//!    then goes just ahead of an announcement, when the preloads have had longest to catch up, and
+//!    the redo is longer instead. If no checkpoint comes at all, a coordinator appends it.
 //!
 //! So the pause is one small delta, and a redo of about the time that it takes to store one. A
 //! failure at any point brings its own view, and the intent is forgotten.
@@ -32,6 +33,13 @@ pub(super) struct Prospect {
     pub(super) gains: Vec<PartitionId>,
     last_read: Duration,
     ready_since: Option<Duration>,
+}
+
+/// A planned view, and where it goes in relation to the cut that announces a checkpoint.
+pub(super) enum Handover {
+    /// That cut will not count, unless the view's append fails.
+    Ahead(View),
+    Behind(View),
 }
 
 impl Prospect {
@@ -65,14 +73,18 @@ impl Prospect {
         self.ready_since.filter(|_| now - self.last_read < Intent::LAPSE).map(|since| now - since)
     }
 
-    /// The view to append behind an announcement, given the time since the checkpoint before it was
+    /// The view to append with an announcement, given the time since the checkpoint before it was
     /// taken: what changed in that time is either loaded or replayed in the pause.
-    pub(super) fn due(cx: &Context, span: Duration) -> Option<View> {
+    pub(super) fn due(cx: &Context, span: Duration) -> Option<Handover> {
         let prospect = cx.prospect.as_ref()?;
         let waited = prospect.ready_for(cx.now.elapsed)?;
         let is_young = span <= cx.settings.handover_span + waited.mul_f64(LENIENCE);
         let is_growth = prospect.view.adds_to(&cx.history.view()?.members);
+        // Only the view that took a checkpoint has redo logs that lead on from it.
+        let can_redo =
+            cx.history.checkpoint().is_some_and(|it| it.view.number == cx.history.view_number());
+        let handover = if can_redo && !is_young { Handover::Ahead } else { Handover::Behind };
         (is_young || (is_growth && waited >= Intent::READY_TIMEOUT / 2))
-            .then(|| prospect.view.clone())
+            .then(|| handover(prospect.view.clone()))
     }
 }

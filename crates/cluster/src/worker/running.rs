@@ -269,7 +269,7 @@ impl Running {
             let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: view.clone() });
             scribe.draft(cx, epoch, agenda, &report, checkpoint, self.resting);
             if let Some(next) = completed.and_then(|_| Prospect::due(cx, self.cadence.span(now))) {
-                scribe.follow_with(next);
+                scribe.hand_over(next);
             }
             scribe.append_complete(cx);
         }

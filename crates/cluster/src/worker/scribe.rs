@@ -15,8 +15,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::agenda::Agenda;
 use super::intake::Logged;
+use super::prospect::Handover;
 use super::{Context, Effect, Horizon, Wake};
-use crate::{Checkpoint, ControlRecord, Cut, Intent, View, ViewNumber};
+use crate::{Checkpoint, ControlRecord, Cut, Intent, ViewNumber};
 
 pub(super) struct Scribe {
     view: ViewNumber,
@@ -46,8 +47,7 @@ struct Draft {
     cut: Cut,
     /// Those that gave it input.
     shards: Vec<u16>,
-    /// A planned view, to append just after it.
-    next_view: Option<View>,
+    handover: Option<Handover>,
 }
 
 impl Scribe {
@@ -105,12 +105,12 @@ impl Scribe {
             legacy: checkpoint.as_ref().map(|_| legacy()).unwrap_or_default(),
             checkpoint,
         };
-        self.drafts.push_back(Draft { cut, shards: agenda.shards.clone(), next_view: None });
+        self.drafts.push_back(Draft { cut, shards: agenda.shards.clone(), handover: None });
     }
 
-    /// Has `next` follow the newest draft. If its append fails, the next announcement is the next chance.
-    pub(super) fn follow_with(&mut self, next: View) {
-        self.drafts.back_mut().expect("a cut was just drafted").next_view = Some(next);
+    /// Has a view go with the newest draft. If its append fails, the next announcement is the next chance.
+    pub(super) fn hand_over(&mut self, handover: Handover) {
+        self.drafts.back_mut().expect("a cut was just drafted").handover = Some(handover);
     }
 
     pub(super) fn logged(&mut self, cx: &mut Context, inputs: Vec<Logged>) {
@@ -122,7 +122,7 @@ impl Scribe {
     /// Appends the oldest drafts, as far as all their input has been reported.
     pub(super) fn append_complete(&mut self, cx: &mut Context) {
         while !self.has_given_up
-            && let Some(Draft { mut cut, shards, next_view }) = self.drafts.pop_front_if(|draft| {
+            && let Some(Draft { mut cut, shards, handover }) = self.drafts.pop_front_if(|draft| {
                 draft
                     .shards
                     .iter()
@@ -147,9 +147,13 @@ impl Scribe {
                 return;
             }
             if self.retry_at.is_none() {
-                cx.effects.push_back(self.effect(Some(epoch), &record));
-                let view = next_view.map(|next| ControlRecord::View(next).encode().into());
-                cx.effects.extend(view.map(|view| self.effect(None, &view)));
+                let cut = self.effect(Some(epoch), &record);
+                let view = |next| self.effect(None, &ControlRecord::View(next).encode().into());
+                match handover {
+                    None => cx.effects.push_back(cut),
+                    Some(Handover::Ahead(next)) => cx.effects.extend([view(next), cut]),
+                    Some(Handover::Behind(next)) => cx.effects.extend([cut, view(next)]),
+                }
             }
             self.unconfirmed.push_back((epoch, record));
         }
