@@ -40,6 +40,12 @@ impl View {
         self.members.iter().any(|member| !members.contains(member))
     }
 
+    /// The first member, and those that would be first if it or its machine were lost.
+    pub(crate) fn first_and_successors(&self) -> impl Iterator<Item = &Member> {
+        let elsewhere = self.members.iter().find(|it| it.host() != self.members[0].host());
+        self.members.iter().take(2).chain(elsewhere)
+    }
+
     pub fn index_of(&self, member: &Member) -> Option<WorkerIndex> {
         self.members.iter().position(|m| m == member).map(|index| index as WorkerIndex)
     }

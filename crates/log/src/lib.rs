@@ -94,6 +94,9 @@ pub trait Log: Send + Sync {
     fn append(&self, stream: Stream, record: Bytes)
     -> BoxFuture<'static, Result<Offset, LogError>>;
 
+    /// Connects ahead of the first append to `stream`, which would otherwise take longer.
+    fn expect_appends(&self, _stream: Stream) {}
+
     /// Follows a stream for ever, riding out outages. It ends only after `Trimmed` or `Corrupt`.
     /// A reader that is not polled buffers a bounded amount.
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>>;

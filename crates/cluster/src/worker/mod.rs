@@ -224,6 +224,12 @@ impl Worker {
         matches!(&self.phase, Phase::Running(it) if it.membership.intake.awaits_record())
     }
 
+    /// Whether this worker appends the cuts, or would after one failure.
+    pub fn may_append_cuts(&self) -> bool {
+        let Context { history, identity, .. } = &self.context;
+        history.view().is_some_and(|it| it.first_and_successors().any(|it| *it == identity.member))
+    }
+
     pub fn engine(&self) -> &Engine {
         &self.context.engine
     }

@@ -49,6 +49,14 @@ impl Appender {
         }
     }
 
+    /// If this fails, the next append tries again.
+    pub(super) fn connect(&self) {
+        let mut slot = self.slot.lock();
+        if slot.is_none() {
+            *slot = self.start_producer().ok();
+        }
+    }
+
     fn enqueue(&self, record: Bytes) -> Result<oneshot::Receiver<Outcome>, LogError> {
         let mut slot = self.slot.lock();
         let producer = match &mut *slot {

@@ -102,6 +102,10 @@ impl Log for KafkaLog {
         self.streams[&stream].1.append(record)
     }
 
+    fn expect_appends(&self, stream: Stream) {
+        self.streams[&stream].1.connect();
+    }
+
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>> {
         let place = self.streams[&stream].0.clone();
         let config = settings::consumer(&place.brokers);

@@ -176,6 +176,9 @@ impl Driver {
             Observation::View(view) => {
                 self.pulse.set_view(view);
                 self.storage.set_view(view);
+                if self.worker.may_append_cuts() {
+                    self.logs.expect_cuts();
+                }
                 let activity = self.worker.condition().activity;
                 tracing::info!(
                     view = view.number,

@@ -83,6 +83,11 @@ impl Logs {
         }));
     }
 
+    pub(super) fn expect_cuts(&self) {
+        let log = Arc::clone(&self.log);
+        self.inbox.runtime().spawn_blocking(move || log.expect_appends(Stream::Control));
+    }
+
     pub(super) fn append(&self, view: ViewNumber, attempt: u32, cut: Option<Epoch>, record: Bytes) {
         let _runtime = self.inbox.runtime().enter();
         let outcome = self.log.append(Stream::Control, record);
