@@ -18,7 +18,7 @@ T = TypeVar("T")
 
 #: Beyond this many, asking another waits.
 OPEN_QUESTIONS = 20_000
-_FAILURES = {"unknown": OutcomeUnknown, "unavailable": Unavailable}
+_FAILURES = {"unknown": OutcomeUnknown, "id_expired": OutcomeUnknown, "unavailable": Unavailable}
 
 _Open = dict[int, tuple[Future[Any], Callable[[str], Any]]]
 
@@ -30,9 +30,12 @@ class Connection:
         token: str | None,
         ca: str | os.PathLike[str] | None,
         timeout: float,
+        id_lifetime: float | timedelta | None,
     ) -> None:
         urls = gateways.split(",") if isinstance(gateways, str) else list(gateways)
-        self.native = _native.Connection(urls, token, ca, timedelta(seconds=timeout))
+        if isinstance(id_lifetime, int | float):
+            id_lifetime = timedelta(seconds=id_lifetime)
+        self.native = _native.Connection(urls, token, ca, timedelta(seconds=timeout), id_lifetime)
         self._process = os.getpid()
         self._tickets = itertools.count()
         self._open: _Open = {}

@@ -88,6 +88,7 @@ class Connection:
         token: str | None,
         ca: str | PathLike[str] | None,
         timeout: timedelta,
+        id_lifetime: timedelta | None,
     ) -> None: ...
     def call(
         self, ticket: int, entity: str, key: str, function: str, arguments: bytes, id: str | None

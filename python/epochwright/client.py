@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from datetime import timedelta
 from os import PathLike
 from typing import Any, Literal, Self, TypeVar, overload
 
@@ -63,6 +64,8 @@ class Client:
     """A blocking client. Threads may share one, and their calls then share batches.
 
     It tries a call for `timeout` seconds, before it raises `OutcomeUnknown`.
+    The request IDs that it makes expire after `id_lifetime` seconds, and the cluster then forgets
+    them. Without that, the cluster keeps every reply for ever.
     For https it trusts the certificates in the file `ca`, or else the system's.
     """
 
@@ -73,8 +76,9 @@ class Client:
         token: str | None = None,
         ca: str | PathLike[str] | None = None,
         timeout: float = 30,
+        id_lifetime: float | timedelta | None = None,
     ) -> None:
-        self._connection = Connection(gateways, token, ca, timeout)
+        self._connection = Connection(gateways, token, ca, timeout, id_lifetime)
 
     @overload
     def entity(self, entity: type[E], key: str, *, id: str | None = None) -> E: ...
@@ -120,8 +124,9 @@ class AsyncClient:
         token: str | None = None,
         ca: str | PathLike[str] | None = None,
         timeout: float = 30,
+        id_lifetime: float | timedelta | None = None,
     ) -> None:
-        self._connection = Connection(gateways, token, ca, timeout)
+        self._connection = Connection(gateways, token, ca, timeout, id_lifetime)
         # Waiting here keeps the connection from ever blocking the event loop.
         self._room = asyncio.Semaphore(OPEN_QUESTIONS)
 

@@ -36,11 +36,13 @@ impl Connection {
         token: Option<String>,
         ca: Option<PathBuf>,
         timeout: Duration,
+        id_lifetime: Option<Duration>,
     ) -> PyResult<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let client = {
             let _inside = runtime.enter();
-            Client::with_options(gateways, Options { token, ca, timeout }).map_err(misuse)?
+            Client::with_options(gateways, Options { token, ca, timeout, id_lifetime })
+                .map_err(misuse)?
         };
         let (sender, answers) = mpsc::unbounded_channel();
         Ok(Self { runtime, client, sender: Mutex::new(Some(sender)), answers: answers.into() })
@@ -56,7 +58,7 @@ impl Connection {
         id: Option<String>,
     ) -> PyResult<()> {
         let arguments: &RawValue = serde_json::from_slice(arguments).map_err(misuse)?;
-        let call = Call::new(entity, key, function, &arguments).map_err(misuse)?;
+        let call = self.client.prepare(entity, key, function, &arguments).map_err(misuse)?;
         let (client, call) = (self.client.clone(), id.into_iter().fold(call, Call::with_id));
         self.ask(ticket, async move { client.send(call).await })
     }
@@ -105,7 +107,8 @@ fn failure(error: &Error) -> Value {
         Error::Rejected(problem) => json!(problem),
         Error::Usage(message) => json!({"code": "bad_request", "message": message}),
         Error::Unknown { id, .. } => {
-            json!({"code": "unknown", "message": error.to_string(), "id": id})
+            let code = if error.is_id_expired() { "id_expired" } else { "unknown" };
+            json!({"code": code, "message": error.to_string(), "id": id})
         }
         _ => json!({"code": "unavailable", "message": error.to_string()}),
     }

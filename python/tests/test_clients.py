@@ -20,6 +20,19 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         yield cluster
 
 
+def test_an_expired_id_is_an_unknown_outcome(cluster: Cluster) -> None:
+    with Client(cluster.gateways, id_lifetime=60) as client:
+        with pytest.raises(Aborted) as aborted:
+            client.entity(Wallet, "brief").transfer("bo", 6)
+        assert aborted.value.id and aborted.value.id.startswith("until:")
+        assert client.request(aborted.value.id)
+        with pytest.raises(OutcomeUnknown, match="id_expired") as unknown:
+            client.entity(Wallet, "brief", id="until:1:x").deposit(1)
+        assert (unknown.value.code, unknown.value.id) == ("id_expired", "until:1:x")
+        with pytest.raises(OutcomeUnknown, match="id_expired"):
+            client.request("until:1:x")
+
+
 def test_results_errors_and_lookups(cluster: Cluster) -> None:
     with Client([NOBODY, *cluster.gateways]) as client:
         for _ in range(2):

@@ -190,11 +190,36 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "an epoch's time follows a clock that jumps back",
-        edits: &[(
-            "cluster/src/worker/scribe.rs",
-            "self.time.max(cx.now.unix_micros)",
-            "cx.now.unix_micros",
-        )],
+        edits: &[("engine/src/step.rs", "stamp.time.max(time)", "time")],
+    },
+];
+
+/// The simulator finds these in its runs with `--additions`.
+#[rustfmt::skip]
+const ADDITION_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "the time follows the fastest machine's clock",
+        edits: &[("cluster/src/worker/clock.rs", "median(machines.into_values().filter_map(median).collect())", "machines.into_values().filter_map(median).max()")],
+    },
+    Mutant {
+        bug: "a deferred call outlives its ID",
+        edits: &[("engine/src/admission.rs", "Fate::Shed | Fate::Deferred(..) if", "Fate::Shed if")],
+    },
+    Mutant {
+        bug: "a reply is forgotten by the time of a checkpoint that may not count",
+        edits: &[("engine/src/state/partition/mod.rs", "self.changes.time = time;", "self.changes.time = time; self.expiring.expire(time); self.replies.expire(time, self.stored_replies());")],
+    },
+    Mutant {
+        bug: "the store drops a segment when its first reply expires",
+        edits: &[("snapshot/src/expiry.rs", "has_passed(expiry.last, time)", "has_passed(expiry.first, time)")],
+    },
+    Mutant {
+        bug: "the store drops a segment that a merge is reading",
+        edits: &[("snapshot/src/writer.rs", "policy.is_expiring_input(segment)", "false")],
+    },
+    Mutant {
+        bug: "a load leaves out the IDs that expire",
+        edits: &[("snapshot/src/load.rs", "sink.restore_expiring_ids(&expiring);", "")],
     },
 ];
 
@@ -282,9 +307,11 @@ pub(crate) fn run() -> anyhow::Result<()> {
     }
     let survivors = survivors(copy, STORE_MUTANTS, failed_test)?
         + survivors(copy, DETECTION_MUTANTS, failed_scenario)?
-        + survivors(copy, MUTANTS, failed_seed)?;
+        + survivors(copy, MUTANTS, failed_seed)?
+        + survivors(copy, ADDITION_MUTANTS, failed_addition)?;
     ensure!(survivors == 0, "{survivors} planted bugs survived the tests and {SEEDS} seeds");
-    let (simulated, tested) = (MUTANTS.len(), STORE_MUTANTS.len() + DETECTION_MUTANTS.len());
+    let simulated = MUTANTS.len() + ADDITION_MUTANTS.len();
+    let tested = STORE_MUTANTS.len() + DETECTION_MUTANTS.len();
     println!(
         "The simulator found all {simulated} of its planted bugs, and tests the other {tested}."
     );
@@ -316,6 +343,13 @@ fn survivors(copy: &Path, mutants: &[Mutant], first_failure: Finder) -> anyhow::
 
 fn failed_seed(sources: &Path) -> anyhow::Result<Option<String>> {
     let run = format!("run --package epochwright-sim -- run --seeds {SEEDS} --most-failures 1");
+    failure(sources, &run, |line| line.starts_with("seed "))
+}
+
+fn failed_addition(sources: &Path) -> anyhow::Result<Option<String>> {
+    let run = format!(
+        "run --package epochwright-sim -- run --additions --seeds {SEEDS} --most-failures 1"
+    );
     failure(sources, &run, |line| line.starts_with("seed "))
 }
 

@@ -128,6 +128,13 @@ impl<'a, 'w> Conductor<'a, 'w> {
             keep: Keep::Purchases { one_in: schedule.calls().div_ceil(options.closing_reads) },
         };
         let (Part { index, count }, lanes) = (self.part, self.lanes);
+        let until = move |id: u64| {
+            let expiry = clock.origin
+                + start
+                + schedule.due(id)
+                + options.id_lifetime?.as_micros() as Micros;
+            Some(expiry.div_ceil(1_000_000).try_into().unwrap_or(u32::MAX))
+        };
         let tasks = |lane: usize| {
             let numbers = ((index + lane * count) as u64..schedule.calls()).step_by(count * lanes);
             numbers.take_while(|_| !tally.halted()).flat_map(move |id| {
@@ -135,10 +142,17 @@ impl<'a, 'w> Conductor<'a, 'w> {
                 let echo = script.echo(id, count as u64).map(|(id, ask)| {
                     // A batch's response could not tell two different calls with one ID apart.
                     let alone = ask != Ask::Call(script.call(id));
-                    Task { id, ask, purpose: Purpose::Echo, due, alone }
+                    Task { id, until: until(id), ask, purpose: Purpose::Echo, due, alone }
                 });
-                std::iter::once(Task { id, ask, purpose: Purpose::Load, due, alone: false })
-                    .chain(echo)
+                std::iter::once(Task {
+                    id,
+                    until: until(id),
+                    ask,
+                    purpose: Purpose::Load,
+                    due,
+                    alone: false,
+                })
+                .chain(echo)
             })
         };
         self.watcher.begin(Phase::Load, start);
@@ -195,6 +209,7 @@ impl<'a, 'w> Conductor<'a, 'w> {
             let ids = (first_id..).step_by(parts);
             calls.clone().zip(ids).skip(lane).step_by(lanes).map(|(call, id)| Task {
                 id,
+                until: None,
                 ask: Ask::Call(call),
                 purpose: Purpose::Chore,
                 due,

@@ -43,6 +43,9 @@ pub struct Options {
     /// Send refused calls again only after the load, and leave them out of the latencies
     #[arg(long)]
     pub defer_refused: bool,
+    /// Give the load's calls IDs that expire this long after they are due [default: they never do]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    pub id_lifetime: Option<Duration>,
     /// Add figures for each interval of this length to the JSON
     #[arg(long, value_parser = parse_duration, value_name = "INTERVAL")]
     pub timeline: Option<Duration>,

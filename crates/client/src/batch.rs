@@ -41,7 +41,9 @@ impl Waiting {
         let id = self.call.id().to_owned();
         // A rejection speaks only for its own attempt, unless the ID is known to be another call's.
         let doubtful = self.in_doubt && reply.outcome == Outcome::Rejected;
-        let answer = if doubtful && reply.problem().code != "id_reused" {
+        let answer = if reply.has_expired() {
+            Err(reply.rejection())
+        } else if doubtful && reply.problem().code != "id_reused" {
             let cause = format!("a second attempt was rejected with {}", reply.problem());
             Err(Error::Unknown { id, cause })
         } else {

@@ -1,5 +1,7 @@
 //! A call, ready to be a line of a batch.
 
+use std::time::{Duration, SystemTime};
+
 use serde::Serialize;
 
 use crate::Error;
@@ -33,7 +35,7 @@ impl Call {
             .map_err(|error| Error::Usage(format!("the arguments are not JSON: {error}")))?;
         // Raw JSON may have line breaks between its tokens.
         rest.retain(|&byte| byte != b'\n');
-        Ok(Self { id: format!("{:032x}", rand::random::<u128>()), rest, yields_to_overload: false })
+        Ok(Self { id: random_id(), rest, yields_to_overload: false })
     }
 
     /// Calls with the same ID take effect once, whoever sends them and whenever.
@@ -47,6 +49,15 @@ impl Call {
     #[must_use]
     pub fn unless_overloaded(self) -> Self {
         Self { yields_to_overload: true, ..self }
+    }
+
+    /// Gives it a new ID that expires after `lifetime`, by this machine's clock. From then on the
+    /// cluster keeps nothing of the ID, and the call's outcome can no longer be asked for.
+    #[must_use]
+    pub fn with_lifetime(self, lifetime: Duration) -> Self {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let second = now.saturating_add(lifetime).as_secs().saturating_add(1);
+        self.with_id(format!("until:{second}:{}", random_id()))
     }
 
     pub fn id(&self) -> &str {
@@ -65,4 +76,8 @@ impl Call {
         body.extend_from_slice(&self.rest[1..]);
         body.push(b'\n');
     }
+}
+
+fn random_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
 }

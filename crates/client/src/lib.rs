@@ -50,11 +50,14 @@ pub struct Options {
     pub ca: Option<PathBuf>,
     /// How long to keep trying before giving up with [`Error::Unknown`].
     pub timeout: Duration,
+    /// The request IDs that the client makes expire after this long, and the cluster then forgets
+    /// them. Without it, the cluster keeps every reply for ever.
+    pub id_lifetime: Option<Duration>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { token: None, ca: None, timeout: Duration::from_secs(30) }
+        Self { token: None, ca: None, timeout: Duration::from_secs(30), id_lifetime: None }
     }
 }
 
@@ -64,6 +67,7 @@ pub struct Client {
     gateways: Arc<Gateways>,
     queue: mpsc::Sender<Waiting>,
     timeout: Duration,
+    id_lifetime: Option<Duration>,
 }
 
 impl Client {
@@ -74,12 +78,12 @@ impl Client {
 
     pub fn with_options(
         gateways: impl IntoIterator<Item: AsRef<str>>,
-        Options { token, ca, timeout }: Options,
+        Options { token, ca, timeout, id_lifetime }: Options,
     ) -> Result<Self, Error> {
         let gateways = Arc::new(Gateways::new(gateways, token, ca.as_deref())?);
         let (queue, queued) = mpsc::channel(QUEUED_CALLS);
         tokio::spawn(batch::dispatch(queued, gateways.clone()));
-        Ok(Self { gateways, queue, timeout })
+        Ok(Self { gateways, queue, timeout, id_lifetime })
     }
 
     /// Runs a function under a new request ID. `arguments` must serialize to a JSON object.
@@ -90,7 +94,19 @@ impl Client {
         function: &str,
         arguments: impl Serialize,
     ) -> Result<T, Error> {
-        self.send(Call::new(entity, key, function, &arguments)?).await?.into_result()
+        self.send(self.prepare(entity, key, function, &arguments)?).await?.into_result()
+    }
+
+    /// Makes a call with a new request ID, which has the lifetime that the [`Options`] give.
+    pub fn prepare(
+        &self,
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: &impl Serialize,
+    ) -> Result<Call, Error> {
+        let call = Call::new(entity, key, function, arguments)?;
+        Ok(self.id_lifetime.into_iter().fold(call, Call::with_lifetime))
     }
 
     /// Like [`call`](Self::call), with a choice of ID and the whole reply.
@@ -107,7 +123,8 @@ impl Client {
         reply.unwrap_or_else(|| Err(Error::Unknown { id, cause: self.gateways.last_trouble() }))
     }
 
-    /// The final reply to a request, or `None` if none with this ID has been run so far.
+    /// The final reply to a request, or `None` if none with this ID has been run so far. Once
+    /// the ID has expired, the error is [`Error::Unknown`].
     pub async fn request(&self, id: &str) -> Result<Option<Reply>, Error> {
         if matches!(id, "." | "..") {
             return Err(Error::Usage("a URL cannot hold this ID; send the call again".into()));
@@ -138,7 +155,7 @@ impl Client {
                 match (serde_json::from_slice(&body), serde_json::from_slice::<Reply>(&body)) {
                     (Ok(answer), _) if answers.contains(&status) => return Ok(answer),
                     (_, Ok(reply)) if reply.outcome == Outcome::Rejected => {
-                        return Err(Error::Rejected(reply.problem()));
+                        return Err(reply.rejection());
                     }
                     (_, Ok(reply)) => attempt.postponed(&reply.problem()),
                     (_, Err(_)) => attempt.failed(&format!("an unexpected {status}")),

@@ -57,10 +57,8 @@ pub enum Error {
     /// The call is malformed or not allowed, and had no effect.
     #[error("rejected with {0}")]
     Rejected(Problem),
-    /// The call may have taken effect, or may yet.
-    #[error(
-        "the outcome of request {id} is unknown ({cause}); look it up, or send it again with that ID"
-    )]
+    /// The call may have taken effect, or may yet. See also [`is_id_expired`](Self::is_id_expired).
+    #[error("the outcome of request {id} is unknown ({cause}); {}", advice(cause))]
     Unknown { id: String, cause: String },
     /// A question, which has no effects, got no answer in time.
     #[error("no gateway answered in time ({0})")]
@@ -72,6 +70,23 @@ pub enum Error {
     Usage(String),
 }
 
+const ID_EXPIRED: &str = "id_expired";
+
+impl Error {
+    /// Whether the outcome is unknown because the ID has expired. The call will never take effect
+    /// from now on, and only the application's state can tell whether it has.
+    pub fn is_id_expired(&self) -> bool {
+        matches!(self, Self::Unknown { cause, .. } if cause.starts_with(ID_EXPIRED))
+    }
+}
+
+fn advice(cause: &str) -> &str {
+    match cause.starts_with(ID_EXPIRED) {
+        true => "read the state to find out",
+        false => "look it up, or send it again with that ID",
+    }
+}
+
 impl Reply {
     /// The function's result, if it committed.
     pub fn into_result<T: DeserializeOwned>(self) -> Result<T, Error> {
@@ -81,11 +96,25 @@ impl Reply {
                     .map_err(|error| Error::UnreadableResult(error.to_string()))
             }
             Outcome::Aborted => Err(Error::Aborted(self.problem())),
-            Outcome::Rejected => Err(Error::Rejected(self.problem())),
+            Outcome::Rejected => Err(self.rejection()),
             Outcome::Retry => {
                 let cause = self.problem().to_string();
                 Err(Error::Unknown { id: self.id.unwrap_or_default(), cause })
             }
+        }
+    }
+
+    pub(crate) fn has_expired(&self) -> bool {
+        self.outcome == Outcome::Rejected && self.problem().code == ID_EXPIRED
+    }
+
+    /// Unlike other rejections, an expired ID says nothing about what has taken effect.
+    pub(crate) fn rejection(self) -> Error {
+        match (self.has_expired(), self.problem()) {
+            (true, cause) => {
+                Error::Unknown { id: self.id.unwrap_or_default(), cause: cause.to_string() }
+            }
+            (false, problem) => Error::Rejected(problem),
         }
     }
 

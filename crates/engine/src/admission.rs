@@ -4,7 +4,8 @@
 //! *cancelled*: it is already running at its root, so all workers are told to leave it out. These
 //! later attempts, and lookups, wait for the epoch to
 //! close, and are answered from the reply that was recorded for the ID. If that reply may have
-//! been evicted, they wait for the store instead: see [`recall`](crate::recall).
+//! been evicted, they wait for the store instead: see [`recall`](crate::recall). A request whose
+//! ID has [expired](crate::expiry) is only told so.
 
 use bytes::Bytes;
 use hashbrown::HashTable;
@@ -14,10 +15,11 @@ use smallvec::SmallVec;
 use crate::engine::Context;
 use crate::recall::Recalls;
 use crate::request::{ActionKind, CheckedCall, split};
+use crate::run::Runner;
 use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::transaction::{Lane, Order, Record, Slot};
 use crate::waiter::{Answers, Fingerprint, MOST_WAITERS, Waiter};
-use crate::{Answer, GatewayId, Refusal, RequestHash, Reservation, dispatch};
+use crate::{Answer, GatewayId, Refusal, RequestHash, Reservation, dispatch, expiry};
 
 /// A request on its way to the owner of its ID.
 #[derive(Serialize, Deserialize)]
@@ -101,7 +103,7 @@ impl Requests {
     pub(crate) fn admit(&mut self, arrivals: &[Arrival], mut door: Door, context: &mut Context) {
         self.admitted.reserve(arrivals.len());
         self.by_id.reserve(arrivals.len(), |&at| self.admitted[at as usize].0.short());
-        door.recalls.settle(&mut self.replies);
+        door.recalls.settle(context.runner.stamp.time, &mut self.replies);
         for some in arrivals.chunks(WARMED_AT_ONCE) {
             context.state.warm_ids(some.iter().map(|arrival| arrival.hash.short()));
             for arrival in some {
@@ -111,7 +113,7 @@ impl Requests {
     }
 
     fn take(&mut self, arrival: &Arrival, door: &mut Door, context: &mut Context) {
-        let Context { state, directions, tally, post, .. } = context;
+        let Context { state, runner, directions, tally, post, .. } = context;
         let (ticket, id, kind, call) = split(arrival.request);
         let hash = arrival.hash.short();
         let (order, partition) = (Order::new(arrival.slot), state.partition(hash));
@@ -123,6 +125,10 @@ impl Requests {
         // In a replay the plan has cancelled it already.
         let mut cancel = || post.facts.cancelled.extend((runs && !replay).then_some(order));
 
+        if expiry::has_expired(id, runner.stamp.time) {
+            self.replies.send(waiter, &Answer::IdExpired);
+            return cancel();
+        }
         if let Some(refusal) = arrival.refusal {
             let is_held = refusal == Refusal::Quarantined;
             tally.shed += u64::from(is_held);
@@ -138,7 +144,7 @@ impl Requests {
             self.admitted[at as usize].1.waiters.push(waiter);
             return cancel();
         }
-        let maybe_answered = partition.may_have_answered(hash);
+        let maybe_answered = partition.may_have_answered(hash, id);
         let maybe_old = maybe_answered && partition.old_ids() > 0
             || hash.checked_rem(door.mistake_one_in) == Some(0);
         if maybe_answered && let Some(reply) = partition.reply(hash, id) {
@@ -175,6 +181,7 @@ impl Requests {
     pub(crate) fn close(
         mut self,
         mut fates: Vec<(Order, Fate)>,
+        runner: &Runner,
         state: &mut State,
     ) -> Vec<(GatewayId, Bytes)> {
         fates.sort_by_key(|(order, _)| *order);
@@ -192,17 +199,27 @@ impl Requests {
             let hash = hash.short();
             state.charge(hash, Work::Request);
             let partition = state.partition_mut(hash);
+            let has_expired = expiry::has_expired(admitted.id(), runner.stamp.time);
             match fate {
                 Fate::Finished(answer) => {
+                    let (id, call) = admitted.bytes.split_at(admitted.id_length as usize);
+                    runner.monitor.finished(id, call, answer);
                     reply.clear();
                     reply.extend(admitted.fingerprint);
                     reply.extend_from_slice(answer);
-                    partition.record_reply(hash, admitted.id(), &reply);
+                    if !has_expired {
+                        partition.record_reply(hash, admitted.id(), &reply);
+                    }
                     if let Some((first, others)) = admitted.waiters.split_first() {
                         self.replies.first(*first, &reply);
                         others
                             .iter()
                             .for_each(|it| self.replies.repeat(*it, admitted.id(), &reply));
+                    }
+                }
+                Fate::Shed | Fate::Deferred(..) if has_expired => {
+                    for waiter in admitted.waiters {
+                        self.replies.send(waiter, &Answer::IdExpired);
                     }
                 }
                 Fate::Shed => {

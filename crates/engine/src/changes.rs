@@ -13,6 +13,8 @@ use crate::post::{append, read_all};
 /// that sorting them, and dropping those that were overwritten, happens off the engine's thread.
 #[derive(Clone, Debug, Default)]
 pub struct Changes {
+    /// The cluster's time at the checkpoint. The snapshot may drop the replies that have expired.
+    pub time: u64,
     appended: Vec<u8>,
     /// Large values are shared with the state, not copied.
     shared: BTreeMap<Vec<u8>, Option<Arc<[u8]>>>,

@@ -242,7 +242,7 @@ impl Engine {
         let logged = if self.state.me == 0 { &cancelled[..] } else { &[] };
         let Closing { fates, loans, plan } = closing::receive(offers, logged);
         self.loans = loans;
-        let replies = requests.close(fates, &mut self.state);
+        let replies = requests.close(fates, &self.runner, &mut self.state);
         self.evict_replies();
         let Facts { digest, finished, carried, most_epochs, .. } = *facts;
         Progress::Finished(EpochReport {
@@ -290,10 +290,12 @@ impl Engine {
     /// [`roll_back`](Self::roll_back) can return to, under the name `epoch`.
     pub fn checkpoint(&mut self, epoch: Epoch) -> Vec<(PartitionId, Changes)> {
         assert!(self.running.is_none(), "a checkpoint was taken in the middle of an epoch");
-        self.state.partitions_mut().map(|held| (held.id(), held.checkpoint(epoch))).collect()
+        let time = self.runner.stamp.time;
+        self.state.partitions_mut().map(|held| (held.id(), held.checkpoint(epoch, time))).collect()
     }
 
-    /// Says that no rollback will go behind the checkpoint at `epoch`.
+    /// Says that no rollback will go behind the checkpoint at `epoch`. The IDs that had expired by
+    /// then are forgotten.
     pub fn release(&mut self, epoch: Epoch) {
         self.state.partitions_mut().for_each(|partition| partition.release(epoch));
     }

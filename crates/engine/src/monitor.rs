@@ -105,6 +105,10 @@ pub trait Monitor: Send {
 
     fn leave(&self) {}
 
+    /// A call has its final answer, on the owner of its ID. Both are encoded. The simulator learns
+    /// so of calls that no client will hear of, because their IDs expire first.
+    fn finished(&self, _id: &[u8], _call: &[u8], _answer: &[u8]) {}
+
     /// One run in this many is made twice, to catch non-deterministic code. Zero for none.
     fn repeat_one_in(&self) -> u32 {
         0

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::waiter::{Answers, Waiter};
-use crate::{Answer, PartitionId, Reservation};
+use crate::{Answer, PartitionId, Reservation, expiry};
 
 /// How many requests wait for the store on one worker, and how many clearances it keeps.
 const MOST_IDS: usize = 1 << 16;
@@ -101,12 +101,14 @@ impl Recalls {
         }
     }
 
-    /// Passes on what the store has said since the last epoch.
-    pub(crate) fn settle(&mut self, answers: &mut Answers) {
+    /// Passes on what the store has said since the last epoch. `time` is this one's.
+    pub(crate) fn settle(&mut self, time: u64, answers: &mut Answers) {
         for Recall { id, reply, is_deferred, .. } in self.answered.drain(..) {
             for waiter in self.waiting.remove(&id).expect("each question is answered once") {
                 self.waiters -= 1;
                 match (&reply, waiter.fingerprint) {
+                    // The store may have dropped the reply while it was being asked.
+                    _ if expiry::has_expired(&id, time) => answers.send(waiter, &Answer::IdExpired),
                     (Some(reply), _) => answers.repeat(waiter, &id, reply),
                     (None, None) if !is_deferred => answers.send(waiter, &Answer::NotFound),
                     (None, _) => answers.send(waiter, &Answer::SendAgain),

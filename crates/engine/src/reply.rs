@@ -39,6 +39,8 @@ pub enum Answer<'a> {
     SendAgain,
     /// It was dropped without effect, because workers keep failing and it may be the cause.
     Quarantined,
+    /// The cluster's time has passed the ID's second. It may have taken effect, but cannot any more.
+    IdExpired,
 }
 
 /// In a frame, this byte in place of an answer repeats the answer before it.

@@ -65,6 +65,11 @@ pub struct Facts {
 }
 
 impl Facts {
+    /// Moves the epoch's time forward to `time`, on every worker alike, after the first step.
+    pub fn advance_time(&mut self, time: u64) {
+        self.stamp.iter_mut().for_each(|stamp| stamp.time = stamp.time.max(time));
+    }
+
     /// Order and grouping do not matter, but each worker's facts must be merged exactly once.
     pub fn merge(&mut self, other: &Self) {
         self.stamp = self.stamp.or(other.stamp);

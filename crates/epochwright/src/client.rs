@@ -48,7 +48,8 @@ impl Route for Remote {
     ) -> Self::Reply<T> {
         let arguments: &serde_json::value::RawValue =
             serde_json::from_slice(arguments).expect("a typed reference writes JSON");
-        let call = Call::new(E::NAME, &self.key, E::DECLARATIONS[function].name, &arguments);
+        let name = E::DECLARATIONS[function].name;
+        let call = self.client.prepare(E::NAME, &self.key, name, &arguments);
         let (client, id) = (self.client.clone(), self.id.clone());
         Box::pin(async move {
             let call = id.into_iter().fold(call?, Call::with_id);

@@ -104,6 +104,12 @@ impl Refusal {
         "id_reused",
         "this ID belongs to a call with another entity, key, function or arguments; use a new ID",
     );
+    const ID_EXPIRED: Self = Self::fixed(
+        StatusCode::GONE,
+        "id_expired",
+        "this ID has expired, so its outcome is unknown: a call with it may have taken effect, but \
+         none will from now on",
+    );
     const NO_SUCH_REQUEST: Self =
         Self::fixed(StatusCode::NOT_FOUND, "not_found", "no request with this ID has been run");
 
@@ -155,6 +161,7 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
             StatusCode::CONFLICT
         }
         Answer::IdReused => Refusal::ID_REUSED.write(id, out),
+        Answer::IdExpired => Refusal::ID_EXPIRED.write(id, out),
         Answer::NotFound => Refusal::NO_SUCH_REQUEST.write(id, out),
         Answer::Unfinished | Answer::SendAgain => Refusal::UNFINISHED.write(id, out),
         Answer::ShortOfMemory => Refusal::SHORT_OF_MEMORY.write(id, out),

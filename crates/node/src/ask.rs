@@ -105,7 +105,10 @@ impl Cluster {
             }
         };
         let token = epochwright_link::client_token(self.token_file.as_deref())?;
-        Ok(Client::with_options(gateways, Options { token, ca, timeout: self.timeout })?)
+        Ok(Client::with_options(
+            gateways,
+            Options { token, ca, timeout: self.timeout, ..Options::default() },
+        )?)
     }
 }
 

@@ -23,7 +23,7 @@ const POLL: Duration = Duration::from_millis(25);
 impl World {
     /// Sends batches of new calls, repeats, reused IDs and lookups until `end`.
     pub(crate) async fn act_as_client(self: &Rc<Self>, client: usize, end: Duration) {
-        let mut ids = (0..).map(|number| format!("{client}-{number}"));
+        let mut ids = (0..).map(|number| self.give_lifetime(format!("{client}-{number}")));
         while self.scheduler.now() < end {
             let size = 1 + self.below(self.shape.batch_calls);
             let batch = ids.by_ref().take(size).map(|id| self.draw_question(id)).collect();
@@ -49,7 +49,10 @@ impl World {
                 2 | 3 => OwnedCall { key, arguments, ..model.clone() },
                 _ => OwnedCall { entity, key, function, arguments },
             };
-            let question = |n| Question { id: format!("hot-{n}"), call: Some(vary(draw())) };
+            let question = |n| Question {
+                id: self.give_lifetime(format!("hot-{n}")),
+                call: Some(vary(draw())),
+            };
             self.count("bursts at a hot key");
             self.insist((sent..sent + size).map(question).collect()).await;
             sent += size;
@@ -63,7 +66,7 @@ impl World {
             let gateway = self.below(GATEWAYS);
             let mut batch = BatchWriter::new(GatewayId(gateway as u64));
             for (question, tickets) in &mut open {
-                let ticket = self.judge.borrow_mut().sent(question);
+                let ticket = self.judge.borrow_mut().sent(question, self.cluster_time());
                 tickets.push(ticket);
                 self.poison
                     .tickets
@@ -123,6 +126,7 @@ impl World {
                 Answer::Aborted { code: "set_aside", .. } => "replies: set aside",
                 Answer::Aborted { .. } => "replies: aborted",
                 Answer::IdReused => "replies: ID reused",
+                Answer::IdExpired => "replies: ID expired",
                 Answer::NotFound => "replies: not found",
                 Answer::Unfinished => "replies: unfinished",
                 Answer::Shed => "replies: shed",
@@ -130,7 +134,7 @@ impl World {
                 Answer::SendAgain => "replies: send again",
                 Answer::Quarantined => "replies: quarantined",
             });
-            if let Err(broken) = self.judge.borrow_mut().replied(&reply) {
+            if let Err(broken) = self.judge.borrow_mut().replied(&reply, self.cluster_time()) {
                 self.fail(broken);
             }
             if reply.answer == Answer::SendAgain {

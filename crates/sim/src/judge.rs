@@ -1,12 +1,13 @@
 //! The contract's promises, held against every reply that leaves a worker.
 //!
 //! A reply counts as received the moment that it leaves, which is stricter than any client could
-//! be. The judge knows only what was sent and answered, and each epoch's time and seed.
+//! be. The judge knows only what was sent and answered, and each epoch's time and seed. Only of a
+//! call whose ID expires is it also [told the outcome](mod@crate::additions).
 
 use std::collections::BTreeMap;
 
 use epochwright_engine::testing::{Oracle, OwnedCall};
-use epochwright_engine::{Answer, Epoch, Position, Reply, Stamp};
+use epochwright_engine::{Answer, Epoch, Position, Reply, Stamp, expiry};
 
 use crate::worker::Vices;
 
@@ -29,6 +30,8 @@ struct Attempt {
     question: Question,
     /// The ID already had its final reply when this was sent.
     is_late: bool,
+    /// The ID had expired by then.
+    has_expired: bool,
     /// Nothing more can be learnt by asking again.
     is_answered: bool,
 }
@@ -42,11 +45,32 @@ struct History {
     refused: Vec<OwnedCall>,
     /// Encoded, with ticket 0.
     reply: Option<Vec<u8>>,
+    was_told_expired: bool,
+}
+
+impl History {
+    fn settle(&mut self, id: &str, call: Option<&OwnedCall>, answer: Answer) -> Result<(), String> {
+        let mut encoded = Vec::new();
+        Reply { ticket: 0, answer }.write(&mut encoded);
+        let first = self.reply.get_or_insert_with(|| encoded.clone());
+        if *first != encoded {
+            return Err(format!(
+                "{id} got two final replies: {:?}, then {answer:?}",
+                decode(first)
+            ));
+        }
+        if let Some(call) = call
+            && self.winner.get_or_insert_with(|| call.clone()) != call
+        {
+            return Err(format!("two different calls got the reply of {id}"));
+        }
+        Ok(())
+    }
 }
 
 impl Judge {
-    /// Returns the attempt's ticket.
-    pub(crate) fn sent(&mut self, question: &Question) -> u64 {
+    /// Returns the attempt's ticket. `time` is the cluster's.
+    pub(crate) fn sent(&mut self, question: &Question, time: u64) -> u64 {
         let history = self.ids.entry(question.id.clone()).or_default();
         if let Some(call) = &question.call
             && history.calls.iter().all(|(earlier, _)| earlier != call)
@@ -54,29 +78,26 @@ impl Judge {
             history.calls.push((call.clone(), self.highest));
         }
         let is_late = history.reply.is_some();
-        self.attempts.push(Attempt { question: question.clone(), is_late, is_answered: false });
+        let has_expired = expiry::has_expired(question.id.as_bytes(), time);
+        let question = question.clone();
+        self.attempts.push(Attempt { question, is_late, has_expired, is_answered: false });
         self.attempts.len() as u64 - 1
     }
 
-    pub(crate) fn replied(&mut self, reply: &Reply<'_>) -> Result<(), String> {
+    pub(crate) fn replied(&mut self, reply: &Reply<'_>, time: u64) -> Result<(), String> {
         let attempt = self.attempts.get(reply.ticket as usize).ok_or("a reply to nothing")?;
         let Question { id, call } = &attempt.question;
         let history = self.ids.get_mut(id).expect("it was sent");
         match (reply.answer, call) {
+            (Answer::IdExpired, _) if expiry::has_expired(id.as_bytes(), time) => {
+                history.was_told_expired = true;
+            }
+            (answer, _) if attempt.has_expired => {
+                return Err(format!("{id} had expired, yet got {answer:?}"));
+            }
             (Answer::Committed { position, .. } | Answer::Aborted { position, .. }, _) => {
                 self.highest = self.highest.max(Some(position));
-                let mut encoded = Vec::new();
-                Reply { ticket: 0, ..*reply }.write(&mut encoded);
-                let first = history.reply.get_or_insert_with(|| encoded.clone());
-                if *first != encoded {
-                    let (first, then) = (decode(first), reply.answer);
-                    return Err(format!("{id} got two final replies: {first:?}, then {then:?}"));
-                }
-                if let Some(call) = call
-                    && history.winner.get_or_insert_with(|| call.clone()) != call
-                {
-                    return Err(format!("two different calls got the reply of {id}"));
-                }
+                history.settle(id, call.as_ref(), reply.answer)?;
             }
             (Answer::IdReused, Some(call)) => history.refused.push(call.clone()),
             (Answer::NotFound, None) if attempt.is_late => {
@@ -90,6 +111,16 @@ impl Judge {
             }
         }
         Ok(())
+    }
+
+    /// Takes a final answer that may never have left a worker.
+    pub(crate) fn took_effect(
+        &mut self,
+        id: &str,
+        call: Option<&OwnedCall>,
+        answer: Answer,
+    ) -> Result<(), String> {
+        self.ids.get_mut(id).expect("it was sent").settle(id, call, answer)
     }
 
     /// The reply has got back to its client.
@@ -128,7 +159,7 @@ impl Judge {
     ) -> Result<(), String> {
         let mut serial = BTreeMap::new();
         for (id, history) in &self.ids {
-            if history.calls.is_empty() && history.reply.is_none() {
+            if (history.calls.is_empty() || history.was_told_expired) && history.reply.is_none() {
                 continue;
             }
             let (Some(call), Some(reply)) = (&history.winner, &history.reply) else {
@@ -144,6 +175,11 @@ impl Judge {
             };
             if history.calls.iter().any(|(sent, known)| sent == call && *known >= Some(position)) {
                 return Err(format!("{id} is at {position:?}, before a call that had finished"));
+            }
+            // The epoch before could already have let `id_expired` out.
+            let before = stamps.get(&(position.epoch - 1));
+            if before.is_some_and(|stamp| expiry::has_expired(id.as_bytes(), stamp.time)) {
+                return Err(format!("{id} took effect at {position:?}, after it had expired"));
             }
             if let Some((other, ..)) = serial.insert(position, (id, call, answer)) {
                 return Err(format!("{id} and {other} are both at {position:?}"));

@@ -13,6 +13,7 @@
 //! Left out: the processes around the state machines (sockets, threads, HTTP, the gateway's own
 //! bookkeeping), the insides of Kafka and S3, and damaged data other than the writes for a redo.
 
+mod additions;
 mod census;
 mod clients;
 mod coordinator;
@@ -43,6 +44,7 @@ use epochwright_engine::Engine;
 use futures::executor::LocalPool;
 use parking_lot::Mutex;
 
+pub use crate::additions::additions;
 pub use crate::census::{Census, census};
 pub use crate::poison::poison;
 use crate::world::World;

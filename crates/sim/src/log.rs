@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_cluster::{ControlLog, ControlRecord, InputRecord};
+use epochwright_cluster::{ControlLog, ControlRecord, InputRecord, ViewNumber};
 use epochwright_engine::{Epoch, Stamp};
 use futures::channel::oneshot;
 
@@ -25,6 +26,8 @@ pub(crate) struct Log {
     pub(crate) control: ControlLog,
     /// Of the cuts that counted.
     pub(crate) stamps: BTreeMap<Epoch, Stamp>,
+    /// The view of each of those cuts, and when it was appended.
+    pub(crate) cuts: BTreeMap<Epoch, (ViewNumber, Duration)>,
 }
 
 #[derive(Default)]
@@ -181,6 +184,8 @@ impl World {
                     self.fail(format!("time ran backwards in epoch {epoch}"));
                 }
                 log.stamps.insert(epoch, cut.stamp);
+                log.cuts.insert(epoch, (view, self.scheduler.now()));
+                self.check_time(log, cut);
             }
         }
     }

@@ -43,11 +43,18 @@ struct Kind {
     /// Add a request that kills workers outside application code
     #[arg(long)]
     poison: bool,
+    /// Add IDs that expire, and clocks that jump
+    #[arg(long, conflicts_with = "poison")]
+    additions: bool,
 }
 
 impl Kind {
     fn run(&self) -> fn(u64, bool) -> epochwright_sim::Run {
-        if self.poison { epochwright_sim::poison } else { epochwright_sim::run }
+        match self {
+            Self { poison: true, .. } => epochwright_sim::poison,
+            Self { additions: true, .. } => epochwright_sim::additions,
+            _ => epochwright_sim::run,
+        }
     }
 }
 

@@ -129,7 +129,10 @@ async fn strike(world: &Rc<World>, fault: Fault) {
             world.linger(0..8000).await;
             worker.slowdown.set(1);
         }
-        (ClockJump, Some(worker)) => worker.clock.set(world.below(1 << 51) as u64),
+        (ClockJump, Some(worker)) => {
+            worker.clock.set(world.below(1 << 51) as u64);
+            world.clocks.borrow_mut().wrong.insert(worker.member.host().into());
+        }
         (ShortOfMemory, Some(worker)) => {
             worker.set_pressure(if world.one_in(2) { Pressure::Short } else { Pressure::Full });
             last(world).await;

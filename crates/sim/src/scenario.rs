@@ -41,6 +41,8 @@ pub(crate) struct Shape {
     pub(crate) hot_calls: usize,
     /// No call seems slow, so that whole bursts reach the commit rule and no time budget thins them.
     pub(crate) has_cheap_calls: bool,
+    /// See [`additions`](mod@crate::additions).
+    pub(crate) has_additions: bool,
 }
 
 fn pick<T: Copy>(dice: &mut Dice, choices: &[T]) -> T {
@@ -96,6 +98,7 @@ impl Shape {
                 _ => 0,
             },
             has_cheap_calls: dice.below(2) == 0,
+            has_additions: false,
         }
     }
 
@@ -139,7 +142,9 @@ pub(crate) async fn conclude(world: &World) {
 
     let secret = world.log.borrow().control.view().expect("a view has counted").secret;
     let oracle = Oracle::new(world.application.clone(), secret);
-    let verdict = world.judge.borrow().sum_up(oracle, &world.log.borrow().stamps, &world.vices);
+    let verdict = world.reveal_outcomes().and_then(|()| {
+        world.judge.borrow().sum_up(oracle, &world.log.borrow().stamps, &world.vices)
+    });
     world.conclude(verdict);
 }
 

@@ -14,6 +14,7 @@ use epochwright_engine::testing::{Dice, RandomApplication};
 use futures::executor::LocalSpawner;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::additions::{Clocks, Outcome};
 use crate::judge::Judge;
 use crate::log::Log;
 use crate::network::Network;
@@ -43,6 +44,9 @@ pub(crate) struct World {
     pub(crate) secrets: [Secret; 3],
     pub(crate) vices: worker::Vices,
     pub(crate) poison: Poison,
+    pub(crate) clocks: RefCell<Clocks>,
+    /// Of the calls whose IDs expire, each with the view of the worker that ran it.
+    pub(crate) outcomes: RefCell<Vec<(ViewNumber, Outcome)>>,
     /// By machine: what its next worker will find.
     pub(crate) breadcrumbs: RefCell<BTreeMap<usize, Accusation>>,
     /// Those whose redo was handed damaged writes.
@@ -86,6 +90,8 @@ impl World {
             secrets,
             vices: worker::Vices::draw(Dice(!seed), &secrets),
             poison: Poison::default(),
+            clocks: RefCell::default(),
+            outcomes: RefCell::default(),
             breadcrumbs: RefCell::default(),
             damaged_views: RefCell::default(),
             asked_again: RefCell::default(),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use epochwright_sim::{Counts, census, poison, run, survey, survey_of};
+use epochwright_sim::{Counts, additions, census, poison, run, survey, survey_of};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -81,6 +81,26 @@ fn input_that_kills_workers_is_quarantined() {
 #[ignore = "slow: two hundred clusters"]
 fn two_hundred_more_seeds_quarantine_it() {
     contain_poison(16..216);
+}
+
+fn keep_the_added_promises(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(additions, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    survey.counts
+}
+
+#[test]
+fn a_few_seeds_keep_the_added_promises() {
+    keep_the_added_promises(0..32);
+}
+
+#[test]
+#[ignore = "slow: five hundred clusters"]
+fn five_hundred_more_seeds_keep_the_added_promises() {
+    let counts = keep_the_added_promises(32..532);
+    for rarity in ["epochs with a wrong clock outvoted", "replies: ID expired"] {
+        assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
+    }
 }
 
 #[test]

@@ -7,8 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use epochwright_engine::Secret;
-use epochwright_engine::kind;
+use epochwright_engine::{Secret, expiry, kind};
 
 use crate::name::{JobNumber, ObjectName, Origin};
 use crate::policy::{Lane, Task};
@@ -22,6 +21,8 @@ pub struct Compaction {
     lane: Lane,
     job: JobNumber,
     next_part: u32,
+    /// Replies that had expired at this time are left out.
+    time: u64,
     mostly_copies: bool,
     /// In groups that share an object, or alone if they need several.
     waiting: VecDeque<Vec<Task>>,
@@ -58,6 +59,7 @@ impl Writer {
             lane,
             job,
             next_part: 0,
+            time: state.policy.time,
             mostly_copies,
             waiting,
             running: None,
@@ -93,7 +95,7 @@ impl Compaction {
         if let Some(batch) = group.batches.front() {
             bytes = batch.iter().map(Slice::bytes).sum();
             let name = self.writer.name(Origin::Compaction { job: self.job, part: self.next_part });
-            group.merge_next(&self.writer, name).await?;
+            group.merge_next(&self.writer, name, self.time).await?;
             self.next_part += 1;
         }
         if let Some(done) = self.running.take_if(|group| group.batches.is_empty()) {
@@ -124,14 +126,21 @@ impl Group {
     }
 
     /// A second try makes the same bytes, so it may use the same name.
-    async fn merge_next(&mut self, writer: &Writer, name: ObjectName) -> Result<(), Error> {
+    async fn merge_next(
+        &mut self,
+        writer: &Writer,
+        name: ObjectName,
+        time: u64,
+    ) -> Result<(), Error> {
         let secret = writer.secret;
         let snapshots = &writer.snapshots;
         let batch = snapshots.fill(self.batches[0].clone()).await?;
         let bottom: Vec<_> = self.tasks.iter().map(|task| task.bottom).collect();
         let settings = snapshots.settings;
-        let (object, segments) =
-            snapshots.spawner.run(move || encode(name, secret, &settings, &batch, &bottom)).await?;
+        let (object, segments) = snapshots
+            .spawner
+            .run(move || encode(name, secret, &settings, &batch, &bottom, time))
+            .await?;
         if !object.is_empty() {
             snapshots.store.put(&name.to_string(), object).await?;
         }
@@ -166,12 +175,14 @@ fn encode(
     settings: &Settings,
     batch: &[Slice],
     bottom: &[bool],
+    time: u64,
 ) -> Result<(Bytes, Vec<(usize, Segment)>), Error> {
     let entry_bytes = batch.iter().map(Slice::bytes).sum::<u64>() as usize;
     let mut object = SegmentWriter::new(name, secret, settings, entry_bytes);
     for slice in batch {
         slice.merge(|(key, value)| {
-            if value.is_some() || !bottom[slice.stack] {
+            let has_expired = key[0] == kind::EXPIRING && expiry::has_expired(&key[1..], time);
+            if !has_expired && (value.is_some() || !bottom[slice.stack]) {
                 object.push((key, value));
             }
             Ok(())

@@ -11,7 +11,7 @@
 //! take effect by appearing in a later manifest.
 //!
 //! A load leaves replies in the store and takes only the hashes of their IDs. An owner looks them up
-//! when they are asked for, with [`Writer::recall`].
+//! when they are asked for, with [`Writer::recall`]. Replies whose IDs expire are dropped then (`expiry`).
 //!
 //! Invariants:
 //!
@@ -34,6 +34,7 @@ mod clean;
 mod compaction;
 mod delta;
 mod error;
+mod expiry;
 mod fetch;
 mod load;
 mod manifest;

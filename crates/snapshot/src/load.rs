@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 
 use epochwright_cluster::{Checkpoint, View};
-use epochwright_engine::{IdHash, Malformed, Partition, PartitionId, Secret, kind};
+use epochwright_engine::{ExpiringHash, IdHash, Malformed, Partition, PartitionId, Secret, kind};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -33,6 +33,9 @@ pub trait Sink: Send + 'static {
 
     /// Takes the hashes of all its request IDs. `partitions` is the cluster's number of them.
     fn restore_old_ids(&mut self, _lists: &[&[IdHash]], _partitions: usize) {}
+
+    /// The same for the IDs that expire.
+    fn restore_expiring_ids(&mut self, _lists: &[&[ExpiringHash]]) {}
 }
 
 impl Sink for Partition {
@@ -46,6 +49,10 @@ impl Sink for Partition {
 
     fn restore_old_ids(&mut self, lists: &[&[IdHash]], partitions: usize) {
         Partition::restore_old_ids(self, lists, partitions);
+    }
+
+    fn restore_expiring_ids(&mut self, lists: &[&[ExpiringHash]]) {
+        Partition::restore_expiring_ids(self, lists);
     }
 }
 
@@ -80,8 +87,7 @@ impl Snapshots {
     ) -> Result<Vec<S>, Error> {
         let wanted = manifest.partitions.into_iter().collect();
         let groups = pack(wanted, self.settings.slice_bytes, |(_, stacks): &(_, Stacks)| {
-            let hashes: u64 =
-                hashed_for::<S>(stacks).iter().map(|segment| segment.hash_bytes).sum();
+            let hashes: u64 = hashed_for::<S>(stacks).map(|segment| segment.hash_bytes).sum();
             hashes + wanted_by::<S>(stacks).map(block_bytes).sum::<u64>()
         });
         let loads = stream::iter(groups).map(|group| self.load_group(group, &checkpoint.view));
@@ -107,10 +113,17 @@ impl Snapshots {
         let mut lists = lists.into_iter();
         let finished = group.iter().zip(sinks.into_values()).map(|((id, stacks), mut sink)| {
             let (id, lists) =
-                (*id, Vec::from_iter(hashed_for::<S>(stacks).iter().copied().zip(&mut lists)));
+                (*id, Vec::from_iter(hashed_for::<S>(stacks).copied().zip(&mut lists)));
             self.spawner.run(move || {
-                let lists = lists.iter().map(|(segment, bytes)| segment.decode_hashes(bytes));
-                sink.restore_old_ids(&lists.collect::<Result<Vec<_>, _>>()?, partitions);
+                let (mut lasting, mut expiring) = (Vec::new(), Vec::new());
+                for (segment, bytes) in &lists {
+                    match segment.expiry {
+                        None => lasting.push(segment.decode_hashes(bytes)?),
+                        Some(_) => expiring.push(segment.decode_hashes(bytes)?),
+                    }
+                }
+                sink.restore_old_ids(&lasting, partitions);
+                sink.restore_expiring_ids(&expiring);
                 Ok((id, sink))
             })
         });
@@ -150,12 +163,17 @@ impl Snapshots {
     }
 }
 
-fn hashed_for<S: Sink>(stacks: &Stacks) -> &[Segment] {
-    stacks.get(&kind::REPLY).filter(|_| !S::TAKES_REPLIES).map_or(&[], Vec::as_slice)
+/// Whether the sink gets only hashes of this kind.
+fn is_hashed<S: Sink>(kind: u8) -> bool {
+    !S::TAKES_REPLIES && matches!(kind, kind::REPLY | kind::EXPIRING)
+}
+
+fn hashed_for<S: Sink>(stacks: &Stacks) -> impl Iterator<Item = &Segment> {
+    stacks.iter().filter(|(kind, _)| is_hashed::<S>(**kind)).flat_map(|(_, stack)| stack)
 }
 
 fn wanted_by<S: Sink>(stacks: &Stacks) -> impl Iterator<Item = &[Segment]> {
-    let wanted = stacks.iter().filter(|(kind, _)| S::TAKES_REPLIES || **kind != kind::REPLY);
+    let wanted = stacks.iter().filter(|(kind, _)| !is_hashed::<S>(**kind));
     wanted.map(|(_, stack)| stack.as_slice())
 }
 

@@ -20,7 +20,7 @@ use crate::name::{JobNumber, ObjectName};
 use crate::segment::Segment;
 use crate::{Error, Part, Snapshots};
 
-const FORMAT: u8 = 7;
+const FORMAT: u8 = 8;
 const MAGIC: [u8; 4] = *b"EWSN";
 const FOOTER_BYTES: usize = 9;
 

@@ -69,7 +69,10 @@ struct Survey {
 
 pub(crate) struct Policy {
     settings: Settings,
-    busy: BTreeSet<Lane>,
+    /// The lanes that have a job, each with those of its inputs that expire.
+    busy: BTreeMap<Lane, BTreeSet<Segment>>,
+    /// The cluster's, at the newest checkpoint.
+    pub time: u64,
     surveys: BTreeMap<PartitionId, Survey>,
     checkpoints: u64,
     swept_at: u64,
@@ -80,7 +83,8 @@ impl Policy {
         assert!(settings.fan_in >= 2, "a merge takes at least two runs");
         Self {
             settings,
-            busy: BTreeSet::new(),
+            busy: BTreeMap::new(),
+            time: 0,
             surveys: BTreeMap::new(),
             checkpoints: 0,
             swept_at: 0,
@@ -94,7 +98,7 @@ impl Policy {
     /// The next job, if one is due. Its lane is then busy until [`release`](Self::release).
     pub(crate) fn plan(&mut self, manifest: &Manifest) -> Option<(Lane, Vec<Task>)> {
         let mut free =
-            [Lane::Sweep, Lane::Deep].into_iter().filter(|lane| !self.busy.contains(lane));
+            [Lane::Sweep, Lane::Deep].into_iter().filter(|lane| !self.busy.contains_key(lane));
         let (lane, tasks) = free.find_map(|lane| {
             let tasks = match lane {
                 Lane::Sweep => self.sweep(manifest),
@@ -102,7 +106,8 @@ impl Policy {
             };
             (!tasks.is_empty()).then_some((lane, tasks))
         })?;
-        self.busy.insert(lane);
+        let inputs = tasks.iter().flat_map(|task| &task.inputs);
+        self.busy.insert(lane, inputs.filter(|input| input.expiry.is_some()).copied().collect());
         if lane == Lane::Sweep {
             self.swept_at = self.checkpoints;
         }
@@ -111,6 +116,10 @@ impl Policy {
 
     pub(crate) fn release(&mut self, lane: Lane) {
         self.busy.remove(&lane);
+    }
+
+    pub(crate) fn is_expiring_input(&self, segment: &Segment) -> bool {
+        self.busy.values().any(|inputs| inputs.contains(segment))
     }
 
     /// Takes the count of live bytes in a task's inputs, and says whether to merge them.
@@ -154,7 +163,7 @@ impl Policy {
     fn deep(&self, manifest: &Manifest) -> Vec<Task> {
         let due = manifest.stacks().filter_map(|(id, stack)| {
             let swept = stack.iter().take_while(|segment| !self.awaits_sweep(segment)).count();
-            self.merge_due(id, &stack[..swept])
+            self.merge_due(id, &stack[..swept]).or_else(|| self.rewrite_due(id, &stack[..swept]))
         });
         // One long merge a job: more would keep the short ones waiting, and none would starve it.
         let (long, mut tasks): (Vec<_>, Vec<_>) =
@@ -170,7 +179,7 @@ impl Policy {
         let bytes = block_bytes(stack);
         let mut biggest_tier = u64::MAX;
         match id.kind {
-            kind::REPLY => {}
+            kind::REPLY | kind::EXPIRING => {}
             kind::CARRIED => return Some(all()),
             kind::FIELD if self.survey_due(id, bytes) => {
                 return Some(Task { survey: true, ..all() });
@@ -193,6 +202,11 @@ impl Policy {
             newer += block_bytes(run);
         }
         outgrown.map(|start| Task::new(id, stack, start, stack.len()))
+    }
+
+    fn rewrite_due(&self, id: StackId, stack: &[Segment]) -> Option<Task> {
+        let is_due = |it: &Segment| it.expiry.is_some_and(|it| it.is_worth_rewriting(self.time));
+        stack.iter().position(is_due).map(|at| Task::new(id, stack, at, at + 1))
     }
 
     fn survey_due(&self, id: StackId, bytes: u64) -> bool {

@@ -11,9 +11,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochwright_engine::{PartitionId, Recall, kind};
+use epochwright_engine::{Recall, expiry};
 
 use crate::fetch::Extent;
+use crate::manifest::StackId;
 use crate::policy::runs;
 use crate::segment::{Blocks, Segment, block_bytes};
 use crate::{Error, Writer};
@@ -21,8 +22,12 @@ use crate::{Error, Writer};
 /// About how many blocks the first round reads, unless there are more IDs.
 const FIRST_ROUND_BLOCKS: usize = 64;
 
-/// Each partition's replies: its runs, biggest first.
-type Runs = BTreeMap<PartitionId, Vec<Vec<Segment>>>;
+/// Each stack of replies: its runs, biggest first.
+type Runs = BTreeMap<StackId, Vec<Vec<Segment>>>;
+
+fn stack_of(recall: &Recall) -> StackId {
+    StackId { partition: recall.partition, kind: expiry::reply_kind(&recall.id) }
+}
 
 /// The indexes and blocks that were used lately, in two generations.
 #[derive(Default)]
@@ -68,9 +73,9 @@ impl Writer {
 
     fn reply_runs(&self, recalls: &[Recall]) -> Runs {
         let (state, mut all) = (self.state.lock(), Runs::new());
-        for Recall { partition, .. } in recalls {
-            all.entry(*partition).or_insert_with(|| {
-                let stack = state.manifest.partitions[partition].get(&kind::REPLY);
+        for id in recalls.iter().map(stack_of) {
+            all.entry(id).or_insert_with(|| {
+                let stack = state.manifest.partitions[&id.partition].get(&id.kind);
                 let mut runs =
                     Vec::from_iter(stack.into_iter().flat_map(|s| runs(s).map(Vec::from)));
                 runs.sort_by_key(|run| Reverse(block_bytes(run)));
@@ -86,8 +91,11 @@ impl Writer {
         while runs.values().any(|runs| runs.len() > searched) {
             let mut seekers: BTreeMap<Segment, Vec<usize>> = BTreeMap::new();
             for (at, recall) in recalls.iter().enumerate().filter(is_open) {
-                for segment in runs[&recall.partition].iter().skip(searched).take(width).flatten() {
-                    seekers.entry(*segment).or_default().push(at);
+                let second = expiry::of(&recall.id);
+                for segment in runs[&stack_of(recall)].iter().skip(searched).take(width).flatten() {
+                    if segment.expiry.zip(second).is_none_or(|(it, second)| it.spans(second)) {
+                        seekers.entry(*segment).or_default().push(at);
+                    }
                 }
             }
             self.search_segments(&seekers, recalls).await?;

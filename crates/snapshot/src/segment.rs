@@ -4,7 +4,7 @@
 //! segment = block of entries, ..., block with the index
 //! entry   = key, value or a mark that the key was deleted      (postcard)
 //! index   = for each block: first key, last key, length        (postcard)
-//! hashes  = for each entry: five bytes of its request ID's hash
+//! hashes  = for each entry: five bytes of its request ID's hash, or eight if that expires
 //! ```
 //!
 //! A segment of replies also has a block of hashes. Those of one object lie together, behind all
@@ -14,11 +14,13 @@
 
 use std::borrow::Cow;
 
-use epochwright_engine::{IdHash, Secret, id_hash, kind};
+use epochwright_engine::expiry::{self, Second};
+use epochwright_engine::{Secret, expiring_hash, id_hash, kind};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
 use crate::block::Framing;
+use crate::expiry::Expiry;
 use crate::fetch::Extent;
 use crate::name::ObjectName;
 use crate::{Error, Settings, packing};
@@ -37,6 +39,8 @@ pub(crate) struct Segment {
     /// Its keys all come after those of the segment before it in the stack. Segments so joined are
     /// one *run*: what a merge makes when its output is too big for one object.
     pub continues: bool,
+    /// For replies that expire.
+    pub expiry: Option<Expiry>,
 }
 
 impl Segment {
@@ -74,7 +78,10 @@ impl Segment {
     }
 
     /// Decodes the bytes at [`hashes`](Self::hashes).
-    pub(crate) fn decode_hashes<'a>(&self, bytes: &'a [u8]) -> Result<&'a [IdHash], Error> {
+    pub(crate) fn decode_hashes<'a, const N: usize>(
+        &self,
+        bytes: &'a [u8],
+    ) -> Result<&'a [[u8; N]], Error> {
         Ok(Framing::new(self.object).open(bytes, self.hashes().offset)?.0.as_chunks().0)
     }
 
@@ -121,9 +128,11 @@ pub(crate) struct SegmentWriter<L> {
     body_start: usize,
     first_key: Vec<u8>,
     last_key: Vec<u8>,
-    hashes: Vec<IdHash>,
+    hashes: Vec<u8>,
+    /// The second and the size of each reply that expires.
+    expiries: Vec<(Second, usize)>,
     index: Vec<(ByteBuf, ByteBuf, u64)>,
-    ended: Vec<(L, Segment, Vec<IdHash>)>,
+    ended: Vec<(L, Segment, Vec<u8>)>,
 }
 
 impl<L> SegmentWriter<L> {
@@ -144,6 +153,7 @@ impl<L> SegmentWriter<L> {
             first_key: Vec::new(),
             last_key: Vec::new(),
             hashes: Vec::new(),
+            expiries: Vec::new(),
             index: Vec::new(),
             ended: Vec::new(),
         }
@@ -160,8 +170,14 @@ impl<L> SegmentWriter<L> {
         key.clone_into(&mut self.last_key);
         postcard::to_io(&(Bytes::new(key), value.map(Bytes::new)), &mut self.bytes)
             .expect("a vector takes any write");
-        if let [kind::REPLY, id @ ..] = key {
-            self.hashes.push(id_hash(&self.secret, id));
+        match key {
+            [kind::REPLY, id @ ..] => self.hashes.extend(id_hash(&self.secret, id)),
+            [kind::EXPIRING, id @ ..] => {
+                self.hashes.extend(expiring_hash(&self.secret, id).unwrap_or_default());
+                let bytes = key.len() + value.map_or(0, <[u8]>::len);
+                self.expiries.push((expiry::of(id).unwrap_or(Second::MAX), bytes));
+            }
+            _ => {}
         }
         if key[0] == kind::FIELD || (self.bytes.len() - self.block_start) as u64 >= self.block_bytes
         {
@@ -196,6 +212,7 @@ impl<L> SegmentWriter<L> {
             hash_offset,
             hash_bytes,
             continues,
+            expiry: Expiry::of(std::mem::take(&mut self.expiries)),
         };
         self.ended.push((label, segment, std::mem::take(&mut self.hashes)));
     }
@@ -207,7 +224,7 @@ impl<L> SegmentWriter<L> {
             if !hashes.is_empty() {
                 segment.hash_offset = self.bytes.len() as u64;
                 Framing::begin(&mut self.bytes);
-                self.bytes.extend_from_slice(hashes.as_flattened());
+                self.bytes.extend_from_slice(&hashes);
                 segment.hash_bytes = self.seal_block();
             }
             segments.push((label, segment));

@@ -86,6 +86,9 @@ impl Writer {
             assert_eq!(state.staged, state.stored, "a checkpoint builds on the one before");
             assert!(state.stored < Some(epoch), "checkpoints ascend");
             state.staged = Some(epoch);
+            let State { manifest, policy, .. } = &mut *state;
+            policy.time = changes.iter().map(|(_, it)| it.time).fold(policy.time, u64::max);
+            manifest.drop_expired(policy.time, |segment| policy.is_expiring_input(segment));
         }
         let writer = self.clone();
         self.snapshots.spawner.run(move || writer.encode(epoch, &changes)).await

@@ -65,6 +65,7 @@ impl Checker {
                 self.tied.push((part, record));
             }
             Reply::IdReused | Reply::NotFound => self.denials.entry(id).or_default().push(record),
+            Reply::Expired => self.verdict.expired += 1,
             Reply::Improper(text) => {
                 let details = format_args!("request {id}, {ask:?}, got {text}");
                 self.verdict.flag(Violation::ImproperReply, details);

@@ -14,6 +14,8 @@ pub struct Verdict {
     pub replayed: u64,
     /// Further replies to those requests, each compared with the first.
     pub duplicates: u64,
+    /// Further uses of IDs that rightly got `id_expired`.
+    pub expired: u64,
     pub violations: BTreeMap<Violation, u64>,
     /// The first few of each kind, in position order. Later ones often just follow from the first.
     pub examples: Vec<String>,
@@ -47,7 +49,7 @@ pub enum Violation {
 impl Verdict {
     pub(super) fn new() -> Self {
         let (violations, examples) = Default::default();
-        Self { passed: true, replayed: 0, duplicates: 0, violations, examples }
+        Self { passed: true, replayed: 0, duplicates: 0, expired: 0, violations, examples }
     }
 
     pub(super) fn flag(&mut self, violation: Violation, details: fmt::Arguments) {

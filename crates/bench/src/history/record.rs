@@ -81,6 +81,8 @@ pub(crate) enum Reply {
     Stray(Box<str>),
     /// The run gave up waiting.
     Missing,
+    /// `id_expired`, to a further use of an ID whose time was up.
+    Expired,
 }
 
 impl Reply {

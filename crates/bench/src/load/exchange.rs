@@ -65,7 +65,7 @@ impl Exchange {
         let mut lines = Vec::with_capacity(self.calls.len() * 128);
         for open in self.calls.iter().filter_map(|(_, open)| open.as_ref()) {
             if let Ask::Call(call) = open.task.ask {
-                self.lane.sender.wire.write_line(open.task.id, call, &mut lines);
+                self.lane.sender.wire.write_line(open.task.id, open.task.until, call, &mut lines);
             }
         }
         let response = self.send(Method::POST, "/v1/batch".into(), None, lines).await?;
@@ -118,7 +118,7 @@ impl Exchange {
         let task = self.calls[0].1.as_ref().expect("the call has no reply yet").task;
         let lane = self.lane.clone();
         let wire = &lane.sender.wire;
-        let id = wire.request_id(task.id);
+        let id = wire.request_id(task.id, task.until);
         let response = match task.ask {
             Ask::Lookup => {
                 self.send(Method::GET, format!("/v1/requests/{id}"), None, Vec::new()).await?

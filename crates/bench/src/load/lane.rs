@@ -19,6 +19,8 @@ use crate::history::{Ask, Attempts, Micros, Purpose, Record, Recorder, Reply};
 use crate::options::Transport;
 
 const TICK: Micros = 1_000;
+/// How far the cluster's time may be from this machine's.
+const CLOCK_TOLERANCE: Micros = 2_000_000;
 const TALLY_EVERY: Micros = 50_000;
 /// The wait before the second attempt, the third and so on. The last one repeats.
 const BACKOFFS: [Micros; 6] = [20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000];
@@ -31,6 +33,8 @@ const EASY_IN_FLIGHT: usize = 128;
 #[derive(Clone, Copy)]
 pub(crate) struct Task {
     pub id: u64,
+    /// The Unix second after which the ID expires, if it does.
+    pub until: Option<u32>,
     pub ask: Ask,
     pub purpose: Purpose,
     pub due: Micros,
@@ -182,6 +186,7 @@ impl Lane {
     }
 
     pub(super) fn settle(&self, Open { task, sent, attempts }: Open, reply: Reply, now: Micros) {
+        let reply = task.check_expiry(reply, [sent, now].map(|at| self.sender.clock.origin + at));
         let books = &mut *self.books.borrow_mut();
         books.open_weight -= task.weight();
         books.last_progress = now;
@@ -287,6 +292,24 @@ impl Books {
 }
 
 impl Task {
+    /// Holds a reply against the ID's lifetime. Times are Unix times.
+    fn check_expiry(&self, reply: Reply, [sent, received]: [Micros; 2]) -> Reply {
+        let until = self.until.map_or(Micros::MAX / 2, |second| Micros::from(second) * 1_000_000);
+        match reply {
+            Reply::Expired if received + CLOCK_TOLERANCE < until => {
+                Reply::Improper("id_expired before its time".into())
+            }
+            // Nobody will ever know what it did.
+            Reply::Expired if self.purpose != Purpose::Echo => Reply::Missing,
+            Reply::Final { .. } | Reply::IdReused | Reply::NotFound
+                if sent > until + CLOCK_TOLERANCE =>
+            {
+                Reply::Improper("an answer other than id_expired, after its time".into())
+            }
+            reply => reply,
+        }
+    }
+
     fn weight(&self) -> usize {
         match self.ask {
             Ask::Call(Call::SetProfile { profile, .. }) => 1 + profile.bytes as usize / 1024,

@@ -29,6 +29,7 @@ impl Heard {
             Self::Settled(Reply::Final { answer: Answer::Aborted(_), .. }) => Some(409),
             Self::Settled(Reply::Final { .. }) => Some(200),
             Self::Settled(Reply::IdReused) => Some(422),
+            Self::Settled(Reply::Expired) => Some(410),
             Self::Settled(_) => None,
         }
     }
@@ -75,10 +76,13 @@ impl Wire {
             }
             ("rejected", None, Some(Refusal { code, .. }), None) => match unquote(code.get())? {
                 "id_reused" => Heard::Settled(Reply::IdReused),
+                "id_expired" => Heard::Settled(Reply::Expired),
                 _ => Heard::Settled(Reply::Improper(Reply::excerpt(text.as_bytes()))),
             },
             _ => return None,
         };
+        let id =
+            id.strip_prefix("until:").map_or(Some(id), |rest| Some(rest.split_once(':')?.1))?;
         Some((self.read_name(REQUEST, id)?, heard))
     }
 

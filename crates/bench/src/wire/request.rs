@@ -18,10 +18,10 @@ enum Argument {
 
 impl Wire {
     /// Appends one line of a batch.
-    pub(crate) fn write_line(&self, id: u64, call: Call, out: &mut Vec<u8>) {
+    pub(crate) fn write_line(&self, id: u64, until: Option<u32>, call: Call, out: &mut Vec<u8>) {
         let (entity, key, function) = route(call);
         out.extend_from_slice(b"{\"id\":\"");
-        self.write_name(REQUEST, id, out);
+        self.write_id(id, until, out);
         out.extend_from_slice(b"\",\"entity\":\"");
         out.extend_from_slice(entity.as_bytes());
         out.extend_from_slice(b"\",\"key\":\"");
@@ -33,8 +33,19 @@ impl Wire {
         out.extend_from_slice(b"}\n");
     }
 
-    pub(crate) fn request_id(&self, id: u64) -> String {
-        [&self.prefix, itoa::Buffer::new().format(id)].concat()
+    pub(crate) fn request_id(&self, id: u64, until: Option<u32>) -> String {
+        let mut text = Vec::with_capacity(40);
+        self.write_id(id, until, &mut text);
+        String::from_utf8(text).expect("a run's name is text")
+    }
+
+    fn write_id(&self, id: u64, until: Option<u32>, out: &mut Vec<u8>) {
+        if let Some(second) = until {
+            out.extend_from_slice(b"until:");
+            write_number(second, out);
+            out.push(b':');
+        }
+        self.write_name(REQUEST, id, out);
     }
 
     /// The path of a call that is sent alone.

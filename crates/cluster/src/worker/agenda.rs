@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use epochwright_engine::Facts;
+use epochwright_engine::{Facts, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::exchange::{Frame, Merge};
@@ -20,6 +20,8 @@ pub struct StepFacts {
 pub(super) struct Agenda {
     /// The shards that give this epoch input.
     pub(super) shards: Vec<u16>,
+    /// Each worker's wall clock, from which [the epoch's time](super::clock) follows.
+    pub(super) clocks: Vec<(WorkerIndex, u64)>,
     /// From worker 0: take a checkpoint after this epoch.
     pub(super) checkpoint: bool,
     /// The hashes of the application's versions that the workers run. There should be one.
@@ -43,6 +45,7 @@ impl Merge for StepFacts {
         self.engine.merge(&other.engine);
         let (ours, theirs) = (&mut self.agenda, &other.agenda);
         ours.shards.extend(&theirs.shards);
+        ours.clocks.extend(&theirs.clocks);
         ours.checkpoint |= theirs.checkpoint;
         ours.applications.extend(&theirs.applications);
         ours.busy_permille += theirs.busy_permille;

@@ -14,7 +14,7 @@ use crate::{Member, Preview, ViewNumber};
 pub struct Now {
     /// A monotonic clock, from any origin.
     pub elapsed: Duration,
-    /// The wall clock, which may jump. It is used only to stamp epochs.
+    /// The wall clock, which may jump. It is only this worker's vote on the cluster's time.
     pub unix_micros: u64,
 }
 

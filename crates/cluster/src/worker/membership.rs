@@ -10,6 +10,7 @@ use epochwright_engine::{
 
 use super::agenda::{Agenda, StepFacts};
 use super::backfill::Backfill;
+use super::clock::agreed_time;
 use super::intake::Intake;
 use super::trail::{Digest, Leg, keeper, ward};
 use super::{Context, Effect, Halt, Observation};
@@ -171,9 +172,12 @@ impl Membership {
         self.intake.epoch_size.step_ends(cx.now.elapsed);
         let delivered = Observation::Step { step: self.step_id(), at: cx.now.elapsed };
         cx.effects.push_back(Effect::Observe(delivered));
-        let StepFacts { engine: facts, agenda } = delivery.facts;
+        let StepFacts { engine: mut facts, agenda } = delivery.facts;
         if self.step == 1 {
             check_versions(cx, &agenda)?;
+            if let Some(time) = agreed_time(&self.view.members, &agenda.clocks) {
+                facts.advance_time(time);
+            }
             self.agenda = agenda;
             if let Some(ward) = ward(&self.view, self.me)
                 && let Some(leg) = Leg::extract(&mut delivery.parcels[usize::from(ward)])

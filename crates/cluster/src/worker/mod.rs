@@ -29,6 +29,7 @@
 mod agenda;
 mod backfill;
 mod cadence;
+mod clock;
 mod confirm;
 mod context;
 mod departure;

@@ -237,6 +237,7 @@ impl Running {
         self.said_full = self.is_full(cx);
         let agenda = Agenda {
             shards: self.membership.intake.give(epoch, &shards),
+            clocks: vec![(self.membership.me, cx.now.unix_micros)],
             checkpoint: first && self.cadence.due(&cx.settings).is_some_and(|due| due <= now),
             applications: [cx.application].into(),
             busy_permille: Meter::read(cx),
@@ -246,7 +247,7 @@ impl Running {
             full: self.said_full,
             recalling: cx.engine.is_recalling(),
         };
-        let stamp = self.scribe.as_mut().map(|scribe| scribe.stamp(cx, epoch));
+        let stamp = self.scribe.as_ref().map(|scribe| scribe.stamp(cx, epoch));
         let rulings = cx.history.log().rulings().in_force(epoch);
         let mut caution = cx.history.log().rulings().caution(epoch, running_for);
         caution.adjourns |= now < self.began;

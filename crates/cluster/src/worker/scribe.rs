@@ -72,8 +72,8 @@ impl Scribe {
         }
     }
 
-    pub(super) fn stamp(&mut self, cx: &Context, epoch: Epoch) -> Stamp {
-        self.time = self.time.max(cx.now.unix_micros);
+    /// It has the last epoch's time, which the workers' clocks then [advance](super::clock).
+    pub(super) fn stamp(&self, cx: &Context, epoch: Epoch) -> Stamp {
         let name = [self.view.to_le_bytes(), epoch.to_le_bytes()];
         Stamp { time: self.time, seed: xxh3_64_with_seed(name.as_flattened(), cx.identity.seed) }
     }
@@ -87,6 +87,7 @@ impl Scribe {
         checkpoint: Option<Checkpoint>,
         resting: bool,
     ) {
+        self.time = report.stamp.time;
         self.most_epochs = self.most_epochs.max(report.most_epochs);
         let legacy = || cx.history.log().legacy(epoch).taken_by(cx.engine.application());
         let cut = Cut {

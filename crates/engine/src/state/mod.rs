@@ -5,9 +5,11 @@
 //! next checkpoint, and backwards, so that a survivor can return to an earlier one without a reload.
 //!
 //! Replies beyond a budget are evicted, once they are in an announced checkpoint. Three bytes of
-//! every ID's hash stay, enough to know that a call is new, or when to ask the store.
+//! every ID's hash stay, enough to know that a call is new, or when to ask the store. Of an ID that
+//! has expired nothing stays.
 
 mod entities;
+mod expiring;
 mod ids;
 mod loose;
 mod partition;
@@ -18,6 +20,7 @@ mod shelf;
 mod table;
 mod work;
 
+pub use expiring::{ExpiringHash, expiring_hash};
 pub use ids::{IdHash, id_hash};
 pub use partition::Partition;
 pub(crate) use work::Work;

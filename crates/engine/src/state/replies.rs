@@ -11,6 +11,7 @@ use serde_bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::table::{Hashed, Table};
+use crate::expiry::{self, Second};
 use crate::post::{append, read_all};
 
 const CHUNK_BYTES: usize = 16 << 10;
@@ -33,6 +34,8 @@ struct Chunk {
     start: Mark,
     /// Each an ID and its reply.
     entries: Vec<u8>,
+    /// When the first of them expires.
+    expiry: Option<Second>,
 }
 
 struct Index {
@@ -114,6 +117,7 @@ impl Replies {
             self.begin_chunk(length.max(CHUNK_BYTES));
         }
         let chunk = self.chunks.back_mut().expect("it was just made sure of");
+        chunk.expiry = chunk.expiry.into_iter().chain(expiry::of(id)).min();
         append(&mut chunk.entries, &(Bytes::new(id), Bytes::new(reply)));
         self.end =
             Mark { bytes: chunk.start.bytes + chunk.entries.len(), replies: start.replies + 1 };
@@ -123,10 +127,15 @@ impl Replies {
         self.end
     }
 
+    /// The IDs of the replies after `mark`.
+    pub(super) fn ids_after(&self, mark: Mark) -> impl Iterator<Item = &[u8]> {
+        self.entries(mark.bytes).map(|(id, _)| id)
+    }
+
     /// Takes back the replies after `mark`, and returns the hashes of their IDs.
     pub(super) fn truncate(&mut self, mark: Mark, hash: impl Fn(&[u8]) -> u64) -> Vec<u64> {
         assert!(self.start <= mark, "a rollback needs replies that were evicted");
-        let hashes = Vec::from_iter(self.entries(mark.bytes).map(|(id, _)| hash(id)));
+        let hashes = Vec::from_iter(self.ids_after(mark).map(hash));
         while self.indexes.pop_back_if(|index| index.start >= mark).is_some() {}
         if let Some(index) = self.indexes.back_mut() {
             let (first, kept) = (index.offset(mark.bytes), mark.replies - index.start.replies);
@@ -161,6 +170,17 @@ impl Replies {
         }
     }
 
+    /// Evicts every reply before `mark` that has expired at `time`, and so also all that are older.
+    pub(super) fn expire(&mut self, time: u64, mark: Mark) {
+        let has_expired =
+            |chunk: &Chunk| chunk.expiry.is_some_and(|at| expiry::has_passed(at, time));
+        let Some(last) = self.chunks.iter().rposition(has_expired) else { return };
+        let end = mark.min(self.chunks.get(last + 1).map_or(self.end, |next| next.start));
+        while self.has_any_before(end) {
+            self.evict(end);
+        }
+    }
+
     pub(super) fn fingerprint(&self) -> u64 {
         let entries = self.entries(self.start.bytes);
         entries.map(|(id, reply)| xxh3_64_with_seed(reply, xxh3_64(id))).fold(0, u64::wrapping_add)
@@ -171,7 +191,8 @@ impl Replies {
         if let Some(chunk) = self.chunks.back_mut().filter(is_sparse) {
             chunk.entries.shrink_to_fit();
         }
-        self.chunks.push_back(Chunk { start: self.end, entries: Vec::with_capacity(capacity) });
+        let entries = Vec::with_capacity(capacity);
+        self.chunks.push_back(Chunk { start: self.end, entries, expiry: None });
     }
 
     /// Each ID and reply, from the one at `position` on.

@@ -71,6 +71,9 @@ impl Driver {
                 Err(Halt::ReplayOfOtherVersion { epoch, .. }) => return go_back(&world, epoch),
                 Err(halt) => return world.fail(format!("{:?} halted: {halt}", process.node)),
             };
+            let outcomes = std::mem::take(&mut process.conduct.lock().outcomes);
+            let view = self.worker.condition().view;
+            world.outcomes.borrow_mut().extend(outcomes.into_iter().map(|it| (view, it)));
             let offence = process.conduct.lock().offence;
             if let Some((running, offence)) = offence {
                 return world.start_afresh(&process, running, offence);

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use self::driver::Driver;
 use self::monitor::Conduct;
 pub(crate) use self::monitor::Vices;
+use crate::additions::TRUE_CLOCK;
 use crate::census::Traffic;
 use crate::log::Stream;
 use crate::network::Node;
@@ -125,7 +126,7 @@ impl World {
             liveness: Liveness::new(member.clone()).into(),
             member,
             scope: Rc::default(),
-            clock: Cell::new(1 << 50),
+            clock: Cell::new(TRUE_CLOCK),
             slowdown: Cell::new(1),
             awaits_record: Cell::new(false),
             has_power: Cell::new(true),

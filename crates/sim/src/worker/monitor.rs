@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use epochwright_cluster::Offence;
 use epochwright_engine::testing::Dice;
-use epochwright_engine::{Function, Monitor, RequestHash, Running, Secret};
+use epochwright_engine::{Function, Monitor, RequestHash, Running, Secret, expiry};
 use parking_lot::Mutex;
 
+use crate::additions::Outcome;
 use crate::scenario::Shape;
 use crate::world::World;
 
@@ -57,6 +58,7 @@ pub(super) struct Conduct {
     pub(super) last: Option<Running>,
     pub(super) offence: Option<(Running, Offence)>,
     pub(super) requests: Vec<RequestHash>,
+    pub(super) outcomes: Vec<Outcome>,
     /// Bounds the clock's ticks, and so what a call seems to cost.
     pub(super) tick_limit_micros: Option<u64>,
 }
@@ -108,6 +110,13 @@ impl Monitor for Erratic {
         conduct.last = Some(running);
         conduct.requests.push(running.request);
         conduct.offence = conduct.offence.or(offence.map(|offence| (running, offence)));
+    }
+
+    fn finished(&self, id: &[u8], call: &[u8], answer: &[u8]) {
+        if expiry::of(id).is_some() {
+            let id = String::from_utf8_lossy(id).into();
+            self.conduct.lock().outcomes.push((id, call.into(), answer.into()));
+        }
     }
 
     fn repeat_one_in(&self) -> u32 {

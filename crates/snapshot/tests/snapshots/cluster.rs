@@ -35,6 +35,8 @@ pub(crate) struct Cluster {
     pub view: View,
     pub writers: Vec<Writer>,
     pub epoch: Epoch,
+    /// In microseconds.
+    pub time: u64,
     pub state: Vec<Map>,
     pub announced: Vec<Checkpoint>,
     changes: Vec<Changes>,
@@ -66,6 +68,7 @@ impl Cluster {
             },
             writers: Vec::new(),
             epoch: 0,
+            time: 0,
             state: vec![Map::default(); placement.owners.len()],
             announced: Vec::new(),
             changes: Vec::new(),
@@ -101,6 +104,7 @@ impl Cluster {
 
     pub(crate) fn stage(&mut self) -> Vec<Staged> {
         self.epoch += 1;
+        self.changes.iter_mut().for_each(|changes| changes.time = self.time);
         let stage = |(me, writer): (_, &Writer)| {
             let owned = self.view.placement.owned_by(me);
             let changes = owned.map(|id| (id, std::mem::take(&mut self.changes[id as usize])));

@@ -3,6 +3,7 @@
 mod bounds;
 mod cluster;
 mod damage;
+mod expiry;
 mod identity;
 mod model;
 mod recall;

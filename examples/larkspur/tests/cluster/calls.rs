@@ -129,3 +129,34 @@ fn a_cluster_reports_on_itself() {
         (checkpoint >= status["epoch"].as_u64().unwrap()).then_some(())
     });
 }
+
+#[test]
+fn an_id_is_like_any_other_until_it_expires() {
+    let (_dir, cluster) = start(&["--workers", "3"]);
+    let (client, deposit) = (Client::of(&cluster, 0), r#"{"amount": 5}"#);
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let lasting = format!("until:{}:a", now() + 3600);
+    let first = client.call(&lasting, "wallet/ada/deposit", deposit);
+    assert_eq!(client.call(&lasting, "wallet/ada/deposit", deposit), first);
+    assert_eq!(client.call(&lasting, "wallet/bo/deposit", deposit).error(), (422, "id_reused"));
+    assert_eq!(client.get(&format!("/v1/requests/{lasting}")), first);
+
+    let second = now() + 2;
+    let brief = format!("until:{second}:b");
+    let expired = eventually("the ID to expire", || {
+        Some(client.call(&brief, "wallet/bo/deposit", deposit)).filter(|reply| reply.status != 200)
+    });
+    assert!(now() >= second);
+    assert_eq!(
+        (expired.error(), &expired.body["outcome"]),
+        ((410, "id_expired"), &json!("rejected"))
+    );
+    assert_eq!(client.get(&format!("/v1/requests/{brief}")), expired);
+    assert_eq!(client.call(&brief, "wallet/bo/no_such_function", ""), expired);
+
+    assert_eq!(
+        client.call("until:1:c", "wallet/ada/deposit", deposit).error(),
+        (410, "id_expired")
+    );
+    assert_eq!(client.commit("until:1", "wallet/ada/deposit", deposit), json!({"balance": 10}));
+}

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::Partition;
 use crate::key::EntityKey;
-use crate::kind::{CARRIED, ENTITY, FIELD, REPLY, SUMMARY};
+use crate::kind::{CARRIED, ENTITY, EXPIRING, FIELD, REPLY, SUMMARY};
 use crate::large::{Large, Summary};
 use crate::row::Row;
 use crate::{FieldId, Malformed, Secret};
@@ -40,7 +40,7 @@ impl Partition {
                 self.carried =
                     postcard::from_bytes(value).map_err(|_| Malformed("snapshot entry"))?;
             }
-            [REPLY, id @ ..] => self.remember(self.hash_id(id), id, value),
+            [REPLY | EXPIRING, id @ ..] => self.remember(self.hash_id(id), id, value),
             _ => return Err(Malformed("snapshot key")),
         }
         Ok(())

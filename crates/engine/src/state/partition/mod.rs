@@ -12,19 +12,22 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::entries::field_key;
 use super::WARMED_AT_ONCE;
 use super::entities::{self, Entities};
+use super::expiring::{self, ExpiringHash, ExpiringIds};
 use super::ids::{self, IdHash, Ids, shorten};
 use super::replies::{Mark, Replies};
 use crate::admission::Admitted;
 use crate::key::EntityKey;
-use crate::kind::{CARRIED, FIELD, REPLY};
+use crate::kind::{CARRIED, FIELD};
 use crate::post::{append, read_all};
 use crate::row::{LargeFields, Row};
-use crate::{Absent, Changes, Epoch, PartitionId, RequestHash, Secret};
+use crate::{Absent, Changes, Epoch, PartitionId, RequestHash, Secret, expiry};
 
 /// What is needed to return to the state at one checkpoint, from the state at the next.
 struct Undo {
     /// The checkpoint's epoch, or 0 for the state that was installed.
     epoch: Epoch,
+    /// The cluster's time then, or 0.
+    time: u64,
     /// The entities that have been written since, each as it was before that write: its key, its
     /// small fields, and whether it has an entry in `large`.
     rows: Vec<u8>,
@@ -41,6 +44,7 @@ pub struct Partition {
     pub(super) entities: Entities,
     pub(super) replies: Replies,
     pub(super) ids: Ids,
+    expiring: ExpiringIds,
     pub(crate) carried: Vec<Admitted>,
     /// An epoch has taken deferred calls since the writes were last copied.
     has_resumed: bool,
@@ -60,6 +64,7 @@ impl Partition {
             entities: Entities::new(id, secret),
             replies: Replies::default(),
             ids: Ids::default(),
+            expiring: ExpiringIds::default(),
             carried: Vec::new(),
             has_resumed: false,
             absent: Vec::new(),
@@ -77,6 +82,11 @@ impl Partition {
         self.ids.extend(lists);
     }
 
+    /// The same for the IDs that expire.
+    pub fn restore_expiring_ids(&mut self, lists: &[&[ExpiringHash]]) {
+        self.expiring.extend(lists);
+    }
+
     /// Its live state: the length of its entities' keys and encoded fields, wherever they are.
     pub fn live_bytes(&self) -> usize {
         self.entities.live_bytes()
@@ -89,7 +99,7 @@ impl Partition {
 
     /// How many replies are only in the store.
     pub fn old_ids(&self) -> usize {
-        self.ids.len() - self.replies.len()
+        self.ids.len() + self.expiring.len() - self.replies.len()
     }
 
     pub fn id(&self) -> PartitionId {
@@ -145,8 +155,11 @@ impl Partition {
     }
 
     /// False for nearly every ID that has no reply, and for none that has.
-    pub(crate) fn may_have_answered(&self, hash: u64) -> bool {
-        self.ids.may_contain(shorten(hash))
+    pub(crate) fn may_have_answered(&self, hash: u64, id: &[u8]) -> bool {
+        match expiry::of(id) {
+            Some(second) => self.expiring.may_contain(expiring::key(second, hash)),
+            None => self.ids.may_contain(shorten(hash)),
+        }
     }
 
     pub(super) fn can_evict(&self) -> bool {
@@ -169,7 +182,7 @@ impl Partition {
 
     pub(crate) fn record_reply(&mut self, hash: u64, id: &[u8], reply: &[u8]) {
         self.remember(hash, id, reply);
-        self.changes.put_kind(REPLY, id, reply);
+        self.changes.put_kind(expiry::reply_kind(id), id, reply);
     }
 
     fn hash_id(&self, id: &[u8]) -> u64 {
@@ -178,32 +191,37 @@ impl Partition {
 
     fn remember(&mut self, hash: u64, id: &[u8], reply: &[u8]) {
         self.replies.insert(hash, id, reply);
-        self.ids.insert(shorten(hash));
+        match expiry::of(id) {
+            Some(second) => self.expiring.insert(expiring::key(second, hash)),
+            None => self.ids.insert(shorten(hash)),
+        }
     }
 
     /// Readies it for an engine, in a cluster of so many partitions.
     pub(super) fn begin(&mut self, partitions: usize) {
         self.entities.shelve();
         self.ids.share_among(partitions);
-        self.begin_undo(0);
+        self.begin_undo(0, 0);
     }
 
-    pub(crate) fn checkpoint(&mut self, epoch: Epoch) -> Changes {
+    pub(crate) fn checkpoint(&mut self, epoch: Epoch, time: u64) -> Changes {
         let carried_before = self.undo.back().is_some_and(|undo| !undo.carried.is_empty());
         if !self.carried.is_empty() {
             self.changes.put(&[CARRIED], &self.encode_carried());
         } else if carried_before {
             self.changes.delete(&[CARRIED]);
         }
-        self.begin_undo(epoch);
+        self.begin_undo(epoch, time);
+        self.changes.time = time;
         std::mem::take(&mut self.changes)
     }
 
     /// Makes the present state one that a rollback can return to.
-    fn begin_undo(&mut self, epoch: Epoch) {
+    fn begin_undo(&mut self, epoch: Epoch, time: u64) {
         self.generation += 1;
         self.undo.push_back(Undo {
             epoch,
+            time,
             rows: Vec::new(),
             large: Vec::new(),
             replaced_bytes: 0,
@@ -216,6 +234,11 @@ impl Partition {
         while self.undo.get(1).is_some_and(|next| next.epoch <= epoch) {
             self.undo.pop_front();
         }
+        let oldest = self.undo.front().expect("an installed partition");
+        if self.expiring.len() > 0 {
+            self.replies.expire(oldest.time, oldest.replies);
+            self.expiring.expire(oldest.time);
+        }
     }
 
     pub(crate) fn roll_back(&mut self, epoch: Epoch) {
@@ -227,13 +250,21 @@ impl Partition {
         self.undo_writes(&undone);
         let undo = undone.swap_remove(0);
         let secret = self.entities.secret;
-        let hashes = self.replies.truncate(undo.replies, |id| RequestHash::of(&secret, id).short());
+        let seconds = Vec::from_iter(self.replies.ids_after(undo.replies).map(expiry::of));
+        let all = self.replies.truncate(undo.replies, |id| RequestHash::of(&secret, id).short());
+        let mut hashes = Vec::with_capacity(all.len());
+        for (hash, second) in all.into_iter().zip(seconds) {
+            match second {
+                Some(second) => self.expiring.remove(expiring::key(second, hash)),
+                None => hashes.push(hash),
+            }
+        }
         for some in hashes.rchunks(WARMED_AT_ONCE) {
             ids::warm(some.iter().map(|hash| (&self.ids, shorten(*hash))));
             some.iter().rev().for_each(|hash| self.ids.remove(shorten(*hash)));
         }
         self.carried = undo.carried;
-        self.begin_undo(undo.epoch);
+        self.begin_undo(undo.epoch, undo.time);
     }
 
     fn undo_writes(&mut self, undone: &[Undo]) {

@@ -10,7 +10,7 @@ use super::entries::split_field_key;
 use crate::FieldId;
 use crate::admission::Admitted;
 use crate::key::EntityKey;
-use crate::kind::{CARRIED, ENTITY, FIELD, REPLY, SUMMARY};
+use crate::kind::{CARRIED, ENTITY, EXPIRING, FIELD, REPLY, SUMMARY};
 use crate::large::Large;
 use crate::post::{append, read_all};
 use crate::state::ids::{self, shorten};
@@ -40,7 +40,9 @@ impl Partition {
                         split_field_key(&self.entities.secret, rest).expect("a key from an engine");
                     rows.push((key, Some(field), large));
                 }
-                ([REPLY, id @ ..], Some(reply)) => replies.push((self.hash_id(id), id, reply)),
+                ([REPLY | EXPIRING, id @ ..], Some(reply)) => {
+                    replies.push((self.hash_id(id), id, reply))
+                }
                 ([CARRIED], calls) => deferred = calls,
                 // Writing the value notes its summary again.
                 ([SUMMARY, ..], _) => {}

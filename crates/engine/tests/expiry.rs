@@ -1,0 +1,81 @@
+//! An ID that has expired is rejected, cannot take effect, and leaves nothing in memory.
+
+use std::sync::Arc;
+
+use epochwright_engine::testing::{Dice, RandomApplication};
+use epochwright_engine::{
+    Action, Answer, Application, Batch, BatchWriter, Engine, EpochReport, GatewayId, Input,
+    Lockstep, Partition, Placement, Recall, Reply, Request, RequestHash, Retention, Ruling, Secret,
+    Stamp, Unmonitored,
+};
+
+const ID: &str = "until:10:x";
+
+fn cluster() -> Lockstep {
+    let application: Arc<dyn Application> = Arc::new(RandomApplication::new(1));
+    Lockstep::new(&application, &Placement::even(4, 1), || Box::new(Unmonitored))
+}
+
+/// An epoch at `second`, with the same call under each of the IDs.
+fn input(second: u64, ids: &[&str]) -> Input {
+    let call = RandomApplication::new(1).random_call(&mut Dice(1));
+    let mut batch = BatchWriter::new(GatewayId(0));
+    for (ticket, id) in (0..).zip(ids) {
+        batch.push(&Request { ticket, id, action: Action::Run(call.borrow()) });
+    }
+    let shards = vec![vec![Batch::verify(batch.finish().into()).unwrap()]];
+    Input { stamp: Stamp { time: second * 1_000_000, seed: 0 }, shards, ..Input::default() }
+}
+
+fn answers(reports: &[EpochReport]) -> Vec<Answer<'_>> {
+    let replies = reports[0].replies.iter().flat_map(|(_, frame)| Reply::read_all(frame));
+    replies.map(|reply| reply.unwrap().answer).collect()
+}
+
+fn memory(engine: &Engine) -> (usize, usize) {
+    let total = |each: fn(&Partition) -> usize| engine.partitions().map(each).sum();
+    (total(Partition::reply_bytes), total(Partition::old_ids))
+}
+
+#[test]
+fn a_reply_is_forgotten_only_with_a_checkpoint_that_has_counted() {
+    let mut cluster = cluster();
+    let first = cluster.run(&input(10, &[ID]));
+    cluster.engines[0].checkpoint(1);
+    cluster.engines[0].release(1);
+    assert_eq!(answers(&cluster.run(&input(99, &[ID]))), [Answer::IdExpired]);
+    cluster.engines[0].checkpoint(2);
+
+    // That epoch did not count, and the one that replaces it has other clocks.
+    cluster.engines[0].roll_back(1);
+    assert_eq!(answers(&cluster.run(&input(10, &[ID]))), answers(&first));
+
+    cluster.run(&input(11, &[]));
+    cluster.engines[0].checkpoint(4);
+    cluster.engines[0].release(4);
+    assert_eq!(memory(&cluster.engines[0]), (0, 0));
+    assert_eq!(answers(&cluster.run(&input(11, &[ID]))), [Answer::IdExpired]);
+}
+
+#[test]
+fn a_deferred_call_is_dropped_with_its_id() {
+    let mut cluster = cluster();
+    // A call on trial is deferred in its first epoch, and in every one in which it is not its turn.
+    let trial = |id, worker| (RequestHash::of(&Secret::PUBLIC, id), Ruling::Trial(worker));
+    let deferring = |input| Input { rulings: vec![trial(ID, 7)], ..input };
+    assert_eq!(answers(&cluster.run(&deferring(input(10, &[ID])))), []);
+    let expired = cluster.run(&deferring(input(11, &[ID])));
+    assert_eq!(answers(&expired), [Answer::IdExpired; 2]);
+    let later = cluster.run(&input(11, &[]));
+    assert_eq!((later[0].finished, later[0].carried), (0, 0));
+}
+
+#[test]
+fn an_id_that_expires_while_the_store_is_asked_is_not_taken_for_new() {
+    let mut cluster = cluster();
+    cluster.engines[0].retain(Retention { mistake_one_in: 1, ..Retention::default() });
+    assert_eq!(answers(&cluster.run(&input(10, &[ID]))), []);
+    let unanswered: Vec<Recall> = cluster.engines[0].take_recalls();
+    cluster.engines[0].recalled(unanswered);
+    assert_eq!(answers(&cluster.run(&input(11, &[]))), [Answer::IdExpired]);
+}

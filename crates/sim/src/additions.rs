@@ -1,0 +1,118 @@
+//! The usual run, with what the contract has gained since: most IDs expire, and clocks often jump.
+//!
+//! An ID lasts for up to four seconds, so it expires at any point in its call's life: in the log,
+//! deferred, waiting for the store, or answered to nobody. A client may never learn what such a call
+//! did. So the judge is also told of every outcome in an epoch that counted.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use epochwright_cluster::{Cut, ViewNumber};
+use epochwright_engine::testing::OwnedCall;
+use epochwright_engine::{Answer, Call, Epoch};
+use futures::future::join;
+
+use crate::log::Log;
+use crate::world::World;
+use crate::{Run, scenario};
+
+/// What a right clock says at the start of a run, in microseconds.
+pub(crate) const TRUE_CLOCK: u64 = 1 << 50;
+
+/// An ID, with its encoded call and answer.
+pub(crate) type Outcome = (String, Vec<u8>, Vec<u8>);
+
+#[derive(Default)]
+pub(crate) struct Clocks {
+    /// The machines on which a clock has ever jumped.
+    pub(crate) wrong: BTreeSet<String>,
+    /// Those have been half of a view, so the cluster's time may be anything.
+    may_have_misled: bool,
+}
+
+/// Runs one seed. `trace` prints what happens.
+pub fn additions(seed: u64, trace: bool) -> Run {
+    let play = async |world: Rc<World>| {
+        join(scenario::play(Rc::clone(&world)), nudge_clocks(&world)).await;
+    };
+    crate::simulate(seed, trace, |world| world.shape.has_additions = true, play)
+}
+
+/// Sets one machine's clocks a few seconds wrong now and then, either way, in one run of two.
+async fn nudge_clocks(world: &World) {
+    let is_steady = world.one_in(2);
+    while world.is_stormy() && !is_steady {
+        world.linger(0..2000).await;
+        let host = world.below(world.size.get()) % world.shape.hosts;
+        let clock = TRUE_CLOCK + world.below(6_000_000) as u64 - 3_000_000;
+        let workers = (0..world.size.get()).filter(|index| index % world.shape.hosts == host);
+        for worker in workers.filter_map(|index| world.live_worker(index)) {
+            worker.clock.set(clock);
+            world.clocks.borrow_mut().wrong.insert(worker.member.host().into());
+        }
+    }
+}
+
+impl World {
+    /// Makes most IDs expire, if this run has such IDs.
+    pub(crate) fn give_lifetime(&self, id: String) -> String {
+        if !self.shape.has_additions || self.one_in(3) {
+            return id;
+        }
+        format!("until:{}:{id}", self.cluster_time() / 1_000_000 + self.below(5) as u64)
+    }
+
+    /// That of the last cut that counted.
+    pub(crate) fn cluster_time(&self) -> u64 {
+        self.log.borrow().control.last_cut().map_or(0, |cut| cut.stamp.time)
+    }
+
+    /// While most clocks are right, an epoch's time is one at which it may really have begun.
+    pub(crate) fn check_time(&self, log: &Log, cut: &Cut) {
+        let view = log.control.view().expect("a cut has counted");
+        let hosts = BTreeSet::from_iter(view.members.iter().map(|member| member.host()));
+        let mut clocks = self.clocks.borrow_mut();
+        let wrong = hosts.iter().filter(|host| clocks.wrong.contains(**host)).count();
+        clocks.may_have_misled |= 2 * wrong >= hosts.len();
+        if clocks.may_have_misled {
+            return;
+        }
+        if wrong > 0 {
+            self.count("epochs with a wrong clock outvoted");
+        }
+        // No worker begins an epoch before it has read this earlier one's cut.
+        let earlier = cut.epoch.saturating_sub(self.shape.settings.unconfirmed_epochs as Epoch);
+        let earliest = log.cuts.get(&earlier).map_or(Duration::ZERO, |(_, counted_at)| *counted_at);
+        let [from, to] =
+            [earliest, self.scheduler.now()].map(|at| TRUE_CLOCK + at.as_micros() as u64);
+        if !(from..=to).contains(&cut.stamp.time) {
+            self.fail(format!(
+                "epoch {} has the time {}, not {from} to {to}",
+                cut.epoch, cut.stamp.time
+            ));
+        }
+    }
+
+    /// Tells the judge what became of the calls whose IDs expire.
+    pub(crate) fn reveal_outcomes(&self) -> Result<(), String> {
+        let outcomes: Vec<(ViewNumber, Outcome)> = self.outcomes.take();
+        for (view, (id, call, answer)) in outcomes {
+            let answer = postcard::from_bytes(&answer).expect("an engine encoded it");
+            let (Answer::Committed { position, .. } | Answer::Aborted { position, .. }) = answer
+            else {
+                unreachable!("an outcome is final")
+            };
+            // In a later view than its cut's, it was a replay.
+            if self.log.borrow().cuts.get(&position.epoch).is_some_and(|(of, _)| *of <= view) {
+                let Call { entity, key, function, arguments } =
+                    postcard::from_bytes(&call).expect("an engine encoded it");
+                let arguments = String::from_utf8_lossy(arguments).into();
+                let [entity, key, function] = [entity, key, function].map(String::from);
+                let call = OwnedCall { entity, key, function, arguments };
+                self.judge.borrow_mut().took_effect(&id, Some(&call), answer)?;
+            }
+        }
+        Ok(())
+    }
+}
