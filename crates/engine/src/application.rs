@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Description, TypeSchema};
+use crate::{Description, IntegerField, TypeSchema};
 
 /// JSON text. Most arguments and results are short enough to need no allocation.
 pub type Json = SmallVec<[u8; 64]>;
@@ -106,6 +106,15 @@ pub trait Scope {
 
     /// Sets a field of the running entity. Changed fields must be written before each `call`.
     fn write(&mut self, field: FieldId, value: &[u8]);
+
+    /// Adds to a field of the running entity without reading it, which spares the entity's owner
+    /// from running the function again. The function must not be holding the field's value.
+    ///
+    /// Returns false if it did nothing, as it does when the sum would not fit. The function must then
+    /// read, add and write as usual, and must come to the same value either way.
+    fn add(&mut self, _field: IntegerField, _amount: i64) -> bool {
+        false
+    }
 
     /// Calls another function, as part of the same transaction.
     ///

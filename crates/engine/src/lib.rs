@@ -26,6 +26,7 @@ mod description;
 mod dispatch;
 mod engine;
 pub mod expiry;
+mod integer;
 mod key;
 pub mod kind;
 mod large;
@@ -60,6 +61,7 @@ pub use application::{
 pub use changes::Changes;
 pub use description::{Description, Signature};
 pub use engine::Engine;
+pub use integer::IntegerField;
 pub use large::{Absent, Found};
 pub use lockstep::{Input, Lockstep};
 pub use monitor::{Caution, Monitor, Refusal, Refusals, RequestHash, Ruling, Running, Unmonitored};

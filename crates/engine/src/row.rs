@@ -64,6 +64,12 @@ impl Row {
         }
     }
 
+    /// Whether a field is the same in both. It may err towards "no".
+    pub(crate) fn has_same(&self, field: FieldId, other: &Self) -> bool {
+        self.small[self.place_of(field)] == other.small[other.place_of(field)]
+            && self.large(field) == other.large(field)
+    }
+
     pub(crate) fn set(&mut self, field: FieldId, value: &[u8]) {
         let place = self.place_of(field);
         if place.len() == HEADER_BYTES + value.len() {

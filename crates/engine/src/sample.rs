@@ -12,9 +12,9 @@ impl Sample {
     /// A prime, so that the sample does not fall in step with the visits of a transaction.
     pub const ONE_IN: u32 = 31;
 
-    /// Which of so many visits to take.
-    pub(crate) fn among(visits: usize, seed: u64) -> impl Iterator<Item = usize> {
-        ((seed % u64::from(Self::ONE_IN)) as usize..visits).step_by(Self::ONE_IN as usize)
+    /// Which of these visits to take.
+    pub(crate) fn among<T>(visits: impl Iterator<Item = T>, seed: u64) -> impl Iterator<Item = T> {
+        visits.skip((seed % u64::from(Self::ONE_IN)) as usize).step_by(Self::ONE_IN as usize)
     }
 
     /// Its type and its key.

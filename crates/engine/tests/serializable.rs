@@ -16,6 +16,8 @@ use epochwright_engine::{
 const PARTITIONS: u32 = 32;
 /// From this seed on, applications have hubs, and epochs are large enough for crowds at them.
 const CROWDED: u64 = 10_000;
+/// From this one on, most visits to the hubs only add to integers or read them.
+const COUNTING: u64 = 20_000;
 
 /// A run of one random application, with everything that was logged and answered.
 struct History {
@@ -67,7 +69,8 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
 fn record(seed: u64, workers: u16) -> History {
     let (random, most_calls) = match seed {
         ..CROWDED => (Arc::new(RandomApplication::new(seed)), 60),
-        _ => (Arc::new(RandomApplication::with_hubs(seed)), 400),
+        CROWDED..COUNTING => (Arc::new(RandomApplication::with_hubs(seed)), 400),
+        _ => (Arc::new(RandomApplication::with_counters(seed)), 200),
     };
     let application: Arc<dyn Application> = random.clone();
     let (mut cluster, dice) = (cluster(&application, workers, seed), &mut Dice(seed));
@@ -113,7 +116,7 @@ fn record(seed: u64, workers: u16) -> History {
 
 #[test]
 fn replies_are_those_of_a_serial_run_in_position_order() {
-    for seed in (0..1000).chain(CROWDED..CROWDED + 400) {
+    for seed in (0..1000).chain(CROWDED..CROWDED + 400).chain(COUNTING..COUNTING + 1000) {
         let history = record(seed, 1 + seed as u16 % 8);
         let replies: BTreeMap<_, _> = (history.epochs.iter())
             .flat_map(|(_, outcome)| outcome.replies.values())
@@ -176,7 +179,8 @@ fn checking_an_id_runs_nothing_and_finds_a_first_attempt_in_the_same_epoch() {
 
 #[test]
 fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
-    for seed in (1000..1300).chain(CROWDED + 400..CROWDED + 500) {
+    let with_hubs = (CROWDED + 400..CROWDED + 500).chain(COUNTING + 1000..COUNTING + 1200);
+    for seed in (1000..1300).chain(with_hubs) {
         let history = record(seed, [1, 3, 8][seed as usize % 3]);
         for workers in [1, 3, 8] {
             let mut cluster = cluster(&history.application, workers, seed + 1);

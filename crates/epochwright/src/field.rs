@@ -74,6 +74,12 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
         }
     }
 
+    /// Whether the engine has its present value, and has it as its present type.
+    #[inline]
+    pub(crate) fn is_unread(this: &Self) -> bool {
+        Self::newest(this).value.get().is_none() && this.layout.earlier.is_empty()
+    }
+
     /// Makes the next use read the field again.
     pub fn expire(this: &Self) {
         let newest = Self::newest(this);

@@ -48,6 +48,7 @@
 //!
 //! Ordering, conflicts, retries and durability are all the engine's business.
 
+mod addition;
 mod application;
 mod arguments;
 pub mod client;
@@ -115,6 +116,7 @@ pub mod glue {
     pub use serde_json::Value as JsonValue;
     pub use {schemars, serde};
 
+    pub use crate::addition::{Addition, OfIntegers, OfOthers};
     pub use crate::application::{Declaration, run};
     pub use crate::arguments::{Arguments, parse};
     pub use crate::field::{Field, collides};

@@ -4,21 +4,24 @@
 //! |---|---|---|
 //! | `self.f` | `(*self.f)` | the field is loaded on first use, and saved only if changed |
 //! | `self.f = v` | `(*self.f.overwrite()) = v` | the old value is not loaded at all |
+//! | `self.f += n`, `-=` | first `Addition(&self.f, &n).add_unread()` | an integer is not loaded either |
 //! | `self.now()` | `self.__context.now()` | `self.log.push(self.now())` borrows two fields |
 //! | `self.entity(k).f()?;` | `self.entity_unheard(k).f()?;` | nobody waits for the result |
 //!
-//! The first three work on tokens, not syntax, so that they reach inside `format!` and its like.
+//! The first two and the fourth work on tokens, not syntax, so that they reach inside `format!` and
+//! its like.
 
 use proc_macro2::{Delimiter, Group, Ident, Spacing, Span, TokenStream, TokenTree};
 use quote::{ToTokens, quote_spanned};
 use syn::visit_mut::{self, VisitMut};
-use syn::{Block, Expr, Stmt};
+use syn::{BinOp, Block, Expr, ExprBinary, Member, Stmt};
 
 /// The methods of `Entity` that need none of the entity's fields.
 pub(crate) const CONTEXT_METHODS: [&str; 3] = ["key", "now", "random"];
 
 pub(crate) fn rewrite(body: &mut Block) -> syn::Result<()> {
     DroppedResults.visit_block_mut(body);
+    Additions.visit_block_mut(body);
     *body = syn::parse2(rewrite_members(body.to_token_stream()))?;
     Ok(())
 }
@@ -36,6 +39,36 @@ impl VisitMut for DroppedResults {
             reference.method = Ident::new("entity_unheard", reference.method.span());
         }
         visit_mut::visit_stmt_mut(self, statement);
+    }
+}
+
+struct Additions;
+
+impl VisitMut for Additions {
+    fn visit_expr_mut(&mut self, expression: &mut Expr) {
+        visit_mut::visit_expr_mut(self, expression);
+        let Expr::Binary(ExprBinary { attrs, left, op, right }) = expression else { return };
+        let (Expr::Field(field), BinOp::AddAssign(_) | BinOp::SubAssign(_)) = (&**left, &op) else {
+            return;
+        };
+        let (Expr::Path(this), Member::Named(name)) = (&*field.base, &field.member) else { return };
+        if !this.path.is_ident("self") || !attrs.is_empty() {
+            return;
+        }
+        // The plain operator stays, so that the author's types, errors and overflow checks apply.
+        let span = Span::mixed_site().located_at(name.span());
+        let subtracts = matches!(op, BinOp::SubAssign(_));
+        *expression = Expr::Verbatim(quote_spanned! {span=>
+            match (#right,) {
+                (amount,) => {
+                    #[allow(unused_imports)]
+                    use ::epochwright::glue::{OfIntegers as _, OfOthers as _};
+                    if !(&::epochwright::glue::Addition(&(#this).#name, &amount)).add_unread(#subtracts) {
+                        #left #op amount
+                    }
+                }
+            }
+        });
     }
 }
 

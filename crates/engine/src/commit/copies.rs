@@ -130,6 +130,11 @@ impl Copies {
         &self.rows[version as usize]
     }
 
+    /// As its owner sent it.
+    pub(super) fn received(&self, key: &EntityKey) -> &Row {
+        self.row(self.table.get(key).expect("it was read").received)
+    }
+
     pub(super) fn read(&self, key: &EntityKey) -> Option<Row> {
         self.version(key).map(|version| self.row(version).clone())
     }

@@ -24,6 +24,8 @@ pub(super) struct Entity {
     pub(super) writers: Writers,
     pub(super) visits: u32,
     pub(super) is_root: bool,
+    /// Its place in [`Groups`](super::groups::Groups), if it has any.
+    pub(super) groups: Option<u32>,
 }
 
 impl Entity {
@@ -76,8 +78,8 @@ impl Entities {
             let key = key.to_key();
             let base = self.add(state.read(&key));
             let (start, current, writers) = (base, base, Writers::None);
-            self.table
-                .push(key, Entity { base, start, current, writers, visits: 0, is_root: false })
+            let (visits, is_root, groups) = Default::default();
+            self.table.push(key, Entity { base, start, current, writers, visits, is_root, groups })
         });
         at as EntityId
     }
@@ -93,6 +95,11 @@ impl Entities {
 
     pub(super) fn row(&self, id: RowId) -> &Row {
         &self.rows[id as usize]
+    }
+
+    /// As the epoch found it.
+    pub(super) fn base(&self, id: EntityId) -> &Row {
+        self.row(self[id].base)
     }
 
     pub(super) fn add(&mut self, row: Row) -> RowId {

@@ -10,8 +10,9 @@
 //! **Check.** Each owner makes a *pass* over the visits to its entities, in order, and runs each on
 //! the state that the one before left. As in Aria (Lu et al., 2020), owners decide alone and all at
 //! once. As in transaction repair (Veldhuizen, 2014), a changed state is not yet a conflict: a visit
-//! *stands* if the entity would have said the same. So a thousand credits to one account all stand.
-//! A visit that does not is announced to everyone, and in the next pass every owner leaves that
+//! *stands* if the entity would have said the same. So a thousand debits of one rich account all stand.
+//! Visits that only add to fields, or read some that nobody writes, stand in [groups] without a run.
+//! A visit that does not stand is announced to everyone, and in the next pass every owner leaves that
 //! transaction out. When a pass announces nothing, the outcome is the serial one, by induction over
 //! the order. Leaving one transaction out can fail another, so [`Policy`] makes that rare, and after
 //! [`MAX_PASSES`] everything from the first failure on is deferred at once.
@@ -41,6 +42,7 @@ mod budget;
 mod copies;
 mod entities;
 mod failures;
+mod groups;
 mod optimistic;
 mod pass;
 mod policy;
@@ -52,6 +54,7 @@ use copies::Copies;
 pub(crate) use copies::{Copy, Loans};
 use entities::Entities;
 pub(crate) use failures::Failure;
+use groups::PackedGroup;
 use optimistic::{Optimistic, PackedVisit};
 use pass::Rules;
 pub(crate) use policy::Policy;
@@ -73,6 +76,7 @@ const MAX_PASSES: u32 = 4;
 pub(crate) enum Message<'a> {
     /// To an entity's owner.
     Visit(#[serde(borrow)] PackedVisit<'a>),
+    Group(PackedGroup<'a>),
     /// To the worker that ran a transaction: one of its visits aborts, with this code and message.
     Aborted(Order, &'a str, &'a str),
     /// To an entity's owner: this lane wants a copy now.
@@ -247,7 +251,7 @@ impl Commit {
 
     fn pass(&mut self, number: u32, facts: &Facts, cx: &mut Context) {
         self.phase = Phase::Checking(number);
-        if number == 2 {
+        if number == 2 && !facts.failures.is_empty() {
             cx.policy.note_failures();
         }
         let is_last = number > MAX_PASSES;
@@ -289,7 +293,7 @@ impl Commit {
     }
 
     fn receive(&mut self, parcels: &[Bytes], cx: &mut Context) {
-        let (mut visits, mut loans) = (Vec::new(), Loans::default());
+        let (mut visits, mut groups, mut loans) = (Vec::new(), Vec::new(), Loans::default());
         for (from, message) in messages(parcels) {
             match message {
                 Message::Visit(visit) => {
@@ -298,6 +302,7 @@ impl Commit {
                     }
                     visits.push((from, visit));
                 }
+                Message::Group(group) => groups.push((from, group)),
                 Message::Aborted(order, code, message) => self
                     .optimistic
                     .abort(order, Abort { code: code.into(), message: message.into() }),
@@ -309,6 +314,7 @@ impl Commit {
             }
         }
         self.optimistic.receive(&visits, &mut self.entities, cx.state);
+        self.optimistic.receive_groups(&groups, &mut self.entities, cx.state);
         for (from, key, need) in loans.iter() {
             let lane = if from.is_some() { Lane::Retry } else { Lane::Serial };
             let copy = Copy::of(lane, key, need, self.entities.start(key.as_ref(), cx.state));

@@ -1,6 +1,7 @@
 //! One worker's two roles in the optimistic lanes: it runs the transactions whose roots it owns, and
 //! it keeps the visits to its entities for each [pass](super::pass).
 
+use std::iter::repeat_n;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -10,14 +11,15 @@ use super::budget::Budget;
 use super::copies::{Copies, Version};
 use super::entities::{Entities, EntityId, RowId};
 use super::failures::{Cause, Chain, Failures};
+use super::groups::{Groups, Outgoing, PackedGroup};
 use super::pass::{Pass, Rules};
 use super::policy::Setback;
 use super::{Attempt, Message, Status};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyRef};
 use crate::post::{append, read_all};
-use crate::run::{Manner, Need, Run, first_function, limits};
-use crate::state::{State, WARMED_AT_ONCE};
+use crate::run::{Access, Manner, Need, Run, Touch, first_function, limits};
+use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::transaction::{Lane, Order, PackedTransaction};
 use crate::{Abort, Facts, FunctionId, RequestHash, Sample, WorkerIndex};
 
@@ -44,12 +46,15 @@ pub(crate) struct PackedVisit<'a> {
 }
 
 /// All that one transaction does on one of this worker's entities.
+#[derive(Clone)]
 pub(super) struct Visit {
     pub(super) entity: EntityId,
     pub(super) function: FunctionId,
     pub(super) need: Need,
     /// Empty for a root.
     pub(super) trace: Range<usize>,
+    /// Empty unless it does nothing else.
+    pub(super) additions: Range<u32>,
     /// The row on which it last stood, and the row that it then left.
     pub(super) stood: Option<(RowId, RowId)>,
 }
@@ -61,6 +66,19 @@ pub(super) struct Guest {
     pub(super) visit: Visit,
     /// It stands only as long as it aborts like this.
     pub(super) abort: Option<Box<Abort>>,
+}
+
+impl Guest {
+    pub(super) fn new(
+        (from, visitor, trace): (WorkerIndex, Visitor, &[u8]),
+        entity: EntityId,
+        arena: &mut Arena,
+    ) -> Self {
+        let (function, trace) = (first_function(trace), arena.keep(trace));
+        let visit =
+            Visit { entity, function, need: Need::Row, trace, additions: 0..0, stood: None };
+        Self { visitor, from, visit, abort: None }
+    }
 }
 
 /// A transaction that runs here.
@@ -90,6 +108,7 @@ pub(super) struct Sent<'a> {
 pub(super) struct Arena {
     pub(super) visits: Vec<Visit>,
     pub(super) traces: Vec<u8>,
+    pub(super) additions: Vec<Access>,
     sent: Vec<u8>,
 }
 
@@ -124,7 +143,11 @@ impl Arena {
             entities[entity].visits += 1;
             entities[entity].is_root |= touch.trace.is_empty();
             let (function, need, trace) = (touch.function, touch.need, self.keep(&touch.trace));
-            self.visits.push(Visit { entity, function, need, trace, stood: Some((before, after)) });
+            let first = self.additions.len() as u32;
+            let adds = |all: &&[Access]| all.iter().all(|access| matches!(access, Access::Add(..)));
+            self.additions.extend(touch.accesses.known().filter(adds).unwrap_or_default());
+            let (additions, stood) = (first..self.additions.len() as u32, Some((before, after)));
+            self.visits.push(Visit { entity, function, need, trace, additions, stood });
         }
         first..self.visits.len()
     }
@@ -141,6 +164,23 @@ pub(super) fn allowance(run: &Run) -> u8 {
     (each + 1).ilog2() as u8
 }
 
+/// A visit's accesses, if it may go in a group, and the room that its allowance leaves for small fields.
+fn for_group<'a>(
+    key: &EntityKey,
+    touch: &'a Touch,
+    allowance: u8,
+    copies: &Copies,
+) -> Option<(&'a [Access], usize)> {
+    let (accesses, room) = (touch.accesses.known()?, (1usize << allowance) - 1);
+    let Some(copy) = &touch.copy else { return Some((accesses, room)) };
+    // The owner compares with the row that it lent, which transactions here may have changed since.
+    let is_as_lent = |access: &Access| match access {
+        Access::Read(field) => copy.row.has_same(*field, copies.received(key)),
+        Access::Add(..) => true,
+    };
+    accesses.iter().all(is_as_lent).then_some((accesses, room.checked_sub(copy.weight())?))
+}
+
 fn view(entities: &mut Entities, copies: &Copies) -> impl View {
     |key: &EntityKey, state: &State| match state.owns(key) {
         true => Some(entities.current(key.as_ref(), state).clone()),
@@ -154,6 +194,8 @@ pub(super) struct Optimistic {
     /// Both in order.
     own: Vec<Own>,
     guests: Vec<Guest>,
+    outgoing: Outgoing,
+    groups: Groups,
     arena: Arena,
     failures: Failures,
     has_postponed: bool,
@@ -194,6 +236,7 @@ impl Optimistic {
             }
             self.own.push(own);
         }
+        std::mem::take(&mut self.outgoing).send(cx);
         self.report_end(cx);
     }
 
@@ -226,7 +269,7 @@ impl Optimistic {
     }
 
     fn adopt(&mut self, own: &mut Own, mut run: Run, entities: &mut Entities, cx: &mut Context) {
-        let Self { arena, copies, .. } = self;
+        let Self { arena, copies, outgoing, .. } = self;
         (own.visitor.aborted, own.visitor.allowance) = (run.aborted(), allowance(&run));
         own.visits = arena.file(&mut run, entities, cx.state);
         let visits = &arena.visits[own.visits.clone()];
@@ -241,8 +284,12 @@ impl Optimistic {
             let (need, trace) = (touch.need, &touch.trace[..]);
             let copy = touch.copy.as_ref().and_then(|_| copies.version(key));
             append(&mut arena.sent, &Sent { key: key.as_ref(), need, copy, trace });
-            let visit = PackedVisit { key: key.as_ref(), visitor: own.visitor, trace };
-            cx.post.send(cx.state.owner(key.hash()), &Message::Visit(visit));
+            if let Some((accesses, room)) = for_group(key, touch, own.visitor.allowance, copies) {
+                outgoing.push(key.as_ref(), own.visitor, accesses, room, trace);
+            } else {
+                let visit = PackedVisit { key: key.as_ref(), visitor: own.visitor, trace };
+                cx.post.send(cx.state.owner(key.hash()), &Message::Visit(visit));
+            }
             if touch.is_read {
                 copies.note_reader(key);
             }
@@ -276,11 +323,26 @@ impl Optimistic {
             let hashes = some.iter().map(|(_, (_, visit))| visit.key.hash());
             state.warm(hashes.filter(|hash| !entities.may_have(*hash)));
             for &(_, &(from, PackedVisit { key, visitor, trace })) in some {
-                let (entity, function) = (entities.open(key, state), first_function(trace));
+                let entity = entities.open(key, state);
                 entities[entity].visits += 1;
-                let trace = self.arena.keep(trace);
-                let visit = Visit { entity, function, need: Need::Row, trace, stood: None };
-                self.guests.push(Guest { visitor, from, visit, abort: None });
+                self.guests.push(Guest::new((from, visitor, trace), entity, &mut self.arena));
+            }
+        }
+    }
+
+    pub(super) fn receive_groups(
+        &mut self,
+        groups: &[(WorkerIndex, PackedGroup)],
+        entities: &mut Entities,
+        state: &mut State,
+    ) {
+        for some in groups.chunks(WARMED_AT_ONCE) {
+            let hashes = some.iter().map(|(_, group)| group.key.hash());
+            state.warm(hashes.filter(|hash| !entities.may_have(*hash)));
+            for (from, group) in some {
+                state.charge(group.key.hash(), Work::Check);
+                let entity = entities.open(group.key, state);
+                self.groups.receive(*from, group, entity, entities);
             }
         }
     }
@@ -308,9 +370,9 @@ impl Optimistic {
     }
 
     pub(super) fn pass(&mut self, rules: Rules, entities: &mut Entities, cx: &mut Context) {
-        let Self { own, guests, arena, failures, copies, .. } = self;
+        let Self { own, guests, groups, arena, failures, copies, .. } = self;
         self.has_postponed =
-            Pass::make(rules, own, guests, (entities, arena, failures, copies), cx);
+            Pass::make(rules, own, guests, (entities, groups, arena, failures, copies), cx);
         self.report_end(cx);
     }
 
@@ -332,10 +394,10 @@ impl Optimistic {
     }
 
     pub(super) fn sample(&self, seed: u64, entities: &Entities) -> Vec<Sample> {
-        let (own, guests) = (&self.arena.visits, &self.guests);
-        let visit = |at: usize| own.get(at).unwrap_or_else(|| &guests[at - own.len()].visit);
-        let sample = Sample::among(own.len() + guests.len(), seed).map(visit);
-        sample.map(|visit| Sample(entities.key(visit.entity).clone())).collect()
+        let visits = self.arena.visits.iter().chain(self.guests.iter().map(|guest| &guest.visit));
+        let grouped = self.groups.counts().flat_map(|(entity, count)| repeat_n(entity, count));
+        let sample = Sample::among(visits.map(|visit| visit.entity).chain(grouped), seed);
+        sample.map(|entity| Sample(entities.key(entity).clone())).collect()
     }
 
     /// In a replay no transaction may pass one that has yet to finish.

@@ -3,19 +3,24 @@
 //! Invariant: when a pass has announced and postponed nothing, every visit that was not left out has
 //! stood on the row that the visits before it leave.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use super::attempt::Lack;
 use super::budget::{Budget, Payer};
 use super::copies::Copies;
-use super::entities::{Entities, Writers};
+use super::entities::{Entities, EntityId, Writers};
 use super::failures::{Cause, Failure, Failures};
+use super::groups::{Groups, Unpacked};
 use super::optimistic::{Arena, Guest, Own, Visit, Visitor, allowance};
 use super::policy::{HOT_VISITS, Setback};
 use super::{Message, Status};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
-use crate::run::{Checked, Manner, Run, Verdict};
+use crate::row::Row;
+use crate::run::{Checked, Manner, Run, Verdict, add_all};
 use crate::state::{State, Work};
-use crate::transaction::Lane;
+use crate::transaction::{Lane, Order};
 use crate::{Abort, FunctionId};
 
 #[derive(Clone, Copy)]
@@ -39,6 +44,9 @@ enum Finding {
 pub(super) struct Pass<'a, 'b> {
     rules: Rules,
     entities: &'a mut Entities,
+    groups: &'a mut Groups,
+    /// The visits that have left their groups in this pass, and have yet to be checked.
+    unpacked: BTreeMap<(Order, EntityId), Guest>,
     failures: &'a mut Failures,
     copies: &'a Copies,
     budget: Budget,
@@ -51,9 +59,10 @@ impl<'a, 'b> Pass<'a, 'b> {
     pub(super) fn make(
         rules: Rules,
         own: &mut [Own],
-        guests: &mut [Guest],
-        (entities, arena, failures, copies): (
+        guests: &mut Vec<Guest>,
+        (entities, groups, arena, failures, copies): (
             &'a mut Entities,
+            &'a mut Groups,
             &mut Arena,
             &'a mut Failures,
             &'a Copies,
@@ -62,29 +71,47 @@ impl<'a, 'b> Pass<'a, 'b> {
     ) -> bool {
         entities.begin_pass();
         let budget = Budget::new(cx.runner.monitor.elapsed(), !cx.directions.is_replay());
-        let mut pass = Self { rules, entities, failures, copies, budget, has_postponed: false, cx };
-        let mut own = own.iter_mut().peekable();
-        for guest in guests {
-            while let Some(own) = own.next_if(|own| own.visitor.order < guest.visitor.order) {
+        let (mut unpacked, has_postponed) = (BTreeMap::new(), false);
+        groups.begin_pass(entities, &mut unpack_into(&mut unpacked, arena));
+        let mut pass =
+            Self { rules, entities, groups, unpacked, failures, copies, budget, has_postponed, cx };
+        let (mut own, mut rest) = (own.iter_mut().peekable(), guests.iter_mut().peekable());
+        let mut checked = Vec::new();
+        loop {
+            let next_own = own.peek().map_or(Order::END, |own| own.visitor.order);
+            let first =
+                pass.unpacked.first_key_value().map_or(Order::END, |((order, _), _)| *order);
+            if let Some(guest) = rest.next_if(|guest| guest.visitor.order <= next_own.min(first)) {
+                pass.guest(guest, arena);
+            } else if let Some(own) = own.next_if(|_| next_own < first) {
                 pass.own(own, arena);
+            } else if let Some((_, mut guest)) = pass.unpacked.pop_first() {
+                pass.guest(&mut guest, arena);
+                checked.push(guest);
+            } else {
+                break;
             }
-            pass.guest(guest, &arena.traces);
         }
-        own.for_each(|own| pass.own(own, arena));
+        if !checked.is_empty() {
+            checked.iter().for_each(|guest| pass.entities[guest.visit.entity].visits += 1);
+            guests.extend(checked);
+            guests.sort_by_key(|guest| guest.visitor.order);
+        }
+        pass.groups.end_pass(pass.entities, pass.failures);
         pass.has_postponed
     }
 
-    fn guest(&mut self, Guest { visitor, from, visit, abort }: &mut Guest, traces: &[u8]) {
+    fn guest(&mut self, Guest { visitor, from, visit, abort }: &mut Guest, arena: &mut Arena) {
         let against = self.failures.against(visitor.order, visitor.chain);
         if against > Some(Cause::Aborts) {
             return;
         }
         let stood = visit.stood;
-        let cause = match (self.examine(visitor, visit, traces, true), &*abort) {
+        let cause = match (self.examine(visitor, visit, arena, true), &*abort) {
             (Finding::Fails(cause), _) => cause,
             (Finding::Stands | Finding::Postponed, None) => {
                 if against.is_none() && !visitor.aborted {
-                    self.apply(visit, Writers::Of(visitor.chain));
+                    self.apply(visitor.order, visit, Writers::Of(visitor.chain), arena);
                 }
                 return;
             }
@@ -118,10 +145,12 @@ impl<'a, 'b> Pass<'a, 'b> {
         }
         let mut inputs = Writers::None;
         for at in own.visits.clone() {
-            let (visit, is_shared) = (&mut arena.visits[at], !own.sent.is_empty());
+            let (mut visit, is_shared) = (arena.visits[at].clone(), !own.sent.is_empty());
+            let (function, finding) =
+                (visit.function, self.examine(&own.visitor, &mut visit, arena, is_shared));
             inputs = inputs.and(self.entities[visit.entity].writers);
-            let function = visit.function;
-            let cause = match self.examine(&own.visitor, visit, &arena.traces, is_shared) {
+            arena.visits[at].stood = visit.stood;
+            let cause = match finding {
                 Finding::Stands | Finding::Postponed => continue,
                 Finding::Aborts(_) | Finding::Fails(Cause::Conflict) => {
                     match self.rerun(own, function, against.is_some(), arena) {
@@ -139,7 +168,9 @@ impl<'a, 'b> Pass<'a, 'b> {
         if matches!(own.attempt.status, Status::Finished(Ok(_))) {
             // One that has visited nobody can change only if what it read does.
             let writers = if own.sent.is_empty() { inputs } else { Writers::Of(chain) };
-            arena.visits[own.visits.clone()].iter().for_each(|visit| self.apply(visit, writers));
+            for at in own.visits.clone() {
+                self.apply(order, &arena.visits[at].clone(), writers, arena);
+            }
         }
     }
 
@@ -149,9 +180,10 @@ impl<'a, 'b> Pass<'a, 'b> {
         &mut self,
         visitor: &Visitor,
         visit: &mut Visit,
-        traces: &[u8],
+        arena: &Arena,
         is_shared: bool,
     ) -> Finding {
+        self.groups.catch_up(visit.entity, visitor.order, self.entities, self.failures);
         let entity = &self.entities[visit.entity];
         let before = entity.current;
         let is_strict = || self.rules.is_strict && self.cx.policy.is_strict(visit.function);
@@ -168,13 +200,20 @@ impl<'a, 'b> Pass<'a, 'b> {
         if visit.trace.is_empty() {
             return Finding::Fails(Cause::Conflict);
         }
-        let key = self.entities.key(visit.entity);
+        let (key, row) = (self.entities.key(visit.entity), self.entities.row(before));
+        let Range { start, end } = visit.additions;
+        if start < end
+            && row.small.len() >> visitor.allowance == 0
+            && let Some(after) = add_all(row, &arena.additions[start as usize..end as usize])
+        {
+            return self.stand(visit, after);
+        }
         let payer = Payer { entity: key.hash(), function: visit.function, order: visitor.order };
         if let Err(cause) = self.budget.admit(payer) {
             return Finding::Fails(cause);
         }
         let Context { runner, state, tally, .. } = &mut *self.cx;
-        let (trace, row) = (&traces[visit.trace.clone()], self.entities.row(before));
+        let trace = &arena.traces[visit.trace.clone()];
         let Checked { verdict, copy, size, output, .. } =
             runner.check(key, visitor.request, trace, row);
         self.budget.charge(payer, runner.monitor.elapsed(), output);
@@ -187,14 +226,18 @@ impl<'a, 'b> Pass<'a, 'b> {
                 visit.stood = Some((before, before));
                 Finding::Aborts(abort)
             }
-            Verdict::Same => {
-                // Leaving the same row as last time spares the visits behind it.
-                let mut known = [before].into_iter().chain(visit.stood.map(|(_, after)| after));
-                let after = known.find(|id| *self.entities.row(*id) == copy.row);
-                visit.stood = Some((before, after.unwrap_or_else(|| self.entities.add(copy.row))));
-                Finding::Stands
-            }
+            Verdict::Same => self.stand(visit, copy.row),
         }
+    }
+
+    /// Notes that a visit stands on the current row, and leaves this one.
+    fn stand(&mut self, visit: &mut Visit, row: Row) -> Finding {
+        let before = self.entities[visit.entity].current;
+        // Leaving the same row as last time spares the visits behind it.
+        let mut known = [before].into_iter().chain(visit.stood.map(|(_, after)| after));
+        let after = known.find(|id| *self.entities.row(*id) == row);
+        visit.stood = Some((before, after.unwrap_or_else(|| self.entities.add(row))));
+        Finding::Stands
     }
 
     /// Runs a whole transaction again. It goes on if it would send the same visits, or none.
@@ -210,8 +253,13 @@ impl<'a, 'b> Pass<'a, 'b> {
         for sent in arena.sent(own) {
             sent.copy.into_iter().for_each(|copy| _ = held.push(sent.key.to_key(), copy));
         }
+        let order = own.visitor.order;
         let view = &mut |key: &EntityKey, state: &State| match state.owns(key) {
-            true => Some(self.entities.current(key.as_ref(), state).clone()),
+            true => {
+                let entity = self.entities.open(key.as_ref(), state);
+                self.groups.catch_up(entity, order, self.entities, self.failures);
+                Some(self.entities.row(self.entities[entity].current).clone())
+            }
             false => held.get(key).map(|version| self.copies.row(*version).clone()),
         };
         let mut run = own.attempt.run(Manner::Optimistic, view, &mut self.budget, self.cx);
@@ -235,7 +283,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         Ok(())
     }
 
-    fn apply(&mut self, visit: &Visit, writers: Writers) {
+    fn apply(&mut self, order: Order, visit: &Visit, writers: Writers, arena: &mut Arena) {
         let entity = &mut self.entities[visit.entity];
         // One that was postponed is taken for a write.
         if visit.stood.is_none_or(|(before, after)| before != after) {
@@ -244,6 +292,10 @@ impl<'a, 'b> Pass<'a, 'b> {
         if let Some((before, after)) = visit.stood {
             assert_eq!(before, entity.current, "a visit took effect on a row that it had not seen");
             entity.current = after;
+            if before != after {
+                let unpack = &mut unpack_into(&mut self.unpacked, arena);
+                self.groups.guard(visit.entity, order, self.entities, unpack);
+            }
         }
     }
 
@@ -270,6 +322,15 @@ impl<'a, 'b> Pass<'a, 'b> {
         if self.rules.blames && cause <= Cause::Conflict && !blamed.contains(&function) {
             blamed.push(function);
         }
+    }
+}
+
+fn unpack_into(
+    guests: &mut BTreeMap<(Order, EntityId), Guest>,
+    arena: &mut Arena,
+) -> impl FnMut(Unpacked) {
+    |Unpacked { entity, from, visitor, trace }| {
+        guests.insert((visitor.order, entity), Guest::new((from, visitor, trace), entity, arena));
     }
 }
 

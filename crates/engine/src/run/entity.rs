@@ -35,6 +35,11 @@ impl WorkingCopy {
         added
     }
 
+    /// What [`weigh`](Self::weigh) has returned in all.
+    pub(crate) fn weight(&self) -> usize {
+        self.used.iter().map(|(_, bytes)| bytes).sum()
+    }
+
     pub(super) fn read(
         &self,
         field: FieldId,

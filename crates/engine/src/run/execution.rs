@@ -1,5 +1,6 @@
 //! One run of a whole transaction.
 
+use super::access::{Access, Accesses, Blind};
 use super::decoded::Decoded;
 use super::entity::WorkingCopy;
 use super::trace::Event;
@@ -8,7 +9,10 @@ use crate::key::{EntityKey, KeyMap};
 use crate::large::Large;
 use crate::row::{Row, Value};
 use crate::transaction::Transaction;
-use crate::{Application, FieldId, FunctionId, Invocation, Json, RequestHash, Scope, Stop, Stored};
+use crate::{
+    Application, FieldId, FunctionId, IntegerField, Invocation, Json, RequestHash, Scope, Stop,
+    Stored,
+};
 
 /// A run that lacks entities may guess this many results for each call that it really made, and as
 /// many again, so that a first run gets through a short loop.
@@ -70,6 +74,8 @@ pub(crate) struct Touch {
     pub(crate) function: FunctionId,
     /// Kept by an optimistic run, except for its root, which is cheaper to check by running again.
     pub(crate) trace: Vec<u8>,
+    /// Kept with the trace.
+    pub(crate) accesses: Accesses,
 }
 
 impl Touch {
@@ -115,14 +121,15 @@ impl Run {
 #[derive(Default)]
 pub(super) struct Buffers {
     touches: KeyMap<Touch>,
-    traces: Vec<Vec<u8>>,
+    traces: Vec<(Vec<u8>, Accesses)>,
 }
 
 impl Buffers {
     pub(super) fn take_back(&mut self, Run { outcome, mut touches, .. }: Run) -> Option<Outcome> {
         for touch in touches.values_mut() {
             touch.trace.clear();
-            self.traces.push(std::mem::take(&mut touch.trace));
+            self.traces
+                .push((std::mem::take(&mut touch.trace), std::mem::take(&mut touch.accesses)));
         }
         touches.clear();
         self.touches = touches;
@@ -235,13 +242,22 @@ impl Execution<'_, '_> {
         let Invocation { function, arguments, result_used, .. } = invocation;
         self.calls += 1;
         self.produce(invocation.key.len() + arguments.len())?;
-        let mut bytes = 0;
+        let (mut bytes, is_traced) = (0, self.manner == Manner::Optimistic && self.depth > 0);
         let callee = self.run.touches.find_or_push(key, || {
             let row = (self.source)(key);
             bytes = limits::ENTITY_BYTES + row.as_ref().map_or(0, |row| row.small.len());
-            let trace = self.runner.buffers.traces.pop().unwrap_or_default();
+            let (trace, mut accesses) = self.runner.buffers.traces.pop().unwrap_or_default();
+            accesses.reset(is_traced);
             let copy = row.map(WorkingCopy::of);
-            Touch { copy, need: Need::Row, lacks_value: false, is_read: false, function, trace }
+            Touch {
+                copy,
+                need: Need::Row,
+                lacks_value: false,
+                is_read: false,
+                function,
+                trace,
+                accesses,
+            }
         });
         self.produce(bytes)?;
         self.run.touches[callee].is_read |= result_used;
@@ -272,6 +288,7 @@ impl Execution<'_, '_> {
         if self.manner == Manner::Optimistic && !invocation.result_used {
             self.record(callee, entry);
             self.record(callee, &Event::Return(&[]));
+            self.run_blind(callee, invocation);
             return Ok(Json::new());
         }
         self.stop = Some(Stop::Pending);
@@ -287,6 +304,19 @@ impl Execution<'_, '_> {
         last.filter(|_| may_guess).cloned().flatten().ok_or(Stop::Pending)
     }
 
+    fn run_blind(&mut self, callee: usize, invocation: Invocation) {
+        let Runner { ref mut blind, stamp, stack_factor, .. } = *self.runner;
+        let (request, entity) = (self.request, self.run.touches.key(callee).hash());
+        let accesses = &mut self.run.touches[callee].accesses;
+        match blind.get_mut(usize::from(invocation.function.0)).filter(|_| self.stop.is_none()) {
+            Some(backoff) => {
+                let scope = Blind { accesses, stamp, request, entity, draws: 0, stack_factor };
+                backoff.run_blind(self.application, invocation, scope);
+            }
+            None => accesses.give_up(),
+        }
+    }
+
     fn copy(&mut self) -> &mut WorkingCopy {
         self.run.touches[self.current].copy.as_mut().expect("a running entity")
     }
@@ -294,6 +324,7 @@ impl Execution<'_, '_> {
 
 impl Scope for Execution<'_, '_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
+        self.run.touches[self.current].accesses.note(Access::Read(field));
         if let Some(length) = self.copy().row.large(field).map(Large::bytes) {
             let bytes = self.copy().weigh(field);
             self.grow(bytes)?;
@@ -316,12 +347,24 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn write(&mut self, field: FieldId, value: &[u8]) {
+        self.run.touches[self.current].accesses.give_up();
         if let Err(stop) = self.copy().write(field, value) {
             self.exit(Err(stop)).map_err(|stop| self.keep(stop)).ok();
         }
         let bytes = self.copy().weigh(field);
         self.run.output += value.len();
         self.grow(bytes).ok();
+    }
+
+    fn add(&mut self, field: IntegerField, amount: i64) -> bool {
+        let Touch { copy, accesses, .. } = &mut self.run.touches[self.current];
+        let copy = copy.as_mut().expect("a running entity");
+        let is_added = accesses.known().is_some() && field.add(&mut copy.row, amount.into());
+        if is_added {
+            copy.revision += 1;
+            accesses.note(Access::Add(field, amount));
+        }
+        is_added
     }
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {

@@ -5,6 +5,7 @@
 //! needs an entity that the worker has no copy of, it stops, and runs again once one has come.
 //! A run can leave a trace for each entity, which that entity's owner can check without the rest.
 
+mod access;
 mod catalog;
 mod check;
 mod decoded;
@@ -16,11 +17,13 @@ mod trace;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use access::Backoff;
+pub(crate) use access::{Access, add_all};
 pub(crate) use catalog::Catalog;
 pub(crate) use check::{Checked, Verdict};
 use decoded::DecodedFields;
 use execution::Buffers;
-pub(crate) use execution::{Manner, Need, Run};
+pub(crate) use execution::{Manner, Need, Run, Touch};
 pub(crate) use footprint::Footprint;
 pub(crate) use trace::first_function;
 
@@ -71,6 +74,8 @@ pub(crate) struct Runner {
     turns: u64,
     /// By function, for runs that must guess.
     last_results: Vec<Option<Json>>,
+    /// By function.
+    blind: Vec<Backoff>,
     buffers: Buffers,
 }
 
@@ -78,6 +83,7 @@ impl Runner {
     pub(crate) fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
         let catalog = Catalog::new(&*application);
         let last_results = vec![None; application.functions().len()];
+        let blind = vec![Backoff::default(); application.functions().len()];
         let (decoded, stamp, buffers) = Default::default();
         Self {
             application,
@@ -88,6 +94,7 @@ impl Runner {
             stack_factor: 1,
             turns: 0,
             last_results,
+            blind,
             buffers,
         }
     }

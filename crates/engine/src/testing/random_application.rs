@@ -3,7 +3,8 @@
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    Application, Call, FieldId, Function, FunctionId, Invocation, Json, Scope, Stop, Stored,
+    Application, Call, FieldId, Function, FunctionId, IntegerField, Invocation, Json, Scope, Stop,
+    Stored,
 };
 
 /// A small deterministic generator.
@@ -26,6 +27,13 @@ impl Dice {
 enum Statement {
     /// Adds to a field without looking at it, as a credit does.
     Add(FieldId),
+    /// Adds to an integer field or takes from it, blindly where it can. An overflow aborts, or wraps.
+    Count {
+        field: FieldId,
+        is_checked: bool,
+    },
+    /// Sets an integer field, often close to the end of its range.
+    Reset(FieldId),
     /// Makes the value depend on a field.
     Read(FieldId),
     /// Makes a field depend on the value, and on itself: no two of these commute.
@@ -48,6 +56,9 @@ enum Statement {
 
 const TYPES: u64 = 2;
 const FUNCTIONS: u64 = 8;
+/// The fields from this one on are integers, of one type each.
+const FIRST_INTEGER: u32 = 3;
+const FIELDS: u32 = 5;
 /// The argument's lowest digit is the depth that remains.
 const DEPTHS: u64 = 10;
 
@@ -61,6 +72,8 @@ pub struct RandomApplication {
     is_bulky: bool,
     /// Most calls between entities go to one of each type, which only an audit calls directly.
     has_hubs: bool,
+    /// The width of its integer fields, which decides how often they overflow.
+    bits: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,6 +93,15 @@ impl OwnedCall {
 
 impl RandomApplication {
     pub fn new(seed: u64) -> Self {
+        Self::of_statements(seed, statement)
+    }
+
+    /// One that has hubs, and mostly adds to integers or reads them.
+    pub fn with_counters(seed: u64) -> Self {
+        Self { has_hubs: true, ..Self::of_statements(seed, counting_statement) }
+    }
+
+    fn of_statements(seed: u64, statement: fn(&mut Dice) -> Statement) -> Self {
         let dice = &mut Dice(seed);
         let functions = (0..FUNCTIONS).map(|n| Function {
             entity: format!("type{}", n % TYPES),
@@ -88,7 +110,7 @@ impl RandomApplication {
         });
         let bodies = (0..FUNCTIONS).map(|n| match n {
             // The first of each type reads all of its fields, so that tests can see any state.
-            0..TYPES => (0..3).map(|field| Statement::Read(FieldId(field))).collect(),
+            0..TYPES => (0..FIELDS).map(|field| Statement::Read(FieldId(field))).collect(),
             _ => (0..=dice.below(4)).map(|_| statement(dice)).collect(),
         });
         let bodies = bodies.collect();
@@ -98,6 +120,7 @@ impl RandomApplication {
             keys: [2, 6, 30, 300][dice.below(4) as usize],
             is_bulky: dice.below(4) == 0,
             has_hubs: false,
+            bits: [10, 14, 17, 64][dice.below(4) as usize],
         }
     }
 
@@ -114,6 +137,11 @@ impl RandomApplication {
     pub fn audit(&self) -> impl Iterator<Item = OwnedCall> {
         let keys = self.keys + u64::from(self.has_hubs);
         (0..TYPES).flat_map(move |n| (0..keys).map(move |key| self.call(n, key, 0)))
+    }
+
+    /// The least value of an integer field. Those with even numbers are signed.
+    fn min(&self, field: FieldId) -> i128 {
+        if field.0.is_multiple_of(2) { -1 << (self.bits - 1) } else { 0 }
     }
 
     fn call(&self, function: u64, key: u64, argument: u64) -> OwnedCall {
@@ -140,6 +168,34 @@ fn statement(dice: &mut Dice) -> Statement {
             swallows_errors: dice.below(10) == 0,
         },
     }
+}
+
+fn counting_statement(dice: &mut Dice) -> Statement {
+    let field = FieldId(FIRST_INTEGER + dice.below((FIELDS - FIRST_INTEGER).into()) as u32);
+    let function = FunctionId((TYPES + dice.below(FUNCTIONS - TYPES)) as u16);
+    match dice.below(20) {
+        0..8 => Statement::Count { field, is_checked: dice.below(4) > 0 },
+        8 => Statement::Read(field),
+        9 => Statement::Reset(field),
+        10..15 => Statement::Call {
+            function,
+            own_key: false,
+            result_used: dice.below(5) == 0,
+            swallows_errors: false,
+        },
+        15 => Statement::Refuse(2 + dice.below(30)),
+        _ => statement(dice),
+    }
+}
+
+fn write_integer(scope: &mut dyn Scope, field: FieldId, value: i128) {
+    let mut bytes = Vec::new();
+    match u64::try_from(value) {
+        Ok(value) => rmp::encode::write_uint(&mut bytes, value),
+        Err(_) => rmp::encode::write_sint(&mut bytes, value as i64),
+    }
+    .expect("a vector takes any write");
+    scope.write(field, &bytes);
 }
 
 fn arguments(argument: u64) -> String {
@@ -185,6 +241,28 @@ impl Application for RandomApplication {
                 Statement::Add(field) => {
                     let sum = read(scope, field)?.wrapping_add(value);
                     scope.write(field, &sum.to_le_bytes());
+                }
+                Statement::Count { field, is_checked } => {
+                    let amount = value as i64 - 300;
+                    if !scope.add(IntegerField::new(field, self.bits, field.0 % 2 == 0), amount) {
+                        let sum = i128::from(amount)
+                            + match scope.read(field)? {
+                                Some(Stored::Small(mut bytes)) => {
+                                    rmp::decode::read_int(&mut bytes).expect("an integer")
+                                }
+                                _ => 0,
+                            };
+                        let wrapped =
+                            self.min(field) + (sum - self.min(field)).rem_euclid(1 << self.bits);
+                        if is_checked && wrapped != sum {
+                            return Err(Stop::abort("overflow", sum.to_string()));
+                        }
+                        write_integer(scope, field, wrapped);
+                    }
+                }
+                Statement::Reset(field) => {
+                    let part = i128::from(value % 3) * ((1 << (self.bits - 1)) - 1);
+                    write_integer(scope, field, self.min(field) + part);
                 }
                 Statement::Read(field) => value = mix(value, &read(scope, field)?.to_le_bytes()),
                 Statement::Mix(field) => {

@@ -1,12 +1,14 @@
 //! An application in which every entity is a number. Arguments are words, not JSON.
 
-use crate::{Application, FieldId, Function, FunctionId, Invocation, Json, Scope, Stop, Stored};
+use crate::{
+    Application, FieldId, Function, FunctionId, IntegerField, Invocation, Json, Scope, Stop, Stored,
+};
 
 const NUMBER: FieldId = FieldId::named("number");
 /// The first three are debits under other names, which a relay may use.
-const NAMES: [&str; 12] = [
+const NAMES: [&str; 16] = [
     "charge", "take", "spend", "get", "credit", "debit", "pay", "buy", "enter", "add", "follow",
-    "relay",
+    "relay", "tip", "treat", "peek", "quote",
 ];
 
 pub(super) struct Market([Function; NAMES.len()]);
@@ -27,7 +29,7 @@ impl Market {
 
 fn call(scope: &mut dyn Scope, key: &str, name: &str, argument: &str) -> Result<u8, Stop> {
     let function = FunctionId(NAMES.iter().position(|other| *other == name).unwrap() as u16);
-    let (arguments, result_used) = (argument.as_bytes(), name == "get");
+    let (arguments, result_used) = (argument.as_bytes(), matches!(name, "get" | "peek"));
     let result = scope.call(Invocation { function, key, arguments, result_used })?;
     Ok(str::from_utf8(&result).unwrap().parse().unwrap_or(0))
 }
@@ -45,17 +47,32 @@ impl Application for Market {
         Ok(())
     }
 
-    /// Every function returns its entity's number.
+    /// Every function but a tip returns its entity's number.
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {
+        let words =
+            Vec::from_iter(str::from_utf8(invocation.arguments).unwrap().split_whitespace());
+        let amount = |word: &str| word.parse::<u8>().unwrap();
+        let name = Self::name(invocation.function);
+        if name == "tip" && scope.add(IntegerField::new(NUMBER, 7, false), amount(words[0]).into())
+        {
+            return Ok(Json::new());
+        }
         let mut number = match scope.read(NUMBER)? {
             Some(Stored::Small(&[number])) => number,
             _ => 0,
         };
-        let words =
-            Vec::from_iter(str::from_utf8(invocation.arguments).unwrap().split_whitespace());
-        let amount = |word: &str| word.parse::<u8>().unwrap();
         let take = |word| number.checked_sub(amount(word)).ok_or_else(|| Stop::abort("broke", ""));
-        match (Self::name(invocation.function), &words[..]) {
+        match (name, &words[..]) {
+            ("peek", []) => return Ok(number.to_string().as_bytes().into()),
+            ("quote", [other]) => number = call(scope, other, "peek", "")?,
+            ("tip", [word]) if number + amount(word) > 127 => {
+                return Err(Stop::abort("overflow", ""));
+            }
+            ("tip", [word]) => number += amount(word),
+            ("treat", [fan, jar, word]) => {
+                call(scope, fan, "debit", "1")?;
+                call(scope, jar, "tip", word)?;
+            }
             ("get", []) => {}
             ("credit", [word]) => number += amount(word),
             ("debit" | "charge" | "take" | "spend", [word]) => number = take(word)?,

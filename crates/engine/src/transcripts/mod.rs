@@ -8,6 +8,7 @@
 //! | `set NAME=NUMBER..` | give entities their numbers, in an epoch that is not shown |
 //! | `call ID ENTITY FUNCTION [ARGUMENT..]` | add a call to the next epoch's input |
 //! | `epoch` | run an epoch, and print what the workers say, but for calls and fates on their way |
+//! | `epoch checks` | the same, and count the visits that owners run |
 //! | `replay` | run every epoch again, with entities placed by their first letter, and print their steps |
 
 mod market;
@@ -40,6 +41,7 @@ struct Script {
     /// Of the running epoch's transactions.
     names: BTreeMap<Order, String>,
     log: Vec<(Input, u64)>,
+    counts_checks: bool,
 }
 
 /// Puts every entity that `text` might name on the worker that `place` makes of that name.
@@ -96,6 +98,10 @@ impl Script {
         for (_, ticket, reply) in replies.sorted() {
             writeln!(text, "reply {}: {reply}", self.ids[ticket as usize]).unwrap();
         }
+        if self.counts_checks {
+            let checks = reports.iter().map(|report| report.tally.checks);
+            writeln!(text, "visits run by each owner: {}", checks.format(", ")).unwrap();
+        }
         input.replay = Some(reports[0].plan.clone());
         self.log.push((input, reports[0].digest));
         text
@@ -126,6 +132,10 @@ impl Script {
         let messages = addressed(parcels).filter_map(|(to, message)| match message {
             Message::Visit(it) => {
                 Some(format!("{} visits {}", self.names[&it.visitor.order], name(it.key)))
+            }
+            Message::Group(it) => {
+                let names = it.visitors().map(|visitor| &self.names[&visitor.order]);
+                Some(format!("sends {} a group: {}", name(it.key), names.format(", ")))
             }
             Message::Fetch(_, key, _) => Some(format!("asks for {}", name(key))),
             Message::Copy(copy) => Some(format!("copies {} to w{to}", name(copy.key))),
@@ -185,7 +195,10 @@ impl goldenscript::Runner for Runner {
                 script.call(id, key, function, &arguments.join(" "));
                 String::new()
             }
-            ("epoch", []) => script.epoch(),
+            ("epoch", [] | ["checks"]) => {
+                script.counts_checks = !words.is_empty();
+                script.epoch()
+            }
             ("replay", []) => {
                 let mut others = cluster(text, |name| name[0] % 3);
                 let steps = script.log.iter().map(|(input, digest)| {
@@ -207,8 +220,8 @@ macro_rules! transcripts {
             let path = concat!("tests/transcripts/", stringify!($name));
             let text = std::fs::read_to_string(path).unwrap();
             let (cluster, writer) = (cluster(&text, |name| name[name.len() - 1] - b'0'), BatchWriter::new(GatewayId(0)));
-            let (ids, names, log) = Default::default();
-            goldenscript::run(&mut Runner(Script { cluster, writer, ids, names, log }, text), path).unwrap();
+            let (ids, names, log, counts_checks) = Default::default();
+            goldenscript::run(&mut Runner(Script { cluster, writer, ids, names, log, counts_checks }, text), path).unwrap();
         }
     )*};
 }
@@ -222,4 +235,6 @@ transcripts! {
     cascade
     last_pass
     moving_keys
+    additions
+    shared_read
 }
