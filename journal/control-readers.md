@@ -45,6 +45,9 @@ worker, no trim can overtake it, and it makes up for every lost note. Whole runs
 | every worker reads | 49 / 74, 69 / 123 | 9.3, 21.6 | 50 / 86, 50 / 105 | 23.2, 12.5 |
 | hubs pass records on | 48 / 90, 46 / 74 | 8.4, 7.4 | 33 / 52, 29 / 44 | 7.4, 6.5 |
 
+The simulator later showed that one lost or overtaken note could leave a worker up to 100 ms behind for as long as records
+kept coming, since it could use none of the notes behind the gap. A note that shows a gap now makes it read quickly.
+
 The price is paid when a hub fails and its machine does not. Its crew then learns of the next view up to 100 ms
 later. A killed hub cost one quarter-second with a p99 of 291 ms. One machine has no hubs, and nothing changes there.
 

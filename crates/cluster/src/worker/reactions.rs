@@ -116,7 +116,7 @@ impl Worker {
         match news {
             News::Control { .. } if matches!(self.phase, Phase::CatchingUp { .. }) => {}
             News::Control { offset, bytes } => {
-                Relay::heard(&mut self.context);
+                Relay::heard(&mut self.context, offset);
                 self.read_control(offset, &bytes)?;
             }
             News::Logged { view, inputs } => {

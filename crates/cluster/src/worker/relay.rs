@@ -7,8 +7,8 @@
 //! it. A worker takes records only in the order of their offsets, and decides for itself which count.
 //! An evicted hub can therefore tell its crew nothing false, and cannot hide a view from them.
 //!
-//! If a note is lost, the slow reader brings the record a little later. If the hub falls silent, its
-//! crew read quickly again.
+//! If a note is lost, the slow reader brings the record a little later. If a later note shows the gap,
+//! or the hub falls silent, the worker reads quickly again.
 
 use bytes::Bytes;
 use epochwright_engine::WorkerIndex;
@@ -40,9 +40,10 @@ impl Relay {
         }
     }
 
-    /// A hub has passed a record on, so its link is up.
-    pub(super) fn heard(cx: &mut Context) {
-        Self::read(cx, cx.relay.hub.is_some());
+    /// A hub has passed a record on, so its link is up. After a gap its notes are of no use, and a
+    /// slow reader might never close the gap while records keep coming.
+    pub(super) fn heard(cx: &mut Context, offset: u64) {
+        Self::read(cx, cx.relay.hub.is_some() && offset <= cx.history.next_offset());
     }
 
     /// The view that evicts a hub must not wait for its crew's slow readers.
