@@ -4,11 +4,42 @@
 
 mod rig;
 
+use epochwright::{Result, entity, functions};
 use epochwright_engine::testing::Dice;
 use rig::{Line, Workload};
 
 const FANS: u64 = 1_000_000;
 const TRADERS: u64 = 10_000;
+
+/// What every call of `price-list` reads, and none writes.
+#[entity]
+pub struct PriceList {
+    prices: Vec<u64>,
+}
+
+#[functions]
+impl PriceList {
+    pub fn publish(&mut self, items: u64) {
+        self.prices = (100..100 + items).collect();
+    }
+
+    pub fn price(&self, item: usize) -> u64 {
+        self.prices[item]
+    }
+}
+
+#[entity]
+pub struct Basket {
+    total: u64,
+}
+
+#[functions]
+impl Basket {
+    pub fn add(&mut self, item: usize) -> Result<u64> {
+        self.total += self.entity::<PriceList>("all").price(item)?;
+        Ok(self.total)
+    }
+}
 
 fn workloads(calls: u64) -> Vec<Workload> {
     let fund = |n, amount: u64| {
@@ -74,6 +105,16 @@ fn workloads(calls: u64) -> Vec<Workload> {
         },
         all_buy("all-buy", 1),
         all_buy("all-buy-1000", 1000),
+        Workload {
+            name: "price-list",
+            setup: Box::new(
+                [("price_list", "all".into(), "publish", r#"{"items":500}"#.into())].into_iter(),
+            ),
+            call: Box::new(|_, dice| {
+                let item = format!(r#"{{"item":{}}}"#, dice.below(500));
+                ("basket", dice.below(FANS).to_string(), "add", item)
+            }),
+        },
         Workload {
             name: "floor",
             setup: Box::new(fans().chain([("floor", "pit".into(), "open", floor.into())])),
@@ -160,5 +201,5 @@ fn mixed(n: u64, dice: &mut Dice) -> Line {
 }
 
 fn main() {
-    rig::main(larkspur::application(), workloads);
+    rig::main(larkspur::application().with::<PriceList>().with::<Basket>(), workloads);
 }

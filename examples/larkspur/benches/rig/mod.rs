@@ -2,7 +2,8 @@
 //!
 //! The critical path is the sum, over an epoch's steps, of the slowest worker's time in that step:
 //! what the epoch would take with a core for each worker and a network that costs nothing. The last
-//! column adds [`EXCHANGE`] for each step. Times are those of the median epoch.
+//! column adds [`EXCHANGE`] for each step. The busiest worker's time is given as a multiple of the
+//! mean. Times are those of the median epoch.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -60,23 +61,27 @@ struct Timed {
     reports: Vec<EpochReport>,
     total: Duration,
     critical: Duration,
+    /// The busiest worker's time.
+    busiest: Duration,
 }
 
 fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
     let (mut total, mut critical, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
+    let mut each = vec![Duration::ZERO; cluster.engines.len()];
     let last = cluster.engines.len() - 1;
     STEP.set((STEP.get().0, Instant::now()));
     let reports = cluster.run_watched(input, |worker, _| {
         let (mut step, part) = STEP.get();
         let took = part.elapsed();
         (total, slowest) = (total + took, slowest.max(took));
+        each[worker] += took;
         if worker == last {
             step += slowest + EXCHANGE;
             critical += std::mem::take(&mut slowest);
         }
         STEP.set((step, Instant::now()));
     });
-    Timed { reports, total, critical }
+    Timed { reports, total, critical, busiest: each.into_iter().max().unwrap_or_default() }
 }
 
 fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: u16, size: u64) {
@@ -114,7 +119,7 @@ fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: 
     let epochs_to_finish: [u64; 8] =
         std::array::from_fn(|at| tallies().map(|tally| tally.epochs_to_finish[at]).sum());
     println!(
-        "{:20} {:8.1}% {:6.2} {:7.1}% {:6.2} {:7.2} {:6.1}% {:7.2} {:8.2}% {:5} {:8.2} {:12.2} {:9.1}",
+        "{:20} {:8.1}% {:6.2} {:7.1}% {:6.2} {:7.2} {:6.1}% {:7.2} {:8.2}% {:5} {:8.2} {:12.2} {:8.2} {:9.1}",
         workload.name,
         100.0 * finished / (EPOCHS * size) as f64,
         reports.iter().map(|epoch| f64::from(epoch[0].tally.steps)).sum::<f64>() / EPOCHS as f64,
@@ -129,6 +134,7 @@ fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: 
         reports.iter().map(|epoch| epoch[0].most_epochs).max().unwrap_or(0),
         median(|epoch| epoch.total) * 1e6 / size as f64,
         median(|epoch| epoch.critical) * 1e6 / size as f64,
+        median(|epoch| epoch.busiest) / median(|epoch| epoch.total) * f64::from(workers),
         median(|epoch| epoch.critical + EXCHANGE * epoch.reports[0].tally.steps) * 1e3,
     );
 }
@@ -141,7 +147,7 @@ pub(crate) fn main(application: impl Application + 'static, workloads: fn(u64) -
     let workers = arguments.first().map_or(8, |n| n.parse().expect("a number of workers"));
     let size = arguments.get(1).map_or(2_500, |n| n.parse().expect("a number of calls"));
     println!(
-        "workload              finished  steps  up to 4   runs  checks  serial  epochs   up to 4  most   CPU µs  critical µs  epoch ms"
+        "workload              finished  steps  up to 4   runs  checks  serial  epochs   up to 4  most   CPU µs  critical µs  busiest  epoch ms"
     );
     for workload in workloads(EPOCHS * size) {
         if arguments.get(2).is_none_or(|name| name.split(',').any(|name| workload.name == name)) {
