@@ -48,10 +48,6 @@ impl Broker {
         Ok(Broker { alive, partitions, socket })
     }
 
-    pub(super) fn sees_lead(&self, node: usize) -> bool {
-        self.partitions.iter().any(|partition| partition.leader == Some(node))
-    }
-
     /// The controllers that have a vote and are up to date.
     pub(super) fn voters(&self) -> anyhow::Result<BTreeSet<usize>> {
         let topic = TopicData::default()

@@ -11,8 +11,8 @@ use kafka_protocol::messages::{
     BrokerHeartbeatRequest, BrokerId, EndQuorumEpochRequest, TopicName,
 };
 
-use super::Peer;
 use super::broker::{TIMEOUT, call, succeeded};
+use super::{Peer, all_but};
 
 /// A resignation from this term is refused, with the present term and its leader.
 const PAST_TERM: i32 = -1;
@@ -35,21 +35,19 @@ impl Controller {
         succeeded(call(&self.0, 0, request)?.error_code)
     }
 
-    /// Has this controller stop waiting for `node`, if it takes that for the active one. The
-    /// `successors` then stand for election one after another.
-    pub(super) fn depose(&self, node: usize, successors: &[usize]) -> anyhow::Result<()> {
-        let present = self.resign(node, PAST_TERM, &[])?;
-        if present.leader_id == node as i32 {
-            succeeded(self.resign(node, present.leader_epoch, successors)?.error_code)?;
-        }
-        Ok(())
+    /// The present term, if this controller takes `node` for the active one.
+    pub(super) fn term_of(&self, node: usize) -> Option<i32> {
+        let present = self.resign(node, PAST_TERM).ok()?;
+        (present.leader_id == node as i32).then_some(present.leader_epoch)
     }
 
-    fn resign(&self, node: usize, term: i32, successors: &[usize]) -> anyhow::Result<Term> {
+    /// Has this controller stop waiting for `node`, if that is the active one in `term`. The other
+    /// two then stand for election one after another.
+    pub(super) fn resign(&self, node: usize, term: i32) -> anyhow::Result<Term> {
         let log = PartitionData::default()
             .with_leader_id(BrokerId(node as i32))
             .with_leader_epoch(term)
-            .with_preferred_successors(successors.iter().map(|&node| node as i32).collect());
+            .with_preferred_successors(all_but(node).map(|other| other as i32).collect());
         let topic = TopicData::default()
             .with_topic_name(TopicName("__cluster_metadata".into()))
             .with_partitions(vec![log]);

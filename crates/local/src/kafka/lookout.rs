@@ -81,8 +81,7 @@ pub(super) fn keep(KafkaArgs { node_id, peers, dir, .. }: &KafkaArgs) -> std::io
             .for_each(|node| _ = scope.spawn(move || watch_peer(peers, node, 3 - me - node)));
         scope.spawn(|| watch_self(peers, me));
         loop {
-            let registration = registration::last(dir);
-            report().registration = registration;
+            report().registration = registration::last(dir);
             let start = *report().fsync_began.insert(Instant::now());
             _ = file.write_at(&[0], 0).and_then(|_| file.sync_all());
             report().fsync_began = None;
@@ -130,7 +129,10 @@ fn watch_self(peers: &[Peer], me: usize) {
             }
             Some(it) if was_reached.elapsed() > GRACE => {
                 was_reached = Instant::now();
-                if brokers_but(peers, me).any(|peer| peer.sees_lead(me)) {
+                if brokers_but(peers, me)
+                    .flat_map(|it| it.partitions)
+                    .any(|it| it.leader == Some(me))
+                {
                     warn!("no peer can connect to this Kafka node; having the others take over");
                     fence(peers, me, it, Duration::ZERO);
                 }
@@ -150,11 +152,13 @@ fn can_spare(peers: &[Peer], node: usize) -> bool {
 /// Keeps trying, since the controllers may be holding an election. Then it repeats itself for
 /// the time of `hold`, since each of a live broker's heartbeats lets it back in.
 fn fence(peers: &[Peer], node: usize, registration: u64, hold: Duration) {
-    let (start, successors) = (Instant::now(), Vec::from_iter(all_but(node)));
-    let controllers = || all_but(node).filter_map(|id| Controller::reach(&peers[id]).ok());
-    controllers().for_each(|it| _ = it.depose(node, &successors));
+    let reach = |id: usize| Some((id, Controller::reach(&peers[id]).ok()?));
+    let (start, controllers) = (Instant::now(), || all_but(node).filter_map(reach));
+    controllers().for_each(|(_, it)| _ = it.term_of(node).map(|term| it.resign(node, term)));
     while start.elapsed() < FENCING_PATIENCE {
-        if let Some(active) = controllers().find(|it| it.fence(node, registration).is_ok()) {
+        if let Some((_, active)) = controllers().find(|(id, it)| it.term_of(*id).is_some())
+            && active.fence(node, registration).is_ok()
+        {
             info!(node, took = ?start.elapsed(), "Kafka has fenced the node");
             while start.elapsed() < hold && active.fence(node, registration).is_ok() {
                 sleep(FENCING_PAUSE);
