@@ -11,7 +11,7 @@
 
 #![allow(unsafe_code, reason = "the allocator and the kernel have only C interfaces for this")]
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -40,6 +40,13 @@ static LIMIT: AtomicU64 = AtomicU64::new(u64::MAX);
 
 /// The memory that the process's state should take at most.
 static EXPECTED: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+static IS_PAUSED: AtomicBool = AtomicBool::new(false);
+
+/// Stops the reserve from growing, for as long as the process's growth is charged to a slow call.
+pub(crate) fn pause_reserve(is_paused: bool) {
+    IS_PAUSED.store(is_paused, Relaxed);
+}
 
 pub(crate) fn expect(bytes: usize) {
     EXPECTED.store(bytes, Relaxed);
@@ -82,7 +89,8 @@ fn touch_ahead(bytes: usize) {
         for probe in probes {
             let page = probe.map_addr(|address| address - address % PAGE_BYTES);
             // In pieces, because the kernel holds up changes to the address space meanwhile.
-            for offset in (0..PROBE_BYTES).step_by(2 << 20) {
+            for offset in (0..PROBE_BYTES).step_by(2 << 20).take_while(|_| !IS_PAUSED.load(Relaxed))
+            {
                 madvise(page.wrapping_byte_add(offset), 2 << 20, MADV_POPULATE_WRITE);
             }
         }

@@ -53,7 +53,9 @@ fn watch(guard: &Guard, stat: &File) -> (Running, Offence) {
     loop {
         thread::sleep(TICK);
         let has_crashed = traps::has_sprung();
-        let Some((run, running)) = guard.slot.read() else { continue };
+        let present = guard.slot.read();
+        crate::heap::pause_reserve(present.is_some_and(|(run, _)| run == last_run));
+        let Some((run, running)) = present else { continue };
         if has_crashed {
             return (running, Offence::Crashed);
         }
