@@ -170,15 +170,49 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a write that repeats a value still in the store counts in the digest",
-        edits: &[("engine/src/row.rs", "absent.is_none_or(|old| Some(old.summary()) != summary)", "true")],
+        edits: &[("engine/src/large/mod.rs", "self.summary() == other.summary()", "false")],
     },
     Mutant {
         bug: "a load that did not fit in memory is never tried again",
         edits: &[("cluster/src/worker/room.rs", "holdings.ask_for_lacking(cx);", "")],
     },
     Mutant {
-        bug: "a stale directory is never read again",
-        edits: &[("snapshot/src/values.rs", "if !error.is_transient()", "if false")],
+        bug: "a value is dropped before its checkpoint is announced",
+        edits: &[(
+            "engine/src/state/partition/mod.rs",
+            "let stored = self.undo.pop_front()",
+            "let newest = self.undo.back_mut().unwrap();
+             newest.written.drain(..).for_each(|cell| cache.add(cell));
+             let stored = self.undo.pop_front()",
+        )],
+    },
+    Mutant {
+        bug: "a value from the store fills a cell whatever its hash",
+        edits: &[("engine/src/large/cache.rs", " && large.summary() == found.summary", "")],
+    },
+    Mutant {
+        bug: "a value is sought in the oldest segment first",
+        edits: &[("snapshot/src/values.rs", ".iter().rev()", ".iter()")],
+    },
+    Mutant {
+        bug: "a fetch that a write overtook is taken for damage",
+        edits: &[("cluster/src/worker/reactions.rs", "cx.engine.still_lacks(&wanted)", "true")],
+    },
+    Mutant {
+        bug: "a fetch gives up when its segment has been merged and deleted",
+        edits: &[("snapshot/src/values.rs", "if !self.names(&object)", "if false")],
+    },
+    Mutant {
+        bug: "a replay does not fetch the values that it lacks",
+        edits: &[("cluster/src/worker/membership.rs", "self.fetches.want(lacking);", "")],
+    },
+    Mutant {
+        bug: "a preload keeps a value that a later checkpoint has replaced",
+        edits: &[(
+            "engine/src/state/partition/entries.rs",
+            "([FIELD, ..], _) => {}",
+            "([FIELD, ..], _) | ([SUMMARY, ..], Some(_)) => {}",
+        )],
     },
     Mutant {
         bug: "a failed append is never repeated",

@@ -55,6 +55,11 @@ impl Changes {
         self.appended.len() + self.shared_bytes
     }
 
+    /// Without the large values, which the state holds too.
+    pub(crate) fn small_bytes(&self) -> usize {
+        self.appended.len()
+    }
+
     /// Keys with their new values, or `None` if deleted. Of two with one key, the later counts.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         let shared = self.shared.iter().map(|(key, value)| (&key[..], value.as_deref()));

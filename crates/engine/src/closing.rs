@@ -12,7 +12,7 @@ use crate::admission::Fate;
 use crate::application::OUT_OF_STACK;
 use crate::commit::{self, Attempt, Commit, Loans, Policy, Status};
 use crate::engine::Context;
-use crate::key::{EntityKey, KeyRef};
+use crate::key::KeyRef;
 use crate::plan::{Exception, Hints};
 use crate::post::{Post, append, likely_messages, messages};
 use crate::run::{Footprint, Need};
@@ -97,19 +97,11 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
 fn ask_for_copies(attempt: &Attempt, lane: Lane, post: &mut Post, cx: &Context) {
     for (key, need) in attempt.wants() {
         let owner = cx.state.owner(key.hash());
-        // Asking itself for a large value has a worker hurry it, if that is still in the store.
+        // Asking itself for a large value has a worker fetch it, if it is only in the store.
         if lane == Lane::Serial || owner != cx.state.me || need > Need::Row {
             post.send(owner, &Message::Fetch(lane, key, need));
         }
     }
-}
-
-/// The entities whose large values these offers ask for.
-pub(crate) fn large_fetches(offers: &[Bytes]) -> impl Iterator<Item = EntityKey> {
-    messages(offers).filter_map(|(_, message)| match message {
-        Message::Fetch(_, key, Need::LargeFields(_)) => Some(key.to_key()),
-        _ => None,
-    })
 }
 
 /// Reads the last step's offers. `cancelled` are the calls that were not admitted.

@@ -15,9 +15,9 @@ use crate::run::Runner;
 use crate::state::State;
 use crate::transaction::{Lane, Order};
 use crate::{
-    Absent, Application, Changes, Epoch, EpochReport, Facts, Inbox, Monitor, Opening, Outbox,
-    Partition, PartitionId, Placement, Progress, Recall, RequestHash, Reservation, Retention,
-    Secret, Tally, WorkerIndex, Writes,
+    Absent, Application, Changes, Epoch, EpochReport, Facts, Found, Inbox, Monitor, Opening,
+    Outbox, Partition, PartitionId, Placement, Progress, Recall, RequestHash, Reservation,
+    Retention, Secret, Tally, WorkerIndex, Writes,
 };
 
 /// What an epoch evicts beyond what it has added, while replies are over their budget.
@@ -37,6 +37,7 @@ pub struct Engine {
     recalls: Recalls,
     repeat_room: Reservation,
     short_of_memory: bool,
+    store_is_late: bool,
     running: Option<(Phase, RunningEpoch)>,
 }
 
@@ -82,6 +83,7 @@ impl Engine {
             recalls: Recalls::default(),
             repeat_room: Reservation::with_limit(Retention::default().repeat_bytes),
             short_of_memory: false,
+            store_is_late: false,
             running: None,
         }
     }
@@ -140,6 +142,8 @@ impl Engine {
         let (mut post, mut tally) = (Post::new(state.placement.workers), Tally::default());
         post.facts.stamp = opening.stamp;
         post.facts.short_of_memory = self.short_of_memory;
+        post.facts.store_is_late = self.store_is_late;
+        state.values.count_epoch();
         runner.begin_epoch(directions.is_replay());
         let cx = &mut Context {
             state,
@@ -166,26 +170,54 @@ impl Engine {
         post.finish()
     }
 
-    /// The large values that partitions were restored without, and still want.
-    pub fn absent(&mut self) -> impl Iterator<Item = (PartitionId, Absent)> {
-        self.state.partitions_mut().flat_map(|partition| {
-            let id = partition.id();
-            partition.absent().map(move |absent| (id, absent))
-        })
+    /// The large values that deferred transactions wait for. Ask between epochs.
+    pub fn wanted_values(&self) -> Vec<Absent> {
+        self.loans.iter().flat_map(|(_, key, need)| self.state.absent(key, need)).collect()
     }
 
-    /// Those of them that transactions are asking for. A new epoch does without, and defers those
-    /// transactions. In a replay they must arrive before the step is taken.
-    pub fn lacks(&self, inbox: &Inbox) -> Vec<(PartitionId, Absent)> {
-        let Some((Phase::Committing(_), running)) = &self.running else { return Vec::new() };
-        let is_replay = running.directions.is_replay();
-        let offers = if is_replay { Vec::new() } else { commit::offers(&inbox.parcels) };
-        let keys = commit::large_fetches(&inbox.parcels).chain(closing::large_fetches(&offers));
-        let lacking = keys.flat_map(|key| {
-            let partition = self.state.partition(key.hash());
-            partition.absent_from(&key).into_iter().map(|absent| (partition.id(), absent))
-        });
-        lacking.collect()
+    /// The large values that must arrive before this step is taken. Only a replay has any, since
+    /// a new epoch defers the transactions that lack one.
+    pub fn lacks(&self, inbox: &Inbox) -> Vec<Absent> {
+        match &self.running {
+            Some((Phase::Committing(_), running)) if running.directions.is_replay() => {
+                let fetches = commit::large_fetches(&inbox.parcels);
+                fetches.flat_map(|(key, need)| self.state.absent(&key, need)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// False once the value has arrived, or has been overwritten.
+    pub fn still_lacks(&self, absent: &Absent) -> bool {
+        self.state.still_lacks(absent)
+    }
+
+    /// Takes a value from the store, between steps. It is ignored unless the state lacks exactly it.
+    pub fn fill(&mut self, found: &Found) {
+        self.state.fill(found);
+    }
+
+    /// While any worker says that it is, transactions that lack a large value are shed at once.
+    pub fn set_store_is_late(&mut self, late: bool) {
+        self.store_is_late = late;
+    }
+
+    /// The memory that large values take which are also in the store.
+    pub fn cached_bytes(&self) -> usize {
+        self.state.values.bytes()
+    }
+
+    /// Whether it is between epochs, and has had any of those. An epoch must find at its end the
+    /// values that it had at its start.
+    pub fn can_drop_values(&self) -> bool {
+        self.running.is_none() && !self.state.values.is_empty()
+    }
+
+    /// Drops some if they take more than `keep` bytes. Says whether to call it again at once.
+    pub fn drop_values(&mut self, keep: usize, spares_used: bool) -> bool {
+        assert!(self.running.is_none(), "values were dropped in the middle of an epoch");
+        let Self { state, runner, .. } = self;
+        state.values.shrink(keep, spares_used, |value| runner.decoded.forget(value))
     }
 
     pub fn step(&mut self, Inbox { parcels, facts }: Inbox) -> Progress {
@@ -199,6 +231,7 @@ impl Engine {
         let (mut commit, said) = match phase {
             Phase::Dispatching { skips_repeats } => {
                 cx.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
+                cx.policy.store_is_late = facts.store_is_late;
                 let Dispatched { arrivals, transactions, copies } = dispatch::receive(&parcels);
                 let (mistake_one_in, short_of_memory) =
                     (retention.mistake_one_in, facts.short_of_memory);
@@ -294,10 +327,10 @@ impl Engine {
         self.state.partitions_mut().map(|held| (held.id(), held.checkpoint(epoch, time))).collect()
     }
 
-    /// Says that no rollback will go behind the checkpoint at `epoch`. The IDs that had expired by
-    /// then are forgotten.
+    /// Says that the checkpoint at `epoch` has been announced, so no rollback will go behind it. The IDs
+    /// that had expired by then are forgotten, and the large values that it stored may be dropped.
     pub fn release(&mut self, epoch: Epoch) {
-        self.state.partitions_mut().for_each(|partition| partition.release(epoch));
+        self.state.release(epoch);
     }
 
     /// Abandons any running epoch and returns every partition to the checkpoint at `epoch`. One
@@ -306,6 +339,7 @@ impl Engine {
         self.running = None;
         (self.recalls, self.loans) = (Recalls::new(&self.retention), Loans::default());
         self.state.partitions_mut().for_each(|partition| partition.roll_back(epoch));
+        self.state.values.forget_readers();
     }
 
     /// What has been written since the last call, checkpoint or rollback, between epochs.

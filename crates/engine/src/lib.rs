@@ -77,7 +77,7 @@ pub use schema::{Claim, FieldSchema, Named, SchemaHistory, TypeSchema};
 pub use secret::Secret;
 pub use state::{ExpiringHash, IdHash, Partition, expiring_hash, id_hash};
 pub use step::{Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
-pub use vet::{Unreadable, vet};
+pub use vet::{Unreadable, vet, vet_values};
 pub use writes::Writes;
 
 /// Bytes that are not what their format says they should be.

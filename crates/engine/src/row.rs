@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -17,7 +17,7 @@ const HEADER_BYTES: usize = 5;
 /// In order of field.
 pub(crate) type LargeFields = Vec<(FieldId, Large)>;
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, Default)]
 pub(crate) struct Row {
     /// ID, length and value of each small field, in order of field.
     pub(crate) small: SmallVec<[u8; 80]>,
@@ -31,11 +31,17 @@ impl Clone for Row {
     }
 }
 
+impl PartialEq for Row {
+    fn eq(&self, other: &Self) -> bool {
+        self.small == other.small && (self.shares_large_fields(other) || self.large == other.large)
+    }
+}
+
 pub(crate) enum Value<'a> {
     Unwritten,
     Small(&'a [u8]),
-    Large(&'a Arc<[u8]>),
-    /// Large, and left with the entity's owner or still in the store.
+    Large(Arc<[u8]>),
+    /// Large, and left with the entity's owner or only in the store.
     Elsewhere,
 }
 
@@ -44,13 +50,14 @@ impl Row {
         Self { small: SmallVec::from_slice(small), large: None }
     }
 
-    /// The length of its fields, those that are still in the store included.
+    /// The length of its fields, those that are only in the store included.
+    #[cfg(test)]
     pub(crate) fn bytes(&self) -> usize {
         self.small.len() + self.large_fields().iter().map(|(_, large)| large.bytes()).sum::<usize>()
     }
 
     pub(crate) fn differs_from(&self, old: &Self) -> bool {
-        self.small != old.small || self.large_changes(old).next().is_some()
+        self != old
     }
 
     pub(crate) fn get(&self, field: FieldId) -> Value<'_> {
@@ -60,7 +67,7 @@ impl Row {
         }
         match self.large(field) {
             None => Value::Unwritten,
-            Some(large) => large.value().map_or(Value::Elsewhere, Value::Large),
+            Some(large) => large.read().map_or(Value::Elsewhere, Value::Large),
         }
     }
 
@@ -79,7 +86,7 @@ impl Row {
             self.small.drain(place.clone());
         }
         if value.len() > SMALL_BYTES {
-            return self.set_large(field, Some(Large::Here(value.into())));
+            return self.set_large(field, Some(Large::new(value.into())));
         }
         let [a, b, c, d] = field.0.to_le_bytes();
         self.small.insert_from_slice(place.start, &[a, b, c, d, value.len() as u8]);
@@ -104,17 +111,14 @@ impl Row {
         }
     }
 
-    /// Every field that was written. The large ones must be here.
-    pub(crate) fn fields(&self) -> impl Iterator<Item = (FieldId, &[u8])> {
+    pub(crate) fn small_fields(&self) -> impl Iterator<Item = (FieldId, &[u8])> {
         let mut rest = &self.small[..];
-        let small = std::iter::from_fn(move || {
+        std::iter::from_fn(move || {
             let (&[a, b, c, d, length], values) = rest.split_first_chunk()?;
             let value;
             (value, rest) = values.split_at(length.into());
             Some((FieldId(u32::from_le_bytes([a, b, c, d])), value))
-        });
-        let large = self.large_fields().iter();
-        small.chain(large.map(|(id, large)| (*id, &large.value().expect("a whole row")[..])))
+        })
     }
 
     pub(crate) fn large_fields(&self) -> &[(FieldId, Large)] {
@@ -125,43 +129,45 @@ impl Row {
         self.large_fields().iter().find(|(id, _)| *id == field).map(|(_, large)| large)
     }
 
-    /// The large fields that may differ from `old`'s, with `None` for those that are no longer large.
+    /// Whether no large field was written between the two. It reads neither list.
+    pub(crate) fn shares_large_fields(&self, other: &Self) -> bool {
+        self.large.as_ref().map(Arc::as_ptr) == other.large.as_ref().map(Arc::as_ptr)
+    }
+
+    /// The large fields that differ from `old`'s, with `None` for those that are no longer large.
     pub(crate) fn large_changes<'a>(
         &'a self,
         old: &'a Self,
     ) -> impl Iterator<Item = (FieldId, Option<&'a Large>)> {
-        let written = self.large_fields().iter().filter(|(id, new)| old.large(*id) != Some(new));
-        let removed = old.large_fields().iter().filter(|(id, _)| self.large(*id).is_none());
+        let is_same = self.shares_large_fields(old);
+        let [ours, theirs] = [self, old].map(|row| if is_same { &[] } else { row.large_fields() });
+        let written = ours.iter().filter(|(id, new)| old.large(*id) != Some(new));
+        let removed = theirs.iter().filter(|(id, _)| self.large(*id).is_none());
         written.map(|(id, new)| (*id, Some(new))).chain(removed.map(|(id, _)| (*id, None)))
     }
 
     /// A hash of the change from `old`, or zero for none. It does not read the large fields that
-    /// were not written, nor depend on which of `old`'s have come from the store.
+    /// were not written, nor depend on which of `old`'s are in memory.
     pub(crate) fn digest(&self, old: &Self, seed: u64) -> u64 {
         let mut digest = (self.small != old.small).then(|| xxh3_64_with_seed(&self.small, seed));
         for (field, new) in self.large_changes(old) {
-            let summary = new.map(Large::summary);
-            // An old value that is here has been compared already. An absent one may be the same.
-            let absent = old.large(field).filter(|old| old.value().is_none());
-            if absent.is_none_or(|old| Some(old.summary()) != summary) {
-                let seed = digest.unwrap_or(seed) ^ u64::from(field.0);
-                let summary = summary.map(Summary::encode).unwrap_or_default();
-                digest = Some(xxh3_64_with_seed(&summary, seed));
-            }
+            let seed = digest.unwrap_or(seed) ^ u64::from(field.0);
+            let summary = new.map(Large::summary).map(Summary::encode).unwrap_or_default();
+            digest = Some(xxh3_64_with_seed(&summary, seed));
         }
         digest.unwrap_or(0)
     }
 
     /// Leaves out the large values that it shares with `known`.
     pub(crate) fn pack_since(&self, known: &Self) -> PackedRow<'_> {
-        self.pack(|id, new| !matches!(known.get(id), Value::Large(old) if Arc::ptr_eq(old, new)))
+        self.pack(|id, new| !known.large(id).is_some_and(|old| old.shares_cell(new)))
     }
 
-    /// Has only the large values that it `includes`.
-    pub(crate) fn pack(&self, includes: impl Fn(FieldId, &Arc<[u8]>) -> bool) -> PackedRow<'_> {
-        let large = self.large_fields().iter().map(|(field, value)| {
-            let sent = value.value().filter(|value| includes(*field, value));
-            (*field, value.bytes() as u32, sent.map(|value| serde_bytes::Bytes::new(value)))
+    /// Has only the large values that it `includes`, and that are in memory.
+    pub(crate) fn pack(&self, includes: impl Fn(FieldId, &Large) -> bool) -> PackedRow<'_> {
+        let large = self.large_fields().iter().map(|(field, large)| {
+            let sent = includes(*field, large).then(|| large.read()).flatten();
+            (*field, large.bytes() as u32, sent.map(PackedValue))
         });
         PackedRow { small: &self.small, large: large.collect() }
     }
@@ -196,14 +202,29 @@ impl Row {
 pub(crate) struct PackedRow<'a> {
     #[serde(with = "serde_bytes")]
     small: &'a [u8],
-    #[serde(borrow)]
-    large: Vec<(FieldId, u32, Option<&'a serde_bytes::Bytes>)>,
+    large: Vec<(FieldId, u32, Option<PackedValue>)>,
+}
+
+#[derive(Debug)]
+struct PackedValue(Arc<[u8]>);
+
+impl Serialize for PackedValue {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for PackedValue {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(|value| Self(value.into()))
+    }
 }
 
 impl PackedRow<'_> {
     pub(crate) fn unpack(&self) -> Row {
-        let large = self.large.iter().map(|&(field, bytes, value)| {
-            (field, value.map_or(Large::Elsewhere(bytes), |value| Large::Here(value[..].into())))
+        let large = self.large.iter().map(|(field, bytes, value)| match value {
+            Some(PackedValue(value)) => (*field, Large::new(value.clone())),
+            None => (*field, Large::Elsewhere(*bytes)),
         });
         let large = (!self.large.is_empty()).then(|| Arc::new(large.collect()));
         Row { small: SmallVec::from_slice(self.small), large }

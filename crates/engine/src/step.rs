@@ -56,6 +56,8 @@ pub struct Facts {
     pub(crate) serial_busy: bool,
     /// Some worker is near its memory limit.
     pub(crate) short_of_memory: bool,
+    /// The store has not been answering some worker's requests for large values.
+    pub(crate) store_is_late: bool,
     /// How many workers had nothing to say. What follows is of their offers.
     pub(crate) quiet: u16,
     pub(crate) digest: u64,
@@ -79,6 +81,7 @@ impl Facts {
         self.end = self.end.into_iter().chain(other.end).min();
         self.serial_busy |= other.serial_busy;
         self.short_of_memory |= other.short_of_memory;
+        self.store_is_late |= other.store_is_late;
         self.quiet += other.quiet;
         self.digest = self.digest.wrapping_add(other.digest);
         self.finished += other.finished;

@@ -4,8 +4,14 @@
 
 use std::collections::BTreeMap;
 
+use crate::key::EntityKey;
+use crate::kind::FIELD;
 use crate::run::Catalog;
-use crate::{Application, Claim, FieldId, FieldSchema, Named, Partition, SchemaHistory};
+use crate::state::{field_key, split_field_key};
+use crate::{
+    Absent, Application, Claim, FieldId, FieldSchema, Found, Named, Partition, SchemaHistory,
+    Secret,
+};
 
 /// A stored value that would be lost, be taken for something else, or not fit its field.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,47 +24,93 @@ pub struct Unreadable {
     pub problem: String,
 }
 
-/// Checks every field of a partition that was loaded whole, from a checkpoint with this `history`.
-/// `on_row` shows progress.
+/// Checks every field of a partition, from a checkpoint with this `history`. `on_row` shows progress.
+/// Returns the large values that are not in memory, which must be given to [`vet_values`].
 pub fn vet(
     application: &dyn Application,
     history: &SchemaHistory,
     partition: &Partition,
     on_row: impl Fn(),
-) -> Result<(), Unreadable> {
-    let is_return = history.has_run(application);
-    // By stored type and field: its old type's name, and the type that reads it now, if any.
-    let mut readers = BTreeMap::new();
-    for old_type in &history.types {
-        let new_type = heir("type", old_type, application.schema(), is_return);
-        for old in &old_type.parts {
-            for id in old.ids() {
-                let reader = new_type.clone().and_then(|new_type| {
-                    let Some(Named { name, parts, .. }) = new_type else { return Ok(None) };
-                    let Some(new) = heir("field", old, parts, is_return)? else { return Ok(None) };
-                    check_conversions(old, new, id, is_return).map(|()| Some(name))
-                });
-                readers.insert((Catalog::tag(&old_type.stored), id), (&old_type.name, reader));
+) -> Result<Vec<Absent>, Unreadable> {
+    let (readers, mut unchecked) = (Readers::new(application, history), Vec::new());
+    for (key, row) in partition.rows() {
+        on_row();
+        for (id, value) in row.small_fields() {
+            readers.check(&key, id, value)?;
+        }
+        for (id, large) in row.large_fields() {
+            match large.value() {
+                Some(value) => readers.check(&key, *id, &value)?,
+                None if readers.reader(&key, *id)?.is_none() => {}
+                None => {
+                    unchecked.extend(large.absent(partition.id(), || field_key(FIELD, &key, *id)));
+                }
             }
         }
     }
-    for (key, row) in partition.rows() {
-        on_row();
-        for (id, value) in row.fields() {
-            let Some((entity, reader)) = readers.get(&(key.tag(), id)) else { continue };
-            let checked = match reader {
-                Ok(Some(reader)) => application.check_field(reader, id, value),
-                Ok(None) => Ok(()),
-                Err(problem) => Err(problem.clone()),
-            };
-            checked.map_err(|problem| Unreadable {
-                entity: entity.to_string(),
-                key: key.name().into(),
-                problem,
-            })?;
+    Ok(unchecked)
+}
+
+/// Checks large values that have been read from the store.
+pub fn vet_values<'a>(
+    application: &dyn Application,
+    history: &SchemaHistory,
+    mut values: impl Iterator<Item = &'a Found>,
+) -> Result<(), Unreadable> {
+    let readers = Readers::new(application, history);
+    values.try_for_each(|found| {
+        let (key, id) = split_field_key(&Secret::PUBLIC, &found.key[1..]).expect("a field's key");
+        readers.check(&key, id, &found.value)
+    })
+}
+
+/// The type that reads a stored field now, if any, or why none can.
+type Reader<'a> = Result<Option<&'a str>, String>;
+
+struct Readers<'a> {
+    application: &'a dyn Application,
+    /// By stored type and field, with its old type's name.
+    by_field: BTreeMap<([u8; 4], FieldId), (&'a str, Reader<'a>)>,
+}
+
+impl<'a> Readers<'a> {
+    fn new(application: &'a dyn Application, history: &'a SchemaHistory) -> Self {
+        let is_return = history.has_run(application);
+        let mut by_field = BTreeMap::new();
+        for old_type in &history.types {
+            let new_type = heir("type", old_type, application.schema(), is_return);
+            for old in &old_type.parts {
+                for id in old.ids() {
+                    let reader = new_type.clone().and_then(|new_type| {
+                        let Some(Named { name, parts, .. }) = new_type else { return Ok(None) };
+                        let Some(new) = heir("field", old, parts, is_return)? else {
+                            return Ok(None);
+                        };
+                        check_conversions(old, new, id, is_return).map(|()| Some(&name[..]))
+                    });
+                    let field = (Catalog::tag(&old_type.stored), id);
+                    by_field.insert(field, (&old_type.name[..], reader));
+                }
+            }
         }
+        Self { application, by_field }
     }
-    Ok(())
+
+    fn reader(&self, key: &EntityKey, id: FieldId) -> Result<Option<&'a str>, Unreadable> {
+        let Some((_, reader)) = self.by_field.get(&(key.tag(), id)) else { return Ok(None) };
+        reader.clone().map_err(|problem| self.unreadable(key, id, problem))
+    }
+
+    fn check(&self, key: &EntityKey, id: FieldId, value: &[u8]) -> Result<(), Unreadable> {
+        let Some(reader) = self.reader(key, id)? else { return Ok(()) };
+        let checked = self.application.check_field(reader, id, value);
+        checked.map_err(|problem| self.unreadable(key, id, problem))
+    }
+
+    fn unreadable(&self, key: &EntityKey, id: FieldId, problem: String) -> Unreadable {
+        let entity = self.by_field[&(key.tag(), id)].0.into();
+        Unreadable { entity, key: key.name().into(), problem }
+    }
 }
 
 /// Which of `declared` takes the data of `old`, or `None` if that is dropped. A version that has

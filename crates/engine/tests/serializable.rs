@@ -276,8 +276,9 @@ fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
             }
         }
         authors.engines.iter_mut().for_each(|engine| engine.roll_back(BASE));
-        let mut heirs = base.load(cluster(&history.application, 2, seed), |key| key[0] != FIELD);
-        absent += heirs.engines.iter_mut().map(|engine| engine.absent().count()).sum::<usize>();
+        let heirs = base.load(cluster(&history.application, 2, seed), |key| key[0] != FIELD);
+        let partitions = heirs.engines.iter().flat_map(Engine::partitions);
+        absent += partitions.flat_map(Partition::absent_values).count();
 
         for mut cluster in [authors, heirs] {
             for engine in &mut cluster.engines {

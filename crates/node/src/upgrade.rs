@@ -140,7 +140,7 @@ impl Cluster {
             let schema = self.control.borrow().schema().clone();
             partitions
                 .iter()
-                .try_for_each(|partition| vet(application, &schema, partition, || ()))?;
+                .try_for_each(|partition| vet(application, &schema, partition, || ()).map(drop))?;
         }
         Ok(())
     }

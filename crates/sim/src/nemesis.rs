@@ -92,7 +92,7 @@ async fn await_recovery(world: &World) {
     }
 }
 
-/// Nor would it often hit a compaction, a clean-up or a fill. This ends at any point of one.
+/// Nor would it often hit a compaction, a clean-up or a fetch. This ends at any point of one.
 async fn await_chore(world: &World, victim: usize) {
     let is_idle = || world.live_worker(victim).is_some_and(|w| w.chores.borrow().is_empty());
     let limit = world.scheduler.now() + Duration::from_secs(1);

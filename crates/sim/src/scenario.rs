@@ -81,8 +81,8 @@ impl Shape {
                     ..usual.retention
                 },
                 load_pause: millis(dice, &[20, 500]),
-                fill_bytes: pick(dice, &[1, usual.fill_bytes]),
-                fill_rate: pick(dice, &[200.0, 5000.0, usual.fill_rate]),
+                fetch_bytes: pick(dice, &[1, usual.fetch_bytes]),
+                state_bytes: pick(dice, &[0, 8000, usual.state_bytes]),
                 ..usual
             },
             snapshots: pick(dice, &[epochwright_snapshot::Settings::TINY, Default::default()]),

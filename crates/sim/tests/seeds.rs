@@ -30,10 +30,13 @@ fn two_thousand_seeds_keep_every_promise() {
         "compactions",
         "crashes in a clean-up",
         "crashes in a compaction",
-        "crashes in a fill",
+        "crashes in a fetch",
         "crashes in a move",
         "cuts ignored",
+        "drops of large values",
         "epochs with 100 checks on one worker",
+        "fetches",
+        "fetches with neighbours",
         "late records in cuts",
         "old replies found in the store",
         "preloads that failed",
@@ -55,14 +58,13 @@ fn two_thousand_seeds_keep_every_promise() {
         "upgrades",
         "upgrades given up",
         "upgrades taken back",
-        "urgent fills",
         "views ignored",
         "views in a short stall",
     ] {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
     }
     assert!(counts.contains_key("epochs with 100 calls in the serial lane"), "{counts:#?}");
-    assert!(counts.contains_key("fills overtaken by clean-up"), "{counts:#?}");
+    assert!(counts.contains_key("fetches overtaken by a write or a view"), "{counts:#?}");
     assert!(counts.contains_key("reads of what a newer view had retired"), "{counts:#?}");
 }
 

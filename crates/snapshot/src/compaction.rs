@@ -5,10 +5,12 @@
 //! manifest, and the job is listed there as open, so clean-up spares both inputs and output.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use epochwright_engine::{Secret, expiry, kind};
 
+use crate::directory::Directory;
 use crate::name::{JobNumber, ObjectName, Origin};
 use crate::policy::{Lane, Task};
 use crate::segment::{Segment, SegmentWriter};
@@ -142,11 +144,14 @@ impl Group {
             .run(move || encode(name, secret, &settings, &batch, &bottom, time))
             .await?;
         if !object.is_empty() {
-            snapshots.store.put(&name.to_string(), object).await?;
+            snapshots.store.put(&name.to_string(), object.clone()).await?;
         }
 
         self.batches.pop_front();
         for (task, segment) in segments {
+            if self.tasks[task].stack.kind == kind::FIELD {
+                snapshots.directories.add_written(&secret, &segment, &object);
+            }
             let continues = !self.outputs[task].is_empty() || self.tasks[task].inputs[0].continues;
             self.outputs[task].push(Segment { continues, ..segment });
         }
@@ -163,6 +168,7 @@ impl Group {
             let start = stack.windows(task.inputs.len()).position(|window| window == task.inputs);
             let start = start.expect("no other job touches this one's inputs");
             stack.splice(start..start + task.inputs.len(), output);
+            writer.snapshots.directories.remove(&task.inputs);
         }
         manifest.forget_unused_objects();
     }
@@ -193,15 +199,14 @@ fn encode(
     Ok((object.into(), segments))
 }
 
-/// Drops the tasks whose survey finds too little garbage. It reads only indexes.
+/// Drops the tasks whose survey finds too little garbage. It needs only directories.
 async fn worth_merging(writer: &Writer, mut tasks: Vec<Task>) -> Result<Vec<Task>, Error> {
     let surveys: Vec<_> = tasks.extract_if(.., |task| task.survey).collect();
-    let extents: Vec<_> =
-        surveys.iter().flat_map(|task| &task.inputs).map(Segment::index).collect();
-    let mut indexes = writer.snapshots.fetch(&extents).await?.into_iter();
+    let segments = Vec::from_iter(surveys.iter().flat_map(|task| task.inputs.iter().copied()));
+    let mut directories = writer.snapshots.directories(writer.secret, &segments).await?.into_iter();
     for task in surveys {
-        let indexed: Vec<_> = task.inputs.iter().copied().zip(&mut indexes).collect();
-        let live = writer.snapshots.spawner.run(move || live_bytes(&indexed)).await?;
+        let stack = Vec::from_iter(directories.by_ref().take(task.inputs.len()));
+        let live = writer.snapshots.spawner.run(move || live_bytes(&stack)).await;
         if writer.state.lock().policy.surveyed(&task, live) {
             tasks.push(task);
         }
@@ -209,11 +214,8 @@ async fn worth_merging(writer: &Writer, mut tasks: Vec<Task>) -> Result<Vec<Task
     Ok(tasks)
 }
 
-/// Exact for large fields, where a block is one entry.
-fn live_bytes(indexed: &[(Segment, Bytes)]) -> Result<u64, Error> {
-    let mut newest = BTreeMap::new();
-    for (segment, index) in indexed {
-        newest.extend(segment.decode_index(index)?.iter().map(|block| (block.first, block.bytes)));
-    }
-    Ok(newest.values().sum())
+/// Exact, but for the few keys that share a hash.
+fn live_bytes(stack: &[Arc<Directory>]) -> u64 {
+    let blocks = stack.iter().flat_map(|directory| directory.blocks());
+    BTreeMap::from_iter(blocks.map(|(hash, block)| (hash, block.bytes))).values().sum()
 }

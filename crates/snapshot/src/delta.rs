@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use epochwright_cluster::Checkpoint;
-use epochwright_engine::{Partition, PartitionId};
+use epochwright_engine::{Partition, PartitionId, kind};
 use futures::future::try_join_all;
 
 use crate::manifest::StackId;
@@ -16,7 +16,8 @@ use crate::segment::Segment;
 use crate::slice::Slice;
 use crate::{Error, Snapshots};
 
-/// What some checkpoints changed in some partitions, in memory.
+/// What some checkpoints changed in some partitions, in memory. Of large values it has only the
+/// summaries.
 pub struct Delta(BTreeMap<PartitionId, Vec<Slice>>);
 
 impl Snapshots {
@@ -31,7 +32,7 @@ impl Snapshots {
         for (checkpoint, manifest) in checkpoints.iter().zip(try_join_all(manifests).await?) {
             let origin = Origin::Checkpoint { epoch: checkpoint.epoch };
             let is_own = |name: ObjectName| name.origin == origin;
-            for (id, stack) in manifest.stacks() {
+            for (id, stack) in manifest.stacks().filter(|(id, _)| id.kind != kind::FIELD) {
                 let own = stack.iter().filter(|segment| is_own(segment.object));
                 own.for_each(|segment| stacks.entry(id).or_default().push(*segment));
             }

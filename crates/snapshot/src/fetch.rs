@@ -49,7 +49,7 @@ impl Snapshots {
         Ok(extents.iter().map(cut).collect())
     }
 
-    async fn get(&self, extent: Extent) -> Result<Bytes, Error> {
+    pub(crate) async fn get(&self, extent: Extent) -> Result<Bytes, Error> {
         let part = Part::Range(extent.offset..extent.end());
         let bytes = self.store.get(&extent.object.to_string(), part).await?;
         if bytes.len() as u64 != extent.bytes {

@@ -12,6 +12,7 @@
 //!
 //! A load leaves replies in the store and takes only the hashes of their IDs. An owner looks them up
 //! when they are asked for, with [`Writer::recall`]. Replies whose IDs expire are dropped then (`expiry`).
+//! Large values stay in the store too, until [`Writer::fetch_value`] reads them.
 //!
 //! Invariants:
 //!
@@ -33,6 +34,7 @@ mod claim;
 mod clean;
 mod compaction;
 mod delta;
+mod directory;
 mod error;
 mod expiry;
 mod fetch;
@@ -71,7 +73,6 @@ pub use settings::Settings;
 pub use sharing::{SharedRead, SharedReaders};
 pub use spawner::{InlineSpawner, Spawner};
 pub use store::{Listed, ObjectStore, Part};
-pub use values::Values;
 pub use writer::{Staged, Writer};
 
 /// One cluster's snapshots: [`load`](Self::load) partitions from them, [`resume`](Self::resume)
@@ -81,10 +82,11 @@ pub struct Snapshots {
     store: Arc<dyn ObjectStore>,
     spawner: Arc<dyn Spawner>,
     settings: Settings,
+    directories: directory::Directories,
 }
 
 impl Snapshots {
     pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, settings: Settings) -> Self {
-        Self { store, spawner, settings }
+        Self { store, spawner, settings, directories: Default::default() }
     }
 }

@@ -66,7 +66,7 @@ impl Snapshots {
         self.build(checkpoint, self.inherit(checkpoint, partitions).await?, partitions).await
     }
 
-    /// The same without their large values, which [`values`](Self::values) can bring later.
+    /// The same without their large values, which [`Writer::fetch_value`](crate::Writer::fetch_value) can bring later.
     pub async fn load_lean<S: Sink>(
         &self,
         checkpoint: &Checkpoint,

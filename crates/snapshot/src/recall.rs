@@ -67,7 +67,7 @@ impl Writer {
         }
     }
 
-    fn names(&self, object: &str) -> bool {
+    pub(crate) fn names(&self, object: &str) -> bool {
         self.state.lock().manifest.objects.keys().any(|name| name.to_string() == object)
     }
 

@@ -29,6 +29,11 @@ impl Settings {
         self.slice_bytes / 4
     }
 
+    /// How much is read at once to bring a short large value with its neighbours.
+    pub(crate) fn neighbourhood_bytes(&self) -> u64 {
+        self.block_bytes * 4
+    }
+
     /// Below this, a request costs more than its bytes.
     pub(crate) fn small_bytes(&self) -> u64 {
         self.slice_bytes / 64

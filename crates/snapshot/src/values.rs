@@ -1,119 +1,90 @@
-//! Reads large values by key, for partitions that were loaded without them.
+//! Reads large values by key, for a worker that has dropped them or was loaded without them.
 //!
-//! Each large value has a block to itself, so the indexes of a stack make a *directory* that finds
-//! any of them with one ranged read. Nothing is pinned against compaction and clean-up. Instead the
-//! caller names the newest announced checkpoint, which still has every value that is wanted. An
-//! older directory is used for as long as its objects exist. Each value is checked against the hash
-//! that its partition was loaded with.
+//! Nothing is pinned against compaction and clean-up. A value that is absent has not changed since the
+//! newest announced checkpoint, so it is the newest entry under its key in the writer's own manifest,
+//! wherever compaction has moved it. Clean-up spares all that this manifest names. The
+//! [directories](crate::directory) then find it with one ranged read, and its hash is checked.
+//!
+//! A request costs as much as tens of kilobytes do. So a short value can come with its neighbours,
+//! which is how an heir gets many short values back in few requests.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochwright_cluster::Checkpoint;
-use epochwright_engine::{Absent, Found, PartitionId, kind};
-use parking_lot::Mutex;
+use epochwright_engine::{Absent, Found, kind};
 
+use crate::directory::{Directory, key_hash};
 use crate::fetch::Extent;
-use crate::name::ObjectName;
 use crate::segment::{Blocks, Segment};
-use crate::{Error, Snapshots};
+use crate::{Error, Writer};
 
-type Directory = BTreeMap<Box<[u8]>, Extent>;
-
-/// Keeps the directories that it has read, so drop it when nothing more is absent.
-#[derive(Clone)]
-pub struct Values {
-    snapshots: Snapshots,
-    directories: Arc<Mutex<BTreeMap<PartitionId, Arc<Directory>>>>,
-}
-
-impl Snapshots {
-    pub fn values(&self) -> Values {
-        Values { snapshots: self.clone(), directories: Arc::default() }
-    }
-}
-
-impl Values {
-    /// Finds all of `wanted`, which `checkpoint` must have.
-    pub async fn read(
+impl Writer {
+    /// Returns the value, and perhaps some that lie near it. Those may be out of date.
+    ///
+    /// It finds damage if the value has been overwritten since it was asked for, so the caller must
+    /// check that it is still absent before it believes that.
+    pub async fn fetch_value(
         &self,
-        checkpoint: &Checkpoint,
-        wanted: &[(PartitionId, Absent)],
+        wanted: &Absent,
+        with_neighbours: bool,
     ) -> Result<Vec<Found>, Error> {
-        let mut partitions = Vec::from_iter(wanted.iter().map(|(partition, _)| *partition));
-        partitions.sort_unstable();
-        partitions.dedup();
-        let mut directories = self.directories.lock().clone();
-        let unread = partitions.iter().filter(|id| !directories.contains_key(id));
-        directories.extend(self.open(checkpoint, &Vec::from_iter(unread.copied())).await?);
-        match self.look_up(checkpoint, &directories, wanted).await {
-            Err(error) if !error.is_transient() => {
-                self.look_up(checkpoint, &self.open(checkpoint, &partitions).await?, wanted).await
+        loop {
+            let stacks = |state: &crate::writer::State| {
+                state.manifest.partitions[&wanted.partition].get(&kind::FIELD).cloned()
+            };
+            let stack = stacks(&self.state.lock()).unwrap_or_default();
+            match self.seek(&stack, wanted, with_neighbours).await {
+                // It was merged meanwhile, and clean-up has deleted the inputs.
+                Err(Error::Missing { object }) if !self.names(&object) => {}
+                outcome => return outcome,
             }
-            result => result,
         }
     }
 
-    async fn open(
+    async fn seek(
         &self,
-        checkpoint: &Checkpoint,
-        partitions: &[PartitionId],
-    ) -> Result<BTreeMap<PartitionId, Arc<Directory>>, Error> {
-        let manifest = self.snapshots.inherit(checkpoint, partitions).await?;
-        let stacks = manifest.stacks().filter(|(id, _)| id.kind == kind::FIELD);
-        let segments: Vec<_> =
-            stacks.flat_map(|(id, stack)| stack.iter().map(move |s| (id.partition, *s))).collect();
-        let extents = Vec::from_iter(segments.iter().map(|(_, segment)| segment.index()));
-        let indexes = self.snapshots.fetch(&extents).await?;
-        let opened = self.snapshots.spawner.run(move || directories(&segments, &indexes)).await?;
-        self.directories.lock().extend(opened.clone());
-        Ok(opened)
-    }
-
-    async fn look_up(
-        &self,
-        checkpoint: &Checkpoint,
-        directories: &BTreeMap<PartitionId, Arc<Directory>>,
-        wanted: &[(PartitionId, Absent)],
+        stack: &[Segment],
+        wanted: &Absent,
+        with_neighbours: bool,
     ) -> Result<Vec<Found>, Error> {
-        let locate = |(partition, absent): &(PartitionId, Absent)| {
-            let extent = directories.get(partition).and_then(|d| d.get(absent.key()));
-            extent.copied().ok_or_else(|| {
-                let owner = checkpoint.view.placement.owners[*partition as usize];
-                Error::corrupt(ObjectName::of(checkpoint, owner), "it lacks a large field")
-            })
-        };
-        let extents = wanted.iter().map(locate).collect::<Result<Vec<_>, _>>()?;
-        let blocks = self.snapshots.fetch(&extents).await?;
-        let wanted = wanted.to_vec();
-        let check = move || {
-            let blocks = extents.into_iter().zip(&blocks);
-            wanted.iter().zip(blocks).map(|((_, absent), block)| accept(absent, block)).collect()
-        };
-        self.snapshots.spawner.run(check).await
+        let (snapshots, hash) = (&self.snapshots, key_hash(&self.secret, &wanted.key));
+        let window = if with_neighbours { snapshots.settings.neighbourhood_bytes() } else { 1 };
+        for directory in self.directories_of(wanted, stack).await?.iter().rev() {
+            for block in Vec::from_iter(directory.find(hash)) {
+                let extent = directory.around(block, window);
+                let (bytes, wanted) = (snapshots.get(extent).await?, wanted.clone());
+                let found = snapshots.spawner.run(move || decode(extent, &bytes, &wanted)).await?;
+                if let Some(found) = found {
+                    return Ok(found);
+                }
+            }
+        }
+        let newest = stack.last().map_or("the snapshot".into(), |it| it.object.to_string());
+        Err(Error::corrupt(newest, "neither it nor an older object has a large field"))
+    }
+
+    /// One lookup of a partition reads its indexes, while the others wait.
+    async fn directories_of(
+        &self,
+        wanted: &Absent,
+        stack: &[Segment],
+    ) -> Result<Vec<Arc<Directory>>, Error> {
+        let turns = Arc::clone(self.state.lock().index_reads.entry(wanted.partition).or_default());
+        let _turn = turns.lock().await;
+        self.snapshots.directories(self.secret, stack).await
     }
 }
 
-/// Each partition's segments come oldest first.
-fn directories(
-    segments: &[(PartitionId, Segment)],
-    indexes: &[Bytes],
-) -> Result<BTreeMap<PartitionId, Arc<Directory>>, Error> {
-    let mut directories = BTreeMap::<_, Directory>::new();
-    for ((partition, segment), index) in segments.iter().zip(indexes) {
-        let blocks = segment.decode_index(index)?.into_iter().map(|block| {
-            let extent = Extent { offset: block.offset, bytes: block.bytes, ..segment.whole() };
-            (block.first.into(), extent)
-        });
-        directories.entry(*partition).or_default().extend(blocks);
+/// Returns `None` if no entry has the wanted key.
+fn decode(extent: Extent, bytes: &Bytes, wanted: &Absent) -> Result<Option<Vec<Found>>, Error> {
+    let blocks = Blocks::open(extent, bytes)?;
+    let (mut entries, mut found, mut has_key) = (blocks.entries(), Vec::new(), false);
+    while let Some((key, value)) = entries.next()? {
+        has_key |= *key == *wanted.key;
+        found.extend(value.map(|value| Found::new(key, value)));
     }
-    Ok(directories.into_iter().map(|(id, directory)| (id, Arc::new(directory))).collect())
-}
-
-fn accept(absent: &Absent, (extent, block): (Extent, &Bytes)) -> Result<Found, Error> {
-    let block = Blocks::open(extent, block)?;
-    let entry = block.entries().next()?;
-    let found = entry.and_then(|(_, value)| absent.accept(value?));
-    found.ok_or_else(|| Error::corrupt(extent.object, "a large field does not match its hash"))
+    if has_key && !found.iter().any(|found| wanted.matches(found)) {
+        return Err(Error::corrupt(extent.object, "a large field does not match its hash"));
+    }
+    Ok(has_key.then_some(found))
 }

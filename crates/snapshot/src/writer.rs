@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
-use epochwright_engine::{Changes, Epoch, PartitionId, Secret, WorkerIndex};
+use epochwright_engine::{Changes, Epoch, PartitionId, Secret, WorkerIndex, kind};
 use parking_lot::Mutex;
 
 use crate::manifest::{Manifest, StackId, Stacks, incarnation};
@@ -30,6 +30,8 @@ pub(crate) struct State {
     /// What the next checkpoint builds on. All that it names has been stored.
     pub manifest: Manifest,
     pub policy: Policy,
+    /// Held while a partition's directories are read.
+    pub index_reads: BTreeMap<PartitionId, Arc<futures::lock::Mutex<()>>>,
     staged: Option<Epoch>,
     stored: Option<Epoch>,
 }
@@ -64,8 +66,9 @@ impl Snapshots {
             }
         };
         let manifest = Manifest { incarnation: incarnation(view, worker), ..manifest };
-        let state =
-            State { manifest, policy: Policy::new(self.settings), staged: None, stored: None };
+        self.directories.keep_only(&manifest);
+        let (policy, index_reads) = (Policy::new(self.settings), BTreeMap::new());
+        let state = State { manifest, policy, index_reads, staged: None, stored: None };
         let state = Arc::new(Mutex::new(state));
         Ok(Writer {
             snapshots: self.clone(),
@@ -108,6 +111,9 @@ impl Writer {
             object.end_segment(StackId { partition, kind });
         }
         let (mut object, segments) = object.finish();
+        for (_, segment) in segments.iter().filter(|(id, _)| id.kind == kind::FIELD) {
+            self.snapshots.directories.add_written(&self.secret, segment, &object);
+        }
 
         let mut manifest = self.state.lock().manifest.clone();
         manifest.push(&segments);

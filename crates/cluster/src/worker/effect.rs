@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{
-    Epoch, GatewayId, Partition, PartitionId, Recall, Secret, Tally, WorkerIndex,
+    Absent, Epoch, GatewayId, Partition, PartitionId, Recall, Secret, Tally, WorkerIndex,
 };
 
-use super::{Fill, Note, PeerFrame, Replies, Snapshot};
+use super::{Note, PeerFrame, Replies, Snapshot};
 use crate::{Checkpoint, Load, Member, StepId, View, ViewNumber};
 
 pub enum Effect {
@@ -76,17 +76,17 @@ pub enum Effect {
     Save(Snapshot),
     /// Look for these IDs' replies in this view's snapshots.
     Recall(Vec<Recall>),
-    /// Load partitions, without their large values unless `whole`. Loads outlive the view that
-    /// asked for them.
+    /// Load partitions, without their large values. Loads outlive the view that asked for them.
     Load {
         checkpoint: Checkpoint,
         partitions: Vec<PartitionId>,
-        whole: bool,
     },
     CancelLoads,
-    Fill(Fill),
-    /// Nothing is absent any more, so forget where large values are stored.
-    EndFills,
+    /// Read a large value from this view's snapshots.
+    Fetch {
+        wanted: Absent,
+        with_neighbours: bool,
+    },
     /// A load of partitions that it does not own yet. One preload or catch-up is out at a time.
     Preload {
         ticket: u64,
@@ -100,7 +100,7 @@ pub enum Effect {
         partitions: Vec<Partition>,
     },
     CancelPreload,
-    /// Cancel the shard readers, the fills, and all that `OpenSnapshots` began.
+    /// Cancel the shard readers, and all that `OpenSnapshots` began.
     LeaveView,
 
     /// Delete what lies behind the horizon. If that fails, the next one makes up for it.
@@ -160,14 +160,19 @@ pub enum Observation {
     /// What its partitions hold, as of each checkpoint.
     Holding {
         live_bytes: usize,
+        /// The part of that which is in large values, in memory or not.
+        value_bytes: usize,
+        /// The large values in memory that could be dropped.
+        cached_bytes: usize,
+        /// An estimate of the memory that all the rest takes.
+        fixed_bytes: usize,
         reply_bytes: usize,
         old_ids: usize,
     },
     Load(Load),
     Recovered(RecoveryTimes),
-    /// The last large value that was absent has arrived.
-    Filled {
-        took: Duration,
+    /// Large values have been dropped from memory.
+    Dropped {
         bytes: usize,
     },
 }

@@ -2,12 +2,13 @@
 //! arbitrarily late; it repeats enough of the effect for a late one to be recognised.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, Recall, Secret};
 
-use super::{Lane, Note, PeerFrame, Pressure};
+use super::{Note, PeerFrame, Pressure};
 use crate::{Member, Preview, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -94,17 +95,12 @@ pub enum Event {
         ticket: u64,
         partitions: Result<Vec<Partition>, String>,
     },
-    Filled {
+    /// The value that a `Fetch` asked for under this key and its neighbours, or what was missing or
+    /// damaged. That is no loss if the value has been overwritten since.
+    Fetched {
         view: ViewNumber,
-        lane: Lane,
-        found: Vec<Found>,
-    },
-    /// The same as `LoadFailed`. It is no loss if a later checkpoint has been announced since.
-    FillFailed {
-        view: ViewNumber,
-        lane: Lane,
-        checkpoint: Epoch,
-        detail: String,
+        key: Arc<[u8]>,
+        found: Result<Vec<Found>, String>,
     },
     Saved {
         view: ViewNumber,

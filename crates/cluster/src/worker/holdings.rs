@@ -1,9 +1,11 @@
 //! Which checkpoint the engine's partitions can return to, and which partitions are on their way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use epochwright_engine::{Epoch, Partition, PartitionId, vet};
+use epochwright_engine::{Absent, Epoch, Found, Partition, PartitionId, vet, vet_values};
 
+use super::fetches::Fetches;
 use super::membership::Membership;
 use super::preload::Preloads;
 use super::{Context, Effect, Halt, Observation};
@@ -17,6 +19,8 @@ pub(super) struct Holdings {
     lacking: BTreeSet<PartitionId>,
     /// The owned partitions that another version stored, and this one has yet to read through.
     unvetted: Vec<PartitionId>,
+    /// The large values of the partition that is being read through, which have yet to be fetched.
+    unchecked: BTreeMap<Arc<[u8]>, Absent>,
 }
 
 impl Holdings {
@@ -51,6 +55,7 @@ impl Holdings {
 
         self.lacking = placement.owned_by(membership.me).collect();
         self.unvetted = placement.owned_by(membership.me).filter(|_| cx.inherits()).collect();
+        self.unchecked.clear();
         for partition in cx.engine.partitions() {
             self.lacking.remove(&partition.id());
         }
@@ -60,10 +65,7 @@ impl Holdings {
             }
             return;
         }
-        // Vetting needs the large values, which a preload leaves out.
-        if !cx.inherits() {
-            self.loading.extend(preloads.claim(&self.lacking));
-        }
+        self.loading.extend(preloads.claim(&self.lacking));
         self.ask_for_lacking(cx);
     }
 
@@ -72,8 +74,7 @@ impl Holdings {
         if !partitions.is_empty() {
             self.loading.extend(&partitions);
             let checkpoint = cx.history.checkpoint().expect("nothing is lacking without one");
-            let (checkpoint, whole) = (checkpoint.clone(), cx.inherits());
-            cx.effects.push_back(Effect::Load { checkpoint, partitions, whole });
+            cx.effects.push_back(Effect::Load { checkpoint: checkpoint.clone(), partitions });
         }
     }
 
@@ -101,14 +102,32 @@ impl Holdings {
 
     /// Vets one partition, once none is lacking. Returns false if none was left. No cut is made
     /// without every member, so a version that fails here has written nothing.
-    pub(super) fn vet_next(&mut self, cx: &Context) -> Result<bool, Halt> {
+    pub(super) fn vet_next(&mut self, cx: &Context, fetches: &mut Fetches) -> Result<bool, Halt> {
         let Some(id) = self.unvetted.pop() else { return Ok(false) };
         let partition = cx.engine.partitions().find(|partition| partition.id() == id);
         let schema = cx.history.log().schema();
-        vet(cx.engine.application(), schema, partition.expect("none is lacking"), || {
-            cx.progress.advance()
-        })?;
+        let (application, partition) =
+            (cx.engine.application(), partition.expect("none is lacking"));
+        let absent = vet(application, schema, partition, || cx.progress.advance())?;
+        self.unchecked = absent.iter().map(|value| (value.key.clone(), value.clone())).collect();
+        fetches.want(absent);
         Ok(true)
+    }
+
+    pub(super) fn unchecked(&self) -> &BTreeMap<Arc<[u8]>, Absent> {
+        &self.unchecked
+    }
+
+    /// Vets those of these values that were waiting for it.
+    pub(super) fn vet_fetched(&mut self, cx: &Context, found: &[Found]) -> Result<(), Halt> {
+        if self.unchecked.is_empty() {
+            return Ok(());
+        }
+        let awaited = found.iter().filter(|found| {
+            let is_awaited = self.unchecked.get(&found.key).is_some_and(|it| it.matches(found));
+            is_awaited && self.unchecked.remove(&found.key).is_some()
+        });
+        Ok(vet_values(cx.engine.application(), cx.history.log().schema(), awaited)?)
     }
 
     /// A checkpoint that this worker took has been announced.
@@ -120,6 +139,9 @@ impl Holdings {
         let total = |each: fn(&Partition) -> usize| cx.engine.partitions().map(each).sum();
         cx.effects.push_back(Effect::Observe(Observation::Holding {
             live_bytes: total(Partition::live_bytes),
+            value_bytes: total(Partition::value_bytes),
+            cached_bytes: cx.engine.cached_bytes(),
+            fixed_bytes: total(Partition::fixed_bytes),
             reply_bytes: total(Partition::reply_bytes),
             old_ids: total(Partition::old_ids),
         }));
@@ -128,6 +150,7 @@ impl Holdings {
     pub(super) fn clear(&mut self, cx: &mut Context) {
         self.base = None;
         self.lacking.clear();
+        self.unchecked.clear();
         self.cancel_loads(cx);
         let all = cx.engine.leave();
         discard(cx, all);

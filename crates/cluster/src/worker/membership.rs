@@ -9,8 +9,8 @@ use epochwright_engine::{
 };
 
 use super::agenda::{Agenda, StepFacts};
-use super::backfill::Backfill;
 use super::clock::agreed_time;
+use super::fetches::Fetches;
 use super::intake::Intake;
 use super::trail::{Digest, Leg, keeper, ward};
 use super::{Context, Effect, Halt, Observation};
@@ -21,13 +21,12 @@ pub(super) struct Membership {
     pub(super) view: View,
     pub(super) me: WorkerIndex,
     pub(super) intake: Intake,
-    pub(super) backfill: Backfill,
+    pub(super) fetches: Fetches,
     /// The next peer on the way to worker 0, unless this is worker 0.
     pub(super) toward_first: Option<WorkerIndex>,
     exchange: Exchange<StepFacts>,
     /// A delivered step of a replay, which waits for the store.
     held: Option<Inbox>,
-    is_replay: bool,
     /// The last epoch that finished.
     epoch: Epoch,
     /// The step of the next epoch that is being exchanged, or 0 between epochs.
@@ -53,20 +52,8 @@ impl Membership {
             .serve(routes.crew().iter().map(|&it| (it, view.members[usize::from(it)].incarnation)));
         let toward_first = routes.toward(0);
         let (exchange, epoch) = (Exchange::new(routes), cx.history.base());
-        let (intake, backfill, held, is_replay, agenda) = Default::default();
-        Self {
-            view,
-            me,
-            intake,
-            backfill,
-            toward_first,
-            exchange,
-            held,
-            is_replay,
-            epoch,
-            step: 0,
-            agenda,
-        }
+        let (intake, fetches, held, agenda) = Default::default();
+        Self { view, me, intake, fetches, toward_first, exchange, held, epoch, step: 0, agenda }
     }
 
     /// Begins a step of the members' own, before any epoch. Those are the steps of epoch 0.
@@ -115,7 +102,7 @@ impl Membership {
 
     pub(super) fn begin(&mut self, cx: &mut Context, opening: Opening, agenda: Agenda) {
         assert!(self.is_between_epochs() && opening.epoch == self.epoch + 1);
-        self.is_replay = opening.replay.is_some();
+        cx.engine.set_store_is_late(self.fetches.is_store_late(cx));
         let mut outbox = cx.engine.begin(opening);
         if let Some(keeper) = keeper(&self.view, self.me) {
             let leg = cx.trails.news((self.view.number, self.me), self.epoch);
@@ -136,14 +123,11 @@ impl Membership {
             return Ok(Turn::Stepped);
         }
         let Some(inbox) = self.next_inbox(cx)? else { return Ok(Turn::Waiting) };
-        if !self.backfill.is_complete() {
-            let lacking = cx.engine.lacks(&inbox);
-            let must_wait = self.is_replay && !lacking.is_empty();
-            self.backfill.hurry(lacking);
-            if must_wait {
-                self.held = Some(inbox);
-                return Ok(Turn::Waiting);
-            }
+        let lacking = cx.engine.lacks(&inbox);
+        if !lacking.is_empty() {
+            self.fetches.want(lacking);
+            self.held = Some(inbox);
+            return Ok(Turn::Waiting);
         }
         Ok(match cx.engine.step(inbox) {
             Progress::Continue(outbox) => {
@@ -153,6 +137,7 @@ impl Membership {
             Progress::Finished(report) => {
                 (self.epoch, self.step) = (self.epoch + 1, 0);
                 self.intake.epoch_size.epoch_ends();
+                self.fetches.want(cx.engine.wanted_values());
                 Turn::Finished(Box::new(report), std::mem::take(&mut self.agenda))
             }
         })

@@ -4,9 +4,9 @@
 //! phases, whether the view comes of a start, a failure or a change of size:
 //!
 //! 1. *Called*: it drops unconfirmed work, and asks for what it lacks of the newest checkpoint.
-//! 2. *Loading*: while that comes, it rolls the rest back in memory. The new partitions' large
-//!    values follow during the next two phases. If another version of the application stored
-//!    them, it fetches them whole, and makes sure that it can read every field.
+//! 2. *Loading*: while that comes, it rolls the rest back in memory. Large values stay in the store
+//!    until they are read (`fetches`). If another version of the application stored them, it reads
+//!    each once, and makes sure that it can decode every field.
 //! 3. *Replaying*: it repeats the writes since then, as far as the members have kept them intact
 //!    (`redo`). With its peers it runs every later cut again, and checks each digest.
 //! 4. *Running*: they agree on new epochs, which worker 0 appends as cuts.
@@ -27,7 +27,6 @@
 //! Left out: finding failures and choosing views, which the coordinators do.
 
 mod agenda;
-mod backfill;
 mod cadence;
 mod clock;
 mod confirm;
@@ -36,6 +35,7 @@ mod departure;
 mod effect;
 mod epoch_size;
 mod event;
+mod fetches;
 mod halt;
 mod history;
 mod holdings;
@@ -63,7 +63,6 @@ use std::time::Duration;
 use epochwright_engine::{Engine, Epoch, Secret};
 
 pub use agenda::{PeerFrame, StepFacts};
-pub use backfill::{Fill, Lane};
 pub use confirm::{Replies, Snapshot};
 pub use effect::{Effect, Horizon, Observation, RecoveryTimes};
 pub use event::{Event, Now};
@@ -181,7 +180,7 @@ impl Worker {
         let phase = std::mem::replace(&mut self.phase, Phase::Spare);
         let (phase, wake) = self.proceed(phase).unwrap_or_else(|halt| (Phase::Halted(halt), None));
         self.phase = phase;
-        let wake = [wake, retry, self.backfill()].into_iter().flatten().min();
+        let wake = [wake, retry, self.manage_values()].into_iter().flatten().min();
         if let Phase::Halted(halt) = &self.phase {
             self.context.effects.clear();
             return Err(halt.clone());
@@ -284,9 +283,11 @@ impl Worker {
         }
     }
 
-    fn backfill(&mut self) -> Wake {
-        let membership = self.phase.membership().filter(|_| self.holdings.lacking() == 0)?;
-        membership.backfill.advance(&mut self.context, membership.view.number)
+    fn manage_values(&mut self) -> Wake {
+        let is_loading = matches!(self.phase, Phase::Loading(_));
+        let fetches = &mut self.phase.membership()?.fetches;
+        fetches.advance(&mut self.context, self.holdings.unchecked());
+        room::drop_values(&mut self.context, is_loading)
     }
 }
 

@@ -92,8 +92,8 @@ impl Preloads {
                 self.spoilt = Some(preload.at.epoch);
                 if preload.is_claimed {
                     let checkpoint = preload.behind.last().unwrap_or(&preload.at).clone();
-                    let (partitions, whole) = (preload.ids.clone(), cx.inherits());
-                    cx.effects.push_back(Effect::Load { checkpoint, partitions, whole });
+                    let partitions = preload.ids.clone();
+                    cx.effects.push_back(Effect::Load { checkpoint, partitions });
                 }
                 self.current = None;
             }

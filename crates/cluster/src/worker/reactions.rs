@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::departure::Departure;
+use super::fetches::Fetches;
 use super::history::{Entry, History};
 use super::note::News;
 use super::prospect::Prospect;
@@ -71,17 +72,19 @@ impl Worker {
             (Event::LoadFailed { checkpoint, detail }, _) if self.holdings.is_at(checkpoint) => {
                 self.doubt(Halt::Snapshot(detail));
             }
-            (Event::Filled { view, lane, found }, Some(membership)) if membership.is_in(view) => {
-                // A replay may be waiting for these.
+            (Event::Fetched { view, key, found }, Some(membership)) if membership.is_in(view) => {
+                // A replay, or the check of the schema, may be waiting for it.
                 cx.progress.advance();
-                membership.backfill.answered(lane, found);
-            }
-            (Event::FillFailed { view, lane, checkpoint, detail }, Some(membership))
-                if membership.is_in(view) =>
-            {
-                membership.backfill.answered(lane, Vec::new());
-                if self.holdings.is_at(checkpoint) {
-                    self.doubt(Halt::Snapshot(detail));
+                let wanted = membership.fetches.answered(cx, &key);
+                match found {
+                    Ok(found) => {
+                        self.holdings.vet_fetched(cx, &found)?;
+                        Fetches::deliver(cx, &wanted, &found);
+                    }
+                    Err(detail) if cx.engine.still_lacks(&wanted) => {
+                        self.doubt(Halt::Snapshot(detail));
+                    }
+                    Err(_) => {}
                 }
             }
             (Event::SnapshotsDamaged { view, detail }, Some(membership))

@@ -73,10 +73,10 @@ impl Loading {
         }
         let rolled_back = *self.rolled_back.get_or_insert(now);
         self.redo.apply(cx);
-        if holdings.lacking() > 0 {
+        if holdings.lacking() > 0 || !holdings.unchecked().is_empty() {
             return Ok((Phase::Loading(self), None));
         }
-        if holdings.vet_next(cx)? {
+        if holdings.vet_next(cx, &mut self.membership.fetches)? {
             return Ok((Phase::Loading(self), Some(now)));
         }
         let last = cx.history.last_cut().map_or(0, |cut| cut.epoch);

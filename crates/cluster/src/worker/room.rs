@@ -1,23 +1,36 @@
 //! What a worker does as its memory runs out.
 //!
-//! Dying would hand its partitions to the others, who would then die too. So it first has every
-//! worker refuse new calls, and stops fetching large values that nobody has asked for. If memory
-//! still grows, as it does when a view gives it more than it can hold, it gives up its loads. The
-//! view cannot start then, and the worker says that it is [cramped](crate::Activity::Cramped) until
-//! more workers join, or a later attempt fits.
+//! Large values that are safely in the store may stay in memory only as far as rows and replies leave
+//! room in [`Settings::state_bytes`](super::Settings). That is arithmetic, since the process's own
+//! size follows a drop late or never. Its size is the backstop, for what the arithmetic misses.
+//!
+//! Dying would hand its partitions to the others, who would then die too. So as the process nears its
+//! limit, the worker first drops every value that is not in use, and then has every worker refuse
+//! new calls. If memory still grows, as it does when a view gives it more rows than it can hold, it
+//! gives up its loads. The view cannot start then, and the worker says that it is
+//! [cramped](crate::Activity::Cramped) until more workers join, or a later attempt fits.
 
 use std::time::Duration;
 
+use epochwright_engine::Partition;
+
 use super::holdings::Holdings;
 use super::preload::Preloads;
-use super::{Context, Phase, Wake};
+use super::{Context, Effect, Observation, Phase, Wake};
+
+/// However large its rows are, a worker's values get one part in this many of its memory for state.
+const MIN_VALUE_SHARE: usize = 8;
 
 /// How near the process is to its memory limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pressure {
     #[default]
     Low,
+    /// It keeps only the large values that are in use.
+    High,
+    /// New calls are refused.
     Short,
+    /// Loads are given up.
     Full,
 }
 
@@ -40,7 +53,7 @@ impl Room {
         preloads: &mut Preloads,
     ) -> Wake {
         let now = cx.now.elapsed;
-        if cx.pressure > Pressure::Low {
+        if cx.pressure >= Pressure::Short {
             cx.trails.make_room();
         }
         if cx.pressure == Pressure::Full {
@@ -60,4 +73,35 @@ impl Room {
         }
         self.loads_paused_until
     }
+}
+
+/// How much the large values that could be dropped may take.
+fn room_for_values(cx: &Context) -> usize {
+    if cx.pressure > Pressure::Low {
+        return 0;
+    }
+    let fixed = cx.engine.partitions().map(Partition::fixed_bytes).sum();
+    cx.settings.state_bytes.saturating_sub(fixed).max(cx.settings.state_bytes / MIN_VALUE_SHARE)
+}
+
+/// Whether values that nobody has asked for would displace none. The last tenth is not for them, or
+/// each drop would invite more.
+pub(super) fn has_room_for_values(cx: &Context) -> bool {
+    cx.engine.cached_bytes() < room_for_values(cx) / 10 * 9
+}
+
+/// Drops some of the values for which there is no room.
+pub(super) fn drop_values(cx: &mut Context, is_loading: bool) -> Wake {
+    let before = cx.engine.cached_bytes();
+    if !cx.engine.can_drop_values() {
+        return None;
+    }
+    // No epoch runs during a load, so a value that was spared would stay until the load is over.
+    let spares_used = !is_loading && cx.pressure < Pressure::Short;
+    let has_more = cx.engine.drop_values(room_for_values(cx), spares_used);
+    let bytes = before.saturating_sub(cx.engine.cached_bytes());
+    if bytes > 0 {
+        cx.effects.push_back(Effect::Observe(Observation::Dropped { bytes }));
+    }
+    has_more.then_some(cx.now.elapsed)
 }

@@ -52,11 +52,14 @@ pub struct Settings {
     pub retire_gap: Duration,
     /// The most that one compaction may read in a second. At zero there are none.
     pub compaction_rate: f64,
-    /// How much of the large values that a load left out is asked for at a time.
-    pub fill_bytes: usize,
-    /// The same in a second, apart from those that transactions are waiting for. A preload begins
-    /// at this rate too.
-    pub fill_rate: f64,
+    /// The memory for rows, replies and large values. Cold values are dropped to stay within it.
+    pub state_bytes: usize,
+    /// How much of those is asked for from the store at a time.
+    pub fetch_bytes: usize,
+    /// If the store answers no such request for this long, the calls that wait for it get `retry`.
+    pub fetch_timeout: Duration,
+    /// The bytes a second at which a preload begins.
+    pub preload_rate: f64,
     /// The wait before loading again what did not fit in memory.
     pub load_pause: Duration,
     /// The wait before trying the log or the store again.
@@ -88,8 +91,10 @@ impl Default for Settings {
             retention: Retention::default(),
             retire_gap: Duration::from_secs(2),
             compaction_rate: f64::INFINITY,
-            fill_bytes: 8 << 20,
-            fill_rate: 64e6,
+            state_bytes: usize::MAX,
+            fetch_bytes: 8 << 20,
+            fetch_timeout: Duration::from_secs(1),
+            preload_rate: 64e6,
             load_pause: Duration::from_secs(5),
             retry_pause: Duration::from_millis(50),
             accept_replay_through: None,

@@ -33,7 +33,7 @@ pub(crate) struct Copy<'a> {
 
 impl<'a> Copy<'a> {
     pub(super) fn of(lane: Lane, key: &'a EntityKey, need: Need, row: &'a Row) -> Self {
-        Self { lane, key: key.as_ref(), need, row: row.pack(|_, value| need.covers(value.len())) }
+        Self { lane, key: key.as_ref(), need, row: row.pack(|_, large| need.covers(large.bytes())) }
     }
 }
 
@@ -51,7 +51,7 @@ impl Loans {
     }
 
     /// Each with the worker that asked, or `None` for the serial lane.
-    pub(super) fn iter(&self) -> impl Iterator<Item = (Option<WorkerIndex>, &EntityKey, Need)> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Option<WorkerIndex>, &EntityKey, Need)> {
         let asked = self.0.iter().flat_map(|(from, asked)| asked.iter().map(move |it| (*from, it)));
         asked.map(|(from, (key, need))| (from, key, *need))
     }

@@ -91,9 +91,9 @@ pub(crate) enum Message<'a> {
 }
 
 /// The entities whose large values these parcels ask for.
-pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = EntityKey> {
+pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = (EntityKey, Need)> {
     messages(parcels).filter_map(|(_, message)| match message {
-        Message::Fetch(_, key, Need::LargeFields(_)) => Some(key.to_key()),
+        Message::Fetch(_, key, need @ Need::LargeFields(_)) => Some((key.to_key(), need)),
         _ => None,
     })
 }

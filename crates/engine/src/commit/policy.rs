@@ -75,6 +75,8 @@ pub(crate) struct Policy {
     lent_since: BTreeMap<u64, (Epoch, Epoch)>,
     /// Requests of which one run here took a whole time budget.
     slow: BTreeSet<RequestHash>,
+    /// Transactions that wait for the store would pile up, and each runs again in every epoch.
+    pub(crate) store_is_late: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -135,6 +137,7 @@ impl Policy {
         let is_serial = match setback {
             Setback::Failed(Cause::Overloaded) => return Status::Shed,
             Setback::Failed(Cause::Busy) if record.waits >= MAX_WAITS => return Status::Shed,
+            Setback::AwaitsStore if self.store_is_late => return Status::Shed,
             Setback::AwaitsStore if record.waits >= MAX_WAITS_FOR_STORE => return Status::Shed,
             Setback::Failed(Cause::Busy) | Setback::AwaitsStore => {
                 record.waits += 1;

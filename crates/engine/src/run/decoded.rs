@@ -4,6 +4,8 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::Stored;
+
 /// How many bytes of fields one generation of the cache may stand for.
 const GENERATION_BYTES: usize = 32 << 20;
 
@@ -17,10 +19,25 @@ pub(crate) struct DecodedFields {
     young: Generation,
     young_bytes: usize,
     old: Generation,
+    /// The value that a function is reading.
+    lent: Option<Arc<[u8]>>,
 }
 
 impl DecodedFields {
-    pub(crate) fn get(&mut self, value: &Arc<[u8]>) -> Option<Decoded> {
+    pub(crate) fn lend(&mut self, value: Arc<[u8]>) -> Stored<'_> {
+        let decoded = self.get(&value);
+        Stored::Large { bytes: self.lent.insert(value), decoded }
+    }
+
+    /// Lets go of a value that is being dropped from memory.
+    pub(crate) fn forget(&mut self, value: &Arc<[u8]>) {
+        self.old.remove(&value.as_ptr().addr());
+        if self.young.remove(&value.as_ptr().addr()).is_some() {
+            self.young_bytes -= value.len();
+        }
+    }
+
+    fn get(&mut self, value: &Arc<[u8]>) -> Option<Decoded> {
         if let Some((_, decoded)) = self.young.get(&value.as_ptr().addr()) {
             return Some(decoded.clone());
         }

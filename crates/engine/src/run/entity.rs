@@ -40,22 +40,22 @@ impl WorkingCopy {
         self.used.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    pub(super) fn read(
-        &self,
+    pub(super) fn read<'a>(
+        &'a self,
         field: FieldId,
-        cache: &mut DecodedFields,
-    ) -> Result<Option<Stored<'_>>, Stop> {
+        cache: &'a mut DecodedFields,
+    ) -> Result<Option<Stored<'a>>, Stop> {
         match self.row.get(field) {
             Value::Unwritten => Ok(None),
             Value::Small(bytes) => Ok(Some(Stored::Small(bytes))),
-            Value::Large(bytes) => Ok(Some(Stored::Large { bytes, decoded: cache.get(bytes) })),
+            Value::Large(bytes) => Ok(Some(cache.lend(bytes))),
             Value::Elsewhere => Err(Stop::Pending),
         }
     }
 
     pub(super) fn remember(&self, field: FieldId, decoded: Decoded, cache: &mut DecodedFields) {
         if let Value::Large(bytes) = self.row.get(field) {
-            cache.insert(bytes, decoded);
+            cache.insert(&bytes, decoded);
         }
     }
 

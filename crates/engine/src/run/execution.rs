@@ -332,7 +332,10 @@ impl Scope for Execution<'_, '_> {
             *need = Need::for_value(length).max(*need);
             if let Value::Elsewhere = self.copy().row.get(field) {
                 self.run.touches[self.current].lacks_value = true;
-                self.run.output += bytes;
+                // Another worker's value will be copied. This worker's own only has to be waited for.
+                if let Some(Large::Elsewhere(_)) = self.copy().row.large(field) {
+                    self.run.output += bytes;
+                }
                 return Err(self.keep(Stop::Pending));
             }
         }

@@ -67,7 +67,7 @@ pub(crate) struct Runner {
     pub(crate) application: Arc<dyn Application>,
     pub(crate) catalog: Catalog,
     pub(crate) monitor: Box<dyn Monitor>,
-    decoded: DecodedFields,
+    pub(crate) decoded: DecodedFields,
     pub(crate) stamp: Stamp,
     stack_factor: usize,
     /// Counts runs and checks, to choose those that are made twice.

@@ -10,7 +10,7 @@
 
 use std::hint::{black_box, select_unpredictable};
 
-use super::loose::Loose;
+use super::loose::{LargeTotal, Loose};
 use super::records::{Record, Records};
 use super::shelf::Shelf;
 use crate::Secret;
@@ -49,6 +49,10 @@ impl Entities {
     /// The length of all keys and fields.
     pub(super) fn live_bytes(&self) -> usize {
         self.shelved_bytes + self.loose.live_bytes() + self.unshelved.live_bytes()
+    }
+
+    pub(super) fn large_total(&self) -> LargeTotal {
+        self.loose.large
     }
 
     pub(super) fn read(&self, key: &EntityKey) -> Row {

@@ -35,23 +35,47 @@ impl Entity {
         Row { large: self.large.clone(), ..Row::of_small(self.parts().1) }
     }
 
-    fn live_bytes(&self) -> usize {
-        self.parts().0.len() + self.row().bytes()
+    /// Of the key and the small fields.
+    fn small_bytes(&self) -> usize {
+        self.bytes.len() - size_of::<u16>()
+    }
+}
+
+/// How many large values there are, in memory or not, and their length.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LargeTotal {
+    pub(super) count: usize,
+    pub(super) bytes: usize,
+}
+
+impl LargeTotal {
+    fn replace(&mut self, old: &mut Option<Arc<LargeFields>>, new: &Option<Arc<LargeFields>>) {
+        if old.as_ref().map(Arc::as_ptr) == new.as_ref().map(Arc::as_ptr) {
+            return;
+        }
+        for (_, large) in new.iter().flat_map(|fields| fields.iter()) {
+            (self.count, self.bytes) = (self.count + 1, self.bytes + large.bytes());
+        }
+        for (_, large) in old.iter().flat_map(|fields| fields.iter()) {
+            (self.count, self.bytes) = (self.count - 1, self.bytes - large.bytes());
+        }
+        old.clone_from(new);
     }
 }
 
 pub(super) struct Loose {
     table: Table<Entity>,
-    live_bytes: usize,
+    small_bytes: usize,
+    pub(super) large: LargeTotal,
 }
 
 impl Loose {
     pub(super) fn new(stagger: u32) -> Self {
-        Self { table: Table::new(stagger), live_bytes: 0 }
+        Self { table: Table::new(stagger), small_bytes: 0, large: LargeTotal::default() }
     }
 
     pub(super) fn live_bytes(&self) -> usize {
-        self.live_bytes
+        self.small_bytes + self.large.bytes
     }
 
     pub(super) fn read(&self, key: &EntityKey) -> Option<Row> {
@@ -73,27 +97,29 @@ impl Loose {
             self.remove(key);
             return true;
         }
-        self.live_bytes += key.bytes().len() + row.bytes();
-        let (hash, large) = (key.hash() as u32, row.large.clone());
+        self.small_bytes += key.bytes().len() + row.small.len();
         let length = (key.bytes().len() as u16).to_le_bytes();
         let pack = || [&length, key.bytes(), &row.small].concat().into();
         let Some(at) = self.find(key) else {
+            let (hash, mut large) = (key.hash() as u32, None);
+            self.large.replace(&mut large, &row.large);
             self.table.insert(Entity { hash, generation, bytes: pack(), large });
             return true;
         };
         let entity = &mut self.table[at];
-        self.live_bytes -= entity.live_bytes();
+        self.small_bytes -= entity.small_bytes();
         match &mut entity.bytes[length.len() + key.bytes().len()..] {
             small if small.len() == row.small.len() => small.copy_from_slice(&row.small),
             _ => entity.bytes = pack(),
         }
-        entity.large = large;
+        self.large.replace(&mut entity.large, &row.large);
         std::mem::replace(&mut entity.generation, generation) != generation
     }
 
     pub(super) fn remove(&mut self, key: &EntityKey) {
         if let Some(at) = self.find(key) {
-            self.live_bytes -= self.table[at].live_bytes();
+            self.small_bytes -= self.table[at].small_bytes();
+            self.large.replace(&mut self.table[at].large, &None);
             self.table.remove(at);
         }
     }

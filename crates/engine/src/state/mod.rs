@@ -18,18 +18,21 @@ mod remainders;
 mod replies;
 mod shelf;
 mod table;
+mod values;
 mod work;
 
 pub use expiring::{ExpiringHash, expiring_hash};
 pub use ids::{IdHash, id_hash};
 pub use partition::Partition;
+pub(crate) use partition::{field_key, split_field_key};
 pub(crate) use work::Work;
 
 use std::hint::black_box;
 
 use crate::key::EntityKey;
+use crate::large::ValueCache;
 use crate::row::Row;
-use crate::{PartitionId, Placement, Secret, WorkerIndex};
+use crate::{Epoch, PartitionId, Placement, Secret, WorkerIndex};
 
 /// How many entities or IDs to warm before using them. The cache would hold far more, but each lies
 /// on pages of its own, and the processor remembers the addresses of only a thousand or two.
@@ -44,6 +47,7 @@ pub(crate) struct State {
     partitions: Vec<Option<Partition>>,
     /// By partition, since it was last taken.
     work: Vec<u64>,
+    pub(crate) values: ValueCache,
 }
 
 impl State {
@@ -54,6 +58,7 @@ impl State {
             secret: Secret::PUBLIC,
             partitions: Vec::new(),
             work: Vec::new(),
+            values: ValueCache::default(),
         }
     }
 
@@ -137,6 +142,12 @@ impl State {
             for (key, old, new) in some.drain(..) {
                 self.partition_mut(key.hash()).write(key, old, new);
             }
+        }
+    }
+
+    pub(crate) fn release(&mut self, epoch: Epoch) {
+        for partition in self.partitions.iter_mut().flatten() {
+            partition.release(epoch, &mut self.values);
         }
     }
 

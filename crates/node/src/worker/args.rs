@@ -71,7 +71,7 @@ impl WorkerArgs {
         let mut settings =
             Settings { accept_replay_through: self.accept_replay_through, ..Settings::default() };
         settings.record_bytes = epochwright_log::MAX_RECORD_BYTES;
-        settings.retention.reply_bytes = self.memory.reply_bytes();
+        self.memory.divide(&mut settings);
         settings.checkpoint_gap = self.checkpoint_gap.unwrap_or(settings.checkpoint_gap);
         settings.compaction_rate =
             self.compaction_rate.map_or(settings.compaction_rate, |mb| f64::from(mb) * 1e6);

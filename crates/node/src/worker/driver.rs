@@ -134,9 +134,7 @@ impl Driver {
             Effect::OpenSnapshots { view, me, from } => self.storage.open(view, me, from),
             Effect::Save(snapshot) => self.storage.save(snapshot),
             Effect::Recall(recalls) => self.storage.recall(recalls),
-            Effect::Load { checkpoint, partitions, whole } => {
-                self.storage.load(checkpoint, partitions, whole);
-            }
+            Effect::Load { checkpoint, partitions } => self.storage.load(checkpoint, partitions),
             Effect::CancelLoads => self.storage.cancel_loads(),
             Effect::Preload { ticket, checkpoint, partitions } => {
                 tracing::info!(partitions = partitions.len(), "preloading");
@@ -146,8 +144,9 @@ impl Driver {
                 self.storage.catch_up(ticket, checkpoints, partitions);
             }
             Effect::CancelPreload => self.storage.cancel_preload(),
-            Effect::Fill(fill) => self.storage.fill(fill),
-            Effect::EndFills => self.storage.end_fills(),
+            Effect::Fetch { wanted, with_neighbours } => {
+                self.storage.fetch(wanted, with_neighbours)
+            }
             Effect::Discard(partitions) => self.storage.discard(partitions),
             Effect::LeaveView => {
                 self.logs.close_shards();
@@ -187,8 +186,8 @@ impl Driver {
                     "new view"
                 );
             }
-            Observation::Holding { live_bytes, reply_bytes, old_ids } => {
-                crate::heap::expect(live_bytes * 3 / 2 + reply_bytes + old_ids * 4);
+            Observation::Holding { fixed_bytes, cached_bytes, .. } => {
+                crate::heap::expect(fixed_bytes + cached_bytes * 5 / 4);
             }
             Observation::Load(load) => self.pulse.set_load(load.clone()),
             Observation::Recovered(times) => tracing::info!(
@@ -201,9 +200,6 @@ impl Driver {
                 epochs = times.replayed_epochs,
                 "recovered"
             ),
-            Observation::Filled { took, bytes } => {
-                tracing::info!(?took, bytes, "loaded the last large values");
-            }
             _ => {}
         }
     }

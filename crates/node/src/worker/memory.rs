@@ -1,11 +1,12 @@
-//! Watches the process's memory, so that the cluster refuses new calls before the kernel kills it.
+//! Watches the process's memory, so that it drops large values, and then the cluster refuses new
+//! calls, before the kernel kills it.
 
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
 use epochwright_cluster::Activity;
-use epochwright_cluster::worker::{Event, Pressure};
+use epochwright_cluster::worker::{Event, Pressure, Settings};
 use epochwright_engine::Reply;
 use tokio::time::sleep;
 
@@ -18,6 +19,9 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// A load can take gigabytes a second.
 const CLOSE_PERIOD: Duration = Duration::from_millis(10);
 const NOTICE_PERIOD: Duration = Duration::from_millis(200);
+/// What a busy worker takes with no state: buffers, threads, and the allocator's reserve.
+const BASE_BYTES: usize = 256 << 20;
+const HIGH_PERCENT: u64 = 75;
 /// The rest of the limit is for what is under way, and for checkpoints and compaction.
 const SHORT_PERCENT: u64 = 85;
 const RELIEVED_PERCENT: u64 = 80;
@@ -29,17 +33,24 @@ const LEAST_FULL_BYTES: u64 = 256 << 20;
 
 #[derive(clap::Args)]
 pub(super) struct MemoryArgs {
-    /// Near this much memory, new calls get `retry` [default: the cgroup's limit, or the machine's]
+    /// Large values are dropped to stay well below this much memory. If the rest does not fit either,
+    /// new calls get `retry` [default: the cgroup's limit, or the machine's]
     #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_MEMORY_LIMIT")]
     memory_limit: Option<u32>,
-    /// Memory for recent replies. Older ones are fetched from the store when asked for
+    /// Memory for recent replies, up to a sixteenth of the limit. Older ones are fetched from the store when asked for
     #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_REPLY_MEMORY", default_value_t = 128)]
     reply_memory: u32,
 }
 
 impl MemoryArgs {
-    pub(super) fn reply_bytes(&self) -> usize {
-        (self.reply_memory as usize) << 20
+    /// Shares the limit out. Half is for state. Each unsaved byte is also in two redo logs and in a
+    /// checkpoint on its way to the store, and the rest is for that, for loads and for compaction.
+    pub(super) fn divide(&self, settings: &mut Settings) {
+        let limit = self.limit().map_or(usize::MAX, |limit| limit as usize).max(BASE_BYTES);
+        settings.state_bytes = (limit - BASE_BYTES) / 2;
+        settings.retention.reply_bytes = ((self.reply_memory as usize) << 20).min(limit / 16);
+        settings.unsaved_bytes = settings.unsaved_bytes.min(limit / 12);
+        settings.trail_bytes = settings.trail_bytes.min(limit / 16);
     }
 
     pub(super) fn limit(&self) -> Option<u64> {
@@ -58,13 +69,13 @@ pub(super) async fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
         pressure = judge(used, limit, before);
         if pressure != before {
             let (used_mib, limit_mib) = (used >> 20, limit >> 20);
-            if before == Pressure::Low {
+            if before < Pressure::Short && pressure >= Pressure::Short {
                 tracing::warn!(
                     used_mib,
                     limit_mib,
                     "short of memory, so new calls are refused; add workers, or give them more"
                 );
-            } else if pressure == Pressure::Low {
+            } else if before >= Pressure::Short && pressure < Pressure::Short {
                 tracing::info!(used_mib, limit_mib, "no longer short of memory");
             }
             inbox.tell(Event::Memory(pressure)).await;
@@ -75,12 +86,14 @@ pub(super) async fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
 }
 
 fn judge(used: u64, limit: u64, before: Pressure) -> Pressure {
-    let short_percent = if before == Pressure::Low { SHORT_PERCENT } else { RELIEVED_PERCENT };
+    let short_percent = if before < Pressure::Short { SHORT_PERCENT } else { RELIEVED_PERCENT };
     let full = (limit / 100 * FULL_PERCENT).min(limit.saturating_sub(OVERSHOOT_BYTES));
     if used > full.max(LEAST_FULL_BYTES) {
         Pressure::Full
     } else if used > limit / 100 * short_percent {
         Pressure::Short
+    } else if used > limit / 100 * HIGH_PERCENT {
+        Pressure::High
     } else {
         Pressure::Low
     }

@@ -39,6 +39,11 @@ struct Instruments {
     work: Gauge<f64, AtomicU64>,
     unsaved_bytes: Gauge,
     live_bytes: Gauge,
+    value_bytes: Gauge,
+    value_cache_bytes: Gauge,
+    values_dropped_bytes: Counter,
+    values_fetched_bytes: Counter,
+    value_fetch_seconds: Histogram,
     reply_bytes: Gauge,
     old_ids: Gauge,
     memory_bytes: Gauge,
@@ -98,6 +103,19 @@ impl Default for Metrics {
             ),
             unsaved_bytes: new(r, "unsaved_bytes", "Memory held for rollback and checkpoints"),
             live_bytes: new(r, "live_bytes", "The keys and encoded fields of its entities"),
+            value_bytes: new(r, "value_bytes", "Its large values, in memory or only in the store"),
+            value_cache_bytes: new(r, "value_cache_bytes", "Those in memory that it could drop"),
+            values_dropped_bytes: new(
+                r,
+                "values_dropped_bytes",
+                "Large values dropped from memory",
+            ),
+            values_fetched_bytes: new(
+                r,
+                "values_fetched_bytes",
+                "Large values read from the store",
+            ),
+            value_fetch_seconds: add(r, "value_fetch_seconds", "The time to fetch each", seconds()),
             reply_bytes: new(r, "reply_bytes", "Memory held for recent replies"),
             old_ids: new(r, "old_ids", "Request IDs whose replies are only in the store"),
             memory_bytes: new(r, "memory_bytes", "The process's resident memory"),
@@ -157,7 +175,16 @@ impl Metrics {
                 m.checkpoint_time
                     .set(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
             }
-            Observation::Holding { live_bytes, reply_bytes, old_ids } => {
+            Observation::Holding {
+                live_bytes,
+                value_bytes,
+                cached_bytes,
+                reply_bytes,
+                old_ids,
+                ..
+            } => {
+                m.value_bytes.set(*value_bytes as i64);
+                m.value_cache_bytes.set(*cached_bytes as i64);
                 m.live_bytes.set(*live_bytes as i64);
                 m.reply_bytes.set(*reply_bytes as i64);
                 m.old_ids.set(*old_ids as i64);
@@ -172,9 +199,7 @@ impl Metrics {
                         .inc_by(took.as_secs_f64());
                 }
             }
-            Observation::Filled { took, .. } => {
-                m.recovery_seconds.get_or_create(&[("phase", "fill")]).inc_by(took.as_secs_f64());
-            }
+            Observation::Dropped { bytes } => _ = m.values_dropped_bytes.inc_by(*bytes as u64),
         }
     }
 
@@ -191,6 +216,11 @@ impl Metrics {
     pub(super) fn saved(&self, bytes: u64, took: Duration) {
         self.0.snapshot_bytes.inc_by(bytes);
         self.0.snapshot_seconds.observe(took.as_secs_f64());
+    }
+
+    pub(super) fn fetched(&self, bytes: usize, took: Duration) {
+        self.0.values_fetched_bytes.inc_by(bytes as u64);
+        self.0.value_fetch_seconds.observe(took.as_secs_f64());
     }
 
     pub(super) fn memory(&self, used: u64, limit: u64) {

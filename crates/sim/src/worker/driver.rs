@@ -166,8 +166,8 @@ impl Driver {
             Effect::OpenSnapshots { view, me, from } => self.errands.open(host, view, me, from),
             Effect::Save(snapshot) => self.errands.save(snapshot),
             Effect::Recall(recalls) => self.errands.recall(recalls),
-            Effect::Load { checkpoint, partitions, whole } => {
-                self.errands.load(host, checkpoint, partitions, whole);
+            Effect::Load { checkpoint, partitions } => {
+                self.errands.load(host, checkpoint, partitions)
             }
             Effect::CancelLoads => self.errands.cancel_loads(),
             Effect::Preload { ticket, checkpoint, partitions } => {
@@ -178,8 +178,10 @@ impl Driver {
             }
             Effect::CancelPreload => self.errands.cancel_preload(),
             Effect::Exit => world.kill_worker(machine_of(&host.process.member), true),
-            Effect::Fill(fill) => self.errands.fill(host, fill),
-            Effect::EndFills => self.errands.end_fills(),
+            Effect::Fetch { wanted, with_neighbours } => {
+                self.errands.fetch(wanted, with_neighbours)
+            }
+            Effect::Observe(Observation::Dropped { .. }) => world.count("drops of large values"),
             Effect::LeaveView => {
                 self.shard_readers.renew();
                 self.errands.close();

@@ -45,6 +45,7 @@ pub(crate) struct Process {
     pub(crate) condition: Cell<Condition>,
     pub(crate) awaits_record: Cell<bool>,
     beat: Cell<u64>,
+    pressure: Cell<Pressure>,
     /// What it is in the middle of, each named as a crash now would be counted.
     pub(crate) chores: RefCell<Vec<&'static str>>,
     pub(crate) traffic: RefCell<Traffic>,
@@ -63,6 +64,7 @@ impl Process {
     }
 
     pub(crate) fn set_pressure(&self, pressure: Pressure) {
+        self.pressure.set(pressure);
         self.inbox.unbounded_send(Event::Memory(pressure)).ok();
     }
 }
@@ -134,6 +136,7 @@ impl World {
             inbox,
             condition: Cell::default(),
             beat: Cell::default(),
+            pressure: Cell::default(),
             conduct: Arc::default(),
             chores: RefCell::default(),
             traffic: RefCell::default(),
@@ -144,6 +147,7 @@ impl World {
         }
         let host = Host { world: Rc::clone(self), process };
         host.spawn(&host.process.scope, pulse::beat);
+        host.spawn(&host.process.scope, drop_values_at_random);
         host.spawn(&host.process.scope, |host| Driver::new(host).run(events));
     }
 
@@ -205,6 +209,16 @@ impl World {
 
     pub(crate) fn live_worker(&self, index: usize) -> Option<Rc<Process>> {
         self.workers.borrow().get(&index).filter(|process| !process.scope.has_ended()).cloned()
+    }
+}
+
+/// Raises and lowers the pressure, but leaves alone a fault that has raised it further.
+async fn drop_values_at_random(Host { world, process }: Host) {
+    loop {
+        world.linger(0..600).await;
+        if process.pressure.get() <= Pressure::High {
+            process.set_pressure(if world.one_in(3) { Pressure::High } else { Pressure::Low });
+        }
     }
 }
 

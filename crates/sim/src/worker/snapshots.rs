@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use epochwright_cluster::worker::{Event, Fill, Horizon, Lane, Snapshot};
+use epochwright_cluster::worker::{Event, Horizon, Snapshot};
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
-use epochwright_engine::{Partition, PartitionId, Recall, Secret, WorkerIndex};
-use epochwright_snapshot::{Error, LoadProgress, Snapshots, Values, Writer};
+use epochwright_engine::{Absent, Partition, PartitionId, Recall, Secret, WorkerIndex};
+use epochwright_snapshot::{Error, LoadProgress, Snapshots, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -17,24 +17,24 @@ pub(super) struct Errands {
     snapshots: Snapshots,
     loads: Rc<Scope>,
     preloading: Rc<Scope>,
-    values: Values,
     /// All that belongs to the present view.
     writing: Rc<Scope>,
     saves: Option<mpsc::UnboundedSender<Snapshot>>,
     recalls: Option<mpsc::UnboundedSender<Vec<Recall>>>,
+    fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
 }
 
 impl Errands {
     pub(super) fn new(Host { world, process }: &Host) -> Self {
         let snapshots = world.snapshots(process.node, &process.scope);
         Self {
-            values: snapshots.values(),
             snapshots,
             loads: Scope::inside(&process.scope),
             preloading: Scope::inside(&process.scope),
             writing: Scope::inside(&process.scope),
             saves: None,
             recalls: None,
+            fetches: None,
         }
     }
 
@@ -46,27 +46,14 @@ impl Errands {
         });
     }
 
-    pub(super) fn load(
-        &self,
-        host: &Host,
-        from: Checkpoint,
-        wanted: Vec<PartitionId>,
-        whole: bool,
-    ) {
+    pub(super) fn load(&self, host: &Host, from: Checkpoint, wanted: Vec<PartitionId>) {
         for share in wanted.chunks(1 + host.world.below(wanted.len())) {
             let (snapshots, from, share) = (self.snapshots.clone(), from.clone(), share.to_vec());
             host.spawn(&self.loads, async move |host| {
                 let checkpoint = from.epoch;
                 host.world.count("loads");
                 let progress = LoadProgress::new(&host.process.liveness.borrow().progress());
-                let load = async || {
-                    let snapshots = progress.attempt(&snapshots);
-                    if whole {
-                        snapshots.load(&from, &share).await
-                    } else {
-                        snapshots.load_lean(&from, &share).await
-                    }
-                };
+                let load = async || progress.attempt(&snapshots).load_lean(&from, &share).await;
                 host.tell(match persist(&host, load).await {
                     Ok(partitions) => Event::Loaded { checkpoint, partitions },
                     Err(error) => Event::LoadFailed { checkpoint, detail: error.to_string() },
@@ -120,28 +107,9 @@ impl Errands {
         self.preloading.renew();
     }
 
-    pub(super) fn fill(&self, host: &Host, Fill { view, lane, checkpoint, wanted }: Fill) {
-        let values = self.values.clone();
-        host.spawn(&self.writing, async move |host| {
-            host.world.count(if lane == Lane::Urgent { "urgent fills" } else { "steady fills" });
-            // Long enough for the value to be overwritten, or its segment merged and deleted.
-            if host.world.one_in(16) {
-                host.world.linger(0..1000).await;
-            }
-            let reading = persist(&host, async || values.read(&checkpoint, &wanted).await);
-            host.tell(match host.during("crashes in a fill", reading).await {
-                Ok(found) => Event::Filled { view, lane, found },
-                Err(error) => {
-                    host.world.count("fills overtaken by clean-up");
-                    let (checkpoint, detail) = (checkpoint.epoch, error.to_string());
-                    Event::FillFailed { view, lane, checkpoint, detail }
-                }
-            });
-        });
-    }
-
-    pub(super) fn end_fills(&mut self) {
-        self.values = self.snapshots.values();
+    pub(super) fn fetch(&self, wanted: Absent, with_neighbours: bool) {
+        let fetches = self.fetches.as_ref().expect("snapshots were opened");
+        fetches.unbounded_send((wanted, with_neighbours)).ok();
     }
 
     pub(super) fn open(
@@ -153,7 +121,8 @@ impl Errands {
     ) {
         let (saves, mut queue) = mpsc::unbounded::<Snapshot>();
         let (recalls, asked) = mpsc::unbounded();
-        (self.saves, self.recalls) = (Some(saves), Some(recalls));
+        let (fetches, wanted) = mpsc::unbounded();
+        (self.saves, self.recalls, self.fetches) = (Some(saves), Some(recalls), Some(fetches));
         let (snapshots, scope) = (self.snapshots.clone(), Rc::clone(&self.writing));
         host.spawn(&self.writing, async move |host| {
             let saving = async {
@@ -161,6 +130,8 @@ impl Errands {
                 let writer = persist(&host, resume).await?;
                 let (inner, reader) = (Rc::clone(&scope), writer.clone());
                 host.spawn(&scope, |host| recall(host, inner, view.number, reader, asked));
+                let (inner, reader) = (Rc::clone(&scope), writer.clone());
+                host.spawn(&scope, |host| fetch(host, inner, view.number, reader, wanted));
                 while let Some(snapshot) = queue.next().await {
                     let epoch = snapshot.epoch();
                     let staged = writer.stage(epoch, snapshot.into_changes()).await;
@@ -185,8 +156,7 @@ impl Errands {
 
     pub(super) fn close(&mut self) {
         self.writing.renew();
-        (self.saves, self.recalls) = (None, None);
-        self.end_fills();
+        (self.saves, self.recalls, self.fetches) = (None, None, None);
     }
 
     pub(super) fn retire(&self, host: &Host, horizon: Horizon) {
@@ -233,6 +203,35 @@ async fn recall(
                 host.tell(Event::Recalled { view, answers });
             });
             report_damage(&host, view, told);
+        });
+    }
+}
+
+async fn fetch(
+    host: Host,
+    scope: Rc<Scope>,
+    view: ViewNumber,
+    writer: Writer,
+    mut asked: mpsc::UnboundedReceiver<(Absent, bool)>,
+) {
+    while let Some((wanted, with_neighbours)) = asked.next().await {
+        let writer = writer.clone();
+        host.spawn(&scope, async move |host| {
+            host.world.count("fetches");
+            // Long enough for the value to be overwritten, or its segment merged and deleted.
+            if host.world.one_in(16) {
+                host.world.linger(0..1000).await;
+            }
+            let reading =
+                persist(&host, async || writer.fetch_value(&wanted, with_neighbours).await);
+            let found = host.during("crashes in a fetch", reading).await;
+            match &found {
+                Ok(found) if found.len() > 1 => host.world.count("fetches with neighbours"),
+                Ok(_) => {}
+                Err(_) => host.world.count("fetches overtaken by a write or a view"),
+            }
+            let found = found.map_err(|error| error.to_string());
+            host.tell(Event::Fetched { view, key: wanted.key, found });
         });
     }
 }

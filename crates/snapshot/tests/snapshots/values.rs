@@ -1,9 +1,6 @@
 //! A large value that is fetched after its partition was loaded must be the one that was left out.
 
-use std::sync::Arc;
-
-use epochwright_engine::testing::RandomApplication;
-use epochwright_engine::{Engine, Partition, Placement, Secret, Unmonitored};
+use epochwright_engine::{Partition, Placement, Secret};
 use epochwright_snapshot::{Error, Settings};
 use futures::executor::block_on;
 
@@ -22,13 +19,8 @@ fn fetch(stored: &[u8], awaited: &[u8]) -> Result<usize, Error> {
     let summary = [&length.to_le_bytes()[..], blake3::hash(awaited).as_bytes()].concat();
     let mut partition = Partition::empty(0, Secret::PUBLIC);
     partition.restore(&[b"h", FIELD].concat(), &summary).unwrap();
-    let mut engine = Engine::new(Arc::new(RandomApplication::new(1)), Box::new(Unmonitored));
-    engine.join(0, Placement::even(1, 1), Secret::PUBLIC);
-    engine.install(partition);
-
-    let wanted = Vec::from_iter(engine.absent());
-    let values = cluster.snapshots.values();
-    block_on(values.read(&cluster.announced[0], &wanted)).map(|found| found.len())
+    let wanted = partition.absent_values().next().unwrap();
+    block_on(cluster.writers[0].fetch_value(&wanted, false)).map(|found| found.len())
 }
 
 /// Its block's checksum is right, as it would be if the store gave another version of the field.

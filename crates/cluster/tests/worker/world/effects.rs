@@ -62,9 +62,7 @@ impl World {
             }
             Effect::ClaimStore(secret) => self.tell(name, Event::Claimed(Ok(secret))),
             Effect::Save(snapshot) => self.save(name, snapshot),
-            Effect::Load { checkpoint, partitions, .. } => {
-                self.load(name, &checkpoint, &partitions)
-            }
+            Effect::Load { checkpoint, partitions } => self.load(name, &checkpoint, &partitions),
             Effect::Preload { ticket, checkpoint, partitions } => {
                 self.say(
                     name,
@@ -105,8 +103,7 @@ impl World {
             | Effect::ExpectShards(_)
             | Effect::CancelLoads
             | Effect::CancelPreload
-            | Effect::Fill(_)
-            | Effect::EndFills
+            | Effect::Fetch { .. }
             | Effect::Discard(_)
             | Effect::Observe(_) => {}
         }

@@ -7,11 +7,11 @@ use crate::key::EntityKey;
 use crate::kind::{CARRIED, ENTITY, EXPIRING, FIELD, REPLY, SUMMARY};
 use crate::large::{Large, Summary};
 use crate::row::Row;
-use crate::{FieldId, Malformed, Secret};
+use crate::{Absent, FieldId, Malformed, Secret};
 
 impl Partition {
     /// Takes one live entry of a snapshot. Each key comes once, in ascending order. Large values
-    /// may be left out, and are then [absent](crate::Engine::absent).
+    /// may be left out, and are then [absent](crate::Absent).
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
         if let [ENTITY, key @ ..] = key {
             self.entities.load(key, value);
@@ -23,16 +23,14 @@ impl Partition {
             [FIELD, rest @ ..] => {
                 let (key, field) = split_field_key(&secret, rest)?;
                 let mut row = self.entities.read(&key);
-                row.set_large(field, Some(Large::Here(value.into())));
+                row.set_large(field, Some(Large::new(value.into())));
                 self.entities.write(&key, &row, 0);
             }
             [SUMMARY, rest @ ..] => {
                 let (key, field) = split_field_key(&secret, rest)?;
                 let mut row = self.entities.read(&key);
                 if row.large(field).is_none() {
-                    let large = Large::awaiting(Summary::decode(value)?);
-                    self.absent.extend(large.absent(|| field_key(FIELD, &key, field)));
-                    row.set_large(field, Some(large));
+                    row.set_large(field, Some(Large::in_store(Summary::decode(value)?)));
                     self.entities.write(&key, &row, 0);
                 }
             }
@@ -47,6 +45,7 @@ impl Partition {
     }
 
     /// Takes one change from a later checkpoint, once restored in full and before it is installed.
+    /// Large values stay in the store.
     pub fn amend(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Malformed> {
         self.entities.shelve();
         let secret = self.entities.secret;
@@ -60,16 +59,27 @@ impl Partition {
                 let key = EntityKey::from_bytes(&secret, key);
                 edit(key, &|row| row.small = SmallVec::from_slice(small.unwrap_or_default()));
             }
-            ([FIELD, rest @ ..], None) => {
+            ([FIELD, ..], _) => {}
+            ([SUMMARY, rest @ ..], summary) => {
                 let (key, field) = split_field_key(&secret, rest)?;
-                edit(key, &|row| row.set_large(field, None));
+                let summary = summary.map(Summary::decode).transpose()?;
+                edit(key, &|row| row.set_large(field, summary.map(Large::in_store)));
             }
-            ([SUMMARY, ..], _) => {}
             ([CARRIED], None) => self.carried.clear(),
             (key, Some(value)) => self.restore(key, value)?,
             (_, None) => return Err(Malformed("snapshot key")),
         }
         Ok(())
+    }
+
+    /// The large values that are not in memory, for tests. It reads every row.
+    pub fn absent_values(&self) -> impl Iterator<Item = Absent> {
+        self.rows().flat_map(|(key, row)| {
+            let fields = row.large_fields().iter();
+            Vec::from_iter(fields.filter_map(|(field, large)| {
+                large.absent(self.id, || field_key(FIELD, &key, *field))
+            }))
+        })
     }
 
     /// Notes a write for the next checkpoint.
@@ -79,22 +89,22 @@ impl Partition {
         }
         for (field, large) in new.large_changes(old) {
             let value = large.map(|large| large.value().expect("it was just written"));
-            self.changes.share(field_key(FIELD, key, field), value.cloned());
+            self.changes.share(field_key(FIELD, key, field), value);
             let key = field_key(SUMMARY, key, field);
-            match value {
-                Some(value) => self.changes.put(&key, &Summary::of(value).encode()),
+            match large {
+                Some(large) => self.changes.put(&key, &large.summary().encode()),
                 None => self.changes.delete(&key),
             }
         }
     }
 }
 
-pub(super) fn field_key(kind: u8, key: &EntityKey, field: FieldId) -> Vec<u8> {
+pub(crate) fn field_key(kind: u8, key: &EntityKey, field: FieldId) -> Vec<u8> {
     [&[kind], key.bytes(), &field.0.to_le_bytes()].concat()
 }
 
 /// Takes apart what follows the kind in a [`field_key`].
-pub(super) fn split_field_key(
+pub(crate) fn split_field_key(
     secret: &Secret,
     rest: &[u8],
 ) -> Result<(EntityKey, FieldId), Malformed> {

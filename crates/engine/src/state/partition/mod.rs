@@ -4,12 +4,12 @@ mod entries;
 mod redo;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use serde_bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::entries::field_key;
+pub(crate) use self::entries::{field_key, split_field_key};
 use super::WARMED_AT_ONCE;
 use super::entities::{self, Entities};
 use super::expiring::{self, ExpiringHash, ExpiringIds};
@@ -17,10 +17,15 @@ use super::ids::{self, IdHash, Ids, shorten};
 use super::replies::{Mark, Replies};
 use crate::admission::Admitted;
 use crate::key::EntityKey;
-use crate::kind::{CARRIED, FIELD};
+use crate::kind::CARRIED;
+use crate::large::{Cell, Meter, ValueCache};
 use crate::post::{append, read_all};
 use crate::row::{LargeFields, Row};
-use crate::{Absent, Changes, Epoch, PartitionId, RequestHash, Secret, expiry};
+use crate::{Changes, Epoch, PartitionId, RequestHash, Secret, expiry};
+
+/// The memory that a large value takes even while it is absent: its cell, its entity's slot and
+/// lists, and its place in the directory of the store.
+const BYTES_PER_VALUE: usize = 320;
 
 /// What is needed to return to the state at one checkpoint, from the state at the next.
 struct Undo {
@@ -32,8 +37,8 @@ struct Undo {
     /// small fields, and whether it has an entry in `large`.
     rows: Vec<u8>,
     large: Vec<Arc<LargeFields>>,
-    /// The size of the large values that only `large` keeps alive.
-    replaced_bytes: usize,
+    /// The large values that have been written since. The next checkpoint stores them.
+    written: Vec<Weak<Cell>>,
     replies: Mark,
     carried: Vec<Admitted>,
 }
@@ -48,8 +53,8 @@ pub struct Partition {
     pub(crate) carried: Vec<Admitted>,
     /// An epoch has taken deferred calls since the writes were last copied.
     has_resumed: bool,
-    /// The large values that it was restored without. Some may have arrived since.
-    absent: Vec<Absent>,
+    /// The large values that no announced checkpoint has.
+    unsaved_values: Meter,
     changes: Changes,
     /// Oldest first. Empty only while the partition is being restored.
     undo: VecDeque<Undo>,
@@ -67,7 +72,7 @@ impl Partition {
             expiring: ExpiringIds::default(),
             carried: Vec::new(),
             has_resumed: false,
-            absent: Vec::new(),
+            unsaved_values: Meter::default(),
             changes: Changes::default(),
             undo: VecDeque::new(),
             generation: 0,
@@ -90,6 +95,18 @@ impl Partition {
     /// Its live state: the length of its entities' keys and encoded fields, wherever they are.
     pub fn live_bytes(&self) -> usize {
         self.entities.live_bytes()
+    }
+
+    /// The part of that which is in large values.
+    pub fn value_bytes(&self) -> usize {
+        self.entities.large_total().bytes
+    }
+
+    /// An estimate of the memory that it takes, without the large values that could be dropped.
+    pub fn fixed_bytes(&self) -> usize {
+        let rows = (self.live_bytes() - self.value_bytes()) * 3 / 2;
+        let values = self.entities.large_total().count * BYTES_PER_VALUE;
+        rows + values + self.unsaved_values.bytes() + self.reply_bytes() + (self.ids.len() + self.expiring.len()) * 4
     }
 
     /// The memory that recent replies take.
@@ -125,29 +142,15 @@ impl Partition {
             let row = (Bytes::new(key.bytes()), Bytes::new(&old.small), old.large.is_some());
             append(&mut undo.rows, &row);
             undo.large.extend(old.large.clone());
-            undo.replaced_bytes += old
-                .large_changes(new)
-                .filter_map(|(_, old)| old?.value())
-                .map(|old| old.len())
-                .sum::<usize>();
+        }
+        if !new.shares_large_fields(old) {
+            for (field, large) in new.large_fields() {
+                if !old.large(*field).is_some_and(|old| old.shares_cell(large)) {
+                    undo.written.push(large.note_written(&self.unsaved_values));
+                }
+            }
         }
         self.note_change(key, old, new);
-    }
-
-    /// The large values that are still in the store, neighbours together.
-    pub(crate) fn absent(&mut self) -> impl Iterator<Item = Absent> {
-        while self.absent.pop_if(|absent| !absent.is_wanted()).is_some() {}
-        if self.absent.is_empty() {
-            self.absent = Vec::new();
-        }
-        self.absent.iter().rev().filter(|absent| absent.is_wanted()).cloned()
-    }
-
-    /// Those of them that one entity has.
-    pub(crate) fn absent_from(&self, key: &EntityKey) -> Vec<Absent> {
-        let row = self.read(key);
-        let fields = row.large_fields().iter();
-        fields.filter_map(|(id, large)| large.absent(|| field_key(FIELD, key, *id))).collect()
     }
 
     pub(crate) fn reply(&self, hash: u64, id: &[u8]) -> Option<&[u8]> {
@@ -224,15 +227,16 @@ impl Partition {
             time,
             rows: Vec::new(),
             large: Vec::new(),
-            replaced_bytes: 0,
+            written: Vec::new(),
             replies: self.replies.end(),
             carried: self.carried.clone(),
         });
     }
 
-    pub(crate) fn release(&mut self, epoch: Epoch) {
+    pub(crate) fn release(&mut self, epoch: Epoch, cache: &mut ValueCache) {
         while self.undo.get(1).is_some_and(|next| next.epoch <= epoch) {
-            self.undo.pop_front();
+            let stored = self.undo.pop_front().expect("it has a second");
+            stored.written.into_iter().for_each(|cell| cache.add(cell));
         }
         let oldest = self.undo.front().expect("an installed partition");
         if self.expiring.len() > 0 {
@@ -290,8 +294,8 @@ impl Partition {
     }
 
     pub(crate) fn unsaved_bytes(&self) -> usize {
-        let undo = self.undo.iter().map(|undo| undo.rows.len() + undo.replaced_bytes);
-        self.changes.bytes() + undo.sum::<usize>()
+        let undo = self.undo.iter().map(|undo| undo.rows.len() + size_of_val(&undo.written[..]));
+        self.changes.small_bytes() + self.unsaved_values.bytes() + undo.sum::<usize>()
     }
 
     fn encode_carried(&self) -> Vec<u8> {

@@ -67,7 +67,7 @@ impl Partition {
         let old = self.read(key);
         let mut new = old.clone();
         match large {
-            Some(field) => new.set_large(field, value.map(|value| Large::Here(value.into()))),
+            Some(field) => new.set_large(field, value.map(|value| Large::new(value.into()))),
             None => new.small = SmallVec::from_slice(value.unwrap_or_default()),
         }
         self.write(key, &old, &new);

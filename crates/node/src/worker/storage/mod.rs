@@ -1,4 +1,4 @@
-//! A worker's dealings with the snapshot store: loads, saves, old replies, compaction and clean-up.
+//! A worker's dealings with the snapshot store: loads, saves, old replies, large values, compaction and clean-up.
 
 mod pace;
 mod paced_store;
@@ -8,13 +8,11 @@ mod shared_reads;
 
 use std::sync::Arc;
 
-use epochwright_cluster::worker::{Event, Fill, Settings, Snapshot};
+use epochwright_cluster::worker::{Event, Settings, Snapshot};
 use epochwright_cluster::{Checkpoint, Member, ProgressCounter, View};
-use epochwright_engine::{Partition, PartitionId, Recall, Secret, WorkerIndex};
+use epochwright_engine::{Absent, Partition, PartitionId, Recall, Secret, WorkerIndex};
 use epochwright_link::Links;
-use epochwright_snapshot::{
-    Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner, Values,
-};
+use epochwright_snapshot::{Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner};
 use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc};
@@ -41,7 +39,7 @@ pub(super) struct Storage {
     inbox: Inbox,
     patience: Patience,
     compaction_rate: f64,
-    fill_rate: f64,
+    preload_rate: f64,
     metrics: Metrics,
     progress: ProgressCounter,
     /// This view's.
@@ -50,10 +48,10 @@ pub(super) struct Storage {
     needed: Arc<Notify>,
     /// The engine bounds how many it asks for.
     recalls: Option<mpsc::UnboundedSender<Recall>>,
+    /// The worker bounds these.
+    fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
     loads: Vec<Task>,
     preload: Option<Task>,
-    values: Values,
-    fills: Vec<Task>,
     clean: Option<Task>,
 }
 
@@ -68,10 +66,9 @@ impl Storage {
     ) -> Self {
         let snapshots =
             Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), Default::default());
-        let values = snapshots.values();
         let snapshots = Checked { snapshots, checked: Arc::default() };
         let patience = Patience(settings.retry_pause);
-        let (saver, recalls, loads, preload, fills, clean) = Default::default();
+        let (saver, recalls, fetches, loads, preload, clean) = Default::default();
         Self {
             store,
             snapshots,
@@ -80,16 +77,15 @@ impl Storage {
             inbox,
             patience,
             compaction_rate: settings.compaction_rate,
-            fill_rate: settings.fill_rate,
+            preload_rate: settings.preload_rate,
             metrics,
             progress,
             saver,
             needed: Arc::default(),
             recalls,
+            fetches,
             loads,
             preload,
-            values,
-            fills,
             clean,
         }
     }
@@ -125,7 +121,8 @@ impl Storage {
     pub(super) fn open(&mut self, view: View, me: WorkerIndex, from: Option<Checkpoint>) {
         let (queue, queued) = mpsc::channel(1);
         let (recalls, asked) = mpsc::unbounded_channel();
-        (self.recalls, self.needed) = (Some(recalls), Arc::default());
+        let (fetches, wanted) = mpsc::unbounded_channel();
+        (self.recalls, self.fetches, self.needed) = (Some(recalls), Some(fetches), Arc::default());
         let needed = Arc::clone(&self.needed);
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         let (patience, compaction_rate) = (self.patience, self.compaction_rate);
@@ -138,7 +135,8 @@ impl Storage {
                 needed.notified().await;
                 let resume = || snapshots.resume(&saver.view, me, from.as_ref());
                 let writer = patience.insist(resume).await?;
-                tokio::try_join!(saver.run(&writer, queued), saver.recall(&writer, asked))
+                let fetching = saver.fetch(&writer, wanted).map(Ok);
+                tokio::try_join!(saver.run(&writer, queued), saver.recall(&writer, asked), fetching)
             };
             if let Err(damage) = serving.await {
                 let (view, detail) = (saver.view.number, damage.to_string());
@@ -162,18 +160,17 @@ impl Storage {
         self.needed.notify_one();
     }
 
-    pub(super) fn close(&mut self) {
-        (self.saver, self.recalls) = (None, None);
-        self.fills.clear();
-        self.end_fills();
+    pub(super) fn fetch(&self, wanted: Absent, with_neighbours: bool) {
+        let queue = self.fetches.as_ref().expect("a view opens its snapshots before it runs");
+        drop(queue.send((wanted, with_neighbours)));
+        self.needed.notify_one();
     }
 
-    pub(super) fn load(
-        &mut self,
-        checkpoint: Checkpoint,
-        partitions: Vec<PartitionId>,
-        whole: bool,
-    ) {
+    pub(super) fn close(&mut self) {
+        (self.saver, self.recalls, self.fetches) = (None, None, None);
+    }
+
+    pub(super) fn load(&mut self, checkpoint: Checkpoint, partitions: Vec<PartitionId>) {
         let (snapshots, patience) = (self.snapshots.clone(), self.patience);
         let counter = self.progress.clone();
         let peers = Arc::new(Peers::new(self.links.clone(), Arc::clone(&self.members)));
@@ -188,12 +185,7 @@ impl Storage {
                 let (inbox, progress) = (&inbox, LoadProgress::new(&counter));
                 async move {
                     let load = async |snapshots: Snapshots| {
-                        let snapshots = progress.attempt(&snapshots);
-                        if whole {
-                            snapshots.load(from, &part).await
-                        } else {
-                            snapshots.load_lean(from, &part).await
-                        }
+                        progress.attempt(&snapshots).load_lean(from, &part).await
                     };
                     let direct = || async { load(snapshots.get(&from.view).await?.clone()).await };
                     // Only what the store itself says can show that a snapshot is damaged.
@@ -218,7 +210,7 @@ impl Storage {
 
     pub(super) fn preload(&mut self, ticket: u64, from: Checkpoint, ids: Vec<PartitionId>) {
         let (snapshots, patience) = (self.snapshots.clone(), self.patience);
-        let paced = Arc::new(PacedStore::new(Arc::clone(&self.store), self.fill_rate));
+        let paced = Arc::new(PacedStore::new(Arc::clone(&self.store), self.preload_rate));
         let slow = Snapshots::new(paced, Arc::new(TokioSpawner), Default::default());
         self.prepare(ticket, async move {
             patience.insist(|| snapshots.get(&from.view)).await?;
@@ -252,26 +244,6 @@ impl Storage {
 
     pub(super) fn cancel_preload(&mut self) {
         self.preload = None;
-    }
-
-    pub(super) fn fill(&mut self, Fill { view, lane, checkpoint, wanted }: Fill) {
-        let (values, patience) = (self.values.clone(), self.patience);
-        self.fills.retain(|fill| !fill.is_finished());
-        self.fills.push(self.inbox.spawn(|inbox| async move {
-            let event = match patience.insist(|| values.read(&checkpoint, &wanted)).await {
-                Ok(found) => Event::Filled { view, lane, found },
-                Err(damage) => {
-                    let (checkpoint, detail) = (checkpoint.epoch, damage.to_string());
-                    Event::FillFailed { view, lane, checkpoint, detail }
-                }
-            };
-            inbox.tell(event).await;
-        }));
-    }
-
-    pub(super) fn end_fills(&mut self) {
-        let directories = std::mem::replace(&mut self.values, self.snapshots.snapshots.values());
-        self.inbox.runtime().spawn_blocking(|| drop(directories));
     }
 
     pub(super) fn discard(&self, partitions: Vec<Partition>) {

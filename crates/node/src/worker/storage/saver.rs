@@ -1,10 +1,11 @@
-//! Stores one view's snapshots, compacts them as they pile up, and finds old replies in them.
+//! Stores one view's snapshots, compacts them as they pile up, and finds old replies and large values
+//! in them.
 
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::View;
 use epochwright_cluster::worker::{Event, Snapshot};
-use epochwright_engine::Recall;
+use epochwright_engine::{Absent, Found, Recall};
 use epochwright_snapshot::{Compaction, Error, Writer};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
@@ -43,6 +44,23 @@ impl Saver {
             Ok(())
         };
         batches.map(Ok).try_for_each_concurrent(BATCHES_AT_ONCE, &seek).await
+    }
+
+    /// Each request is a value, and whether to bring its neighbours.
+    pub(super) async fn fetch(
+        &self,
+        writer: &Writer,
+        mut asked: mpsc::UnboundedReceiver<(Absent, bool)>,
+    ) {
+        let fetch = async |(wanted, with_neighbours): (Absent, bool)| {
+            let began = Instant::now();
+            let found = self.patience.insist(|| writer.fetch_value(&wanted, with_neighbours)).await;
+            let bytes = found.iter().flatten().map(Found::bytes).sum();
+            self.metrics.fetched(bytes, began.elapsed());
+            let (view, found) = (self.view.number, found.map_err(|damage| damage.to_string()));
+            self.inbox.tell(Event::Fetched { view, key: wanted.key, found }).await;
+        };
+        stream::poll_fn(|cx| asked.poll_recv(cx)).for_each_concurrent(None, &fetch).await;
     }
 
     pub(super) async fn run(

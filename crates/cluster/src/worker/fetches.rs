@@ -1,0 +1,78 @@
+//! Fetches the large values that transactions are waiting for.
+//!
+//! Nothing is fetched in the background, so an heir's network and the store carry only what is read.
+//! Each value is a request of its own, so a slow one delays no other. A transaction that waits is
+//! deferred, and asks again at the end of every epoch. The queue is replaced each time, so it never
+//! holds values whose callers have gone.
+//!
+//! What is absent is known to the partitions alone, so a new view just starts again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwright_engine::{Absent, Found};
+
+use super::{Context, Effect, room};
+
+/// The most requests that are out at once.
+const MAX_REQUESTS: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Fetches {
+    queue: VecDeque<Absent>,
+    /// By key.
+    asked: BTreeMap<Arc<[u8]>, Absent>,
+    asked_bytes: usize,
+    /// When the store last answered, or was asked after a time with nothing to answer.
+    last_heard: Duration,
+}
+
+impl Fetches {
+    /// Replaces the values that have yet to be asked for.
+    pub(super) fn want(&mut self, values: Vec<Absent>) {
+        self.queue = values.into();
+    }
+
+    /// Whether requests are out, and none has been answered for a long time.
+    pub(super) fn is_store_late(&self, cx: &Context) -> bool {
+        !self.asked.is_empty() && cx.now.elapsed > self.last_heard + cx.settings.fetch_timeout
+    }
+
+    /// Ends a request, and returns what it was for.
+    pub(super) fn answered(&mut self, cx: &Context, key: &[u8]) -> Absent {
+        let wanted = self.asked.remove(key).expect("each request is answered once");
+        (self.asked_bytes, self.last_heard) = (self.asked_bytes - wanted.bytes(), cx.now.elapsed);
+        wanted
+    }
+
+    /// Gives the engine the value that was wanted, and its neighbours if they displace nothing.
+    pub(super) fn deliver(cx: &mut Context, wanted: &Absent, found: &[Found]) {
+        let has_room = room::has_room_for_values(cx);
+        for found in found.iter().filter(|found| has_room || wanted.matches(found)) {
+            cx.engine.fill(found);
+        }
+    }
+
+    /// `unchecked` is there while the schema is checked, and has the values that are still needed.
+    pub(super) fn advance(&mut self, cx: &mut Context, unchecked: &BTreeMap<Arc<[u8]>, Absent>) {
+        while self.asked.len() < MAX_REQUESTS
+            && self.asked_bytes < cx.settings.fetch_bytes
+            && let Some(wanted) = self.queue.pop_front()
+        {
+            let is_unchecked = unchecked.contains_key(&wanted.key);
+            let is_needed =
+                is_unchecked || (unchecked.is_empty() && cx.engine.still_lacks(&wanted));
+            if !is_needed || self.asked.contains_key(&wanted.key) {
+                continue;
+            }
+            if self.asked.is_empty() {
+                self.last_heard = cx.now.elapsed;
+            }
+            self.asked_bytes += wanted.bytes();
+            self.asked.insert(wanted.key.clone(), wanted.clone());
+            let with_neighbours = is_unchecked || room::has_room_for_values(cx);
+            cx.effects.push_back(Effect::Fetch { wanted, with_neighbours });
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The large values that are both in memory and in the store, and so can be dropped.
+//!
+//! A value enters when it is fetched, or when the checkpoint that stored it is announced. It cannot
+//! enter sooner: a checkpoint that was written but never announced is deleted as garbage, and a
+//! recovery must find every absent value in the one that it rolls back to.
+//!
+//! Values leave in the order in which they came, except that one which was read meanwhile goes to
+//! the back of the queue. This is the second-chance algorithm of page replacement.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use super::{Cell, Content, Found, Large, Meter};
+
+/// A value stays for this many epochs in any case, so that the call which asked for it finds it.
+const MIN_EPOCHS: u64 = 4;
+/// How many values are looked at in one go, so that no step waits long.
+const MAX_EXAMINED: usize = 512;
+
+#[derive(Default)]
+pub(crate) struct ValueCache {
+    /// Each with the time when it was queued. Some have been overwritten, and their cells are gone.
+    queue: VecDeque<(Weak<Cell>, u64)>,
+    meter: Meter,
+    /// Counts epochs.
+    now: u64,
+}
+
+impl ValueCache {
+    pub(crate) fn bytes(&self) -> usize {
+        self.meter.bytes()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub(crate) fn count_epoch(&mut self) {
+        self.now += 1;
+    }
+
+    /// After a rollback, no call is about to read what it asked for.
+    pub(crate) fn forget_readers(&mut self) {
+        self.now += MIN_EPOCHS;
+    }
+
+    /// Takes a written value that an announced checkpoint has stored.
+    pub(crate) fn add(&mut self, cell: Weak<Cell>) {
+        if let Some(live) = cell.upgrade() {
+            live.charge_to(&self.meter);
+            self.queue.push_back((cell, self.now));
+        }
+    }
+
+    /// Does nothing unless `large` is absent, and `found` is its value.
+    pub(crate) fn fill(&mut self, large: &Large, found: &Found) {
+        if large.value().is_none() && large.summary() == found.summary {
+            let cell = large.cell().expect("it has a summary");
+            *cell.content.lock() = Some(Content { value: found.value.clone(), meter: None });
+            self.add(Arc::downgrade(cell));
+        }
+    }
+
+    /// Drops some values, if they take more than `keep` bytes. Says whether it stopped early, and
+    /// could drop more at once.
+    pub(crate) fn shrink(
+        &mut self,
+        keep: usize,
+        spares_used: bool,
+        mut on_drop: impl FnMut(&Arc<[u8]>),
+    ) -> bool {
+        for _ in 0..MAX_EXAMINED {
+            let is_over = self.bytes() > keep;
+            // With memory to spare the queue still turns, or overwritten entries would pile up.
+            let is_due = is_over || self.queue.len() > 2 * self.meter.values();
+            let is_old = |(_, since): &mut (_, u64)| is_due && *since + MIN_EPOCHS <= self.now;
+            let Some((entry, _)) = self.queue.pop_front_if(is_old) else { return false };
+            let Some(cell) = entry.upgrade() else { continue };
+            if !is_over || (cell.is_used.swap(false, Relaxed) && spares_used) {
+                self.queue.push_back((entry, self.now));
+            } else if let Some(content) = cell.content.lock().take() {
+                on_drop(&content.value);
+            }
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stored(cache: &mut ValueCache, byte: u8) -> Large {
+        let large = Large::new([byte; 300].into());
+        cache.add(large.note_written(&Meter::default()));
+        large
+    }
+
+    #[test]
+    fn the_oldest_values_go_first_unless_they_are_read_or_have_just_come() {
+        let mut cache = ValueCache::default();
+        let values = [1, 2, 3, 4].map(|byte| stored(&mut cache, byte));
+        let held = || values.each_ref().map(|large| large.value().is_some());
+        cache.shrink(0, true, |_| ());
+        assert_eq!((held(), cache.bytes()), ([true; 4], 1200));
+
+        (0..MIN_EPOCHS).for_each(|_| cache.count_epoch());
+        values[0].read();
+        cache.shrink(600, true, |_| ());
+        assert_eq!((held(), cache.bytes()), ([true, false, false, true], 600));
+        assert_eq!(values[1], Large::new([2; 300].into()));
+        assert_ne!(values[1], values[2]);
+    }
+
+    #[test]
+    fn a_value_that_is_overwritten_for_ever_takes_no_more_and_more_room() {
+        let mut cache = ValueCache::default();
+        let (cold, mut hot) = (stored(&mut cache, 0), stored(&mut cache, 1));
+        for round in 0..1000 {
+            hot = stored(&mut cache, round as u8);
+            cache.count_epoch();
+            cache.shrink(600, true, |_| panic!("there is room for both"));
+            assert!(cache.queue.len() < 10);
+        }
+        assert!(cold.value().is_some() && hot.value().is_some());
+    }
+}

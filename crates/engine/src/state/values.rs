@@ -1,0 +1,39 @@
+//! Finds the large values that are only in the store, and puts them back when they have been fetched.
+
+use super::{State, field_key, split_field_key};
+use crate::key::EntityKey;
+use crate::kind::FIELD;
+use crate::large::Large;
+use crate::run::Need;
+use crate::{Absent, Found};
+
+impl State {
+    /// The values of one of this worker's entities that `need` covers, and that are not in memory.
+    pub(crate) fn absent(&self, key: &EntityKey, need: Need) -> Vec<Absent> {
+        if need == Need::Row {
+            return Vec::new();
+        }
+        let (row, partition) = (self.read(key), self.partition_id(key.hash()));
+        let needed = row.large_fields().iter().filter(|(_, large)| need.covers(large.bytes()));
+        needed
+            .filter_map(|(field, large)| large.absent(partition, || field_key(FIELD, key, *field)))
+            .collect()
+    }
+
+    pub(crate) fn still_lacks(&self, absent: &Absent) -> bool {
+        self.large(&absent.key).is_some_and(|large| absent.is_still(&large))
+    }
+
+    pub(crate) fn fill(&mut self, found: &Found) {
+        if let Some(large) = self.large(&found.key) {
+            self.values.fill(&large, found);
+        }
+    }
+
+    /// By its key in a snapshot.
+    fn large(&self, key: &[u8]) -> Option<Large> {
+        let (key, field) = split_field_key(&self.secret, key.get(1..)?).ok()?;
+        let partition = self.partitions.get(self.partition_id(key.hash()) as usize)?.as_ref()?;
+        partition.read(&key).large(field).cloned()
+    }
+}
