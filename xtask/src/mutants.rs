@@ -261,7 +261,7 @@ const ADDITION_MUTANTS: &[Mutant] = &[
 /// does. The snapshots' own tests must find them.
 const STORE_MUTANTS: &[Mutant] = &[Mutant {
     bug: "a large value is taken without a look at its hash",
-    edits: &[("engine/src/large.rs", "(Summary::of(value) == self.summary)", "true")],
+    edits: &[("snapshot/src/values.rs", "wanted.matches(found)", "found.key == wanted.key")],
 }];
 
 /// No answer depends on failure detection, so these cost only time. The timed scenarios of the

@@ -31,6 +31,8 @@ enum Command {
     Transfer(RunArgs),
     /// Very long transactions, each reading thousands of wallets
     Reports(RunArgs),
+    /// Reads and rewrites of random profiles, half of each
+    Profiles(RunArgs),
     /// Every function, with duplicates, reused IDs and lookups, on few entities
     Mixed(RunArgs),
     /// Check and measure a run from the saved histories of all its parts
@@ -68,6 +70,7 @@ impl BenchArgs {
             Command::BestAvailable(arguments) => arguments.run(Workload::BestAvailable),
             Command::Transfer(arguments) => arguments.run(Workload::Transfer),
             Command::Reports(arguments) => arguments.run(Workload::Reports),
+            Command::Profiles(arguments) => arguments.run(Workload::Profiles),
             Command::Mixed(arguments) => arguments.run(Workload::Mixed),
             Command::Check { histories, clock_skew, timeline } => {
                 print_report(&check_files(&histories, clock_skew, timeline)?)

@@ -112,6 +112,10 @@ impl<'a, 'w> Conductor<'a, 'w> {
 
     pub(crate) fn load(&mut self, script: &Script, schedule: &Schedule) -> anyhow::Result<Load> {
         let Sender { options, clock, tally, target, .. } = &**self.sender;
+        if options.start_on_input {
+            eprintln!("Ready.");
+            std::io::copy(&mut std::io::stdin(), &mut std::io::sink())?;
+        }
         let appointed =
             options.start_at.map_or(0, |at| (at * 1_000_000).saturating_sub(clock.origin));
         let lane_rate = schedule.peak_rate() / (self.part.count * self.lanes) as u64;

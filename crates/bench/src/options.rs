@@ -78,6 +78,9 @@ pub struct Options {
     /// After the set-up, hold the load until this time
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<u64>,
+    /// After the set-up, print `Ready.` and hold the load until standard input is closed
+    #[arg(long, conflicts_with = "start_at")]
+    pub start_on_input: bool,
 
     #[command(flatten)]
     pub scale: Scale,
@@ -87,7 +90,7 @@ pub struct Options {
 #[derive(Args, Clone)]
 #[command(next_help_heading = "Workload")]
 pub struct Scale {
-    /// Wallets [default: 9M; 10k for transfer; 200 for mixed]
+    /// Wallets [default: 9M; 10k for transfer and profiles; 200 for mixed]
     #[arg(long, value_parser = count::<u32>)]
     pub fans: Option<u32>,
     /// Fund every fan, not only those whom the run will use
@@ -105,7 +108,7 @@ pub struct Scale {
     /// best-available: sections on sale at a time
     #[arg(long, default_value = "50", value_parser = count::<u32>)]
     pub sections: u32,
-    /// transfer: skew of the choice of wallets; 0 is uniform
+    /// transfer, profiles: skew of the choice of wallets; 0 is uniform
     #[arg(long, default_value = "0", value_name = "EXPONENT")]
     pub zipf: f64,
     /// transfer: start each wallet with about two transfers' worth

@@ -31,7 +31,7 @@ fn every_workload_passes_on_an_honest_cluster() {
     let mut options = options(&stand_in);
     (options.rate, options.duration) = (10_000, Duration::from_millis(400));
     options.scale.sections = 2;
-    for workload in [Sale, AllBuy, Floor, BestAvailable, Transfer, Reports] {
+    for workload in [Sale, AllBuy, Floor, BestAvailable, Transfer, Reports, Profiles] {
         let report = finish(workload, &options);
         assert!(report.passed(), "{report}");
         assert_eq!(report.committed.count + report.aborted.count, 4_000);

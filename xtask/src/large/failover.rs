@@ -43,7 +43,7 @@ pub(super) fn measure(large: &Large) -> anyhow::Result<Vec<String>> {
 pub(super) fn table(kills: &[Kill], done: &Finished) -> Vec<String> {
     let mut table = heading(
         "p99 before | without commits | detection | rollback | load | replay | \
-         large values all in | p99 under 100 ms after | p99 from 10 s on",
+         p99 under 100 ms after | p99 from 10 s on",
     );
     table.extend(kills.iter().map(|kill| row(kill, done)));
     let refused = &done.report["refused"];
@@ -94,13 +94,12 @@ fn row(&Kill { at, detection }: &Kill, done: &Finished) -> String {
     let gap = commits.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max);
     let mut slow = during(0.0..away).filter(|(_, it)| figure(it, "p99_ms") > P99_TARGET_MS);
     format!(
-        "| {:.0} | {:.0} | {} | {:.0} | {:.0} | {replay:.0} | {:.0} | {:.0} | {:.0} |",
+        "| {:.0} | {:.0} | {} | {:.0} | {:.0} | {replay:.0} | {:.0} | {:.0} |",
         worst(-3.0..-1.0),
         gap * 1e3,
         detection.as_millis(),
         slowest("rollback"),
         slowest("load"),
-        slowest("fill"),
         slow.next_back().map_or(0.0, |(time, _)| time * 1e3),
         worst(10.0..away),
     )

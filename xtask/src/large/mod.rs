@@ -3,6 +3,7 @@
 //! Each part starts its own clusters from nothing, prints a table, and appends the JSON of every
 //! run to a file. A run whose replies fail their check fails the part.
 
+mod beyond_memory;
 mod failover;
 mod run;
 mod samples;
@@ -30,10 +31,13 @@ pub(crate) struct Large {
     /// Megabytes of 30 KB profiles in each partition. Ceph needs about four times the total on disk
     #[arg(long, default_value_t = 300)]
     partition_mb: u64,
+    /// For `beyond-memory`: each worker's memory limit [default: a tenth of its profiles]
+    #[arg(long, value_name = "MIB")]
+    memory_limit: Option<u64>,
     /// Calls a second [default: 250000, and 175000 for `latency`]
     #[arg(long)]
     rate: Option<u64>,
-    /// The length of each load [default: 15 for `cost`, 60 for `latency` and `memory`, 1200 for `whole-sale`]
+    /// The length of each load [default: 15 for `cost`, 30 for `beyond-memory`, 60 for `latency` and `memory`, 1200 for `whole-sale`]
     #[arg(long)]
     seconds: Option<u64>,
     /// How many workers `failover` kills, or how many turns each contender has in the other parts
@@ -52,6 +56,8 @@ pub(crate) struct Large {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Part {
+    /// `sale` with profiles ten times the workers' memory: alone, beside `profiles`, and with a kill
+    BeyondMemory,
     /// `all-buy` with and without profiles: processor time and bytes stored for each purchase
     Cost,
     /// `sale`, while workers are killed at random moments and come back
@@ -72,6 +78,7 @@ impl Large {
         }
         std::fs::create_dir_all(&self.results)?;
         let table = match self.part {
+            Part::BeyondMemory => beyond_memory::measure(&self)?,
             Part::Cost => self.cost()?,
             Part::Failover => failover::measure(&self)?,
             Part::Latency => self.latency()?,

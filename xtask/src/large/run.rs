@@ -2,8 +2,8 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
-use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
@@ -38,6 +38,22 @@ pub(super) struct Finished {
     pub span: [SystemTime; 2],
 }
 
+/// `settings` go to the nodes' environment.
+pub(super) fn start_cluster(
+    large: &Large,
+    settings: &[(&str, &str)],
+) -> anyhow::Result<(Cluster, TempDir)> {
+    let (workers, partitions) = (large.workers, large.partitions());
+    let mut up = format!("--no-restart --workers {workers} --partitions {partitions}");
+    if !large.unreplicated {
+        let gib = STORE_GIB.max(3 * partitions * large.partition_mb / 1000);
+        up += &format!(" --replicated --store-gib {gib}");
+    }
+    let (program, folder) = (large.program.as_ref().expect("it was built"), TempDir::new()?);
+    let up = Vec::from_iter(up.split(' '));
+    Ok((Cluster::start_with(program, folder.path(), &up, settings)?, folder))
+}
+
 impl Run {
     /// Returns within a few seconds of the load's start. `settings` go to the nodes' environment.
     pub(super) fn start(
@@ -45,14 +61,8 @@ impl Run {
         bench: &str,
         settings: &[(&str, &str)],
     ) -> anyhow::Result<Self> {
-        let (workers, partitions) = (large.workers, large.partitions());
-        let mut up = format!("--no-restart --workers {workers} --partitions {partitions}");
-        if !large.unreplicated {
-            up += &format!(" --replicated --store-gib {STORE_GIB}");
-        }
-        let (program, folder) = (large.program.as_ref().expect("it was built"), TempDir::new()?);
-        let up = Vec::from_iter(up.split(' '));
-        let cluster = Cluster::start_with(program, folder.path(), &up, settings)?;
+        let (cluster, folder) = start_cluster(large, settings)?;
+        let program = large.program.as_ref().expect("it was built");
         let sampler = Sampler::start(cluster.manifest());
 
         eprintln!("\n$ larkspur bench {bench}");
@@ -73,17 +83,21 @@ impl Run {
 
     pub(super) fn finish(self, name: &str) -> anyhow::Result<Finished> {
         let output = self.bench.wait_with_output()?;
-        let path = self.results.join(format!("{name}.jsonl"));
-        File::options().create(true).append(true).open(path)?.write_all(&output.stdout)?;
-        ensure!(output.status.success(), "`bench` failed");
-
-        let report: Value = serde_json::from_slice(&output.stdout)?;
+        let report = keep_report(&self.results, name, &output)?;
         let figure = |name| report[name].as_f64().with_context(|| format!("no {name} in a report"));
         let began =
             SystemTime::UNIX_EPOCH + Duration::from_secs_f64(figure("started_at_unix_ms")? / 1e3);
         let span = [began, began + Duration::from_secs_f64(figure("duration_s")?)];
         Ok(Finished { report, samples: self.sampler.finish(), set_up: self.set_up, span })
     }
+}
+
+/// Appends what `bench` printed to a file, and fails if its check did.
+pub(super) fn keep_report(results: &Path, name: &str, output: &Output) -> anyhow::Result<Value> {
+    let path = results.join(format!("{name}.jsonl"));
+    File::options().create(true).append(true).open(path)?.write_all(&output.stdout)?;
+    ensure!(output.status.success(), "`bench` failed");
+    Ok(serde_json::from_slice(&output.stdout)?)
 }
 
 impl Finished {

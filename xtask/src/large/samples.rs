@@ -15,6 +15,7 @@ pub(super) const MEMORY_BYTES: &str = "memory_bytes";
 pub(super) const LIVE_BYTES: &str = "live_bytes";
 pub(super) const REPLY_BYTES: &str = "reply_bytes";
 pub(super) const OLD_IDS: &str = "old_ids";
+pub(super) const FETCHES: &str = "value_fetch_seconds_count";
 pub(super) const STORE_BYTES: &str = "store_bytes";
 /// Not a metric, but the kernel's count for the worker's first process.
 pub(super) const PROCESSOR_SECONDS: &str = "processor_seconds";

@@ -43,6 +43,9 @@ impl<'a> Footprint<'a> {
                     mark(&mut wallets, [fan]);
                 }
                 Call::Transfer { wallet, to, .. } => mark(&mut wallets, [wallet, to]),
+                Call::GetProfile { wallet } | Call::SetProfile { wallet, .. } => {
+                    mark(&mut wallets, [wallet]);
+                }
                 Call::Report { wallets: span, .. } => mark(&mut wallets, span.iter()),
                 Call::OpenSection { seats: span, .. } | Call::Order { seats: span, .. } => {
                     mark(&mut seats, span.iter());

@@ -31,6 +31,7 @@ pub enum Workload {
     Transfer,
     Reports,
     Mixed,
+    Profiles,
 }
 
 /// What sets one workload apart from the others.
@@ -91,6 +92,7 @@ impl Script {
             }
             Workload::Transfer => Box::new(plain::Transfer::new(scale)),
             Workload::Reports => Box::new(plain::Reports { wallets: scale.report_wallets }),
+            Workload::Profiles => Box::new(plain::Profiles::new(scale)),
             Workload::Mixed => Box::new(mixed::Mixed::new(scale, calls)),
         };
         Self { traffic, scale: scale.clone(), seed, calls }

@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand_distr::Zipf;
 
 use super::{AMPLE_FUNDS, TOP_PRICE, Traffic};
-use crate::call::{Call, Span};
+use crate::call::{Call, Profile, Span};
 use crate::options::Scale;
 
 /// Every call buys a fresh seat.
@@ -70,6 +70,34 @@ impl Traffic for Transfer {
 
     fn funds(&self, _wallet: u32) -> i64 {
         self.funds
+    }
+}
+
+/// Reads and rewrites of profiles, in turn.
+pub(super) struct Profiles {
+    wallets: u32,
+    ranks: Zipf<f64>,
+    bytes: u32,
+}
+
+impl Profiles {
+    pub(super) fn new(scale: &Scale) -> Self {
+        let Transfer { wallets, ranks, .. } = Transfer::new(scale);
+        Self { wallets, ranks, bytes: scale.profile_bytes }
+    }
+}
+
+impl Traffic for Profiles {
+    fn fans(&self) -> u32 {
+        self.wallets
+    }
+
+    fn call(&self, number: u64, dice: &mut SmallRng) -> Call {
+        let wallet = dice.sample(self.ranks) as u32 - 1;
+        if number.is_multiple_of(2) {
+            return Call::GetProfile { wallet };
+        }
+        Call::SetProfile { wallet, profile: Profile { seed: dice.random(), bytes: self.bytes } }
     }
 }
 

@@ -218,12 +218,19 @@ async fn fetch(
         let writer = writer.clone();
         host.spawn(&scope, async move |host| {
             host.world.count("fetches");
-            // Long enough for the value to be overwritten, or its segment merged and deleted.
-            if host.world.one_in(16) {
-                host.world.linger(0..1000).await;
-            }
-            let reading =
-                persist(&host, async || writer.fetch_value(&wanted, with_neighbours).await);
+            // Long enough for the value to be overwritten, before it is read or after.
+            let dawdle = async || {
+                if host.world.one_in(16) {
+                    host.world.linger(0..1000).await;
+                }
+            };
+            let reading = async {
+                dawdle().await;
+                let read = async || writer.fetch_value(&wanted, with_neighbours).await;
+                let found = persist(&host, read).await;
+                dawdle().await;
+                found
+            };
             let found = host.during("crashes in a fetch", reading).await;
             match &found {
                 Ok(found) if found.len() > 1 => host.world.count("fetches with neighbours"),

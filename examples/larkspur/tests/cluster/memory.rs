@@ -1,12 +1,17 @@
-//! Replies that have left memory, and a worker that has too little of it.
+//! Replies and large values that have left memory, and a worker that has too little of it.
 
 use std::io::{BufRead, BufReader};
+use std::ops::ControlFlow;
 use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
 
+use epochwright_bench::{Options, Phase, Workload};
+use epochwright_local::Cluster;
 use serde_json::{Value, json};
 
 use crate::client::{Client, eventually};
-use crate::start;
+use crate::{LARKSPUR, start};
 
 fn deposits(amount: u32) -> String {
     let line = |n| {
@@ -114,4 +119,37 @@ fn a_worker_with_no_room_for_its_partitions_stays_within_its_limit_and_the_gatew
 
     cluster.revive("worker-0").unwrap();
     assert_eq!(client.commit("new", &read, "")["balance"], 1);
+}
+
+#[test]
+#[ignore = "slow: writes 1 GB, and reads it back"]
+fn values_three_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill() {
+    const LIMIT_MIB: u64 = 320;
+    let dir = tempfile::tempdir().unwrap();
+    let up = ["--workers", "2", "--partitions", "16", "--no-restart"];
+    let limit = [("EPOCHWRIGHT_MEMORY_LIMIT", &*LIMIT_MIB.to_string())];
+    let cluster = Cluster::start_with(LARKSPUR, dir.path(), &up, &limit).unwrap();
+    let peak = |name| peak_mib(cluster.pid(name).unwrap());
+
+    // The closing reads cover a gigabyte, which is every profile.
+    let mut options = Options::new(cluster.manifest().gateways.clone());
+    (options.rate, options.duration) = (100, Duration::from_secs(4));
+    (options.scale.fans, options.scale.all_fans) = (Some(20_000), true);
+    options.scale.profile_bytes = 50_000;
+    let (under_way, reached) = mpsc::sync_channel(1);
+    let bench = std::thread::spawn(move || {
+        epochwright_bench::run(Workload::Profiles, &options, move |progress| {
+            if progress.phase == Phase::Load && progress.committed >= 100 {
+                let _ = under_way.try_send(());
+            }
+            ControlFlow::Continue(())
+        })
+    });
+    reached.recv().unwrap();
+    let victim = peak("worker-1");
+    cluster.kill("worker-1").unwrap();
+    let report = bench.join().unwrap().unwrap();
+    assert!(report.passed(), "{report}");
+    let heir = peak("worker-0");
+    assert!(victim.max(heir) < LIMIT_MIB, "the workers took {victim} and {heir} MiB");
 }
