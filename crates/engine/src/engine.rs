@@ -171,8 +171,8 @@ impl Engine {
     }
 
     /// The large values that deferred transactions wait for. Ask between epochs.
-    pub fn wanted_values(&self) -> Vec<Absent> {
-        self.loans.iter().flat_map(|(_, key, need)| self.state.absent(key, need)).collect()
+    pub fn wanted_values(&self) -> impl Iterator<Item = Absent> {
+        self.loans.iter().flat_map(|(_, key, need)| self.state.absent(key, need))
     }
 
     /// The large values that must arrive before this step is taken. Only a replay has any, since
@@ -231,7 +231,7 @@ impl Engine {
         let (mut commit, said) = match phase {
             Phase::Dispatching { skips_repeats } => {
                 cx.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
-                cx.policy.store_is_late = facts.store_is_late;
+                cx.policy.note_store(facts.store_is_late);
                 let Dispatched { arrivals, transactions, copies } = dispatch::receive(&parcels);
                 let (mistake_one_in, short_of_memory) =
                     (retention.mistake_one_in, facts.short_of_memory);

@@ -34,6 +34,18 @@ impl Fetches {
         self.queue = values.into();
     }
 
+    /// Takes one epoch's share of what deferred transactions wait for. A value that has come stays for
+    /// some epochs, so fetching faster than those run would take memory without bound.
+    pub(super) fn epoch_finished(&mut self, cx: &Context) {
+        let mut bytes = 0;
+        let fits = |wanted: &Absent| {
+            let had_room = bytes < cx.settings.fetch_bytes;
+            bytes += wanted.bytes();
+            had_room
+        };
+        self.queue = cx.engine.wanted_values().take_while(fits).collect();
+    }
+
     /// Whether requests are out, and none has been answered for a long time.
     pub(super) fn is_store_late(&self, cx: &Context) -> bool {
         !self.asked.is_empty() && cx.now.elapsed > self.last_heard + cx.settings.fetch_timeout

@@ -137,7 +137,7 @@ impl Membership {
             Progress::Finished(report) => {
                 (self.epoch, self.step) = (self.epoch + 1, 0);
                 self.intake.epoch_size.epoch_ends();
-                self.fetches.want(cx.engine.wanted_values());
+                self.fetches.epoch_finished(cx);
                 Turn::Finished(Box::new(report), std::mem::take(&mut self.agenda))
             }
         })

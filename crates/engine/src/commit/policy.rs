@@ -39,6 +39,9 @@ const TRIAL_ROUNDS: u32 = 32;
 const MAX_WAITS: u32 = 128;
 /// The same for the store: a second or more.
 const MAX_WAITS_FOR_STORE: u32 = 512;
+/// Each transaction that waits for the store runs again in every epoch. So that this delays no other,
+/// a worker sheds those beyond this number, the youngest first.
+const MAX_WAITING_FOR_STORE: u32 = 1024;
 /// What one worker defers beyond this is shed, the youngest first.
 const MAX_DEFERRED_BYTES: usize = 8 << 20;
 /// How many requests a worker remembers as slow.
@@ -75,8 +78,8 @@ pub(crate) struct Policy {
     lent_since: BTreeMap<u64, (Epoch, Epoch)>,
     /// Requests of which one run here took a whole time budget.
     slow: BTreeSet<RequestHash>,
-    /// Transactions that wait for the store would pile up, and each runs again in every epoch.
-    pub(crate) store_is_late: bool,
+    /// How many more transactions may wait for the store in this epoch.
+    room_to_wait: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -91,6 +94,11 @@ impl Policy {
         self.strict.retain(|_, it| self.epoch <= it.through + CALM_EPOCHS);
         self.lent_since.retain(|_, (_, last)| *last + 1 == self.epoch);
         self.lent = lent;
+    }
+
+    /// Says, in each epoch, whether the store has stopped answering. Nothing waits for it then.
+    pub(crate) fn note_store(&mut self, is_late: bool) {
+        self.room_to_wait = if is_late { 0 } else { MAX_WAITING_FOR_STORE };
     }
 
     /// Makes strict the functions that have failed late, on any worker.
@@ -137,9 +145,10 @@ impl Policy {
         let is_serial = match setback {
             Setback::Failed(Cause::Overloaded) => return Status::Shed,
             Setback::Failed(Cause::Busy) if record.waits >= MAX_WAITS => return Status::Shed,
-            Setback::AwaitsStore if self.store_is_late => return Status::Shed,
+            Setback::AwaitsStore if self.room_to_wait == 0 => return Status::Shed,
             Setback::AwaitsStore if record.waits >= MAX_WAITS_FOR_STORE => return Status::Shed,
             Setback::Failed(Cause::Busy) | Setback::AwaitsStore => {
+                self.room_to_wait -= u32::from(matches!(setback, Setback::AwaitsStore));
                 record.waits += 1;
                 false
             }

@@ -122,34 +122,40 @@ fn a_worker_with_no_room_for_its_partitions_stays_within_its_limit_and_the_gatew
 }
 
 #[test]
-#[ignore = "slow: writes 1 GB, and reads it back"]
+#[ignore = "slow: writes 1.5 GB, and reads it back"]
 fn values_three_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kill() {
-    const LIMIT_MIB: u64 = 320;
+    const LIMIT_MIB: u64 = 448;
     let dir = tempfile::tempdir().unwrap();
     let up = ["--workers", "2", "--partitions", "16", "--no-restart"];
     let limit = [("EPOCHWRIGHT_MEMORY_LIMIT", &*LIMIT_MIB.to_string())];
     let cluster = Cluster::start_with(LARKSPUR, dir.path(), &up, &limit).unwrap();
     let peak = |name| peak_mib(cluster.pid(name).unwrap());
 
-    // The closing reads cover a gigabyte, which is every profile.
+    // Two runs, since the closing reads of one cover every profile only up to a gigabyte.
     let mut options = Options::new(cluster.manifest().gateways.clone());
     (options.rate, options.duration) = (100, Duration::from_secs(4));
-    (options.scale.fans, options.scale.all_fans) = (Some(20_000), true);
+    (options.scale.fans, options.scale.all_fans) = (Some(15_000), true);
     options.scale.profile_bytes = 50_000;
-    let (under_way, reached) = mpsc::sync_channel(1);
-    let bench = std::thread::spawn(move || {
-        epochwright_bench::run(Workload::Profiles, &options, move |progress| {
-            if progress.phase == Phase::Load && progress.committed >= 100 {
-                let _ = under_way.try_send(());
-            }
-            ControlFlow::Continue(())
-        })
+    let runs = [options.clone(), options].map(|options| {
+        let (under_way, reached) = mpsc::sync_channel(1);
+        let run = std::thread::spawn(move || {
+            epochwright_bench::run(Workload::Profiles, &options, move |progress| {
+                if progress.phase == Phase::Load && progress.committed >= 100 {
+                    let _ = under_way.try_send(());
+                }
+                ControlFlow::Continue(())
+            })
+        });
+        (run, reached)
     });
-    reached.recv().unwrap();
+    runs.iter().for_each(|(_, reached)| reached.recv().unwrap());
     let victim = peak("worker-1");
     cluster.kill("worker-1").unwrap();
-    let report = bench.join().unwrap().unwrap();
-    assert!(report.passed(), "{report}");
+    for (run, _) in runs {
+        let report = run.join().unwrap().unwrap();
+        assert!(report.passed(), "{report}");
+    }
     let heir = peak("worker-0");
-    assert!(victim.max(heir) < LIMIT_MIB, "the workers took {victim} and {heir} MiB");
+    println!("the workers took {victim} and {heir} MiB");
+    assert!(victim.max(heir) < LIMIT_MIB);
 }
