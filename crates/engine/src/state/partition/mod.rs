@@ -106,7 +106,10 @@ impl Partition {
     pub fn fixed_bytes(&self) -> usize {
         let rows = (self.live_bytes() - self.value_bytes()) * 3 / 2;
         let values = self.entities.large_total().count * BYTES_PER_VALUE;
-        rows + values + self.unsaved_values.bytes() + self.reply_bytes() + (self.ids.len() + self.expiring.len()) * 4
+        rows + values
+            + self.unsaved_values.bytes()
+            + self.reply_bytes()
+            + (self.ids.len() + self.expiring.len()) * 4
     }
 
     /// The memory that recent replies take.
