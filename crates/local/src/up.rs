@@ -60,6 +60,8 @@ pub struct UpArgs {
     /// For benchmarks: make each step take this much longer on average, as a network would
     #[arg(long, value_name = "TIME")]
     pub(crate) step_delay: Option<humantime::Duration>,
+    #[arg(from_global)]
+    pub(crate) memory_reserve: u32,
     #[command(flatten)]
     pub(crate) tools: Tools,
     #[command(flatten)]

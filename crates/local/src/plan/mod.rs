@@ -173,10 +173,8 @@ impl Planner<'_> {
         ];
         let step_delay = self.args.step_delay.map(|delay| format!("--step-delay={delay}"));
         words.extend(step_delay.as_deref());
-        // Workers that outnumber the cores cannot all be busy, and their reserves would add up.
-        if usize::from(self.args.workers.most) > std::thread::available_parallelism()?.get() {
-            words.push("--memory-reserve=0");
-        }
+        let reserve = self.memory_reserve();
+        words.push(&reserve);
         let url = self.security.url(&metrics);
         let worker = self.add(&name, Role::Worker, &words, Some("--data-dir"));
         worker.metrics = Some(format!("{url}/metrics"));
@@ -188,7 +186,8 @@ impl Planner<'_> {
         for (index, &port) in ports.iter().enumerate() {
             let name = format!("gateway-{index}");
             let listen = self.address(&name, port).to_string();
-            let words = ["gateway", "--listen", &listen, "--log", &storage.log];
+            let reserve = self.memory_reserve();
+            let words = ["gateway", "--listen", &listen, "--log", &storage.log, &reserve];
             let url = self.security.url(&listen);
             let count = shape.partitions.min(self.args.workers.fewest.into()) as usize;
             self.add(&name, Role::Gateway, &words, None).metrics = Some(format!("{url}/metrics"));
@@ -197,6 +196,13 @@ impl Planner<'_> {
             urls.push(url);
         }
         urls
+    }
+
+    /// Workers that outnumber the cores cannot all be busy, and their reserves would add up.
+    fn memory_reserve(&self) -> String {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let is_crowded = usize::from(self.args.workers.most) > cores;
+        format!("--memory-reserve={}", if is_crowded { 0 } else { self.args.memory_reserve })
     }
 
     /// Adds a node. One that keeps data is told its folder with the option `dir_option`.

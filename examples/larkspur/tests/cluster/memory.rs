@@ -63,7 +63,7 @@ fn peak_mib(pid: u32) -> u64 {
 #[test]
 fn identical_lines_each_get_a_large_reply_that_is_held_once() {
     const LINES: usize = 2048;
-    let (_dir, cluster) = start(&["--workers", "1", "--no-restart"]);
+    let (_dir, cluster) = start(&["--workers", "1", "--no-restart", "--memory-reserve", "0"]);
     let (client, manifest) = (Client::of(&cluster, 0), cluster.manifest());
     let profile = json!({"profile": "x".repeat(250_000)});
     client.commit("set", "wallet/ada/set_profile", &profile.to_string());
