@@ -6,9 +6,7 @@
 //!
 //! - Lag: how long it takes to answer a ping, on a thread that does little else. This finds a slow
 //!   network, and a process that is stopped or throttled for most of the time.
-//! - Sprint: its share of a CPU while it spins briefly, which it does when it seems starved. Seeming so
-//!   is not enough, because a crowded machine's scheduler favours threads that sleep often, and so starves
-//!   exactly the worker that has the hot key. A slow sprint makes the others sprint too.
+//! - Starvation: its engine mostly waits for a CPU, or its timers are late.
 
 use std::time::Duration;
 
@@ -21,7 +19,7 @@ pub(super) struct Pace<'a> {
     standing: &'a Standing<'a>,
     lag: Option<Duration>,
     round_trip: Option<Duration>,
-    slowdown: Option<f32>,
+    starved: Option<bool>,
 }
 
 impl<'a> Pace<'a> {
@@ -31,7 +29,7 @@ impl<'a> Pace<'a> {
             standing,
             lag: median(standing.members.iter().map(|member| lag(standing, member))),
             round_trip: median(vitals().map(|it| it.round_trip)),
-            slowdown: median(vitals().map(|it| it.sprint_slowdown)),
+            starved: median(vitals().map(|it| Some(it.starved))),
         }
     }
 
@@ -41,15 +39,14 @@ impl<'a> Pace<'a> {
         // Two members see the same lag. The way to the coordinators shows whose it is.
         is_far_above(lag, self.lag)
             || (is_far_above(own.round_trip, self.round_trip) && lag > Some(TUNING.lag_margin))
-            || (own.starved && own.sprint_slowdown > self.slowdown.map(|it| it * TUNING.slowdown))
+            || (own.starved && self.starved == Some(false))
     }
 
     /// A spare must do clearly better than what gets a member evicted, or it would come and go.
     pub(super) fn keeps_up(&self, spare: &Heartbeat) -> bool {
         let lag = median(spare.peers.iter().map(|report| report.round_trip));
-        let limit = TUNING.slowdown.max(2.0 * self.slowdown.unwrap_or_default());
         !is_far_above(lag.map(|lag| 2 * lag), self.lag.max(self.round_trip))
-            && spare.vitals.sprint_slowdown.is_some_and(|slowdown| slowdown <= limit)
+            && Some(spare.vitals.starved) <= self.starved
     }
 }
 
