@@ -57,6 +57,8 @@ pub struct Vitals {
     pub progress: u64,
     /// Its engine has just spent most of its working time waiting for a CPU, or half its timers were late.
     pub starved: bool,
+    /// Wall time over CPU time in its last sprint: the same short loop on every worker.
+    pub sprint_slowdown: Option<f32>,
     /// To the nearest coordinator.
     pub round_trip: Option<Duration>,
 }

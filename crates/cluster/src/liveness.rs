@@ -38,6 +38,8 @@ pub struct Tick {
     /// Ping each watched peer that has no ping on its way.
     pub ping: bool,
     pub heartbeat: bool,
+    /// Spin briefly on another thread, and then call [`Liveness::sprinted`].
+    pub sprint: bool,
     /// The peers, by incarnation, that have just stopped answering. The worker wants to know.
     pub fallen_silent: Vec<u64>,
     /// Until the next tick.
@@ -76,6 +78,9 @@ pub struct Liveness {
     late_ticks: u8,
     /// When it last had to wait long for a CPU.
     starved: Option<Duration>,
+    sprint_began: Option<Duration>,
+    sprint_slowdown: Option<f32>,
+    is_sprint_wanted: bool,
     coordinators: RoundTrips,
 }
 
@@ -140,8 +145,21 @@ impl Liveness {
         }));
         let is_idle = !ping && wait.is_none() && now - self.step.1 >= TUNING.interval;
         self.clock.sleep = if is_idle { self.next_round - now } else { TUNING.tick };
-        let heartbeat = is_round || wait >= Some(TUNING.stall);
-        Tick { ping, heartbeat, fallen_silent, sleep: self.clock.sleep }
+        let (heartbeat, sprint) = (is_round || wait >= Some(TUNING.stall), self.begin_sprint(now));
+        Tick { ping, heartbeat, sprint, fallen_silent, sleep: self.clock.sleep }
+    }
+
+    /// A worker sprints at its start, when it seems starved and when a coordinator asks. It repeats a slow
+    /// sprint soon, since an eviction takes several. After a quick one it rests three times as long.
+    fn begin_sprint(&mut self, now: Duration) -> bool {
+        let was_slow = self.sprint_slowdown > Some(TUNING.slowdown);
+        let interval = TUNING.sprint_interval * if was_slow { 1 } else { 3 };
+        let is_wanted = was_slow || self.starved > self.sprint_began || self.is_sprint_wanted;
+        let is_due = self.sprint_began.is_none_or(|began| is_wanted && now - began >= interval);
+        if is_due {
+            (self.sprint_began, self.is_sprint_wanted) = (Some(now), false);
+        }
+        is_due
     }
 
     pub fn peer_answered(&mut self, incarnation: u64, round_trip: Duration) {
@@ -158,8 +176,9 @@ impl Liveness {
         watch.is_some_and(|watch| !std::mem::replace(&mut watch.refused, true))
     }
 
-    pub fn coordinator_answered(&mut self, round_trip: Duration) {
+    pub fn coordinator_answered(&mut self, round_trip: Duration, wants_sprint: bool) {
         self.coordinators.push(round_trip);
+        self.is_sprint_wanted |= wants_sprint;
     }
 
     pub fn service_answered(&mut self, now: Duration, service: Service) {
@@ -181,6 +200,10 @@ impl Liveness {
         }
     }
 
+    pub fn sprinted(&mut self, slowdown: f32) {
+        self.sprint_slowdown = Some(slowdown);
+    }
+
     pub fn heartbeat(&mut self, now: Duration, condition: Condition) -> Heartbeat {
         let now = self.clock.read(now);
         self.beat += 1;
@@ -193,6 +216,7 @@ impl Liveness {
             reaches_store: reaches(Service::Store),
             progress: self.progress.read(),
             starved: self.starved.is_some_and(|at| now - at <= TUNING.fresh),
+            sprint_slowdown: self.sprint_slowdown,
             round_trip: self.coordinators.0.iter().min().copied(),
         };
         let peers = self.watches.values().map(|watch| ProbeReport {

@@ -128,6 +128,7 @@ async fn accept(shared: &Arc<Shared>, listener: TcpListener) {
     }
 }
 
+/// Answers each heartbeat with one byte: whether to sprint.
 async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
     let Ok(link) = shared.links.accept(socket).await else { return };
     let mut frames = Framed::new(link, LengthDelimitedCodec::new());
@@ -136,11 +137,15 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
         let Ok(heartbeat) = Heartbeat::decode(&frame) else { break };
         last = Some((heartbeat.member.incarnation, heartbeat.beat));
         let tells_of_death = heartbeat.peers.iter().any(|peer| peer.refused);
-        shared.coordinator.lock().heartbeat(shared.started.elapsed(), heartbeat);
+        let sprint = {
+            let mut coordinator = shared.coordinator.lock();
+            coordinator.heartbeat(shared.started.elapsed(), heartbeat);
+            coordinator.wants_sprints()
+        };
         if tells_of_death {
             shared.death.notify_one();
         }
-        if frames.send(Bytes::new()).await.is_err() {
+        if frames.send(Bytes::from(vec![u8::from(sprint)])).await.is_err() {
             break;
         }
     }

@@ -42,6 +42,7 @@ pub use self::proposal::{Fault, Proposal, Reason};
 use self::roll::Roll;
 use self::suspicion::Suspicions;
 use crate::awake::AwakeClock;
+use crate::tuning::TUNING;
 use crate::{ControlLog, ControlRecord, Heartbeat, View, next_view};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -145,6 +146,11 @@ impl Coordinator {
     /// The connection that brought heartbeat number `beat` has closed.
     pub fn disconnected(&mut self, incarnation: u64, beat: u64) {
         self.roll.hang_up(incarnation, beat);
+    }
+
+    /// Whether workers should sprint, because a slow sprint must be compared with theirs.
+    pub fn wants_sprints(&self) -> bool {
+        self.roll.present().any(|it| it.vitals.sprint_slowdown > Some(TUNING.slowdown))
     }
 
     /// The longest recent stall that ended by itself. No timeout is less than a few times this.

@@ -6,7 +6,9 @@
 //!
 //! - Lag: how long it takes to answer a ping, on a thread that does little else. This finds a slow
 //!   network, and a process that is stopped or throttled for most of the time.
-//! - Starvation: its engine mostly waits for a CPU, or its timers are late.
+//! - Sprint: its share of a CPU while it spins briefly, which it does when it seems starved. Seeming so
+//!   is not enough, because a crowded machine's scheduler favours threads that sleep often, and so starves
+//!   exactly the worker that has the hot key. A slow sprint makes the others sprint too.
 
 use std::time::Duration;
 
@@ -19,7 +21,7 @@ pub(super) struct Pace<'a> {
     standing: &'a Standing<'a>,
     lag: Option<Duration>,
     round_trip: Option<Duration>,
-    starved: Option<bool>,
+    slowdown: Option<f32>,
 }
 
 impl<'a> Pace<'a> {
@@ -29,7 +31,7 @@ impl<'a> Pace<'a> {
             standing,
             lag: median(standing.members.iter().map(|member| lag(standing, member))),
             round_trip: median(vitals().map(|it| it.round_trip)),
-            starved: median(vitals().map(|it| Some(it.starved))),
+            slowdown: median(vitals().map(|it| it.sprint_slowdown)),
         }
     }
 
@@ -39,14 +41,15 @@ impl<'a> Pace<'a> {
         // Two members see the same lag. The way to the coordinators shows whose it is.
         is_far_above(lag, self.lag)
             || (is_far_above(own.round_trip, self.round_trip) && lag > Some(TUNING.lag_margin))
-            || (own.starved && self.starved == Some(false))
+            || (own.starved && own.sprint_slowdown > self.slowdown.map(|it| it * TUNING.slowdown))
     }
 
     /// A spare must do clearly better than what gets a member evicted, or it would come and go.
     pub(super) fn keeps_up(&self, spare: &Heartbeat) -> bool {
         let lag = median(spare.peers.iter().map(|report| report.round_trip));
+        let limit = TUNING.slowdown.max(2.0 * self.slowdown.unwrap_or_default());
         !is_far_above(lag.map(|lag| 2 * lag), self.lag.max(self.round_trip))
-            && Some(spare.vitals.starved) <= self.starved
+            && spare.vitals.sprint_slowdown.is_some_and(|slowdown| slowdown <= limit)
     }
 }
 

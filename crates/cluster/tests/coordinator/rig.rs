@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwright_cluster::coordinator::{Coordinator, Settings};
 use epochwright_cluster::{
     Activity, Condition, ControlLog, ControlRecord, Cut, Intent, Liveness, Load, Member, Service,
-    View,
+    TUNING, View,
 };
 use epochwright_engine::Secret;
 
@@ -31,6 +31,7 @@ pub(crate) struct Worker {
     dead: bool,
     /// When each ping was sent that waits for a frozen peer.
     asked: BTreeMap<u64, Duration>,
+    sprint_ends: Option<Duration>,
     pub(crate) delay: Duration,
     pub(crate) oversleep: Duration,
     pub(crate) engine_share: f64,
@@ -118,6 +119,7 @@ impl Rig {
             beat: 0,
             dead: false,
             asked: BTreeMap::new(),
+            sprint_ends: None,
             delay: Duration::ZERO,
             oversleep: Duration::ZERO,
             engine_share: 1.0,
@@ -197,6 +199,13 @@ impl Rig {
         let (epoch, step) = if activity == Activity::Running { (self.epoch, 1) } else { (0, 0) };
         let condition = Condition { view, activity, epoch, step, leaving, prepared };
         let tick = worker.liveness.tick(now, condition);
+        if worker.sprint_ends.take_if(|end| *end <= now).is_some() {
+            worker.liveness.sprinted(1.0 / worker.sprint_share as f32);
+        }
+        if tick.sprint {
+            let length = TUNING.sprint.div_f64(worker.sprint_share);
+            worker.sprint_ends = Some(now + length.min(TUNING.sprint_interval));
+        }
         if tick.ping || is_round {
             self.ping(i);
         }
@@ -249,7 +258,8 @@ impl Rig {
             worker.liveness.worked(now, ran, ROUND - ran);
         }
         worker.liveness.overslept(now, worker.oversleep);
-        worker.liveness.coordinator_answered(Duration::from_millis(1) + worker.delay);
+        let wants_sprint = self.coordinators[0].0.wants_sprints();
+        worker.liveness.coordinator_answered(Duration::from_millis(1) + worker.delay, wants_sprint);
         if let Some(view) = self.log.view()
             && let Some(me) = view.index_of(&worker.member)
         {

@@ -176,6 +176,15 @@ impl Shared {
                 self.pings.send_replace(());
             }
             tick.fallen_silent.iter().for_each(|peer| _ = self.silent.send(*peer));
+            if tick.sprint {
+                let this = Arc::clone(&self);
+                tokio::task::spawn_blocking(move || {
+                    let slowdown = cpu::sprint();
+                    tracing::debug!(slowdown, "sprinted");
+                    this.liveness.lock().sprinted(slowdown);
+                    this.news.notify_one();
+                });
+            }
             if tick.heartbeat || has_news {
                 let before = engine;
                 engine =
@@ -195,8 +204,8 @@ impl Shared {
         let mut line = Line::to(self.links.clone(), address, None);
         while heartbeats.changed().await.is_ok() {
             let heartbeat = heartbeats.borrow_and_update().clone();
-            if let Ok((_, round_trip)) = line.ask(heartbeat).await {
-                self.liveness.lock().coordinator_answered(round_trip);
+            if let Ok((answer, round_trip)) = line.ask(heartbeat).await {
+                self.liveness.lock().coordinator_answered(round_trip, answer[..] == [1]);
             }
         }
     }

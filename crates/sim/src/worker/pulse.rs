@@ -18,6 +18,9 @@ pub(super) async fn beat(Host { world, process }: Host) {
         if tick.ping {
             ping(&world, &process);
         }
+        if tick.sprint {
+            process.liveness.borrow_mut().sprinted(process.slowdown.get() as f32);
+        }
         for peer in tick.fallen_silent {
             process.inbox.unbounded_send(Event::PeerSilent(peer)).ok();
         }
@@ -62,7 +65,7 @@ fn listen(world: &World, me: &Process) -> Heartbeat {
         }
     }
     if let Some(round_trip) = world.round_trip(me.node, Node::Coordinator(0)) {
-        liveness.coordinator_answered(round_trip);
+        liveness.coordinator_answered(round_trip, true);
     }
     let wall = Duration::from_millis(100);
     let ran = wall / me.slowdown.get();
