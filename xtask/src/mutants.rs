@@ -321,6 +321,10 @@ const DETECTION_MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/liveness.rs", "self.starved > self.sprint_began ||", "")],
     },
     Mutant {
+        bug: "a worker that wakes from a pause waits for its next heartbeat",
+        edits: &[("cluster/src/liveness.rs", " || has_woken", "")],
+    },
+    Mutant {
         bug: "a spare waits for a young checkpoint",
         edits: &[("cluster/src/worker/prospect.rs", "is_growth && ", "false && ")],
     },

@@ -145,7 +145,10 @@ impl Liveness {
         }));
         let is_idle = !ping && wait.is_none() && now - self.step.1 >= TUNING.interval;
         self.clock.sleep = if is_idle { self.next_round - now } else { TUNING.tick };
-        let (heartbeat, sprint) = (is_round || wait >= Some(TUNING.stall), self.begin_sprint(now));
+        // The first heartbeat after a pause tells the coordinators how long it was.
+        let has_woken = std::mem::take(&mut self.clock.pause) >= TUNING.tick;
+        let heartbeat = is_round || has_woken || wait >= Some(TUNING.stall);
+        let sprint = self.begin_sprint(now);
         Tick { ping, heartbeat, sprint, fallen_silent, sleep: self.clock.sleep }
     }
 

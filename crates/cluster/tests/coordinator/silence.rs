@@ -89,9 +89,12 @@ fn a_wrong_eviction_is_not_repeated_and_is_forgotten_in_time() {
 
 #[test]
 fn a_freeze_just_after_a_wrong_eviction_is_found_in_three_times_that_stall() {
-    let mut rig = Rig::running(4).quiet();
-    assert_eq!((stall(&mut rig, vec![Worker(0)], 130), rig.run(2000)), (1, 1));
-    assert_eq!(stall(&mut rig, vec![Worker(1)], 450), 1);
+    for phase in (0..100).step_by(20) {
+        let mut rig = Rig::running(4).quiet();
+        rig.run(60_000 + phase);
+        assert_eq!((stall(&mut rig, vec![Worker(0)], 130), rig.run(2000)), (1, 1));
+        assert_eq!(stall(&mut rig, vec![Worker(1)], 450), 1);
+    }
 }
 
 #[test]
