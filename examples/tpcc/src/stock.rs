@@ -53,7 +53,10 @@ pub struct Stock {
 #[functions]
 impl Stock {
     #[internal]
-    pub fn take(&mut self, quantity: u32, district: u32, is_remote: bool) -> Taken {
+    pub fn take(&mut self, quantity: u32, district: u32, is_remote: bool) -> Result<Taken> {
+        let Some(district_info) = self.district_info.get(district as usize - 1).cloned() else {
+            return abort("not_stocked", "the warehouse does not have this item");
+        };
         if self.quantity < quantity + 10 {
             self.quantity += 91;
         }
@@ -63,11 +66,8 @@ impl Stock {
         if is_remote {
             self.remote_orders += 1;
         }
-        Taken {
-            left: self.quantity,
-            district_info: self.district_info[district as usize - 1].clone(),
-            is_original: self.data.contains("ORIGINAL"),
-        }
+        let is_original = self.data.contains("ORIGINAL");
+        Ok(Taken { left: self.quantity, district_info, is_original })
     }
 
     pub fn quantity(&self) -> u32 {

@@ -14,12 +14,6 @@ use crate::{
     Stored,
 };
 
-/// A run that lacks entities may guess this many results for each call that it really made, and as
-/// many again, so that a first run gets through a short loop.
-const GUESSES_PER_CALL: u32 = 7;
-/// A longer result is not kept for guessing.
-const MAX_GUESS_BYTES: usize = 1 << 10;
-
 /// Where a run finds its entities.
 type Source<'a> = dyn FnMut(&EntityKey) -> Option<Row> + 'a;
 
@@ -272,8 +266,10 @@ impl Execution<'_, '_> {
         let returned = self.exit(returned);
         (self.current, self.depth) = (caller, self.depth - 1);
         let result = returned?;
-        if result_used && self.depth > 0 && result.len() <= MAX_GUESS_BYTES {
-            self.runner.last_results[usize::from(function.0)] = Some(Json::from_slice(&result));
+        if self.depth == 0 {
+            self.runner.guesses.note_end(function, self.calls);
+        } else if result_used {
+            self.runner.guesses.note_result(function, &result);
         }
         self.produce(result.len())?;
         Ok(result)
@@ -299,9 +295,9 @@ impl Execution<'_, '_> {
             return Ok(Json::new());
         }
         self.guesses += 1;
-        let may_guess = self.guesses <= (1 + self.calls - self.guesses) * GUESSES_PER_CALL;
-        let last = self.runner.last_results.get(usize::from(invocation.function.0));
-        last.filter(|_| may_guess).cloned().flatten().ok_or(Stop::Pending)
+        let (guesses, root) = (&self.runner.guesses, self.run.touches[0].function);
+        let may_guess = self.guesses <= guesses.limit(root, self.calls - self.guesses);
+        may_guess.then(|| guesses.result(invocation.function)).flatten().ok_or(Stop::Pending)
     }
 
     fn run_blind(&mut self, callee: usize, invocation: Invocation) {

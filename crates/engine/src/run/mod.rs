@@ -12,6 +12,7 @@ mod decoded;
 mod entity;
 mod execution;
 mod footprint;
+mod guesses;
 mod trace;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -25,6 +26,7 @@ use decoded::DecodedFields;
 use execution::Buffers;
 pub(crate) use execution::{Manner, Need, Run, Touch};
 pub(crate) use footprint::Footprint;
+use guesses::Guesses;
 pub(crate) use trace::first_function;
 
 use crate::key::{EntityKey, KeyMap};
@@ -72,18 +74,17 @@ pub(crate) struct Runner {
     stack_factor: usize,
     /// Counts runs and checks, to choose those that are made twice.
     turns: u64,
-    /// By function, for runs that must guess.
-    last_results: Vec<Option<Json>>,
     /// By function.
     blind: Vec<Backoff>,
+    guesses: Guesses,
     buffers: Buffers,
 }
 
 impl Runner {
     pub(crate) fn new(application: Arc<dyn Application>, monitor: Box<dyn Monitor>) -> Self {
         let catalog = Catalog::new(&*application);
-        let last_results = vec![None; application.functions().len()];
         let blind = vec![Backoff::default(); application.functions().len()];
+        let guesses = Guesses::new(application.functions().len());
         let (decoded, stamp, buffers) = Default::default();
         Self {
             application,
@@ -93,8 +94,8 @@ impl Runner {
             stamp,
             stack_factor: 1,
             turns: 0,
-            last_results,
             blind,
+            guesses,
             buffers,
         }
     }
