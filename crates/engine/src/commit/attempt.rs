@@ -5,8 +5,11 @@
 //! then asks for the second seat, and not for the first one too. One that finds its keys as it runs
 //! scouts a second time while the visits are being checked, so it finds two an epoch.
 
+use std::collections::BTreeSet;
+
 use super::budget::{Budget, Payer};
-use super::policy::{self, Setback};
+use super::policy::{self, Policy, Setback};
+use crate::FunctionId;
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::plan::Direction;
@@ -48,7 +51,12 @@ pub(super) trait View: FnMut(&EntityKey, &State) -> Option<Row> {}
 impl<F: FnMut(&EntityKey, &State) -> Option<Row>> View for F {}
 
 /// What the transactions that could not finish would have written.
-pub(super) type Scratch = KeyMap<Row>;
+#[derive(Default)]
+pub(super) struct Scratch {
+    rows: KeyMap<Row>,
+    /// The roots, by hash, at which the latest call of a function lacked an entity.
+    lacking: BTreeSet<(u64, FunctionId)>,
+}
 
 /// What kept a run from finishing.
 #[derive(Default)]
@@ -106,9 +114,13 @@ impl Attempt {
     }
 
     /// Whether it is deferred, and could find more of its entities with one more round of copies.
-    pub(super) fn looks_again(&self) -> bool {
+    pub(super) fn looks_again(&self, policy: &Policy) -> bool {
         let is_deferred = matches!(self.status, Status::Deferred(_));
-        self.lacks && is_deferred && !self.is_suspect && policy::looks_again(&self.transaction)
+        let may_gain = || {
+            policy::peeks(&self.transaction, &self.status)
+                || policy.has_stale_root(&self.transaction)
+        };
+        self.lacks && is_deferred && !self.is_suspect && may_gain()
     }
 
     /// The lane in which the next epoch needs copies of those. If it has aborted, the transactions
@@ -164,10 +176,13 @@ impl Attempt {
         cx: &mut Context,
     ) -> Result<Run, Lack> {
         self.footprint = Footprint::default();
-        let may_scout = !self.is_suspect && scratch.len() > 0;
-        // Behind another on the same root, its real run would most likely only repeat that one's.
-        let scouts_first =
-            may_scout && !self.must_finish && scratch.get(&self.transaction.root).is_some();
+        let may_scout = !self.is_suspect && scratch.rows.len() > 0;
+        let kind = (self.transaction.root.hash(), self.transaction.function);
+        // Behind another like it, its real run would most likely only repeat that one's.
+        let scouts_first = may_scout
+            && !self.must_finish
+            && scratch.lacking.contains(&kind)
+            && scratch.rows.get(&self.transaction.root).is_some();
         let mut lack = Lack::default();
         if scouts_first && !self.scout(manner, view, scratch, &mut lack, budget, cx) {
             return Err(lack);
@@ -178,9 +193,12 @@ impl Attempt {
             if policy::needs_hints(&self.transaction) {
                 self.footprint.add(&run);
             }
+            scratch.lacking.remove(&kind);
             return Ok(run);
         }
-        let is_behind = may_scout && run.touches.iter().any(|(key, _)| scratch.get(key).is_some());
+        scratch.lacking.insert(kind);
+        let is_behind =
+            may_scout && run.touches.iter().any(|(key, _)| scratch.rows.get(key).is_some());
         self.learn(run, (!is_behind).then_some(&mut *scratch), &mut lack, cx);
         if is_behind && !scouts_first {
             self.scout(manner, view, scratch, &mut lack, budget, cx);
@@ -200,7 +218,7 @@ impl Attempt {
     ) -> bool {
         assert!(!self.is_suspect, "a suspect ran on guessed state");
         let view = &mut |key: &EntityKey, state: &State| {
-            scratch.get(key).cloned().or_else(|| view(key, state))
+            scratch.rows.get(key).cloned().or_else(|| view(key, state))
         };
         let run = self.run(manner, view, budget, cx);
         let is_complete = run.outcome.is_some();
@@ -234,7 +252,7 @@ impl Attempt {
         self.footprint.add(&run);
         self.lacks = run.outcome.is_none();
         if let Some(scratch) = scratch {
-            run.writes().for_each(|(key, row)| scratch.set(key, row.clone()));
+            run.writes().for_each(|(key, row)| scratch.rows.set(key, row.clone()));
         }
         let reach = run.touches.iter().filter(|(_, touch)| touch.copy.is_some()).count();
         lack.reach = lack.reach.max(reach as u32);
@@ -254,8 +272,8 @@ pub(super) fn look_again<'a>(
 ) {
     let budget = &mut Budget::new(cx.runner.monitor.elapsed(), true);
     let scratch = &mut Scratch::default();
-    for attempt in attempts.filter(|attempt| attempt.looks_again()) {
-        if budget.has_room(attempt.payer()) {
+    for attempt in attempts {
+        if attempt.looks_again(cx.policy) && budget.has_room(attempt.payer()) {
             let lack = &mut Lack::default();
             attempt.scout(Manner::Exact, view, scratch, lack, budget, cx);
             let record = &mut attempt.transaction.record;

@@ -35,6 +35,15 @@ impl<'a> Copy<'a> {
     pub(super) fn of(lane: Lane, key: &'a EntityKey, need: Need, row: &'a Row) -> Self {
         Self { lane, key: key.as_ref(), need, row: row.pack(|_, large| need.covers(large.bytes())) }
     }
+
+    pub(super) fn to_peek(lane: Lane, key: &'a EntityKey, row: &'a Row) -> Self {
+        let sent = if is_lent_whole(row) { Need::ALL } else { Need::Row };
+        Self { need: Need::Row, ..Self::of(lane, key, sent, row) }
+    }
+}
+
+fn is_lent_whole(row: &Row) -> bool {
+    row.large_fields().iter().map(|(_, large)| large.bytes()).sum::<usize>() <= WHOLE_BYTES
 }
 
 /// What an owner has been asked for. The serial lane goes by `None`, since its worker may change.
@@ -74,8 +83,7 @@ impl Loans {
                 }
                 let row = state.read(key);
                 let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
-                let sent =
-                    if lengths.clone().sum::<usize>() <= WHOLE_BYTES { Need::ALL } else { *need };
+                let sent = if is_lent_whole(&row) { Need::ALL } else { *need };
                 let bytes: usize = lengths.filter(|bytes| sent.covers(*bytes)).sum();
                 let (need, sent) =
                     if bytes <= room { (*need, sent) } else { (Need::Row, Need::Row) };

@@ -79,8 +79,10 @@ pub(crate) enum Message<'a> {
     Group(PackedGroup<'a>),
     /// To the worker that ran a transaction: one of its visits aborts, with this code and message.
     Aborted(Order, &'a str, &'a str),
-    /// To an entity's owner: this lane wants a copy now.
-    Fetch(Lane, KeyRef<'a>, Need),
+    /// To an entity's owner: the serial lane wants a copy now.
+    Fetch(KeyRef<'a>, Need),
+    /// To an entity's owner: this lane wants to scout on the entity as the next pass leaves it.
+    Peek(Lane, KeyRef<'a>),
     Copy(Copy<'a>),
     /// From the serial worker: an entity as it leaves it.
     Return(KeyRef<'a>, PackedRow<'a>),
@@ -93,7 +95,7 @@ pub(crate) enum Message<'a> {
 /// The entities whose large values these parcels ask for.
 pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = (EntityKey, Need)> {
     messages(parcels).filter_map(|(_, message)| match message {
-        Message::Fetch(_, key, need @ Need::LargeFields(_)) => Some((key.to_key(), need)),
+        Message::Fetch(key, need @ Need::LargeFields(_)) => Some((key.to_key(), need)),
         _ => None,
     })
 }
@@ -120,7 +122,7 @@ pub(crate) struct Commit {
     entities: Entities,
     optimistic: Optimistic,
     serial: Serial,
-    /// The steps until the copies for a second look are here.
+    /// The steps until deferred transactions scout again, on the state that the epoch leaves.
     second_look: Option<u8>,
 }
 
@@ -163,8 +165,8 @@ impl Commit {
         serial.iter().for_each(|packed| commit.serial.enqueue(packed, cx));
         commit.serial.step(cx);
         commit.optimistic.run(optimistic, &mut commit.entities, cx);
-        if !cx.post.facts.serial_busy {
-            commit.fetch_for_second_look(cx);
+        if !commit.serial.is_busy() {
+            commit.prepare_second_look(cx);
         }
         let said = commit.said(cx);
         (commit, said)
@@ -176,23 +178,32 @@ impl Commit {
     }
 
     pub(crate) fn step(&mut self, parcels: &[Bytes], facts: &Facts, cx: &mut Context) -> Said {
-        self.receive(parcels, cx);
+        let peeks = self.receive(parcels, cx);
         self.optimistic.hear(facts);
         cx.policy.blame(&facts.blamed);
+        let held_the_lane = self.serial.is_busy() && matches!(self.phase, Phase::Running);
         self.serial.step(cx);
-        self.second_look = self.second_look.and_then(|steps| steps.checked_sub(1));
-        if self.second_look == Some(0) {
-            self.serial.look_again(cx);
-            self.optimistic.look_again(&mut self.entities, cx);
-        }
+        let waits = matches!(self.phase, Phase::Running) && facts.serial_busy;
         match self.phase {
-            Phase::Running if facts.serial_busy => return Said::Something,
             Phase::Finishing => {}
+            _ if waits => {}
             _ if facts.quiet == cx.state.placement.workers => self.hand_over_remainder(cx),
             Phase::Running => self.pass(1, facts, cx),
             Phase::Checking(passes) => self.pass(passes + 1, facts, cx),
         }
-        self.said(cx)
+        for (from, lane, key) in peeks {
+            let (key, row) = (key.to_key(), self.entities.current(key, cx.state));
+            cx.post.send(from, &Message::Copy(Copy::to_peek(lane, &key, row)));
+        }
+        self.second_look = self.second_look.map(|steps| steps.saturating_sub(1));
+        if self.second_look.take_if(|steps| *steps == 0 && !waits).is_some() {
+            self.serial.look_again(cx);
+            self.optimistic.look_again(&mut self.entities, cx);
+        }
+        if held_the_lane && !self.serial.is_busy() {
+            self.prepare_second_look(cx);
+        }
+        if waits { Said::Something } else { self.said(cx) }
     }
 
     /// Whether this is a replay in which some transactions have yet to finish.
@@ -226,27 +237,28 @@ impl Commit {
         if lane == Lane::Serial { &mut self.serial.copies } else { &mut self.optimistic.copies }
     }
 
-    fn fetch_for_second_look(&mut self, cx: &mut Context) {
-        let mut wanted = Vec::new();
-        for attempt in self.attempts().filter(|attempt| attempt.looks_again()) {
-            let lane = attempt.transaction.order.lane();
-            wanted.extend(attempt.wants().map(|(key, _)| (lane, key.to_key())));
+    fn prepare_second_look(&mut self, cx: &mut Context) {
+        let (mut wanted, mut is_stale) = (Vec::new(), false);
+        for attempt in self.attempts().filter(|attempt| attempt.looks_again(cx.policy)) {
+            let (lane, transaction) = (attempt.transaction.order.lane(), &attempt.transaction);
+            is_stale |= cx.policy.has_stale_root(transaction);
+            if policy::peeks(transaction, &attempt.status) {
+                wanted.extend(attempt.wants().map(|(key, _)| (lane, key.to_key())));
+            }
         }
+        self.second_look = is_stale.then_some(1);
         for (lane, key) in wanted {
             let is_own = lane != Lane::Serial && cx.state.owns(&key);
             if !is_own && !self.copies(lane).has(key.as_ref(), Need::Row) {
-                cx.post.send(
-                    cx.state.owner(key.hash()),
-                    &Message::Fetch(lane, key.as_ref(), Need::Row),
-                );
+                cx.post.send(cx.state.owner(key.hash()), &Message::Peek(lane, key.as_ref()));
                 self.second_look = Some(2);
             }
         }
     }
 
     fn said(&self, cx: &Context) -> Said {
-        let is_quiet = cx.post.is_empty() && !self.optimistic.has_postponed();
-        if is_quiet { Said::Nothing } else { Said::Something }
+        let has_work = self.optimistic.has_postponed() || self.second_look.is_some();
+        if cx.post.is_empty() && !has_work { Said::Nothing } else { Said::Something }
     }
 
     fn pass(&mut self, number: u32, facts: &Facts, cx: &mut Context) {
@@ -281,18 +293,24 @@ impl Commit {
             attempt.status = Status::Elsewhere;
             cx.post.send(serial_worker, &Message::Unfinished(attempt.transaction.pack()));
             for (key, need) in attempt.wants() {
-                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(Lane::Serial, key, need));
+                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
             }
         }
         if cx.state.me == serial_worker {
             for (key, need) in cx.directions.hints() {
-                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(Lane::Serial, key, need));
+                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
             }
         }
         cx.post.facts.serial_busy = true;
     }
 
-    fn receive(&mut self, parcels: &[Bytes], cx: &mut Context) {
+    /// Returns the peeks, with their senders.
+    fn receive<'a>(
+        &mut self,
+        parcels: &'a [Bytes],
+        cx: &mut Context,
+    ) -> Vec<(WorkerIndex, Lane, KeyRef<'a>)> {
+        let mut peeks = Vec::new();
         let (mut visits, mut groups, mut loans) = (Vec::new(), Vec::new(), Loans::default());
         for (from, message) in messages(parcels) {
             match message {
@@ -306,7 +324,8 @@ impl Commit {
                 Message::Aborted(order, code, message) => self
                     .optimistic
                     .abort(order, Abort { code: code.into(), message: message.into() }),
-                Message::Fetch(lane, key, need) => loans.ask(lane, from, key, need),
+                Message::Fetch(key, need) => loans.ask(Lane::Serial, from, key, need),
+                Message::Peek(lane, key) => peeks.push((from, lane, key)),
                 Message::Copy(copy) => self.copies(copy.lane).receive(&copy),
                 Message::Return(key, row) => self.entities.replace(key, &row, cx.state),
                 Message::Unfinished(packed) => self.serial.enqueue(&packed, cx),
@@ -320,5 +339,6 @@ impl Commit {
             let copy = Copy::of(lane, key, need, self.entities.start(key.as_ref(), cx.state));
             cx.post.send(from.unwrap_or(cx.directions.serial_worker), &Message::Copy(copy));
         }
+        peeks
     }
 }

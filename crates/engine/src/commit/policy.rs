@@ -30,8 +30,10 @@ const MAX_STALLS: u32 = 2;
 const LAST_USUAL_EPOCH: u32 = 4;
 const LAST_USUAL_ROUNDS: u32 = 1;
 /// Calls follow their root to the serial lane, which keeps the root there. So now and then they stay
-/// behind until the lane has let go of it, in case the conflicts that brought it there are over.
-const FOLLOWING_EPOCHS: Epoch = 48;
+/// behind until the lane has let go of it, in case the conflicts that brought it there are over. Each
+/// time that they are not, calls follow for four times as long.
+const MIN_FOLLOWING_EPOCHS: Epoch = 48;
+const MAX_FOLLOWING_EPOCHS: Epoch = 3072;
 const STAYING_EPOCHS: Epoch = 8;
 /// A call on trial may not guess, so each round finds it only one more entity.
 const TRIAL_ROUNDS: u32 = 32;
@@ -74,8 +76,8 @@ pub(crate) struct Policy {
     strict: BTreeMap<FunctionId, Strictness>,
     /// This worker's entities that the serial lane has in this epoch.
     lent: KeyMap<Need>,
-    /// By hash, the roots that it has had in a row of epochs: the first and the last.
-    lent_since: BTreeMap<u64, (Epoch, Epoch)>,
+    /// By hash, the roots that it has had lately.
+    followed: BTreeMap<u64, Following>,
     /// Requests of which one run here took a whole time budget.
     slow: BTreeSet<RequestHash>,
     /// How many more transactions may wait for the store in this epoch.
@@ -88,11 +90,17 @@ struct Strictness {
     span: Epoch,
 }
 
+struct Following {
+    last: Epoch,
+    through: Epoch,
+    span: Epoch,
+}
+
 impl Policy {
     pub(crate) fn begin_epoch(&mut self, lent: KeyMap<Need>) {
         self.epoch += 1;
         self.strict.retain(|_, it| self.epoch <= it.through + CALM_EPOCHS);
-        self.lent_since.retain(|_, (_, last)| *last + 1 == self.epoch);
+        self.followed.retain(|_, it| self.epoch <= it.last + 2 * STAYING_EPOCHS);
         self.lent = lent;
     }
 
@@ -138,6 +146,11 @@ impl Policy {
         self.last_failure == Some(self.epoch - 1)
     }
 
+    /// Whether its first run is on a root that the serial lane is changing meanwhile.
+    pub(super) fn has_stale_root(&self, transaction: &Transaction) -> bool {
+        transaction.order.lane() != Lane::Serial && self.lent.get(&transaction.root).is_some()
+    }
+
     /// Defers or sheds a transaction, and adds the setback to its record.
     pub(super) fn decide(&mut self, transaction: &mut Transaction, setback: Setback) -> Status {
         let Transaction { order, function, ref root, ref mut record, .. } = *transaction;
@@ -173,9 +186,15 @@ impl Policy {
 
     /// Whether a transaction is to stay at its root, which the serial lane has in this epoch.
     fn stays(&mut self, root: &EntityKey) -> bool {
-        let (first, last) = self.lent_since.entry(root.hash()).or_insert((self.epoch, 0));
-        *last = self.epoch;
-        (*last - *first) % (FOLLOWING_EPOCHS + STAYING_EPOCHS) >= FOLLOWING_EPOCHS
+        let (now, span) = (self.epoch, MIN_FOLLOWING_EPOCHS);
+        let first = Following { last: now, through: now + span, span };
+        let root = self.followed.entry(root.hash()).or_insert(first);
+        root.last = now;
+        if now > root.through + STAYING_EPOCHS {
+            root.span = MAX_FOLLOWING_EPOCHS.min(root.span * 4);
+            root.through = now + root.span;
+        }
+        now > root.through
     }
 
     /// Says, for each deferred transaction of one worker in turn, whether there is room for it.
@@ -202,9 +221,10 @@ pub(super) fn extra_rounds(transaction: &Transaction, is_suspect: bool) -> u32 {
     }
 }
 
-/// Whether it scouts a second time in its epoch. Most that lack anything need only one look.
-pub(super) fn looks_again(transaction: &Transaction) -> bool {
-    transaction.order.age() > 0
+/// Whether it fetches what it lacks, to scout a second time in its epoch. Most new calls need only
+/// one look, but in the serial lane others would wait while it scouts.
+pub(super) fn peeks(transaction: &Transaction, status: &Status) -> bool {
+    transaction.order.age() > 0 || *status == Status::Deferred(Lane::Serial)
 }
 
 pub(super) fn needs_hints(transaction: &Transaction) -> bool {

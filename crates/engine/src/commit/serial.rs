@@ -14,7 +14,7 @@ use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
 use crate::run::{Manner, Need};
 use crate::state::State;
-use crate::transaction::{Lane, Order, PackedTransaction};
+use crate::transaction::{Order, PackedTransaction};
 
 #[derive(Default)]
 pub(super) struct Serial {
@@ -44,6 +44,10 @@ impl Serial {
     pub(super) fn attempts(&mut self) -> impl Iterator<Item = &mut Attempt> {
         assert!(self.queue.is_empty(), "an epoch closed while the serial lane was running");
         self.done.iter_mut()
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        !self.queue.is_empty()
     }
 
     /// Scouts again for the transactions that have been sent more copies.
@@ -145,7 +149,7 @@ impl Serial {
         for (key, need) in lacking.chain(again.map(|(key, need)| (key.as_ref(), *need))) {
             if asked.find_ref(key).is_none_or(|at| asked[at] < need) {
                 asked.set(&key.to_key(), need);
-                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(Lane::Serial, key, need));
+                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
             }
         }
     }

@@ -15,7 +15,13 @@ impl Footprint {
     }
 
     pub(crate) fn add(&mut self, run: &Run) {
-        run.touches.iter().for_each(|(key, touch)| self.push(key.as_ref(), touch.need));
+        let mut known = Vec::from_iter(self.iter().map(|(key, need)| (key.hash(), need)));
+        known.sort_unstable();
+        for (key, touch) in run.touches.iter() {
+            if known.binary_search(&(key.hash(), touch.need)).is_err() {
+                self.push(key.as_ref(), touch.need);
+            }
+        }
     }
 
     pub(crate) fn bytes(&self) -> usize {

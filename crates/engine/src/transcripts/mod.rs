@@ -137,7 +137,9 @@ impl Script {
                 let names = it.visitors().map(|visitor| &self.names[&visitor.order]);
                 Some(format!("sends {} a group: {}", name(it.key), names.format(", ")))
             }
-            Message::Fetch(_, key, _) => Some(format!("asks for {}", name(key))),
+            Message::Fetch(key, _) | Message::Peek(_, key) => {
+                Some(format!("asks for {}", name(key)))
+            }
             Message::Copy(copy) => Some(format!("copies {} to w{to}", name(copy.key))),
             Message::Return(key, _) => Some(format!("returns {}", name(key))),
             Message::Aborted(..) | Message::Unfinished(_) | Message::Offer(_) => None,
