@@ -180,6 +180,25 @@ fn a_plain_loop_over_many_entities_takes_few_epochs() {
 }
 
 #[test]
+fn a_plain_loop_costs_what_all_does_once_its_function_has_been_seen_to_finish() {
+    for count in [20, 200, 5_000] {
+        let [all, plain] = ["gather", "scan"].map(|function| {
+            let (mut cluster, arguments) = (Cluster::new(), format!(r#"{{"count":{count}}}"#));
+            cluster.send("report", function, &arguments);
+            while cluster.replies.is_empty() {
+                cluster.epoch();
+            }
+            let (sent, first) = (cluster.engines.sent_bytes, cluster.engines.epoch);
+            let total = cluster.send("report", function, &arguments);
+            let steps = [cluster.epoch(), cluster.epoch()];
+            cluster.committed(total, 0, first + 2);
+            (steps, cluster.engines.sent_bytes - sent)
+        });
+        assert!(plain.0 == all.0 && plain.1 <= all.1 + 16, "{plain:?} against {all:?}");
+    }
+}
+
+#[test]
 fn slow_calls_on_keys_of_their_own_do_not_stretch_an_epoch_and_cheap_ones_pass_them() {
     let mut cluster = Cluster::of(2);
     let slow = Vec::from_iter((0..600).map(|n| cluster.send(n, "work", r#"{"millis":400}"#)));
