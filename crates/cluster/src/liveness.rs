@@ -80,6 +80,7 @@ pub struct Liveness {
     starved: Option<Duration>,
     sprint_began: Option<Duration>,
     sprint_slowdown: Option<f32>,
+    sprinted_while_starved: bool,
     is_sprint_wanted: bool,
     coordinators: RoundTrips,
 }
@@ -153,16 +154,24 @@ impl Liveness {
     }
 
     /// A worker sprints at its start, when it seems starved and when a coordinator asks. It repeats a slow
-    /// sprint soon, since an eviction takes several. After a quick one it rests three times as long.
+    /// sprint soon, since an eviction takes several. After a quick one it rests three times as long,
+    /// unless it has only since then begun to seem starved.
     fn begin_sprint(&mut self, now: Duration) -> bool {
         let was_slow = self.sprint_slowdown > Some(TUNING.slowdown);
-        let interval = TUNING.sprint_interval * if was_slow { 1 } else { 3 };
+        let seems_starved = self.seems_starved(now);
+        let is_urgent = was_slow || (seems_starved && !self.sprinted_while_starved);
+        let interval = TUNING.sprint_interval * if is_urgent { 1 } else { 3 };
         let is_wanted = was_slow || self.starved > self.sprint_began || self.is_sprint_wanted;
         let is_due = self.sprint_began.is_none_or(|began| is_wanted && now - began >= interval);
         if is_due {
             (self.sprint_began, self.is_sprint_wanted) = (Some(now), false);
+            self.sprinted_while_starved = seems_starved;
         }
         is_due
+    }
+
+    fn seems_starved(&self, now: Duration) -> bool {
+        self.starved.is_some_and(|at| now - at <= TUNING.fresh)
     }
 
     pub fn peer_answered(&mut self, incarnation: u64, round_trip: Duration) {
@@ -218,7 +227,7 @@ impl Liveness {
             reaches_log: reaches(Service::Log),
             reaches_store: reaches(Service::Store),
             progress: self.progress.read(),
-            starved: self.starved.is_some_and(|at| now - at <= TUNING.fresh),
+            starved: self.seems_starved(now),
             sprint_slowdown: self.sprint_slowdown,
             round_trip: self.coordinators.0.iter().min().copied(),
         };
