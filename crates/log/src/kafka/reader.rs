@@ -68,12 +68,12 @@ fn follow(
     let consumer = config.create_with_context(Diagnostics);
     let consumer: Disposable<BaseConsumer<_>> =
         Disposable::new(consumer.map_err(LogError::unavailable)?);
-    let (mut silence, search) = (Silence::begin(false), Search::default());
+    let (mut silence, search) = (Silence::begin(None), Search::default());
     search.start(consumer.client(), place);
     assign(&consumer, place, feed.next())?;
     while !feed.is_abandoned() {
         let silent = silence.since.elapsed();
-        let is_wary = search.has_lost_a_broker() || (silence.was_busy && silent < search::LENGTH);
+        let is_wary = search.has_lost_a_broker() || silence.is_unusual();
         if is_wary && silent > search::LATE {
             place.leaders.want(place);
             if search.has_successor(place) {
@@ -85,9 +85,9 @@ fn follow(
         if records.is_empty() {
             silence.check(place, admin, feed.next())?;
         } else {
-            let was_busy = silence.since.elapsed() < search::LATE;
+            let busy_at = silence.end();
             block_on(feed.deliver(records))?;
-            silence = Silence::begin(was_busy);
+            silence = Silence::begin(busy_at);
         }
         match error {
             Some(KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset)) => {
@@ -112,16 +112,26 @@ fn follow(
 /// A time in which a consumer has fetched nothing.
 struct Silence {
     since: Instant,
-    /// The silence before it was short, so a long one may mean that the leader is frozen.
-    was_busy: bool,
+    /// When a short silence last ended.
+    busy_at: Option<Instant>,
     ask_at: Instant,
     is_behind: bool,
 }
 
 impl Silence {
-    fn begin(was_busy: bool) -> Self {
+    fn begin(busy_at: Option<Instant>) -> Self {
         let since = Instant::now();
-        Self { since, was_busy, ask_at: since + SUSPICIOUS_SILENCE, is_behind: false }
+        Self { since, busy_at, ask_at: since + SUSPICIOUS_SILENCE, is_behind: false }
+    }
+
+    /// Returns the next one's `busy_at`.
+    fn end(&self) -> Option<Instant> {
+        (self.since.elapsed() < search::LATE).then(Instant::now).or(self.busy_at)
+    }
+
+    /// The stream was busy a moment ago, so its leader may be frozen, or slow and already replaced.
+    fn is_unusual(&self) -> bool {
+        self.busy_at.is_some_and(|at| at.elapsed() < search::LENGTH)
     }
 
     /// Fails if record `next` was there at the last question, and has still not been fetched.
@@ -213,4 +223,18 @@ fn assign(
         .add_partition_offset(&place.topic, place.partition, from)
         .and_then(|()| consumer.assign(&assignment))
         .map_err(LogError::unavailable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A leader on a slow disk delivers a late record or two before it is replaced.
+    #[test]
+    fn a_late_record_does_not_make_a_busy_stream_seem_idle() {
+        let late =
+            |busy_at| Silence { since: Instant::now() - search::LATE, ..Silence::begin(busy_at) };
+        assert!(Silence::begin(late(Some(Instant::now())).end()).is_unusual());
+        assert!(!Silence::begin(late(None).end()).is_unusual());
+    }
 }
