@@ -25,7 +25,12 @@ One type, `Liveness`, serves the Rust client, the Python client that wraps it, a
 
 `chaos --replicated --workers 8 --rate 250k --fans 300k --fault freeze-gateway --repeat 3`, on a quiet 32-core VM.
 The slowest call during each fault took 293, 289 and 289 ms, where the p99 before was 50 to 56. In two of the trials
-1,551 and 762 calls got `retry`. We did not find out why, but the build before this change had some too. The clients themselves were only tested, not timed.
+1,551 and 762 calls got `retry`. In three later trials 624 to 4,677 did. The timeline shows that none of those was refused during the freeze: all
+came within 2 s after the gateway was thawed. Its admission judges congestion by the age of its oldest call and by its recent replies, so
+by its code it takes its own stop for an overloaded cluster.
+
+The Python clients were timed on a small cluster, with 8 threads and then 32 tasks making one call after another, and every balance checked.
+In three freezes each, the slowest call took 243, 241 and 235 ms with `Client`, and 245, 239 and 246 ms with `AsyncClient`.
 
 ## What is left
 

@@ -37,7 +37,7 @@ that were late, where librdkafka used to repeat them. Every caller already appen
 [Previews](previews.md) then put three more waits in a row. The producer of cuts was idle during the fault, so it
 learned of the new leader only when its next cut was late. A new producer sometimes waited 500 ms for its ID. And a
 reader whose late record had failed waited up to 1 s to append it again. Now an idle producer is replaced too, a new one
-keeps asking for metadata, and the reader tries again at once.
+keeps asking for metadata, and a late record [goes into the cut](previews.md#late-records-go-into-the-cut).
 
 ## Fencing a frozen node
 
@@ -56,7 +56,8 @@ over 20 ms, and four times as long as on both others, it has its own broker fenc
 Fencing it whenever it was in sync again was not enough. Its next heartbeat lets it back, and at 10,000 calls a second it
 caught up every 300 ms, for a p99 of up to 1.4 s. So the lookout repeats the fence every 20 ms while the disk is slow.
 
-The lookout grew by about 65 lines for these two faults, though we had meant the launcher not to grow.
+The lookout grew by about 65 lines for these two faults, though we had meant the launcher not to grow. We won them back later. Lookouts had a UDP
+protocol of their own, and now ask through the lender's port. With that and some shared helpers the launcher has 1,842 lines, where it had 1,847 before this work.
 
 ## Measured
 
@@ -83,3 +84,33 @@ For the slow disk, each fsync of one node took 45 ms more, one at a time, for 10
 
 No call was refused. The first misses the aim of 3 s, and we did not find out why it kept stalling. No real slow disk
 was tried, and nothing here was run on separate machines.
+
+## Measured again
+
+This is with late records in the cut, on a 32-core VM that compilers and tests kept at a load of 40 to 145.
+[The figures](../docs/benchmarks-failures.md#at-250000-calls-a-second) for a killed, frozen or cut-off node are now all under 1 s, one of them barely.
+We traced three kills of the active controller, at 20,000 calls a second:
+
+| | ms |
+|---|--:|
+| from the kill until a lookout finds the port closed | 229, 148, 231 |
+| the controllers' election, and the fence | 457, 400, 295 |
+| from the fence to a new call's commit | 65, 147, 50 |
+
+Without lookouts the pause is 1.0 to 2.9 s. It is Kafka's session timeout, and before it an election if the node was the active controller.
+A client cannot shorten either. We left both at 1 s, since shorter ones would fence brokers that are only busy.
+
+For the slow disk, each node in turn had the same 45 ms for 8 s. The table has the worst p99 of a tenth of a second, in ms, for each second of the fault:
+
+| calls a second | first node | second | third |
+|---|---|---|---|
+| 25,000 | 1,835, 913, 438, 360, 659, 57, 668, 221 | 692, 87, 98, 95, 104, 141, 57, 63 | 868, 89, 59, 79, 59, 75, 158, 131 |
+| 250,000 | 1,753, 1,475, 1,393, 967, 688, 204, 125, 90 | **12,452, 11,403, 5,079, 8,716, 8,520, 7,471, 6,390, 3,113** | 938, 893, 664, 99, 66, 1,933, 2,605, 2,687 |
+| the same, with the fix below | 1,343, 1,753, 1,376, 668, 234, 200, 96, 590 | 1,057, 1,450, 1,294, 709, 144, 104, 72, 133 | 1,171, 1,368, 1,163, 590, 105, 85, 145, 121 |
+
+The second row refused 3.6M calls, and showed a bug. A reader looked for a new leader only if the silence before the present one had been short. A slow leader
+delivers a late record or two, so the control log's readers stayed with it for 5 s after its fence. Now a reader looks for 3 s after its stream was last
+busy. This may be what had kept the first node stalling earlier. The other rows refused nothing.
+
+The aim of 3 s is still missed at peak. Finding the disk takes 1.1 s, in which hardly anything commits, and a busy machine then needs 3 to 4 s for that backlog.
+We did not shorten the 1.1 s, because we have no real disks on which to count the false alarms. The late stalls of the first and third node are not explained.

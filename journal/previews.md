@@ -11,7 +11,7 @@ epoch, the appends were a third to a half of its time. We had [rejected an overl
 |---|---|
 | The gateway hands its record to the reader with the append's acknowledgement | Not built. A reader has the record about 1 ms after the acknowledgement, which one more hop would cost too. |
 | The reader appends, as its shard's only writer, and predicts the offsets | Not built. A failed append or an evicted writer would make a prediction wrong, and need a rollback. |
-| A late record travels in the cut | Not built. When Kafka stalls all records are late, and every reader of the control log would fetch them. |
+| A late record travels in the cut | Rejected at first: when Kafka stalls all records are late, and every reader of the control log would fetch them. [Built later](#late-records-go-into-the-cut). |
 | **The gateway appends, and sends a preview. The cut lists where the records landed** | Chosen. |
 
 A reader gives previews to the next epoch. It recognises each record in its shard by its bytes, and reports the offsets
@@ -20,8 +20,8 @@ to worker 0, who holds the cut until then. So no reply comes before its input is
 Gateways share shards, so an epoch may take a record ahead of an older one. A cut therefore lists its records. Its `ends`
 stop at the first record that has not run, and a new view may run a few records again, which is safe because an ID runs once.
 
-If a record is not in the log 100 ms after an epoch took it, its reader appends it. A gateway sends no previews
-while any of its appends has stalled or lately failed, and a reader takes none while it is behind or has a late record.
+If a record is not in the log 100 ms after an epoch took it, it goes into the cut. A gateway sends no previews
+while any of its appends has stalled or lately failed, and a reader takes none while it is behind.
 
 ## What it gave
 
@@ -52,9 +52,7 @@ The last row's runs differ by a factor of up to twelve, and show nothing.
 ## What it costs
 
 - Each record crosses the network once more.
-- **One slow append holds every reply.** With three brokers that is little change, since a failed one stalls every
-  partition. With many, gateways used to route around a failed one. Now all replies can wait for its partitions' new leaders.
-- A gateway that dies between a preview and its append delays everyone by 100 ms.
+- A slow append, or a gateway that dies between a preview and its append, delays every reply by up to 100 ms.
 
 In one minute at 100,000 calls a second we killed a hub, cut a gateway off from Kafka, froze a shard's reader, and cut
 the power of a gateway, of worker 0's machine and of a broker. Every reply checked, and the longest gap was 1.2 s. Cutting off
@@ -62,3 +60,21 @@ the gateway left no quarter-second without commits.
 
 The simulator's gateways send previews, and sometimes die before the append. It finds five planted bugs for previews. A sixth, in which
 worker 0 takes a report from an earlier view, was not found in 900 seeds, so no test covers that check.
+
+## Late records go into the cut
+
+At first the reader appended a late record to its shard again. So one stalled shard held the replies of every later epoch until it had a new
+leader, where gateways used to route around it. In a failover the reader's append and the cut's also came one after the other.
+
+| | |
+|---|---|
+| Append it to another shard | Not built. A call's place in the order comes from its shard, so a replay would have to move records between readers. And that shard may stall too. |
+| End the view | Not built. It adds a recovery to every Kafka failover. |
+| **The reader reports the record's bytes, and the cut holds them** | Built, in place of the reader's append and its backoff. |
+
+Our reason for rejecting this had been wrong. A gateway has one append in flight for each shard, and stops previewing when one stalls. So
+only a few records are ever late. If one lands in its shard after all, it runs as a repeat. A cut that grew past 8 MiB would end its view, as any other does.
+
+Replies now need only the control log. After a killed broker's fence, commits resumed in 50 to 150 ms, in three traced trials, where that
+had been over half of a pause of 1.2 s. We did not try a Kafka of more than three brokers, where the gain should be largest.
+The simulator finds two planted bugs for it.

@@ -160,6 +160,8 @@ better, since a trail held only the first 32 MB.
 | replay (03186eb) | 7.4 | 26.4 | 6.5 | **40.3** | 32.9 |
 | **redo** | 7.1 | 4.0 | 7.7 | **18.8** | 11.7 |
 
-The first row broke the promise. Losing an author and both its keepers, or all workers, still costs that replay, and so
-**can still break it**. After the redo the cluster is still at its bound, so it stores a checkpoint of the whole outage before it takes input, and
+The first row broke the promise. Losing an author and both its keepers, or all workers, still cost that replay, and so
+**could still break it**. After the redo the cluster is still at its bound, so it stores a checkpoint of the whole outage before it takes input, and
 then works through the backlog. We did not time those two apart.
+
+The second keeper has since been replaced by [spilling long trails to the log](spilled-redo-logs.md), which outlives all workers.
