@@ -104,5 +104,5 @@ step, and every worker refuses new calls until it is below 80%. Refusing only on
 do, because a call that enters elsewhere can write to its entities. Repeats and lookups are still
 answered. With a limit of 700 MiB and a client writing profiles, two workers peaked at 606 and 614 MiB.
 
-Reads are refused too, since the runtime cannot tell beforehand that a call only reads. And nothing
+Calls that only read are refused too, since the runtime cannot tell that beforehand, but [reads](reads.md) go on. Nothing
 checks that the survivors of a failure have room for what they must load.

@@ -15,7 +15,7 @@
 `epochwright up app.py` runs it. `docs/python.md` describes the model and its rules.
 """
 
-from ._entity import Abort, Entity, Value, gather, internal
+from ._entity import Abort, Entity, Value, gather, internal, read_only
 from ._errors import Aborted, CallError, OutcomeUnknown, Rejected, Unavailable
 from ._schema import field
 from .client import AsyncClient, Client, Reply
@@ -35,4 +35,5 @@ __all__ = [
     "field",
     "gather",
     "internal",
+    "read_only",
 ]

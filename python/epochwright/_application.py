@@ -62,7 +62,12 @@ def _describe(functions: Sequence[Function]) -> dict[str, Any]:
         types, ref_template="#/components/schemas/{name}"
     )
     signatures = [
-        {"doc": f.doc, "arguments": schemas.pop(ref["$ref"].rpartition("/")[2]), "result": result}
+        {
+            "doc": f.doc,
+            "arguments": schemas.pop(ref["$ref"].rpartition("/")[2]),
+            "result": result,
+            "read_only": f.read_only,
+        }
         for f, ref, result in zip(functions, found[::2], found[1::2], strict=True)
     ]
     return {"functions": signatures, "schemas": schemas}

@@ -51,6 +51,7 @@ class Function:
     encode_arguments: Callable[..., bytes]
     decode_result: Callable[[bytes], Any]
     native: _native.Function
+    read_only: bool
 
 
 @functools.cache
@@ -183,4 +184,7 @@ def _function(instance: Entity, name: str) -> Function:
         decode_result=decode_result,
     )
     doc = inspect.getdoc(method) or ""
-    return Function(name, doc, arguments, result, encode_arguments, decode_result, native)
+    read_only = hasattr(method, "_read_only")
+    return Function(
+        name, doc, arguments, result, encode_arguments, decode_result, native, read_only
+    )

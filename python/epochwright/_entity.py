@@ -44,6 +44,15 @@ def internal(function: F) -> F:
     return function
 
 
+def read_only(function: F) -> F:
+    """Says that neither this function nor any that it calls changes a field.
+
+    Clients and the test kit then send it as a read, which is quicker and stores nothing.
+    """
+    function.__dict__["_read_only"] = True
+    return function
+
+
 def gather(function: Callable[[T], R], items: Iterable[T]) -> list[R]:
     """Means `[function(item) for item in items]`, but the calls that it makes travel together.
 

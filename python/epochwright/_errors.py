@@ -31,4 +31,4 @@ class OutcomeUnknown(CallError):
 
 
 class Unavailable(CallError):
-    """A question, which has no effects, got no answer in time."""
+    """A read or a question, which has no effects, got no answer in time."""

@@ -91,7 +91,12 @@ class Connection:
         id_lifetime: timedelta | None,
     ) -> None: ...
     def call(
-        self, ticket: int, entity: str, key: str, function: str, arguments: bytes, id: str | None
+        self,
+        ticket: int,
+        target: tuple[str, str, str],
+        arguments: bytes,
+        id: str | None,
+        is_read: bool,
     ) -> None: ...
     def request(self, ticket: int, id: str) -> None: ...
     def status(self, ticket: int) -> None: ...

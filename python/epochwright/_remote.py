@@ -15,6 +15,7 @@ class Call(NamedTuple):
     function: str
     arguments: bytes
     decode_result: Callable[[bytes], Any]
+    read_only: bool = False
 
 
 class Remote:
@@ -41,5 +42,5 @@ class Remote:
             raise AttributeError(f"{entity.__name__} has no function `{name}`")
         encode, decode = function.encode_arguments, function.decode_result
         return lambda *args, **named: send(
-            Call(entity._name, key, name, encode(*args, **named), decode)
+            Call(entity._name, key, name, encode(*args, **named), decode, function.read_only)
         )

@@ -48,7 +48,7 @@ _read_reply: Callable[[str], Reply | None] = msgspec.json.Decoder(Reply | None).
 _read_status = msgspec.json.Decoder(dict[str, Any]).decode
 
 
-def _send(connection: Connection, call: Call, id: str | None) -> Future[Any]:
+def _send(connection: Connection, call: Call, id: str | None, as_read: bool = False) -> Future[Any]:
     def read(text: str) -> Any:
         reply = _read_undecoded(text)
         if reply.error:
@@ -56,8 +56,9 @@ def _send(connection: Connection, call: Call, id: str | None) -> Future[Any]:
             raise kind(reply.error.code, reply.error.message, reply.id)
         return call.decode_result(bytes(reply.result))
 
-    entity, key, function, arguments, _ = call
-    return connection.ask(read, connection.native.call, entity, key, function, arguments, id)
+    target = (call.entity, call.key, call.function)
+    is_read = as_read or (call.read_only and id is None)
+    return connection.ask(read, connection.native.call, target, call.arguments, id, is_read)
 
 
 class Client:
@@ -88,8 +89,17 @@ class Client:
         """A reference whose methods return results, or raise a `CallError`.
 
         Each call gets a new request ID. Give an `id` where the caller itself may be run again.
+        Without one, a function that is marked `@read_only` is sent as a read.
         """
         return Remote(entity, key, lambda call: _send(self._connection, call, id).result())
+
+    @overload
+    def read(self, entity: type[E], key: str) -> E: ...
+    @overload
+    def read(self, entity: str, key: str) -> Any: ...
+    def read(self, entity: type[Entity] | str, key: str) -> Any:
+        """Like `entity`, but every function is sent as a read, and must change nothing."""
+        return Remote(entity, key, lambda call: _send(self._connection, call, None, True).result())
 
     def queue(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
         """Like `entity`, but its methods return a `concurrent.futures.Future` at once."""
@@ -133,6 +143,10 @@ class AsyncClient:
     def entity(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
         """A reference whose methods are awaited. A call that is cancelled may still take effect."""
         return Remote(entity, key, lambda call: self._ask(_send, self._connection, call, id))
+
+    def read(self, entity: type[Entity] | str, key: str) -> Any:
+        """Like `entity`, but every function is sent as a read, and must change nothing."""
+        return Remote(entity, key, lambda call: self._ask(_send, self._connection, call, None, True))
 
     async def request(self, id: str) -> Reply | None:
         connection = self._connection

@@ -111,7 +111,7 @@ class Queued:
         __tracebackhide__ = True
         _, outcome = self._cluster.finish(self._ticket)
         if isinstance(outcome, tuple):
-            raise Aborted(*outcome)
+            raise (Rejected if outcome[0] == "not_read_only" else Aborted)(*outcome)
         return self._call.decode_result(outcome)
 
     def exception(self) -> Aborted | None:

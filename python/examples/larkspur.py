@@ -5,7 +5,7 @@ Fans keep money in wallets and buy seats or floor tickets with it. A purchase ho
 charges the fan, pays the promoter and issues a ticket, or does none of these. Money is whole cents.
 """
 
-from epochwright import Abort, Entity, Value, gather, internal
+from epochwright import Abort, Entity, Value, gather, internal, read_only
 
 MAX_PROFILE_BYTES = 256 * 1024
 
@@ -57,9 +57,11 @@ class Wallet(Entity):
             raise Abort("too_long", "a profile is at most 256 KiB")
         self.about = profile
 
+    @read_only
     def profile(self) -> Profile:
         return Profile(self.about)
 
+    @read_only
     def get(self) -> Summary:
         return Summary(self.balance, len(self.about.encode()))
 
@@ -91,6 +93,7 @@ class Promoter(Entity):
         Wallet(to).deposit(amount)
         return Balance(self.balance)
 
+    @read_only
     def get(self) -> Takings:
         return Takings(self.balance, self.sales)
 
@@ -124,6 +127,7 @@ class Ticket(Entity):
         if self.issued:
             self.issued = Issued(self.issued.fan, self.issued.price, void=True)
 
+    @read_only
     def get(self) -> Issued | None:
         return self.issued
 
@@ -188,6 +192,7 @@ class Seat(Entity):
         Ticket(self._ticket()).void()
         return Refund(self._ticket())
 
+    @read_only
     def get(self) -> Holder:
         return Holder(self.owner, None if self.owner is None else self._ticket())
 
@@ -222,6 +227,7 @@ class Floor(Entity):
         self.sold += 1
         return self.offer.sell(fan, f"floor:{self.key}#{self.sold}")
 
+    @read_only
     def get(self) -> Attendance:
         return Attendance(self.sold)
 
@@ -250,6 +256,7 @@ class Section(Entity):
                 return seat.purchase(fan)
         return None
 
+    @read_only
     def get(self) -> Cursor:
         return Cursor(self.next)
 
@@ -269,6 +276,7 @@ class Total(Value):
 
 
 class Report(Entity):
+    @read_only
     def total(self, wallets: list[str], promoters: list[str]) -> Total:
         """A consistent sum of many balances."""
         accounts: list[Wallet | Promoter] = [*map(Wallet, wallets), *map(Promoter, promoters)]

@@ -51,14 +51,15 @@ impl Connection {
     fn call(
         &self,
         ticket: u64,
-        entity: &str,
-        key: &str,
-        function: &str,
+        target: (String, String, String),
         arguments: &[u8],
         id: Option<String>,
+        is_read: bool,
     ) -> PyResult<()> {
+        let (entity, key, function) = target;
         let arguments: &RawValue = serde_json::from_slice(arguments).map_err(misuse)?;
-        let call = self.client.prepare(entity, key, function, &arguments).map_err(misuse)?;
+        let call = self.client.prepare(&entity, &key, &function, &arguments).map_err(misuse)?;
+        let call = if is_read { call.into_read() } else { call };
         let (client, call) = (self.client.clone(), id.into_iter().fold(call, Call::with_id));
         self.ask(ticket, async move { client.send(call).await })
     }

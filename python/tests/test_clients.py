@@ -33,6 +33,18 @@ def test_an_expired_id_is_an_unknown_outcome(cluster: Cluster) -> None:
             client.request("until:1:x")
 
 
+def test_reads_are_not_remembered_and_change_nothing(cluster: Cluster) -> None:
+    with Client(cluster.gateways) as client:
+        client.entity(Wallet, "reader").deposit(5)
+        assert client.read("wallet", "reader").get()["balance"] == 5
+        with pytest.raises(Rejected, match="not_read_only"):
+            client.read(Wallet, "reader").deposit(1)
+        with pytest.raises(Aborted, match="insufficient_funds") as aborted:
+            client.read(Wallet, "reader").transfer("bo", 6)
+        assert aborted.value.id and client.request(aborted.value.id) is None
+        assert client.entity(Wallet, "reader").get().balance == 5
+
+
 def test_results_errors_and_lookups(cluster: Cluster) -> None:
     with Client([NOBODY, *cluster.gateways]) as client:
         for _ in range(2):

@@ -232,6 +232,38 @@ const MUTANTS: &[Mutant] = &[
 #[rustfmt::skip]
 const ADDITION_MUTANTS: &[Mutant] = &[
     Mutant {
+        bug: "an epoch that has only reads does not wait for its cut, so an evicted worker answers",
+        edits: &[
+            ("cluster/src/worker/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
+            ("cluster/src/worker/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
+            (
+                "cluster/src/worker/running.rs",
+                "let outcome = Unconfirmed::new(",
+                "let mut report = report;
+                 if agenda.shards.is_empty() && report.finished == 0 && self.unconfirmed.is_empty() && cx.history.last_cut().is_some_and(|it| it.epoch + 1 == epoch) {
+                     cx.effects.push_back(Effect::Reply(super::Replies(std::mem::take(&mut report.replies), epoch)));
+                 }
+                 let outcome = Unconfirmed::new(",
+            ),
+        ],
+    },
+    Mutant {
+        bug: "a read begins though the step that was sent before it arrived may be the last",
+        edits: &[("cluster/src/worker/read_queue.rs", "queue.sealed > 0 ||", "true ||")],
+    },
+    Mutant {
+        bug: "a read gets copies of the present state, not of the one that it is pinned to",
+        edits: &[("engine/src/reads/versions.rs", "if epoch == present {", "if true {")],
+    },
+    Mutant {
+        bug: "a read misses what was overwritten after a later read was pinned",
+        edits: &[("engine/src/reads/versions.rs", "range(first..)", "range(first..=first)")],
+    },
+    Mutant {
+        bug: "a read that writes is answered as if it did not",
+        edits: &[("engine/src/reads/mod.rs", "Some(Ok(_))) if writes", "Some(Ok(_))) if false")],
+    },
+    Mutant {
         bug: "the time follows the fastest machine's clock",
         edits: &[("cluster/src/worker/clock.rs", "median(machines.into_values().filter_map(median).collect())", "machines.into_values().filter_map(median).max()")],
     },

@@ -1,6 +1,6 @@
 //! Shares out each phase of a run among the parts and their lanes.
 //!
-//! Call number n of the load has request ID n. Everything else is numbered after the load, each
+//! Call number n of the load has request ID n. Then come the reads' labels, and then everything else, each
 //! part taking every so-many-th number.
 
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use itertools::Either;
 
 use crate::breakdown::Reading;
 use crate::call::{Answer, Call, Ticket};
@@ -55,6 +56,11 @@ pub(crate) struct Load {
     pub readings: [Reading; 2],
 }
 
+/// What one thread can send.
+fn lane_rate(transport: Transport) -> u64 {
+    if transport == Transport::Batch { 200_000 } else { 10_000 }
+}
+
 impl<'a, 'w> Conductor<'a, 'w> {
     pub(crate) fn new(
         sender: &'a Arc<Sender>,
@@ -63,12 +69,11 @@ impl<'a, 'w> Conductor<'a, 'w> {
         schedule: &Schedule,
     ) -> Self {
         let (options, part) = (&sender.options, sender.options.part);
-        let lane_rate = if options.transport == Transport::Batch { 200_000 } else { 10_000 };
         let rate = schedule.peak_rate() / part.count as u64;
-        let wanted = rate.div_ceil(lane_rate) as usize;
+        let wanted = rate.div_ceil(lane_rate(options.transport)) as usize;
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let lanes = options.threads.unwrap_or(wanted.clamp(1, cores));
-        let next_id = schedule.calls() + part.index as u64;
+        let next_id = schedule.calls() + options.reads() + part.index as u64;
         let open_chores = (OPEN_CHORES * options.threads.unwrap_or(1))
             .max((rate.min(FASTEST_SET_UP) * OPEN_CHORES_FOR / 1_000_000) as usize);
         Self { sender, watcher, recorder, part, lanes, open_chores, next_id, meetings: 0 }
@@ -118,6 +123,9 @@ impl<'a, 'w> Conductor<'a, 'w> {
         }
         let appointed =
             options.start_at.map_or(0, |at| (at * 1_000_000).saturating_sub(clock.origin));
+        let read_lanes =
+            (options.read_rate / self.part.count as u64).div_ceil(lane_rate(options.transport) / 2);
+        let read_lanes = (read_lanes as usize).max(usize::from(options.read_rate > 0));
         let lane_rate = schedule.peak_rate() / (self.part.count * self.lanes) as u64;
         let first_connections = match options.transport {
             Transport::Http1 => lane_rate * CONNECTED_FOR / 1_000_000,
@@ -127,7 +135,7 @@ impl<'a, 'w> Conductor<'a, 'w> {
         let pace = Pace {
             transport: options.transport,
             max_open: OPEN_LOAD / self.lanes,
-            max_in_flight: self.sender.connections.div_ceil(self.lanes),
+            max_in_flight: self.sender.connections.div_ceil(self.lanes + read_lanes),
             first_connections: first_connections as usize,
             keep: Keep::Purchases { one_in: schedule.calls().div_ceil(options.closing_reads) },
         };
@@ -139,7 +147,7 @@ impl<'a, 'w> Conductor<'a, 'w> {
                 + options.id_lifetime?.as_micros() as Micros;
             Some(expiry.div_ceil(1_000_000).try_into().unwrap_or(u32::MAX))
         };
-        let tasks = |lane: usize| {
+        let calls = |lane: usize| {
             let numbers = ((index + lane * count) as u64..schedule.calls()).step_by(count * lanes);
             numbers.take_while(|_| !tally.halted()).flat_map(move |id| {
                 let (ask, due) = (Ask::Call(script.call(id)), start + schedule.due(id));
@@ -159,6 +167,31 @@ impl<'a, 'w> Conductor<'a, 'w> {
                 .chain(echo)
             })
         };
+        let reads = |lane: usize| {
+            let numbers =
+                ((index + lane * count) as u64..options.reads()).step_by(count * read_lanes);
+            let mut near = 0;
+            numbers.take_while(|_| !tally.halted()).map(move |number| {
+                let due = number * 1_000_000 / options.read_rate;
+                while near + 1 < schedule.calls() && schedule.due(near) < due {
+                    near += 1;
+                }
+                let (id, ask) = (schedule.calls() + number, Ask::Read(script.read(number, near)));
+                Task {
+                    id,
+                    until: None,
+                    ask,
+                    purpose: Purpose::Read,
+                    due: start + due,
+                    alone: false,
+                }
+            })
+        };
+        let tasks = |lane: usize| match lane.checked_sub(lanes) {
+            None => Either::Left(calls(lane)),
+            Some(lane) => Either::Right(reads(lane)),
+        };
+        let total = (schedule.calls() + options.reads()) / count as u64;
         self.watcher.begin(Phase::Load, start);
         let (before, purchases) = thread::scope(|scope| {
             // On a thread of its own, so that a gateway that does not answer delays no call.
@@ -168,7 +201,7 @@ impl<'a, 'w> Conductor<'a, 'w> {
                 }
                 Reading::take(target)
             });
-            let purchases = self.drive(schedule.calls() / count as u64, lanes, pace, tasks);
+            let purchases = self.drive(total, lanes + read_lanes, pace, tasks);
             purchases.map(|all| (before.join().expect("a reading does not panic"), all))
         })?;
         let until_halted =

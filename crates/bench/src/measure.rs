@@ -17,6 +17,9 @@ pub(crate) struct Measures {
     start: Micros,
     committed: Class,
     aborted: Class,
+    reads: Class,
+    /// Only their latencies and refusals.
+    read_seconds: Vec<Slice>,
     lag: Histogram<u64>,
     seconds: Slices,
     timeline: Option<Slices>,
@@ -57,6 +60,8 @@ impl Measures {
             start: start(heading),
             committed: class(),
             aborted: class(),
+            reads: class(),
+            read_seconds: Vec::new(),
             lag: histogram(2),
             seconds: slices(SECOND),
             timeline: timeline.map(slices),
@@ -65,7 +70,9 @@ impl Measures {
     }
 
     pub(crate) fn add(&mut self, record: &Record) {
-        if !matches!(record.purpose, Purpose::Load | Purpose::Deferred) {
+        if record.purpose == Purpose::Read {
+            return self.add_read(record);
+        } else if !matches!(record.purpose, Purpose::Load | Purpose::Deferred) {
             return;
         }
         let (sent, latency) = (record.sent - self.start, record.lag + record.wait);
@@ -101,6 +108,17 @@ impl Measures {
         }
     }
 
+    fn add_read(&mut self, record: &Record) {
+        let (sent, latency) = (record.sent - self.start, record.lag + record.wait);
+        let second = slot(&mut self.read_seconds, (sent - record.lag) / SECOND, Slice::new);
+        second.refused += u64::from(record.attempts.refused > 0 || record.attempts.lost > 0);
+        if matches!(record.reply, Reply::Final { .. }) {
+            second.committed += latency;
+            self.reads.latency += latency;
+            *slot(&mut self.reads.arrivals, (sent + record.wait) / 1000, || 0) += 1;
+        }
+    }
+
     pub(crate) fn report(self) -> Report {
         let seconds = &self.seconds.slices;
         let total = |count: fn(&Slice) -> u64| seconds.iter().map(count).sum::<u64>();
@@ -117,8 +135,12 @@ impl Measures {
             offered,
             refused: total(|second| second.refused),
             lost: total(|second| second.lost),
-            committed: self.outcomes(&self.committed, |second| &second.committed),
-            aborted: self.outcomes(&self.aborted, |second| &second.aborted),
+            committed: self.outcomes(&self.committed, seconds.iter().map(|it| &it.committed)),
+            aborted: self.outcomes(&self.aborted, seconds.iter().map(|it| &it.aborted)),
+            reads: (!self.read_seconds.is_empty()).then(|| {
+                self.outcomes(&self.reads, self.read_seconds.iter().map(|it| &it.committed))
+            }),
+            reads_retried: self.read_seconds.iter().map(|second| second.refused).sum(),
             worst_second_commit_share: (shares.reduce(f64::min).unwrap_or(0.0) * 1e3).floor() / 1e3,
             lag: Lag { p99_ms: millis(&self.lag, 0.99), max_ms: millis(&self.lag, 1.0) },
             check: None,
@@ -134,11 +156,15 @@ impl Measures {
         }
     }
 
-    fn outcomes(&self, class: &Class, of: fn(&Slice) -> &Histogram<u32>) -> Outcomes {
+    fn outcomes<'a>(
+        &self,
+        class: &Class,
+        seconds: impl Iterator<Item = &'a Histogram<u32>>,
+    ) -> Outcomes {
         let Class { latency, arrivals } = class;
         // A cluster that falls behind takes longer than the load, and its rate must show that.
         let span = self.heading.load_duration.max(arrivals.len() as Micros * 1000);
-        let p99s = self.seconds.slices.iter().map(|second| millis(of(second), 0.99));
+        let p99s = seconds.map(|second| millis(second, 0.99));
         Outcomes {
             count: latency.len(),
             per_second: latency.len() * SECOND / span.max(1),

@@ -28,6 +28,9 @@ pub struct Options {
     /// Calls a second, over all parts. Any count may end in k or M
     #[arg(long, default_value = "10k", value_parser = count::<u64>)]
     pub rate: u64,
+    /// Reads a second beside them, each of an entity that a call is about to use or has just used
+    #[arg(long, default_value = "0", value_parser = count::<u64>)]
+    pub read_rate: u64,
     /// How long the load lasts
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub duration: Duration,
@@ -146,6 +149,11 @@ impl Options {
     pub fn new(gateways: Vec<String>) -> Self {
         let no_flags = Self::augment_args(clap::Command::new("bench")).get_matches_from(["bench"]);
         Self { gateways, ..Self::from_arg_matches(&no_flags).expect("no flag is required") }
+    }
+
+    /// How many reads the load has.
+    pub(crate) fn reads(&self) -> u64 {
+        (self.read_rate as f64 * self.duration.as_secs_f64()) as u64
     }
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {

@@ -35,6 +35,11 @@ pub struct Report {
     pub lost: u64,
     pub committed: Outcomes,
     pub aborted: Outcomes,
+    /// With `--read-rate`. They count in no other figure.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reads: Option<Outcomes>,
+    /// Those of them that were sent more than once.
+    pub reads_retried: u64,
     pub worst_second_commit_share: f64,
     pub lag: Lag,
     /// `None` for one part of several, which cannot be checked alone.
@@ -158,7 +163,8 @@ impl fmt::Display for Report {
             f,
             "                calls   a second       p50       p99     p99.9  worst second  longest gap"
         )?;
-        for (name, outcomes) in [("committed", &self.committed), ("aborted", &self.aborted)] {
+        let calls = [("committed", &self.committed), ("aborted", &self.aborted)];
+        for (name, outcomes) in calls.into_iter().chain(self.reads.iter().map(|it| ("reads", it))) {
             let Outcomes { count, per_second, p50_ms, p99_ms, p999_ms, .. } = outcomes;
             let (worst, gap) = (outcomes.worst_second_p99_ms, outcomes.longest_gap_ms);
             write!(f, "{name:<9} {count:>11} {per_second:>10} {p50_ms:>6.1} ms {p99_ms:>6.1} ms")?;
@@ -167,6 +173,9 @@ impl fmt::Display for Report {
         let share = self.worst_second_commit_share * 100.0;
         writeln!(f, "At least {share:.0}% of the calls committed in every second.")?;
         writeln!(f, "{refused} calls were refused, and {lost} lost a connection or timed out.")?;
+        if self.reads_retried > 0 {
+            writeln!(f, "{} reads were sent again.", self.reads_retried)?;
+        }
         writeln!(f, "Calls were sent up to {:.1} ms late (p99 {:.1} ms).", lag.max_ms, lag.p99_ms)?;
         match &self.check {
             Some(verdict) => write!(f, "Check {verdict}"),

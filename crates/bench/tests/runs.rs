@@ -104,6 +104,22 @@ fn every_planted_bug_is_caught() {
 }
 
 #[test]
+fn reads_pass_on_an_honest_cluster_and_a_stale_one_is_caught() {
+    let stale =
+        [(Bug::StaleRead, Violation::RealTimeOrder), (Bug::MisplacedRead, Violation::WrongRead)];
+    for case in stale.map(Some).into_iter().chain([None]) {
+        let stand_in = StandIn::start(case.map(|(bug, _)| bug));
+        let workload = if case.is_some() { Workload::Sale } else { Workload::Mixed };
+        let report =
+            finish(workload, &Options { read_rate: 3_000, seed: Some(1), ..options(&stand_in) });
+        let verdict = report.check.as_ref().unwrap();
+        assert_eq!((verdict.reads, report.reads.as_ref().unwrap().count), (3_000, 3_000));
+        let expected = Vec::from_iter(case.map(|(_, violation)| violation));
+        assert_eq!(Vec::from_iter(verdict.violations.keys().copied()), expected, "{report}");
+    }
+}
+
+#[test]
 fn an_outage_shows_in_the_latencies_and_loses_nothing() {
     let mut stand_in = StandIn::start(None);
     let mut options = options(&stand_in);

@@ -121,7 +121,9 @@ const ANSWERED: &str = "A call is delayed or told to retry, then properly answer
 fn broken_by(violation: Violation) -> &'static [&'static str] {
     use Violation::*;
     match violation {
-        WrongReply | SoldTwice | MoneyNotConserved | TicketMismatch => &[DURABLE, SERIALIZABLE],
+        WrongReply | WrongRead | SoldTwice | MoneyNotConserved | TicketMismatch => {
+            &[DURABLE, SERIALIZABLE]
+        }
         SharedPosition | RealTimeOrder => &[SERIALIZABLE],
         ForgottenRequest => &[DURABLE, AT_MOST_ONCE],
         DuplicateDiffers | IdReuse => &[AT_MOST_ONCE],

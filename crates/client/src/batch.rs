@@ -40,7 +40,7 @@ impl Waiting {
     fn finish(self, reply: Reply) {
         let id = self.call.id().to_owned();
         // A rejection speaks only for its own attempt, unless the ID is known to be another call's.
-        let doubtful = self.in_doubt && reply.outcome == Outcome::Rejected;
+        let doubtful = self.in_doubt && !self.call.is_read && reply.outcome == Outcome::Rejected;
         let answer = if reply.has_expired() {
             Err(reply.rejection())
         } else if doubtful && reply.problem().code != "id_reused" {

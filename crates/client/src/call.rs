@@ -12,6 +12,7 @@ pub struct Call {
     id: String,
     /// A JSON object with everything but the ID.
     rest: Vec<u8>,
+    pub(crate) is_read: bool,
     pub(crate) yields_to_overload: bool,
 }
 
@@ -35,7 +36,7 @@ impl Call {
             .map_err(|error| Error::Usage(format!("the arguments are not JSON: {error}")))?;
         // Raw JSON may have line breaks between its tokens.
         rest.retain(|&byte| byte != b'\n');
-        Ok(Self { id: random_id(), rest, yields_to_overload: false })
+        Ok(Self { id: random_id(), rest, yields_to_overload: false, is_read: false })
     }
 
     /// Calls with the same ID take effect once, whoever sends them and whenever.
@@ -60,6 +61,13 @@ impl Call {
         self.with_id(format!("until:{second}:{}", random_id()))
     }
 
+    /// Has it sent as a read, which is quicker and leaves nothing in the cluster. If the function would
+    /// change anything, it is rejected with `not_read_only`. Its ID is then only a label.
+    #[must_use]
+    pub fn into_read(self) -> Self {
+        Self { is_read: true, ..self }
+    }
+
     pub fn id(&self) -> &str {
         &self.id
     }
@@ -72,7 +80,7 @@ impl Call {
     pub(crate) fn write_line(&self, body: &mut Vec<u8>) {
         body.extend_from_slice(b"{\"id\":");
         serde_json::to_writer(&mut *body, &self.id).expect("a vector takes any write");
-        body.push(b',');
+        body.extend_from_slice(if self.is_read { b",\"read\":true," } else { b"," });
         body.extend_from_slice(&self.rest[1..]);
         body.push(b'\n');
     }

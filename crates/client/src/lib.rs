@@ -97,6 +97,17 @@ impl Client {
         self.send(self.prepare(entity, key, function, &arguments)?).await?.into_result()
     }
 
+    /// Runs a function that changes nothing, as a [read](Call::into_read).
+    pub async fn read<T: DeserializeOwned>(
+        &self,
+        entity: &str,
+        key: &str,
+        function: &str,
+        arguments: impl Serialize,
+    ) -> Result<T, Error> {
+        self.send(Call::new(entity, key, function, &arguments)?.into_read()).await?.into_result()
+    }
+
     /// Makes a call with a new request ID, which has the lifetime that the [`Options`] give.
     pub fn prepare(
         &self,
@@ -113,14 +124,17 @@ impl Client {
     ///
     /// Dropping the future stops the retries, but the call may still take effect.
     pub async fn send(&self, call: Call) -> Result<Reply, Error> {
-        let id = call.id().to_owned();
+        let (id, is_read) = (call.id().to_owned(), call.is_read);
         let (answer, answered) = oneshot::channel();
         let reply = async {
             self.queue.send(Waiting::new(call, answer)).await.ok()?;
             answered.await.ok()
         };
         let reply = timeout(self.timeout, reply).await.ok().flatten();
-        reply.unwrap_or_else(|| Err(Error::Unknown { id, cause: self.gateways.last_trouble() }))
+        reply.unwrap_or_else(|| {
+            let cause = self.gateways.last_trouble();
+            Err(if is_read { Error::Unreachable(cause) } else { Error::Unknown { id, cause } })
+        })
     }
 
     /// The final reply to a request, or `None` if none with this ID has been run so far. Once

@@ -60,7 +60,7 @@ pub enum Error {
     /// The call may have taken effect, or may yet. See also [`is_id_expired`](Self::is_id_expired).
     #[error("the outcome of request {id} is unknown ({cause}); {}", advice(cause))]
     Unknown { id: String, cause: String },
-    /// A question, which has no effects, got no answer in time.
+    /// A read or a question, which has no effects, got no answer in time.
     #[error("no gateway answered in time ({0})")]
     Unreachable(String),
     #[error("the call committed, but its result does not fit the type asked for: {0}")]

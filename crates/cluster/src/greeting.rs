@@ -28,6 +28,9 @@ pub enum Greeting {
     /// From a gateway to the member with this incarnation. Its later frames are each a
     /// [`Preview`](crate::Preview), and get no answer.
     Previews(u64),
+    /// From a gateway to the member with this incarnation. Its later frames are each a
+    /// [`ReadBatch`](crate::ReadBatch), and the worker answers as it does to `Gateway`.
+    Reads(GatewayId, u64),
     /// From a worker that is loading partitions to the member with this incarnation. Each later frame
     /// asks for some bytes of the store, and is answered with them or with an empty frame.
     SharedReads(u64),

@@ -19,9 +19,6 @@ use crate::run::{Footprint, Need};
 use crate::transaction::{Lane, Order, Transaction};
 use crate::{Answer, Epoch, Outbox, Plan, Position, Tally};
 
-const SET_ASIDE: &str =
-    "this call hung or killed a worker, and did so again when run alone on another";
-
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
     /// To the owner of the request's ID.
@@ -145,9 +142,7 @@ fn answer(epoch: Epoch, attempt: &Attempt) -> Option<Answer<'_>> {
         Status::Finished(Err(abort)) => {
             Some(Answer::Aborted { position, code: &abort.code, message: &abort.message })
         }
-        Status::SetAside => {
-            Some(Answer::Aborted { position, code: "set_aside", message: SET_ASIDE })
-        }
+        Status::SetAside => Some(Answer::set_aside(position)),
         Status::OutOfStack => {
             let (code, message) = OUT_OF_STACK;
             Some(Answer::Aborted { position, code, message })

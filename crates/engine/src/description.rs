@@ -18,4 +18,6 @@ pub struct Signature {
     pub doc: String,
     pub arguments: Value,
     pub result: Value,
+    /// Its author says that it changes nothing, so clients send it as a read.
+    pub read_only: bool,
 }

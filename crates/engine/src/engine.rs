@@ -10,14 +10,15 @@ use crate::commit::{self, Commit, Loans, Policy, Said};
 use crate::dispatch::{self, Dispatched};
 use crate::plan::Directions;
 use crate::post::Post;
+use crate::reads::{self, Reads};
 use crate::recall::Recalls;
 use crate::run::Runner;
 use crate::state::State;
 use crate::transaction::{Lane, Order};
 use crate::{
-    Absent, Application, Changes, Epoch, EpochReport, Facts, Found, Inbox, Monitor, Opening,
-    Outbox, Partition, PartitionId, Placement, Progress, Recall, RequestHash, Reservation,
-    Retention, Secret, Tally, WorkerIndex, Writes,
+    Absent, Application, Batch, Call, Changes, Epoch, EpochReport, Facts, Found, Inbox, Monitor,
+    Opening, Outbox, Partition, PartitionId, Placement, Progress, Recall, Refusal, RequestHash,
+    Reservation, Retention, Secret, Tally, WorkerIndex, Writes,
 };
 
 /// What an epoch evicts beyond what it has added, while replies are over their budget.
@@ -35,6 +36,7 @@ pub struct Engine {
     /// The memory that recent replies took after the last epoch.
     reply_bytes: usize,
     recalls: Recalls,
+    reads: Reads,
     repeat_room: Reservation,
     short_of_memory: bool,
     store_is_late: bool,
@@ -75,6 +77,7 @@ impl Engine {
         let runner = Runner::new(application, monitor);
         Self {
             state: State::new(),
+            reads: Reads::new(&runner),
             runner,
             policy: Policy::default(),
             loans: Loans::default(),
@@ -107,6 +110,7 @@ impl Engine {
         secret: Secret,
     ) -> Vec<Partition> {
         (self.recalls, self.loans) = (Recalls::new(&self.retention), Loans::default());
+        self.reads = Reads::new(&self.runner);
         (self.state.secret, self.runner.catalog.secret) = (secret, secret);
         self.state.join(me, placement)
     }
@@ -167,12 +171,52 @@ impl Engine {
         let (epoch, cancelled) = (opening.epoch, Vec::new());
         let running = RunningEpoch { epoch, directions, requests, cancelled, tally };
         self.running = Some((Phase::Dispatching { skips_repeats: opening.skips_repeats }, running));
-        post.finish()
+        self.send(post)
+    }
+
+    fn send(&mut self, post: Post) -> Outbox {
+        let (mut outbox, (reads, cx)) = (post.finish(), &mut self.reads());
+        reads.send(&mut outbox, cx);
+        outbox
+    }
+
+    fn reads(&mut self) -> (&mut Reads, reads::Context<'_>) {
+        let Self { reads, state, runner, store_is_late, .. } = self;
+        (reads, reads::Context { state, runner, store_is_late: *store_is_late })
+    }
+
+    /// Begins a batch of reads, on the state that the last epoch left. There must have been one since
+    /// the view began. Replies come in the report of the running epoch, or of a later one.
+    ///
+    /// The batch must have arrived before this worker's latest outbox was sent, or else no epoch may
+    /// be running. The next cut is then appended after it arrived, so no client had a reply from a
+    /// later state when it was sent. And if that cut counts, no newer view had taken over.
+    pub fn read(&mut self, batch: &Batch, refusal: impl Fn(usize) -> Option<Refusal>) {
+        let (reads, cx) = &mut self.reads();
+        reads.begin(batch, refusal, cx);
+    }
+
+    /// Answers a batch of reads with `retry`.
+    pub fn shed_reads(&mut self, batch: &Batch) {
+        self.reads.shed(batch);
+    }
+
+    /// Whether any read needs another epoch, if only to let its reply out.
+    pub fn has_reads(&self) -> bool {
+        self.reads.is_busy()
+    }
+
+    /// What stands for a read in accusations, rulings and strikes.
+    pub fn read_hash(&self, call: &Call<'_>) -> RequestHash {
+        let encoded = postcard::to_stdvec(call).expect("a vector takes any write");
+        self.reads.identify(&self.state.secret, &encoded)
     }
 
     /// The large values that deferred transactions wait for. Ask between epochs.
     pub fn wanted_values(&self) -> impl Iterator<Item = Absent> {
-        self.loans.iter().flat_map(|(_, key, need)| self.state.absent(key, need))
+        let for_calls = self.loans.iter().map(|(_, key, need)| (key, need));
+        let wanted = for_calls.chain(self.reads.wanted().map(|(key, need)| (key, *need)));
+        wanted.flat_map(|(key, need)| self.state.absent(key, need))
     }
 
     /// The large values that must arrive before this step is taken. Only a replay has any, since
@@ -220,7 +264,9 @@ impl Engine {
         state.values.shrink(keep, spares_used, |value| runner.decoded.forget(value))
     }
 
-    pub fn step(&mut self, Inbox { parcels, facts }: Inbox) -> Progress {
+    pub fn step(&mut self, mut inbox: Inbox) -> Progress {
+        self.reads.receive(&mut inbox);
+        let Inbox { parcels, facts } = inbox;
         let (phase, mut running) = self.running.take().expect("a running epoch");
         let RunningEpoch { epoch, directions, requests, cancelled, tally } = &mut running;
         let Self { state, runner, policy, recalls, retention, .. } = self;
@@ -258,12 +304,12 @@ impl Engine {
             }
         }
         self.running = Some((Phase::Committing(commit), running));
-        Progress::Continue(post.finish())
+        Progress::Continue(self.send(post))
     }
 
     fn finish(
         &mut self,
-        RunningEpoch { requests, cancelled, mut tally, .. }: RunningEpoch,
+        RunningEpoch { epoch, directions, requests, cancelled, mut tally }: RunningEpoch,
         mut commit: Commit,
         offers: &[Bytes],
         facts: &Facts,
@@ -271,12 +317,17 @@ impl Engine {
         let stamp = self.runner.stamp;
         closing::count(&mut commit, &mut tally);
         tally.samples = commit.sample(stamp.seed);
+        self.reads.before_writes(commit.rows());
         self.state.write(commit.rows());
         let logged = if self.state.me == 0 { &cancelled[..] } else { &[] };
         let Closing { fates, loans, plan } = closing::receive(offers, logged);
         self.loans = loans;
-        let replies = requests.close(fates, &self.runner, &mut self.state);
+        let mut replies = requests.close(fates, &self.runner, &mut self.state);
         self.evict_replies();
+        let (reads, cx) = &mut self.reads();
+        let (read_replies, count) = reads.close((epoch, stamp), directions, cx);
+        replies.extend(read_replies);
+        tally.reads = count as u64;
         let Facts { digest, finished, carried, most_epochs, .. } = *facts;
         Progress::Finished(EpochReport {
             stamp,
@@ -338,6 +389,7 @@ impl Engine {
     pub fn roll_back(&mut self, epoch: Epoch) {
         self.running = None;
         (self.recalls, self.loans) = (Recalls::new(&self.retention), Loans::default());
+        self.reads = Reads::new(&self.runner);
         self.state.partitions_mut().for_each(|partition| partition.roll_back(epoch));
         self.state.values.forget_readers();
     }

@@ -8,6 +8,8 @@
 //! 3. the workers arrive at the outcome of one serial order (`commit`);
 //! 4. owners write their entities (`state`), and each outcome goes to its ID (`closing`).
 //!
+//! Reads run beside the epochs, on the state between two of them (`reads`).
+//!
 //! Invariants:
 //!
 //! - Given its input, its [`Stamp`] and its [`Plan`], an epoch has the same outcome and digest on
@@ -35,6 +37,7 @@ mod monitor;
 mod placement;
 mod plan;
 mod post;
+mod reads;
 mod recall;
 mod reply;
 mod request;
@@ -67,6 +70,7 @@ pub use lockstep::{Input, Lockstep};
 pub use monitor::{Caution, Monitor, Refusal, Refusals, RequestHash, Ruling, Running, Unmonitored};
 pub use placement::{PartitionId, Placement, WorkerIndex};
 pub use plan::Plan;
+pub use reads::Router;
 pub use recall::{Recall, Retention};
 pub use reply::{Answer, Position, Reply};
 pub use request::{Action, Batch, BatchWriter, Call, GatewayId, Request};

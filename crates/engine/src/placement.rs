@@ -18,6 +18,13 @@ pub struct Placement {
 }
 
 impl Placement {
+    /// The partition of the entity or request ID with this hash.
+    pub(crate) fn partition_of(&self, hash: u64) -> PartitionId {
+        // The middle bits, because a partition's tables use the lowest, and an epoch's the highest.
+        let middle = u64::from((hash >> 24) as u32);
+        ((middle * self.owners.len() as u64) >> 32) as PartitionId
+    }
+
     /// Deals the partitions out in turn.
     pub fn even(partitions: u32, workers: u16) -> Self {
         let owners = (0..partitions).map(|p| (p % u32::from(workers)) as WorkerIndex).collect();

@@ -104,6 +104,15 @@ pub(crate) enum Direction {
     Drop,
 }
 
+/// The same for a read.
+pub(crate) enum ReadDirection {
+    Run,
+    Trial(WorkerIndex),
+    Wait,
+    Shed,
+    SetAside,
+}
+
 /// What is already decided about the running epoch. What decides an outcome in a replay comes
 /// from the log, and is the same on every worker.
 pub(crate) struct Directions {
@@ -153,6 +162,16 @@ impl Directions {
 
     pub(crate) fn suspects(&self, request: RequestHash) -> bool {
         self.rulings.contains_key(&request)
+    }
+
+    pub(crate) fn direct_read(&self, read: &Transaction, workers: u16) -> ReadDirection {
+        match self.rulings.get(&read.request) {
+            None if self.caution.sheds(read.request, read.function) => ReadDirection::Shed,
+            None => ReadDirection::Run,
+            Some(Ruling::Trial(_)) if self.caution.adjourns => ReadDirection::Wait,
+            Some(Ruling::Trial(worker)) => ReadDirection::Trial((*worker).min(workers - 1)),
+            Some(Ruling::SetAside) => ReadDirection::SetAside,
+        }
     }
 
     pub(crate) fn direct(&self, transaction: &Transaction) -> Direction {

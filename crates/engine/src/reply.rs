@@ -11,6 +11,13 @@ pub struct Position {
     pub rank: i64,
 }
 
+impl Position {
+    /// That of a read: behind all of the epoch's transactions, and still exact as a JSON number.
+    pub fn after(epoch: Epoch) -> Self {
+        Self { epoch, rank: 1 << 52 }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer<'a> {
     Committed {
@@ -41,6 +48,16 @@ pub enum Answer<'a> {
     Quarantined,
     /// The cluster's time has passed the ID's second. It may have taken effect, but cannot any more.
     IdExpired,
+    /// To a read: it would have changed something.
+    NotReadOnly,
+}
+
+impl Answer<'_> {
+    pub(crate) fn set_aside(position: Position) -> Self {
+        let message =
+            "this call hung or killed a worker, and did so again when run alone on another";
+        Self::Aborted { position, code: "set_aside", message }
+    }
 }
 
 /// In a frame, this byte in place of an answer repeats the answer before it.

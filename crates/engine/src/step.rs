@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::Failure;
+use crate::reads::Pins;
 use crate::transaction::Order;
 use crate::{Batch, Caution, FunctionId, GatewayId, Plan, Refusals, RequestHash, Ruling, Sample};
 
@@ -58,6 +59,8 @@ pub struct Facts {
     pub(crate) short_of_memory: bool,
     /// The store has not been answering some worker's requests for large values.
     pub(crate) store_is_late: bool,
+    /// The epochs whose state some read still needs.
+    pub(crate) pins: Pins,
     /// How many workers had nothing to say. What follows is of their offers.
     pub(crate) quiet: u16,
     pub(crate) digest: u64,
@@ -82,6 +85,7 @@ impl Facts {
         self.serial_busy |= other.serial_busy;
         self.short_of_memory |= other.short_of_memory;
         self.store_is_late |= other.store_is_late;
+        self.pins.merge(other.pins);
         self.quiet += other.quiet;
         self.digest = self.digest.wrapping_add(other.digest);
         self.finished += other.finished;
@@ -139,6 +143,8 @@ pub struct Tally {
     pub committed: u64,
     pub aborted: u64,
     pub duplicates: u64,
+    /// Reads that got an answer of any kind.
+    pub reads: u64,
     pub shed: u64,
     /// Requests that had to wait for the store, because their ID may be old.
     pub recalled: u64,

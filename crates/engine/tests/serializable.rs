@@ -9,8 +9,8 @@ use epochwright_engine::kind::FIELD;
 use epochwright_engine::testing::{Dice, Oracle, OwnedCall, RandomApplication};
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId, Input,
-    Lockstep, Monitor, Partition, Placement, Reply, Request, RequestHash, Ruling, Secret, Stamp,
-    Unmonitored, Writes,
+    Lockstep, Monitor, Partition, Placement, Position, Reply, Request, RequestHash, Ruling, Secret,
+    Stamp, Unmonitored, Writes,
 };
 
 const PARTITIONS: u32 = 32;
@@ -143,6 +143,90 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
             }
         }
     }
+}
+
+/// Runs a history's input again with reads between its epochs, which must change no epoch's outcome.
+/// Returns the reads by ticket, each with the epoch after which it began and with its reply.
+fn read_beside(history: &History, seed: u64, workers: u16) -> Vec<(OwnedCall, Epoch, Vec<u8>)> {
+    const READER: GatewayId = GatewayId(9);
+    let (mut cluster, dice) = (cluster(&history.application, workers, seed), &mut Dice(seed));
+    let calls = Vec::from_iter(history.requests.iter().filter_map(|(_, call)| call.as_ref()));
+    let mut reads: Vec<(OwnedCall, Epoch, Vec<u8>)> = Vec::new();
+    let mut epochs = history.epochs.iter().peekable();
+    while epochs.peek().is_some() || cluster.engines.iter().any(Engine::has_reads) {
+        let recorded = epochs.next();
+        let idle = Input { stamp: Stamp { time: cluster.epoch, seed: 0 }, ..Input::default() };
+        let input = recorded.map_or(idle, |(input, _)| Input { replay: None, ..input.clone() });
+        let mut reports = cluster.run(&input);
+        for report in &mut reports {
+            for (_, frame) in report.replies.extract_if(.., |(gateway, _)| *gateway == READER) {
+                for reply in Reply::read_all(&frame).map(Result::unwrap) {
+                    reply.write(&mut reads[reply.ticket as usize].2);
+                }
+            }
+        }
+        let Some((input, outcome)) = recorded else { continue };
+        assert_eq!(Outcome::of(&reports), *outcome, "seed {seed}");
+        assert_eq!(Some(&reports[0].plan), input.replay.as_ref(), "seed {seed}");
+        for engine in &mut cluster.engines {
+            let mut batch = BatchWriter::new(READER);
+            for _ in 0..dice.below(8) {
+                let (call, ticket) =
+                    (calls[dice.below(calls.len() as u64) as usize], reads.len() as u64);
+                batch.push(&Request { ticket, id: "", action: Action::Run(call.borrow()) });
+                reads.push((call.clone(), cluster.epoch, Vec::new()));
+            }
+            engine.read(&Batch::verify(batch.finish().into()).unwrap(), |_| None);
+        }
+    }
+    reads
+}
+
+fn positioned(reply: &[u8]) -> Option<(Position, Answer<'_>)> {
+    match Reply::read_all(reply).next().expect("a reply").unwrap().answer {
+        answer @ (Answer::Committed { position, .. } | Answer::Aborted { position, .. }) => {
+            Some((position, answer))
+        }
+        Answer::Shed => panic!("something was shed"),
+        _ => None,
+    }
+}
+
+#[test]
+fn reads_see_the_state_at_their_position_and_change_no_epoch() {
+    let mut checked = 0;
+    // An erratic clock would run the calls differently, since reads look at it too.
+    for seed in (0..400).chain(CROWDED..CROWDED + 50).chain(COUNTING..COUNTING + 100) {
+        let (seed, workers) = (seed / 5 * 5 + 2 + seed % 3, 1 + seed as u16 % 8);
+        let history = record(seed, workers);
+        let reads = read_beside(&history, seed, workers);
+        // A read comes after the call that has its position, and goes by its index.
+        let mut serial = BTreeMap::new();
+        for (&ticket, reply) in history.epochs.iter().flat_map(|(_, outcome)| &outcome.replies) {
+            if let ((id, Some(call)), Some((position, answer))) =
+                (&history.requests[ticket as usize], positioned(reply))
+            {
+                serial.insert((position, None), (&**id, call, answer));
+            }
+        }
+        for (index, (call, began, reply)) in reads.iter().enumerate() {
+            let Some((position, answer)) = positioned(reply) else { continue };
+            assert!(position.epoch >= *began, "seed {seed}: a stale read");
+            serial.insert((position, Some(index)), ("", call, answer));
+            checked += 1;
+        }
+        let mut oracle = Oracle::new(history.application.clone(), Secret::PUBLIC);
+        for ((Position { epoch, .. }, read), (id, call, answer)) in serial {
+            let recorded = history.epochs.get(epoch as usize - 1);
+            let stamp = recorded.map_or(Stamp { time: epoch - 1, seed: 0 }, |it| it.0.stamp);
+            let verdict = match read {
+                Some(_) => oracle.check_read(call.borrow(), 0, stamp, &answer),
+                None => oracle.check(id, call.borrow(), stamp, &answer),
+            };
+            verdict.unwrap_or_else(|wrong| panic!("seed {seed}: {wrong}"));
+        }
+    }
+    assert!(checked > 10_000, "only {checked} reads were checked");
 }
 
 #[test]

@@ -18,6 +18,7 @@ use crate::{Entity, Error, Functions, Result, SCRATCH_BYTES, abort, arguments, h
 pub struct Declaration {
     pub name: &'static str,
     pub internal: bool,
+    pub read_only: bool,
     pub parameters: &'static [&'static str],
     pub describe: fn(&mut SchemaGenerator) -> Signature,
     pub check: fn(&[u8]) -> Result<(), String>,
@@ -154,7 +155,9 @@ impl epochwright_engine::Application for Application {
         let mut settings = SchemaSettings::draft2020_12();
         settings.definitions_path = "/components/schemas".into();
         let mut generator = settings.into_generator();
-        let functions = self.declarations.iter().map(|f| (f.describe)(&mut generator)).collect();
+        let describe =
+            |f: &&Declaration| Signature { read_only: f.read_only, ..(f.describe)(&mut generator) };
+        let functions = self.declarations.iter().map(describe).collect();
         Description { functions, schemas: generator.take_definitions(true) }
     }
 

@@ -8,11 +8,12 @@ pub use epochwright_client::*;
 use serde::de::DeserializeOwned;
 
 use crate::Functions;
+use crate::application::Declaration;
 use crate::route::Route;
 
 /// Gives a [`Client`] typed references.
 pub trait Entities {
-    /// A typed reference whose methods return futures.
+    /// A typed reference whose methods return futures. It sends `#[read_only]` functions as reads.
     fn entity<E: Functions>(&self, key: &str) -> E::Ref<Remote>;
 
     /// One for a single call, whose request ID is `id`: use it where the caller itself may be run
@@ -48,11 +49,15 @@ impl Route for Remote {
     ) -> Self::Reply<T> {
         let arguments: &serde_json::value::RawValue =
             serde_json::from_slice(arguments).expect("a typed reference writes JSON");
-        let name = E::DECLARATIONS[function].name;
+        let Declaration { name, read_only, .. } = E::DECLARATIONS[function];
         let call = self.client.prepare(E::NAME, &self.key, name, &arguments);
         let (client, id) = (self.client.clone(), self.id.clone());
         Box::pin(async move {
-            let call = id.into_iter().fold(call?, Call::with_id);
+            let call = match id {
+                Some(id) => call?.with_id(id),
+                None if read_only => call?.into_read(),
+                None => call?,
+            };
             client.send(call).await?.into_result()
         })
     }

@@ -50,7 +50,7 @@ pub fn signature(doc: &[&str], parameters: &[(&str, Value, bool)], result: Value
         "required": required,
         "additionalProperties": false,
     });
-    Signature { doc: doc.join("\n"), arguments, result }
+    Signature { doc: doc.join("\n"), arguments, result, read_only: false }
 }
 
 /// A hash of the structure of `E`'s fields, wherever their types are defined.

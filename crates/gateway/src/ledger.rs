@@ -413,7 +413,7 @@ impl Ledger {
 }
 
 /// The result, or the longer part of the error, if it is large.
-fn large_part(answer: Answer<'_>) -> Option<&[u8]> {
+pub(crate) fn large_part(answer: Answer<'_>) -> Option<&[u8]> {
     let part = match answer {
         Answer::Committed { result, .. } => result,
         Answer::Aborted { code, message, .. } => {

@@ -12,6 +12,8 @@
 //! the ledger of submissions: it packs them into records, appends those, and turns the workers'
 //! replies into response text. Only submissions pass between threads, never calls.
 //!
+//! Reads are checked and packed in the same way, but then go straight to the workers (`reads`).
+//!
 //! Invariants:
 //!
 //! - A call is rejected before it can reach the log, or by a worker. Once it may be in the log, the
@@ -39,6 +41,7 @@ mod metrics;
 mod openapi;
 mod outcome;
 mod previews;
+mod reads;
 mod shards;
 mod submission;
 mod threads;
@@ -89,6 +92,8 @@ async fn serve_on(
     let admission = Arc::new(Admission::new());
     let metrics = Arc::new(Metrics::new());
     let (submit, mut submissions) = mpsc::channel(limits::QUEUED_SUBMISSIONS);
+    let (submit_reads, reads) = mpsc::channel(limits::QUEUED_SUBMISSIONS);
+    let (announce, view) = watch::channel(Vec::new());
     let (publish, control) = watch::channel(Default::default());
     let (access, console) = (Arc::new(access), Arc::new(console::Console::new(workers.clone())));
     let openapi = bytes::Bytes::from(openapi(&*application));
@@ -96,6 +101,8 @@ async fn serve_on(
     let mut tasks = JoinSet::new();
     let fronts = Vec::from_iter(threads.into_iter().map(|thread| {
         let (collector, work) = http::Collector::open(admission.clone(), submit.clone());
+        tasks.spawn_on(work, &thread);
+        let (read_collector, work) = http::Collector::open(admission.clone(), submit_reads.clone());
         tasks.spawn_on(work, &thread);
         let front = http::Front {
             catalog: validate::Catalog::new(application.clone()),
@@ -107,13 +114,22 @@ async fn serve_on(
             console: console.clone(),
             collector,
             submit: submit.clone(),
+            read_collector,
+            submit_reads: submit_reads.clone(),
         };
         (thread, Arc::new(front))
     }));
     tasks.spawn(async move { http::accept(listener, &fronts).await });
+    let reader = reads::Reads {
+        application: application.clone(),
+        admission: admission.clone(),
+        metrics: metrics.clone(),
+        workers: workers.clone(),
+        control: control.clone(),
+    };
+    tasks.spawn(reader.run(reads, view.clone()));
     let log = dispatch::refuse_until(log, &mut submissions, &metrics).await;
 
-    let (announce, view) = watch::channel(Vec::new());
     let (report, links) = mpsc::channel(limits::QUEUED_FRAMES);
     let (rumours, ours) = watch::channel(Default::default());
     let now = std::time::Instant::now();

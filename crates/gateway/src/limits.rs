@@ -67,6 +67,8 @@ pub(crate) const RECORD_BYTES: usize = 64 * KIB;
 /// The bounds on the time between two appends, while one is in flight.
 pub(crate) const LEAST_SPACING: Duration = Duration::from_millis(2);
 pub(crate) const MOST_SPACING: Duration = Duration::from_millis(6);
+/// A worker runs a whole batch of reads before it turns to its next step.
+pub(crate) const READ_BATCH_BYTES: usize = 16 * KIB;
 pub(crate) const CHUNK_BYTES: usize = 128 * KIB;
 
 // When to try again, and when to give up.

@@ -15,8 +15,12 @@ pub fn openapi(application: &dyn Application) -> String {
     for (name, schema) in description.schemas {
         document["components"]["schemas"][name] = schema;
     }
-    let unknown =
-        Signature { doc: String::new(), arguments: json!({"type": "object"}), result: json!({}) };
+    let unknown = Signature {
+        doc: String::new(),
+        arguments: json!({"type": "object"}),
+        result: json!({}),
+        read_only: false,
+    };
     for (index, function) in application.functions().iter().enumerate() {
         if !function.internal {
             let [entity, name] =
@@ -24,13 +28,25 @@ pub fn openapi(application: &dyn Application) -> String {
             let signature = description.functions.get(index).unwrap_or(&unknown);
             document["paths"][format!("/v1/call/{entity}/{{key}}/{name}")] =
                 json!({"post": operation(function, signature)});
+            if signature.read_only {
+                document["paths"][format!("/v1/read/{entity}/{{key}}/{name}")] =
+                    json!({"post": as_read(operation(function, signature), function)});
+            }
         }
     }
     format!("{document:#}\n")
 }
 
+fn as_read(mut operation: Value, Function { entity, name, .. }: &Function) -> Value {
+    operation["operationId"] = format!("read.{entity}.{name}").into();
+    operation["parameters"] = json!([{"$ref": "#/components/parameters/key"}]);
+    operation["responses"]["200"]["description"] =
+        "The result, as of the position. Nothing was logged or stored.".into();
+    operation
+}
+
 fn operation(Function { entity, name, .. }: &Function, signature: &Signature) -> Value {
-    let Signature { doc, arguments, result } = signature;
+    let Signature { doc, arguments, result, read_only } = signature;
     let (summary, details) = doc.split_once("\n\n").unwrap_or((doc, ""));
     let committed = json!({"allOf": [
         {"$ref": "#/components/schemas/epochwright.Committed"},
@@ -39,6 +55,7 @@ fn operation(Function { entity, name, .. }: &Function, signature: &Signature) ->
     json!({
         "operationId": format!("{entity}.{name}"),
         "tags": [entity],
+        "x-read-only": read_only,
         "summary": if doc.is_empty() { name.clone() } else { summary.replace('\n', " ") },
         "description": details,
         "parameters": [

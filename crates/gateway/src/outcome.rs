@@ -110,6 +110,11 @@ impl Refusal {
         "this ID has expired, so its outcome is unknown: a call with it may have taken effect, but \
          none will from now on",
     );
+    const NOT_READ_ONLY: Self = Self::fixed(
+        StatusCode::BAD_REQUEST,
+        "not_read_only",
+        "this function, or one that it calls, would change something; send it as a call",
+    );
     const NO_SUCH_REQUEST: Self =
         Self::fixed(StatusCode::NOT_FOUND, "not_found", "no request with this ID has been run");
 
@@ -162,6 +167,7 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
         }
         Answer::IdReused => Refusal::ID_REUSED.write(id, out),
         Answer::IdExpired => Refusal::ID_EXPIRED.write(id, out),
+        Answer::NotReadOnly => Refusal::NOT_READ_ONLY.write(id, out),
         Answer::NotFound => Refusal::NO_SUCH_REQUEST.write(id, out),
         Answer::Unfinished | Answer::SendAgain => Refusal::UNFINISHED.write(id, out),
         Answer::ShortOfMemory => Refusal::SHORT_OF_MEMORY.write(id, out),

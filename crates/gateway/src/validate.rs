@@ -71,6 +71,8 @@ pub(crate) struct Unchecked<'a> {
     pub(crate) id: &'a str,
     /// The client gave no ID, so this one cannot be known.
     pub(crate) id_is_new: bool,
+    /// Its ID is then only a label.
+    pub(crate) is_read: bool,
     pub(crate) entity: &'a str,
     pub(crate) key: &'a str,
     pub(crate) function: &'a str,
@@ -90,7 +92,7 @@ impl<'a> Validator<'a> {
 
     /// Adds the call to `calls` if it is good or its ID must be checked, and its entity's line has room.
     pub(crate) fn call(&mut self, call: &Unchecked<'_>, calls: &mut Calls) -> Result<(), Refusal> {
-        let Unchecked { id, id_is_new, entity, key, function: name, arguments } = *call;
+        let Unchecked { id, id_is_new, is_read, entity, key, function: name, arguments } = *call;
         check_id(id)?;
         if key.is_empty() {
             return Err(Refusal::bad_request("a key must not be empty"));
@@ -99,7 +101,7 @@ impl<'a> Validator<'a> {
         }
         let function = self.catalog.find(entity, name);
         let turnstile = self.signs.turnstile(entity, key);
-        if function.is_ok() && self.signs.refuse(turnstile) {
+        if function.is_ok() && !is_read && self.signs.refuse(turnstile) {
             return Err(Refusal::OVERLOADED);
         }
         calls.push(id, key, turnstile, |text| {
@@ -120,7 +122,7 @@ impl<'a> Validator<'a> {
             });
             match checked {
                 Ok(function) => Ok(Ok(function)),
-                Err(refusal) if id_is_new => Err(refusal),
+                Err(refusal) if id_is_new || is_read => Err(refusal),
                 Err(refusal) => {
                     Ok(Err(Rejection { entity: entity.into(), function: name.into(), refusal }))
                 }
@@ -128,17 +130,23 @@ impl<'a> Validator<'a> {
         })
     }
 
-    /// Adds a line of a batch to `calls` if it is good.
-    pub(crate) fn line(&mut self, line: &[u8], calls: &mut Calls) -> Result<(), Refusal> {
+    /// Adds a line of a batch to `calls` or to `reads`, if it is good.
+    pub(crate) fn line(
+        &mut self,
+        line: &[u8],
+        calls: &mut Calls,
+        reads: &mut Calls,
+    ) -> Result<(), Refusal> {
         if line.len() > limits::CALL_BYTES {
             return Err(Refusal::too_large("a call", limits::CALL_BYTES, "bytes"));
         }
-        let Line { id, entity, key, function, args } = Line::parse(line)?;
+        let Line { id, entity, key, function, args, read: is_read } = Line::parse(line)?;
         let id_is_new = id.is_none();
         let id = id.map_or_else(|| make_id().into(), |Text(id)| id);
         let arguments = args.map_or("{}", RawValue::get);
         let (entity, key, function) = (&*entity.0, &*key.0, &*function.0);
-        self.call(&Unchecked { id: &id, id_is_new, entity, key, function, arguments }, calls)
+        let call = Unchecked { id: &id, id_is_new, is_read, entity, key, function, arguments };
+        self.call(&call, if is_read { reads } else { calls })
     }
 }
 
@@ -170,6 +178,8 @@ struct Line<'a> {
     function: Text<'a>,
     #[serde(default, deserialize_with = "not_null")]
     args: Option<&'a RawValue>,
+    #[serde(default)]
+    read: bool,
 }
 
 /// Borrowed unless it has escapes.

@@ -62,7 +62,8 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
 
 /// The way in: from JSON arguments to the method, and from its result to JSON.
 fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
-    let Signature { ident, internal, parameters, result, returns_result, .. } = signature;
+    let Signature { ident, internal, read_only, parameters, result, returns_result, .. } =
+        signature;
     let name = ident.unraw().to_string();
     let names = parameters.iter().map(Parameter::name);
     let describe = describer(signature);
@@ -83,6 +84,7 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
         ::epochwright::glue::Declaration {
             name: #name,
             internal: #internal,
+            read_only: #read_only,
             parameters: &[#(#names),*],
             describe: #describe,
             check: |json| ::epochwright::glue::parse::<__Arguments<'_>>(json).map(drop),

@@ -16,6 +16,7 @@ pub(crate) struct Signature {
     pub(crate) docs: Vec<Attribute>,
     pub(crate) ident: Ident,
     pub(crate) internal: bool,
+    pub(crate) read_only: bool,
     pub(crate) parameters: Vec<Parameter>,
     /// What it returns when it does not abort.
     pub(crate) result: Type,
@@ -28,7 +29,7 @@ pub(crate) struct Parameter {
 }
 
 impl Signature {
-    /// `None` for a plain helper. Removes the method's `#[internal]`.
+    /// `None` for a plain helper. Removes the method's `#[internal]` and `#[read_only]`.
     pub(crate) fn take(method: &mut ImplItemFn) -> syn::Result<Option<Self>> {
         let ImplItemFn { attrs, vis, sig, .. } = method;
         let refuse = |at: &dyn ToTokens, message: &str| Err(Error::new_spanned(at, message));
@@ -41,6 +42,10 @@ impl Signature {
             return refuse(&sig.asyncness, message);
         }
         let internal = attrs.extract_if(.., |a| a.path().is_ident("internal")).count() > 0;
+        let read_only = attrs.extract_if(.., |a| a.path().is_ident("read_only")).count() > 0;
+        if read_only && sig.receiver().is_some_and(|receiver| receiver.mutability.is_some()) {
+            return refuse(&sig.receiver(), "a `#[read_only]` function takes `&self`");
+        }
         if !internal && !matches!(vis, Visibility::Public(_)) {
             return Ok(None);
         }
@@ -69,6 +74,7 @@ impl Signature {
             docs: attrs.iter().filter(|a| a.path().is_ident("doc")).cloned().collect(),
             ident: sig.ident.clone(),
             internal,
+            read_only,
             parameters: parameters.collect::<syn::Result<_>>()?,
             result,
             returns_result: inner.is_some(),

@@ -22,6 +22,9 @@ pub(crate) enum Question {
         /// The request ID; calls with the same one take effect once [default: a new one]
         #[arg(long)]
         id: Option<String>,
+        /// Send it as a read, which must change nothing and is not remembered
+        #[arg(long, conflicts_with = "id")]
+        read: bool,
         #[command(flatten)]
         cluster: Cluster,
     },
@@ -66,6 +69,7 @@ impl Question {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(self.ask()).map_err(|error| match error.downcast_ref() {
+            Some(expired) if Error::is_id_expired(expired) => error,
             Some(Error::Unknown { .. } | Error::Unreachable(_)) => anyhow!(
                 "{error:#}\nIs the cluster running? Start it with `up`, or say where it is with \
                  --dir or --gateways"
@@ -76,9 +80,10 @@ impl Question {
 
     async fn ask(self) -> anyhow::Result<()> {
         match self {
-            Self::Call { entity, key, function, arguments, id, cluster } => {
+            Self::Call { entity, key, function, arguments, id, read, cluster } => {
                 let call = Call::new(&entity, &key, &function, &object(&arguments)?)?;
                 let call = id.into_iter().fold(call, Call::with_id);
+                let call = if read { call.into_read() } else { call };
                 show_reply(cluster.client()?.send(call).await?, cluster.json)
             }
             Self::Request { id, cluster } => match cluster.client()?.request(&id).await? {

@@ -34,6 +34,12 @@ impl Rogue {
         Ok(())
     }
 
+    /// Misbehaves, and changes nothing.
+    pub fn look(&self, vice: &str) -> i64 {
+        indulge(vice);
+        self.count
+    }
+
     /// Innocent but slow. It notes its process in `file`, so that a test can strike as it runs.
     pub fn toil(&mut self, file: &str) -> i64 {
         std::fs::write(file, std::process::id().to_string()).unwrap();

@@ -1,4 +1,5 @@
-//! The usual run, with what the contract has gained since: most IDs expire, and clocks often jump.
+//! The usual run, with what the contract has gained since: [reads](crate::reads), IDs that expire, and
+//! clocks that often jump.
 //!
 //! An ID lasts for up to four seconds, so it expires at any point in its call's life: in the log,
 //! deferred, waiting for the store, or answered to nobody. A client may never learn what such a call

@@ -11,9 +11,9 @@ use epochwright_engine::{Action, Answer, BatchWriter, GatewayId, Reply, Request}
 use crate::judge::Question;
 use crate::log::Stream;
 use crate::network::Node;
-use crate::poison;
 use crate::worker::machine_of;
 use crate::world::World;
+use crate::{poison, reads};
 
 pub(crate) const GATEWAYS: usize = 2;
 /// No burst begins after this many, since each call costs the run time.
@@ -121,12 +121,17 @@ impl World {
         for reply in Reply::read_all(replies) {
             let reply = reply.expect("a worker writes whole replies");
             self.trace(format_args!("{from:?}: {reply:?}"));
+            if reply.ticket >= reads::FIRST_TICKET {
+                self.read_replied(reply).unwrap_or_else(|broken| self.fail(broken));
+                continue;
+            }
             self.count(match reply.answer {
                 Answer::Committed { .. } => "replies: committed",
                 Answer::Aborted { code: "set_aside", .. } => "replies: set aside",
                 Answer::Aborted { .. } => "replies: aborted",
                 Answer::IdReused => "replies: ID reused",
                 Answer::IdExpired => "replies: ID expired",
+                Answer::NotReadOnly => "replies: not read-only",
                 Answer::NotFound => "replies: not found",
                 Answer::Unfinished => "replies: unfinished",
                 Answer::Shed => "replies: shed",

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use epochwright_engine::testing::{Oracle, OwnedCall};
 use epochwright_engine::{Answer, Epoch, Position, Reply, Stamp, expiry};
 
+use crate::reads::Read;
 use crate::worker::Vices;
 
 /// An ID with its call, or without one for a lookup.
@@ -23,7 +24,8 @@ pub(crate) struct Judge {
     /// By ticket.
     attempts: Vec<Attempt>,
     ids: BTreeMap<String, History>,
-    highest: Option<Position>,
+    pub(crate) reads: Vec<Read>,
+    pub(crate) highest: Option<Position>,
 }
 
 struct Attempt {
@@ -185,18 +187,37 @@ impl Judge {
                 return Err(format!("{id} and {other} are both at {position:?}"));
             }
         }
-        serial.into_iter().try_for_each(|(position, (id, call, answer))| {
-            let stamp = stamps.get(&position.epoch);
-            let stamp = stamp.ok_or_else(|| format!("{id} ran in an epoch that has no cut"))?;
-            match answer {
-                Answer::Aborted { code: "set_aside", .. } if vices.is_fatal(id) => Ok(()),
-                _ if vices.is_fatal(id) => Err(format!("{id} cannot finish, yet got {answer:?}")),
-                _ => oracle.check(id, call.borrow(), *stamp, &answer),
+        let mut reads = Vec::from_iter(self.reads.iter().filter_map(|it| Some((it.epochs()?, it))));
+        reads.sort_by_key(|(epochs, _)| std::cmp::Reverse(*epochs.start()));
+        let mut times = Vec::from_iter(stamps.values().map(|stamp| stamp.time));
+        times.dedup_by_key(|time| *time / 1_000_000);
+        let mut unexplained = Vec::new();
+        for (&epoch, stamp) in stamps {
+            while let Some(next) = serial.first_entry().filter(|it| it.key().epoch == epoch) {
+                match next.remove() {
+                    (id, _, Answer::Aborted { code: "set_aside", .. }) if vices.is_fatal(id) => {}
+                    (id, _, answer) if vices.is_fatal(id) => {
+                        return Err(format!("{id} cannot finish, yet got {answer:?}"));
+                    }
+                    (id, call, answer) => oracle.check(id, call.borrow(), *stamp, &answer)?,
+                }
             }
-        })
+            unexplained.extend(std::iter::from_fn(|| reads.pop_if(|it| *it.0.start() <= epoch)));
+            for (epochs, read) in std::mem::take(&mut unexplained) {
+                match read.check(&oracle, &times, *stamp) {
+                    Err(_) if epoch < *epochs.end() => unexplained.push((epochs, read)),
+                    checked => checked?,
+                }
+            }
+        }
+        match serial.first_key_value() {
+            Some((_, (id, ..))) => Err(format!("{id} ran in an epoch that has no cut")),
+            None if !reads.is_empty() => Err("a read saw an epoch that has no cut".into()),
+            None => Ok(()),
+        }
     }
 }
 
-fn decode(reply: &[u8]) -> Answer<'_> {
+pub(crate) fn decode(reply: &[u8]) -> Answer<'_> {
     Reply::read_all(reply).flatten().next().expect("it was encoded here").answer
 }

@@ -24,6 +24,7 @@ mod log;
 mod nemesis;
 mod network;
 mod poison;
+mod reads;
 mod scenario;
 mod scheduler;
 #[cfg(test)]

@@ -43,7 +43,7 @@ struct Kind {
     /// Add a request that kills workers outside application code
     #[arg(long)]
     poison: bool,
-    /// Add IDs that expire, and clocks that jump
+    /// Add reads, IDs that expire, and clocks that jump
     #[arg(long, conflicts_with = "poison")]
     additions: bool,
 }

@@ -118,7 +118,9 @@ pub(crate) async fn play(world: Rc<World>) {
 
     let end = world.shape.storm;
     let clients = join_all((0..world.shape.clients).map(|client| world.act_as_client(client, end)));
-    let clients = join(clients, world.heat_keys(end));
+    let readers =
+        (0..if world.shape.has_additions { 3 } else { 0 }).map(|_| world.act_as_reader(end));
+    let clients = join(join(clients, world.heat_keys(end)), join_all(readers));
     let faults = async {
         nemesis::rage(&world, end).await;
         nemesis::resize(&world, world.size.get());

@@ -100,7 +100,12 @@ fn a_few_seeds_keep_the_added_promises() {
 #[ignore = "slow: five hundred clusters"]
 fn five_hundred_more_seeds_keep_the_added_promises() {
     let counts = keep_the_added_promises(32..532);
-    for rarity in ["epochs with a wrong clock outvoted", "replies: ID expired"] {
+    for rarity in [
+        "epochs with a wrong clock outvoted",
+        "reads: answered",
+        "reads: not read-only",
+        "replies: ID expired",
+    ] {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
     }
 }

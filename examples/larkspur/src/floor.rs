@@ -35,6 +35,7 @@ impl Floor {
         offer.sell(self, fan, format!("floor:{}#{}", self.key(), self.sold))
     }
 
+    #[read_only]
     pub fn get(&self) -> Attendance {
         Attendance { sold: self.sold }
     }

@@ -33,6 +33,7 @@ impl Promoter {
         Ok(Balance { balance: self.balance })
     }
 
+    #[read_only]
     pub fn get(&self) -> Takings {
         Takings { balance: self.balance, sales: self.sales }
     }

@@ -9,6 +9,7 @@ pub struct Report;
 
 #[functions]
 impl Report {
+    #[read_only]
     pub fn total(&self, wallets: &[String], promoters: &[String]) -> Result<Total> {
         let wallets = wallets.iter().map(|key| Ok(self.entity::<Wallet>(key).get()?.balance));
         let promoters = promoters.iter().map(|key| Ok(self.entity::<Promoter>(key).get()?.balance));

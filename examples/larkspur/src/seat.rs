@@ -50,6 +50,7 @@ impl Seat {
         Ok(Refund { ticket })
     }
 
+    #[read_only]
     pub fn get(&self) -> Holder {
         Holder { owner: self.owner.clone(), ticket: self.owner.is_some().then(|| self.ticket()) }
     }

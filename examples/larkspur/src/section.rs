@@ -34,6 +34,7 @@ impl Section {
         Ok(None)
     }
 
+    #[read_only]
     pub fn get(&self) -> Cursor {
         Cursor { next: self.next }
     }

@@ -28,6 +28,7 @@ impl Ticket {
         }
     }
 
+    #[read_only]
     pub fn get(&self) -> Option<Issued> {
         self.issued.clone()
     }

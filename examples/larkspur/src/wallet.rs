@@ -44,10 +44,12 @@ impl Wallet {
         Ok(())
     }
 
+    #[read_only]
     pub fn profile(&self) -> Profile {
         Profile { profile: self.profile.clone() }
     }
 
+    #[read_only]
     pub fn get(&self) -> Summary {
         Summary { balance: self.balance, profile_bytes: self.profile.len() }
     }

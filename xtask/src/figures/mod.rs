@@ -75,6 +75,8 @@ enum Part {
     SaleWithFirstFrozen,
     /// The sale at 100,000, alone and then beside mixed at 5,000
     SaleBesideMixed,
+    /// The sale at 100,000 with 500,000 reads of seats, and then a hundredth of both
+    Reads,
     /// From idle to 250,000 at once: transfers on a new cluster, and the sale with 9M fans
     Opening,
     /// Every function on a few hundred entities, at 20,000
@@ -152,6 +154,7 @@ impl Figures {
                 let rate = given.unwrap_or(100_000);
                 return self.sale_beside_mixed(|| start("sale-alone"), fresh, rate);
             }
+            Part::Reads => return self.reads(fresh, given.unwrap_or(500_000)),
             Part::Opening => return self.opening(fresh, given.unwrap_or(250_000)),
             Part::Mixed => ("mixed", 20_000),
             Part::AllBuy => ("all-buy", 400_000),
@@ -203,6 +206,15 @@ impl Figures {
         let slow = String::from_iter(slow.map(|(second, p99)| format!(" {second}: {p99:.0} ms;")));
         println!("{} {run}", order.name);
         println!("longest gap {:.0} ms; seconds with a slow p99:{slow}", run.longest_gap_ms());
+        Ok(())
+    }
+
+    fn reads(&self, fresh: impl Fn() -> anyhow::Result<Rig>, reads: u64) -> anyhow::Result<()> {
+        for (calls, reads) in [(100_000, reads), (1000, 5000)] {
+            let load = format!("sale --rate {calls} --read-rate {reads}");
+            let run = fresh()?.bench(&load, self.seconds)?;
+            println!("calls at {run}\nreads at {reads}/s: {}", run.reads());
+        }
         Ok(())
     }
 

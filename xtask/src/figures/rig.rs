@@ -189,6 +189,15 @@ impl Run {
         (number(&self.report["refused"]) + number(&self.report["lost"])) as u64
     }
 
+    pub(super) fn reads(&self) -> String {
+        let [p50, p99, p999, worst] = ["p50_ms", "p99_ms", "p999_ms", "worst_second_p99_ms"]
+            .map(|figure| number(&self.report["reads"][figure]));
+        let retried = &self.report["reads_retried"];
+        format!(
+            "p50 {p50:.1} p99 {p99:.0} p99.9 {p999:.0} worst second {worst:.0} ms, {retried} retried"
+        )
+    }
+
     pub(super) fn each_second(&self, figure: &'static str) -> impl Iterator<Item = f64> {
         let seconds = self.report["timeline"].as_array().into_iter().flatten();
         seconds.map(move |second| number(&second[figure]))

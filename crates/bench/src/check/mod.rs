@@ -3,7 +3,9 @@
 //! Positions name the serial order, so there is nothing to search for. One pass in position order
 //! replays each request through a model of Larkspur and compares the reply. The same pass checks
 //! that positions are unique and agree with real time, and that all uses of one ID agree.
-//! Set-up and closing reads are requests like any other.
+//! Set-up and closing reads are requests like any other. A read through `/v1/read` may share its
+//! position, and comes after the call that has it. A stale one either gets a wrong reply there, or is
+//! placed before something that was answered before it was sent.
 //!
 //! Memory grows with the entities in the model, and by one bit for each request.
 //!
@@ -35,6 +37,7 @@ pub(crate) struct Checker {
     verdict: Verdict,
     /// The records at the newest position, each with the part of the run that made it.
     tied: Vec<(usize, Record)>,
+    tied_reads: Vec<(usize, Record)>,
     replayed: FixedBitSet,
     /// `id_reused` and "not found", by ID. They have no position, so they come first, and wait
     /// here for the final reply that decides whether they were right.
@@ -49,6 +52,7 @@ impl Checker {
             real_time: RealTime::new(parts, clock_skew),
             verdict: Verdict::new(),
             tied: Vec::new(),
+            tied_reads: Vec::new(),
             replayed: FixedBitSet::new(),
             denials: BTreeMap::new(),
         }
@@ -59,10 +63,12 @@ impl Checker {
         let Record { id, ask, .. } = record;
         match &record.reply {
             Reply::Final { position, .. } => {
-                if self.tied.last().is_some_and(|(_, last)| last.position() != &position[..]) {
+                let last = self.tied.last().or(self.tied_reads.last());
+                if last.is_some_and(|(_, last)| last.position() != &position[..]) {
                     self.close_position();
                 }
-                self.tied.push((part, record));
+                let is_read = matches!(ask, Ask::Read(_));
+                if is_read { &mut self.tied_reads } else { &mut self.tied }.push((part, record));
             }
             Reply::IdReused | Reply::NotFound => self.denials.entry(id).or_default().push(record),
             Reply::Expired => self.verdict.expired += 1,
@@ -104,6 +110,33 @@ impl Checker {
         }
         tied.clear();
         self.tied = tied;
+        if !self.tied_reads.is_empty() {
+            self.check_reads();
+        }
+    }
+
+    fn check_reads(&mut self) {
+        let reads = mem::take(&mut self.tied_reads);
+        for (part, read) in &reads {
+            let (Ask::Read(call), Reply::Final { answer, .. }) = (read.ask, &read.reply) else {
+                unreachable!("only final replies to reads are kept here")
+            };
+            let (id, position, expected) = (read.id, read.position(), self.model.apply(call));
+            self.verdict.reads += 1;
+            if *answer != expected {
+                let details = format_args!(
+                    "read {id} at {position:?}, {call:?}, got {answer:?} instead of {expected:?}"
+                );
+                self.verdict.flag(Violation::WrongRead, details);
+            }
+            if let Some(other) = self.real_time.overtaker(*part, read.received()) {
+                let details = format_args!(
+                    "read {id} at {position:?} was answered before {other} was sent, but follows it"
+                );
+                self.verdict.flag(Violation::RealTimeOrder, details);
+            }
+        }
+        reads.iter().for_each(|(part, read)| self.real_time.note(read.id, *part, read.sent));
     }
 
     /// Checks all the replies that one ID got at one position. Lookups come last.

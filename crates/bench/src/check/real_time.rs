@@ -25,12 +25,21 @@ impl RealTime {
         sent: Micros,
         received: Micros,
     ) -> Option<u64> {
-        let overtaker = self.latest.iter().enumerate().find_map(|(other, &(sent, id))| {
+        let overtaker = self.overtaker(part, received);
+        self.note(id, part, sent);
+        overtaker
+    }
+
+    /// Reads that share a position have no order, so they are all checked before any is noted.
+    pub(super) fn overtaker(&self, part: usize, received: Micros) -> Option<u64> {
+        self.latest.iter().enumerate().find_map(|(other, &(sent, id))| {
             let allowance = if other == part { 0 } else { self.skew };
             (received + allowance < sent).then_some(id)
-        });
+        })
+    }
+
+    pub(super) fn note(&mut self, id: u64, part: usize, sent: Micros) {
         self.latest[part] = self.latest[part].max((sent, id));
-        overtaker
     }
 }
 

@@ -14,6 +14,8 @@ pub struct Verdict {
     pub replayed: u64,
     /// Further replies to those requests, each compared with the first.
     pub duplicates: u64,
+    /// Reads, each compared with the model at its position.
+    pub reads: u64,
     /// Further uses of IDs that rightly got `id_expired`.
     pub expired: u64,
     pub violations: BTreeMap<Violation, u64>,
@@ -26,6 +28,8 @@ pub struct Verdict {
 pub enum Violation {
     /// A reply differs from that of a serial run in position order.
     WrongReply,
+    /// A read's reply is not of the state at its position.
+    WrongRead,
     /// Two requests have one position.
     SharedPosition,
     /// A request is placed before one that was answered before it was sent.
@@ -49,7 +53,15 @@ pub enum Violation {
 impl Verdict {
     pub(super) fn new() -> Self {
         let (violations, examples) = Default::default();
-        Self { passed: true, replayed: 0, duplicates: 0, expired: 0, violations, examples }
+        Self {
+            passed: true,
+            replayed: 0,
+            duplicates: 0,
+            reads: 0,
+            expired: 0,
+            violations,
+            examples,
+        }
     }
 
     pub(super) fn flag(&mut self, violation: Violation, details: fmt::Arguments) {
@@ -66,10 +78,8 @@ impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { replayed, duplicates, violations, .. } = self;
         if self.passed {
-            return write!(
-                f,
-                "passed: {replayed} requests replayed, {duplicates} duplicates agree"
-            );
+            write!(f, "passed: {replayed} requests replayed, {duplicates} duplicates agree")?;
+            return if self.reads > 0 { write!(f, ", as do {} reads", self.reads) } else { Ok(()) };
         }
         write!(f, "FAILED: {violations:?}")?;
         self.examples.iter().try_for_each(|example| write!(f, "\n  {example}"))

@@ -42,6 +42,8 @@ pub(crate) enum Ask {
     Call(Call),
     /// `GET /v1/requests/{id}`
     Lookup,
+    /// The same as a read. Its ID is only a label.
+    Read(Call),
 }
 
 /// Everything is checked, but only the load is timed.
@@ -54,6 +56,8 @@ pub(crate) enum Purpose {
     Deferred,
     /// Another use of an ID of the load.
     Echo,
+    /// A read beside the load, which is timed apart.
+    Read,
 }
 
 /// The attempts that brought no answer.

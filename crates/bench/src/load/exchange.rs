@@ -64,9 +64,12 @@ impl Exchange {
     async fn batch(&mut self) -> anyhow::Result<()> {
         let mut lines = Vec::with_capacity(self.calls.len() * 128);
         for open in self.calls.iter().filter_map(|(_, open)| open.as_ref()) {
-            if let Ask::Call(call) = open.task.ask {
-                self.lane.sender.wire.write_line(open.task.id, open.task.until, call, &mut lines);
-            }
+            self.lane.sender.wire.write_line(
+                open.task.id,
+                open.task.until,
+                open.task.ask,
+                &mut lines,
+            );
         }
         let response = self.send(Method::POST, "/v1/batch".into(), None, lines).await?;
         let (status, mut body) = (response.status(), response.into_body());
@@ -123,10 +126,16 @@ impl Exchange {
             Ask::Lookup => {
                 self.send(Method::GET, format!("/v1/requests/{id}"), None, Vec::new()).await?
             }
-            Ask::Call(call) => {
+            Ask::Call(call) | Ask::Read(call) => {
                 let mut arguments = Vec::with_capacity(64);
                 wire.write_arguments(call, &mut arguments);
-                self.send(Method::POST, wire.path(call), Some(id), arguments).await?
+                self.send(
+                    Method::POST,
+                    wire.path(call, matches!(task.ask, Ask::Read(_))),
+                    Some(id),
+                    arguments,
+                )
+                .await?
             }
         };
         let status = response.status();

@@ -313,7 +313,7 @@ impl Task {
     fn weight(&self) -> usize {
         match self.ask {
             Ask::Call(Call::SetProfile { profile, .. }) => 1 + profile.bytes as usize / 1024,
-            Ask::Call(Call::GetProfile { .. }) => 30,
+            Ask::Call(Call::GetProfile { .. }) | Ask::Read(Call::GetProfile { .. }) => 30,
             Ask::Call(
                 Call::OpenSection { seats: keys, .. } | Call::Report { wallets: keys, .. },
             ) => 1 + usize::from(keys.count) / 64,

@@ -2,6 +2,7 @@
 
 use super::{FLOOR, PROMOTER, REQUEST, SEAT, SECTION, WALLET, Wire};
 use crate::call::{Call, Profile, Span, Ticket};
+use crate::history::Ask;
 
 #[derive(Clone, Copy)]
 enum Key {
@@ -17,8 +18,9 @@ enum Argument {
 }
 
 impl Wire {
-    /// Appends one line of a batch.
-    pub(crate) fn write_line(&self, id: u64, until: Option<u32>, call: Call, out: &mut Vec<u8>) {
+    /// Appends one line of a batch. A lookup has none.
+    pub(crate) fn write_line(&self, id: u64, until: Option<u32>, ask: Ask, out: &mut Vec<u8>) {
+        let (Ask::Call(call) | Ask::Read(call)) = ask else { return };
         let (entity, key, function) = route(call);
         out.extend_from_slice(b"{\"id\":\"");
         self.write_id(id, until, out);
@@ -30,7 +32,7 @@ impl Wire {
         out.extend_from_slice(function.as_bytes());
         out.extend_from_slice(b"\",\"args\":");
         self.write_arguments(call, out);
-        out.extend_from_slice(b"}\n");
+        out.extend_from_slice(if ask == Ask::Call(call) { b"}\n" } else { b",\"read\":true}\n" });
     }
 
     pub(crate) fn request_id(&self, id: u64, until: Option<u32>) -> String {
@@ -49,11 +51,19 @@ impl Wire {
     }
 
     /// The path of a call that is sent alone.
-    pub(crate) fn path(&self, call: Call) -> String {
+    pub(crate) fn path(&self, call: Call, is_read: bool) -> String {
         let (entity, key, function) = route(call);
         let mut encoded = Vec::with_capacity(32);
         self.write_key(key, "%23", &mut encoded);
-        ["/v1/call/", entity, "/", &String::from_utf8_lossy(&encoded), "/", function].concat()
+        [
+            if is_read { "/v1/read/" } else { "/v1/call/" },
+            entity,
+            "/",
+            &String::from_utf8_lossy(&encoded),
+            "/",
+            function,
+        ]
+        .concat()
     }
 
     pub(crate) fn write_arguments(&self, call: Call, out: &mut Vec<u8>) {

@@ -13,12 +13,14 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use footprint::{Calls, Footprint};
 
-use crate::call::Call;
+use crate::call::{Call, Span};
 use crate::history::Ask;
 use crate::options::Scale;
 
 const FANS: u32 = 9_000_000;
 const AMPLE_FUNDS: i64 = 10_000_000_000;
+/// A read looks at the entity of one of so many calls.
+const NEARBY_CALLS: u64 = 4096;
 const TOP_PRICE: u32 = 12_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -120,6 +122,40 @@ impl Script {
             (Echo::Reuse, _) => Ask::Call(Call::GetWallet { wallet: 0 }),
         };
         Some((id, ask))
+    }
+
+    /// The read with this number. It is due when call number `near` is, and looks at what a call
+    /// around that one changes, so that a stale answer would be a wrong one.
+    pub(crate) fn read(&self, number: u64, near: u64) -> Call {
+        let shift = self.dice(number, 3).random_range(0..NEARBY_CALLS);
+        match self.call((near + NEARBY_CALLS / 4).saturating_sub(shift).min(self.calls - 1)) {
+            Call::Purchase { seat, .. } | Call::Refund { seat, .. } | Call::List { seat, .. } => {
+                Call::GetSeat { seat }
+            }
+            Call::Deposit { wallet, .. } | Call::Transfer { wallet, .. } => {
+                Call::GetWallet { wallet }
+            }
+            Call::SetProfile { wallet, .. } => Call::GetProfile { wallet },
+            Call::Payout { promoter, .. } => Call::GetPromoter { promoter },
+            Call::OpenFloor { floor, .. } | Call::PurchaseFloor { floor, .. } => {
+                Call::GetFloor { floor }
+            }
+            Call::OpenSection { section, .. } | Call::BestAvailable { section, .. } => {
+                Call::GetSection { section }
+            }
+            Call::Order { fan, .. } => Call::Report {
+                wallets: Span::consecutive(fan.saturating_sub(8), 9),
+                promoters: Span::consecutive(0, 1),
+            },
+            read @ (Call::GetProfile { .. }
+            | Call::GetWallet { .. }
+            | Call::GetPromoter { .. }
+            | Call::GetTicket { .. }
+            | Call::GetSeat { .. }
+            | Call::GetFloor { .. }
+            | Call::GetSection { .. }
+            | Call::Report { .. }) => read,
+        }
     }
 
     /// A wallet that the workload never uses.

@@ -34,6 +34,10 @@ pub(crate) enum Bug {
     ForgetsOldRequest,
     RejectsValidCall,
     DropsLine,
+    /// Repeats an earlier read's reply, whose result has changed since, as an evicted worker would.
+    StaleRead,
+    /// The same, with a fresh position.
+    MisplacedRead,
 }
 
 #[derive(Default)]
@@ -41,6 +45,8 @@ pub(crate) struct Cluster {
     larkspur: Larkspur,
     /// By ID, the call and its reply.
     replies: HashMap<String, (Value, Value)>,
+    /// By entity, key and function, the last reply to a read.
+    reads: HashMap<String, Value>,
     position: i64,
     /// Say `retry` to every so-many-th call, half of the time after running it.
     pub refuse_every: Option<u64>,
@@ -153,7 +159,28 @@ impl Cluster {
         retry
     }
 
+    fn read(&mut self, call: &Value) -> Value {
+        let [entity, key, function] = ["entity", "key", "function"].map(|name| text(&call[name]));
+        let result = self.larkspur.transact(entity, key, function, &call["args"]).unwrap();
+        let mut reply =
+            json!({"outcome": "committed", "result": result, "position": [self.position, -7]});
+        let last = self.reads.insert(format!("{entity}/{key}/{function}"), reply.clone());
+        let is_old = |last: &Value| last["position"][0].as_i64().unwrap() < self.position - 200;
+        if let Some(last) = last.filter(|last| last["result"] != reply["result"] && is_old(last)) {
+            if self.larkspur.strikes(Bug::StaleRead) {
+                reply = last;
+            } else if self.larkspur.strikes(Bug::MisplacedRead) {
+                reply["result"] = last["result"].clone();
+            }
+        }
+        reply["id"] = call["id"].clone();
+        reply
+    }
+
     fn answer(&mut self, call: Value) -> Value {
+        if call["read"] == true {
+            return self.read(&call);
+        }
         let Some((first, mut reply)) = self.replies.get(text(&call["id"])).cloned() else {
             return self.run(call);
         };

@@ -11,6 +11,9 @@ use epochwright_engine::Epoch;
 use super::Settings;
 use super::agenda::Agenda;
 
+/// More than an idle cluster runs between two checkpoints.
+const MAX_IDLE_EPOCHS: u32 = 200;
+
 #[derive(Default)]
 pub(super) struct Cadence {
     flight: Option<(Epoch, Part)>,
@@ -19,6 +22,7 @@ pub(super) struct Cadence {
     last_taken: Option<Duration>,
     taken_before: Option<Duration>,
     changed: bool,
+    epochs_since: u32,
     /// What the epochs took that the checkpoint in flight covers, and what those after it took.
     time_in_flight: Duration,
     time_since: Duration,
@@ -39,7 +43,9 @@ enum Part {
 impl Cadence {
     /// When to take the next, unless one is in flight.
     pub(super) fn due(&self, settings: &Settings) -> Option<Duration> {
-        let gap = if self.changed { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
+        // Reads change nothing, but a recovery would still have to go through their epochs.
+        let is_active = self.changed || self.epochs_since > MAX_IDLE_EPOCHS;
+        let gap = if is_active { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
         let gap = if self.hurried || self.pressed { gap.min(settings.handover_gap) } else { gap };
         self.flight.is_none().then(|| self.last_taken.map_or(Duration::ZERO, |last| last + gap))
     }
@@ -59,6 +65,7 @@ impl Cadence {
 
     pub(super) fn note_time(&mut self, took: Duration) {
         self.time_since += took;
+        self.epochs_since += 1;
     }
 
     /// About how long a replay from the last announced checkpoint would take.
@@ -69,6 +76,7 @@ impl Cadence {
     pub(super) fn taken(&mut self, epoch: Epoch, now: Duration) {
         assert!(self.flight.is_none(), "two checkpoints in flight");
         (self.flight, self.changed) = (Some((epoch, Part::Saving)), false);
+        self.epochs_since = 0;
         self.time_in_flight = std::mem::take(&mut self.time_since);
         self.taken_before = self.last_taken.replace(now);
     }

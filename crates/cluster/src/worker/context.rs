@@ -8,6 +8,7 @@ use epochwright_engine::{Engine, Epoch};
 use super::history::History;
 use super::meter::Meter;
 use super::prospect::Prospect;
+use super::read_queue::ReadQueue;
 use super::relay::Relay;
 use super::trail::Trails;
 use super::{Effect, Identity, Now, Pressure, Settings, StepFacts};
@@ -23,6 +24,7 @@ pub(super) struct Context {
     pub(super) engine: Engine,
     pub(super) history: History,
     pub(super) relay: Relay,
+    pub(super) reads: ReadQueue,
     pub(super) trails: Trails,
     pub(super) prospect: Option<Prospect>,
     /// When the last [`Hold`](crate::Hold) that binds this version lapses.
@@ -53,6 +55,7 @@ impl Context {
             engine,
             history: History::default(),
             relay: Relay::default(),
+            reads: ReadQueue::default(),
             prospect: None,
             held_until: Duration::ZERO,
             running_since: BTreeMap::new(),

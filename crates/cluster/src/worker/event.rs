@@ -9,7 +9,7 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Found, Partition, Recall, Secret};
 
 use super::{Note, PeerFrame, Pressure};
-use crate::{Member, Preview, ViewNumber};
+use crate::{Member, Preview, ReadBatch, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
@@ -54,6 +54,8 @@ pub enum Event {
         preview: Preview,
         read_at: Duration,
     },
+    /// Nor does this.
+    Reads(ReadBatch),
     /// The shard's next record is trimmed or damaged, and its reader has ended.
     InputLost {
         view: ViewNumber,

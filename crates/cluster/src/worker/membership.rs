@@ -113,13 +113,17 @@ impl Membership {
         cx.effects.push_back(Effect::Observe(began));
     }
 
+    /// Says whether there were frames to pass on. Other workers wait for those, so they should leave
+    /// before the engine runs.
+    pub(super) fn relay(&mut self, cx: &mut Context) -> bool {
+        let queued = cx.effects.len();
+        self.exchange.relay(&mut cx.mailbox, |frame| cx.effects.push_back(Effect::Send(frame)));
+        cx.effects.len() > queued
+    }
+
     /// Takes the next step, if the last has been delivered.
     pub(super) fn turn(&mut self, cx: &mut Context) -> Result<Turn, Halt> {
-        let queued = cx.effects.len();
-        let send = |frame| cx.effects.push_back(Effect::Send(frame));
-        self.exchange.relay(&mut cx.mailbox, send);
-        if cx.effects.len() > queued {
-            // Other workers wait for these frames, so they leave before the engine runs.
+        if self.relay(cx) {
             return Ok(Turn::Stepped);
         }
         let Some(inbox) = self.next_inbox(cx)? else { return Ok(Turn::Waiting) };
@@ -175,6 +179,7 @@ impl Membership {
 
     fn post(&mut self, cx: &mut Context, outbox: Outbox, agenda: Agenda) {
         self.step += 1;
+        cx.reads.seal();
         self.intake.epoch_size.step_begins(cx.now.elapsed);
         let facts = StepFacts { engine: outbox.facts, agenda };
         let send = |frame| cx.effects.push_back(Effect::Send(frame));

@@ -46,6 +46,7 @@ mod note;
 mod preload;
 mod prospect;
 mod reactions;
+mod read_queue;
 mod recovery;
 mod redo;
 mod relay;

@@ -7,6 +7,7 @@ use super::fetches::Fetches;
 use super::history::{Entry, History};
 use super::note::News;
 use super::prospect::Prospect;
+use super::read_queue::ReadQueue;
 use super::relay::Relay;
 use super::{Effect, Event, Halt, Observation, Phase, Pressure, StoreClaim, Worker};
 use crate::Hold;
@@ -19,6 +20,7 @@ impl Worker {
             (Event::Note(note), _) if note.incarnation == cx.identity.member.incarnation => {
                 self.hear(note.news)?;
             }
+            (Event::Reads(reads), _) => ReadQueue::arrive(cx, reads),
             (Event::PeerSilent(peer), _) => Relay::peer_is_silent(cx, peer),
             (Event::Dismissed, _) => {
                 self.departure.get_or_insert(Departure::hoping(cx.now.elapsed));
@@ -219,6 +221,7 @@ impl Worker {
 
     fn leave(&mut self, next: Phase) {
         self.context.prospect = None;
+        self.context.reads.leave_view();
         if std::mem::replace(&mut self.phase, next).membership().is_some() {
             self.context.effects.push_back(Effect::LeaveView);
         }

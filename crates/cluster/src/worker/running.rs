@@ -1,7 +1,7 @@
 //! New epochs: when one starts, what goes into it, and what becomes of its results.
 //!
 //! No worker leads. Whoever has a reason starts the next epoch, and the others join when they see
-//! its first frame. Reasons are input, carried transactions, old replies from the store, news
+//! its first frame. Reasons are input, reads, carried transactions, old replies from the store, news
 //! about a checkpoint, and a hold that has not yet brought the view to rest. While input streams
 //! in, everyone starts unasked, since the first frame would take up to two hops to tell them.
 
@@ -18,7 +18,8 @@ use super::membership::{Membership, Turn};
 use super::meter::Meter;
 use super::note::{News, Note};
 use super::prospect::Prospect;
-use super::screening::{Screening, Share};
+use super::read_queue::ReadQueue;
+use super::screening::Screening;
 use super::scribe::Scribe;
 use super::spill::Spiller;
 use super::{Context, Effect, Halt, Observation, Wake};
@@ -170,9 +171,10 @@ impl Running {
         if self.membership.is_between_epochs() {
             match self.next_start(cx) {
                 Some(start) if start <= now => self.begin_epoch(cx),
+                _ if self.begin_reads(cx) => {}
                 later => return Ok(later),
             }
-        } else {
+        } else if !(self.membership.relay(cx) || self.begin_reads(cx)) {
             match self.membership.turn(cx)? {
                 Turn::Waiting => return Ok(None),
                 Turn::Stepped => {}
@@ -180,6 +182,13 @@ impl Running {
             }
         }
         Ok(Some(now))
+    }
+
+    /// Begins one batch, if any may begin. Most run while the step that sealed them is on its way.
+    fn begin_reads(&mut self, cx: &mut Context) -> bool {
+        let batch = ReadQueue::next(cx, self.membership.is_between_epochs());
+        let running_for = cx.now.elapsed.saturating_sub(self.began);
+        batch.map(|batch| self.screening.read(cx, batch, running_for)).is_some()
     }
 
     fn next_start(&self, cx: &Context) -> Wake {
@@ -202,6 +211,8 @@ impl Running {
             || self.streaming
             || self.screening.needs_epoch(self.membership.epoch())
             || cx.engine.has_recalled()
+            || cx.engine.has_reads()
+            || !(cx.reads.is_empty() || cx.is_held())
             || self.carried > 0
             || (self.said_full && !self.is_full(cx))
         {
@@ -228,10 +239,10 @@ impl Running {
         let (now, epoch) = (cx.now.elapsed, self.membership.epoch() + 1);
         let first = self.scribe.is_some();
         let running_for = now.saturating_sub(self.began);
-        let Share { input: shards, refusals } = if self.takes_input(cx) {
-            self.screening.take(cx, &mut self.membership, running_for)
+        let (shards, refusals) = if self.takes_input(cx) {
+            self.screening.take(cx, &mut self.membership, running_for).begin_reads(cx)
         } else {
-            Share::default()
+            Default::default()
         };
         self.last_start = now;
         self.said_full = self.is_full(cx);
@@ -265,6 +276,7 @@ impl Running {
         if !agenda.shards.is_empty() || self.carried > 0 {
             self.cadence.note_changes();
         }
+        cx.reads.epoch_finished(self.last_start);
         self.resting = agenda.held == view.placement.workers && self.cadence.is_settled();
         if let Some(scribe) = &mut self.scribe {
             let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: view.clone() });
@@ -289,7 +301,12 @@ impl Running {
         });
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
         self.is_hurried = report.carried * 200 > report.finished;
-        self.screening.epoch_finished(cx, epoch, report.carried > 0, agenda);
+        self.screening.epoch_finished(
+            cx,
+            epoch,
+            report.carried > 0 || cx.engine.has_reads(),
+            agenda,
+        );
         self.streaming = agenda.shards.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
         self.cadence.pressed = agenda.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);

@@ -1,5 +1,8 @@
 //! A reader's part in [`strikes`](crate::strikes): which requests it refuses, and which it lists in
 //! an attempt before they run. While no view has ended early, input passes through untouched.
+//!
+//! A read can kill a worker as well as a call can. Those that are in doubt join the next share, as if
+//! they were one more shard.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,12 +26,29 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(1);
 /// For an attempt to appear in the log, before it is appended again.
 const APPEND_TIMEOUT: Duration = Duration::from_millis(250);
 const REMEMBERED_VIEWS: ViewNumber = 256;
+/// The shard of reads.
+const READS: u16 = u16::MAX;
+/// Beyond this, reads that wait for a share are shed.
+const MAX_READ_BYTES: usize = 512 << 10;
 
 /// What this worker gives to one epoch.
 #[derive(Default)]
 pub(super) struct Share {
     pub(super) input: Input,
     pub(super) refusals: Refusals,
+    reads: Vec<Batch>,
+}
+
+impl Share {
+    /// Begins its reads, and leaves the calls.
+    pub(super) fn begin_reads(mut self, cx: &mut Context) -> (Input, Refusals) {
+        let (refusals, mut first) = (self.refusals.split_off(&(READS, 0)), 0);
+        for batch in &self.reads {
+            cx.engine.read(batch, |index| refusals.get(&(READS, first + index)).copied());
+            first += batch.requests().count();
+        }
+        (self.input, self.refusals)
+    }
 }
 
 /// A request's shard, and its index among that shard's requests in one epoch.
@@ -54,6 +74,8 @@ pub(super) struct Screening {
     attempt: Attempt,
     append_at: Duration,
     reported: BTreeSet<RequestHash>,
+    /// For the next share.
+    reads: Vec<Batch>,
 }
 
 impl Screening {
@@ -75,6 +97,7 @@ impl Screening {
             attempt: Attempt { view, worker, number: 0, requests: BTreeSet::new() },
             append_at: Duration::ZERO,
             reported: BTreeSet::new(),
+            reads: Vec::new(),
         }
     }
 
@@ -146,7 +169,20 @@ impl Screening {
         match self.stage {
             Stage::Listed(..) => self.logged(cx).is_some(),
             Stage::Running(_) | Stage::Watched { .. } if screens_all(cx, running_for) => false,
-            _ => !membership.intake.is_empty(),
+            _ => !(membership.intake.is_empty() && self.reads.is_empty()),
+        }
+    }
+
+    /// Begins a batch of reads, or keeps it for the next share if any of them is in doubt.
+    pub(super) fn read(&mut self, cx: &mut Context, batch: Batch, running_for: Duration) {
+        let strikes = cx.history.log().strikes();
+        let is_struck = |read: Request| strikes.of(&hash(cx, READS, &read)).is_some();
+        if !(screens_all(cx, running_for) || strikes.len() > 0 && batch.requests().any(is_struck)) {
+            cx.engine.read(&batch, |_| None);
+        } else if self.reads.iter().map(Batch::bytes).sum::<usize>() < MAX_READ_BYTES {
+            self.reads.push(batch);
+        } else {
+            cx.engine.shed_reads(&batch);
         }
     }
 
@@ -170,7 +206,8 @@ impl Screening {
             return share;
         }
         let input = membership.intake.take_share(cx);
-        let mut share = Share { input, refusals: Refusals::new() };
+        let mut share =
+            Share { input, refusals: Refusals::new(), reads: std::mem::take(&mut self.reads) };
         let listed = self.sort_out(cx, epoch, running_for, &mut share);
         if listed.is_empty() {
             return share;
@@ -197,9 +234,10 @@ impl Screening {
         let draws_lots = strikes.sheds() && caution.doubted.contains(&None);
         let mut new_room = MAX_GROUP;
         let mut struck_room = if matches!(self.stage, Stage::Closed) { MAX_GROUP } else { 0 };
-        for (shard, batches) in &share.input {
+        let shards = share.input.iter().map(|(shard, batches)| (shard, &batches[..]));
+        for (shard, batches) in shards.chain([(&READS, &share.reads[..])]) {
             for (index, request) in batches.iter().flat_map(Batch::requests).enumerate() {
-                let (place, hash) = ((*shard, index), cx.engine.request_hash(request.id));
+                let (place, hash) = ((*shard, index), hash(cx, *shard, &request));
                 let (room, need) = match strikes.of(&hash) {
                     Some(struck) if strikes.refuses(struck, waited(cx, struck)) => {
                         self.report(&request, hash, struck);
@@ -256,6 +294,13 @@ impl Screening {
 /// answers nobody. Gateways send again what they lack, and that can be screened.
 pub(super) fn silences_replay(cx: &Context) -> bool {
     screens_all(cx, Duration::ZERO) || cx.history.log().strikes().len() > 0
+}
+
+fn hash(cx: &Context, shard: u16, request: &Request<'_>) -> RequestHash {
+    match request.action.call() {
+        Some(call) if shard == READS => cx.engine.read_hash(&call),
+        _ => cx.engine.request_hash(request.id),
+    }
 }
 
 /// The time since this worker first ran after the last strike.

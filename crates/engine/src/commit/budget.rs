@@ -28,11 +28,11 @@ const BACKLOG: Duration = Duration::from_millis(250);
 
 /// Who pays for a run or a check.
 #[derive(Clone, Copy)]
-pub(super) struct Payer {
+pub(crate) struct Payer {
     /// The hash of its key.
-    pub(super) entity: u64,
-    pub(super) function: FunctionId,
-    pub(super) order: Order,
+    pub(crate) entity: u64,
+    pub(crate) function: FunctionId,
+    pub(crate) order: Order,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +70,7 @@ impl Account {
     }
 }
 
-pub(super) struct Budget {
+pub(crate) struct Budget {
     /// Few are ever charged.
     accounts: BTreeMap<Name, Account>,
     /// When the last run or check ended. Timing from there halves the reads of the clock.
@@ -80,13 +80,18 @@ pub(super) struct Budget {
 }
 
 impl Budget {
-    pub(super) fn new(now: Duration, is_enforced: bool) -> Self {
+    pub(crate) fn new(now: Duration, is_enforced: bool) -> Self {
         Self { accounts: BTreeMap::new(), since: now, is_enforced }
+    }
+
+    /// Leaves out the time since the last charge.
+    pub(crate) fn resume(&mut self, now: Duration) {
+        self.since = now;
     }
 
     /// Charges the time since the last call, and the bytes that were made in it. Says whether that
     /// alone was a function's whole budget.
-    pub(super) fn charge(&mut self, payer: Payer, now: Duration, bytes: usize) -> bool {
+    pub(crate) fn charge(&mut self, payer: Payer, now: Duration, bytes: usize) -> bool {
         let time = now - std::mem::replace(&mut self.since, now);
         if time <= FREE_TIME && bytes <= FREE_BYTES && self.accounts.is_empty() {
             return false;
@@ -107,14 +112,14 @@ impl Budget {
     }
 
     /// Whether there is time for work that nothing depends on.
-    pub(super) fn has_room(&self, payer: Payer) -> bool {
+    pub(crate) fn has_room(&self, payer: Payer) -> bool {
         let is_spent =
             |(name, budget)| self.accounts.get(&name).is_some_and(|it| it.is_spent(budget));
         self.accounts.is_empty() || !payer.accounts().into_iter().any(is_spent)
     }
 
     /// Turns a transaction away if one of its accounts is spent.
-    pub(super) fn admit(&mut self, payer: Payer) -> Result<(), Cause> {
+    pub(crate) fn admit(&mut self, payer: Payer) -> Result<(), Cause> {
         if !self.is_enforced || self.has_room(payer) {
             return Ok(());
         }

@@ -49,11 +49,12 @@ mod policy;
 mod serial;
 
 pub(crate) use attempt::{Attempt, Status};
+pub(crate) use budget::{Budget, Payer};
 use bytes::Bytes;
 use copies::Copies;
 pub(crate) use copies::{Copy, Loans};
 use entities::Entities;
-pub(crate) use failures::Failure;
+pub(crate) use failures::{Cause, Failure};
 use groups::PackedGroup;
 use optimistic::{Optimistic, PackedVisit};
 use pass::Rules;

@@ -64,6 +64,9 @@ pub mod limits {
 /// How a transaction ended.
 pub(crate) type Outcome = Result<Json, Box<Abort>>;
 
+/// The last result of each function.
+pub(crate) type Guesses = Vec<Option<Json>>;
+
 /// The application, and what running it needs.
 pub(crate) struct Runner {
     pub(crate) application: Arc<dyn Application>,
@@ -104,6 +107,21 @@ impl Runner {
         self.stack_factor = if is_replay { limits::REPLAY_STACK_FACTOR } else { 1 };
         // Frees what an unusually large run has left in them.
         self.buffers = Buffers::default();
+    }
+
+    /// Has `run` see another time and other guesses than the running epoch does.
+    pub(crate) fn with<T>(
+        &mut self,
+        stamp: Stamp,
+        guesses: &mut Guesses,
+        run: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let usual = std::mem::replace(&mut self.stamp, stamp);
+        std::mem::swap(&mut self.last_results, guesses);
+        let result = run(self);
+        std::mem::swap(&mut self.last_results, guesses);
+        self.stamp = usual;
+        result
     }
 
     /// Keeps a run's memory for the next.

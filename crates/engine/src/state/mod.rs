@@ -181,8 +181,6 @@ impl State {
     }
 
     fn partition_id(&self, hash: u64) -> PartitionId {
-        // The middle bits, because a partition's tables use the lowest, and an epoch's the highest.
-        let middle = u64::from((hash >> 24) as u32);
-        ((middle * self.placement.owners.len() as u64) >> 32) as PartitionId
+        self.placement.partition_of(hash)
     }
 }

@@ -35,8 +35,35 @@ impl Oracle {
         stamp: Stamp,
         answer: &Answer,
     ) -> Result<(), String> {
+        let (expected, written) = self.run(RequestHash::of(&self.catalog.secret, id), call, stamp);
+        compare(id, call, &expected, answer)?;
+        self.fields.extend(written.into_iter().filter(|_| expected.is_ok()));
+        Ok(())
+    }
+
+    /// The same for a read of the present state. It reached its worker at the cluster's time `arrived`.
+    pub fn check_read(
+        &self,
+        call: Call,
+        arrived: u64,
+        stamp: Stamp,
+        answer: &Answer,
+    ) -> Result<(), String> {
+        let version = xxhash_rust::xxh3::xxh3_64(self.application.version().as_bytes());
+        let encoded = postcard::to_stdvec(&call).expect("a vector takes any write");
+        let request = crate::reads::identify(&self.catalog.secret, version, arrived, &encoded);
+        match (self.run(request, call, stamp), answer) {
+            ((Ok(_), written), Answer::NotReadOnly) if !written.is_empty() => Ok(()),
+            ((Ok(_), written), _) if !written.is_empty() => {
+                Err(format!("a read ({call:?}) got {answer:?}, though it writes"))
+            }
+            ((expected, _), _) => compare("a read", call, &expected, answer),
+        }
+    }
+
+    fn run(&self, request: RequestHash, call: Call, stamp: Stamp) -> (Result<Json, Stop>, Fields) {
         let mut serial = Serial {
-            request: RequestHash::of(&self.catalog.secret, id),
+            request,
             oracle: self,
             stamp,
             written: Fields::new(),
@@ -48,21 +75,24 @@ impl Oracle {
         let function = serial.oracle.catalog.find(call.entity.as_bytes(), call.function.as_bytes());
         let Call { key, arguments, .. } = call;
         let expected = serial.call(Invocation { function, key, arguments, result_used: true });
-        let written = serial.written;
-        match (&expected, answer) {
-            (Ok(expected), Answer::Committed { result, .. }) if expected[..] == **result => {
-                self.fields.extend(written);
-                Ok(())
-            }
-            (Err(stop), Answer::Aborted { code, message, .. })
-                if *stop == Stop::abort(*code, *message) =>
-            {
-                Ok(())
-            }
-            _ => {
-                Err(format!("{id} ({call:?}) got {answer:?}, but a serial run gives {expected:?}"))
-            }
+        (expected, serial.written)
+    }
+}
+
+fn compare(
+    id: &str,
+    call: Call,
+    expected: &Result<Json, Stop>,
+    answer: &Answer,
+) -> Result<(), String> {
+    match (expected, answer) {
+        (Ok(expected), Answer::Committed { result, .. }) if expected[..] == **result => Ok(()),
+        (Err(stop), Answer::Aborted { code, message, .. })
+            if *stop == Stop::abort(*code, *message) =>
+        {
+            Ok(())
         }
+        _ => Err(format!("{id} ({call:?}) got {answer:?}, but a serial run gives {expected:?}")),
     }
 }
 

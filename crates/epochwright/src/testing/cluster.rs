@@ -1,5 +1,6 @@
 //! The kit's stand-in for gateway and log: numbers calls, and runs epochs until all are answered.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::{mem, panic, thread};
 
@@ -21,6 +22,9 @@ pub struct Cluster {
     engines: Lockstep,
     repeater: Repeater,
     waiting: BatchWriter,
+    reads: BatchWriter,
+    /// By entity type and name, the functions that say that they only read.
+    read_only: BTreeSet<(String, String)>,
     /// By ticket.
     replies: Vec<Option<Finished>>,
 }
@@ -36,17 +40,35 @@ impl Cluster {
         let repeater = Repeater::default();
         let placement = Placement::even(PARTITIONS, workers);
         let engines = Lockstep::new(&application, &placement, || Box::new(repeater.clone()));
-        let waiting = BatchWriter::new(GATEWAY);
-        Self { application, time: 0, digest: 0, engines, repeater, waiting, replies: Vec::new() }
+        let [waiting, reads] = [GATEWAY; 2].map(BatchWriter::new);
+        let signatures = application.describe().functions;
+        let read_only =
+            application.functions().iter().zip(signatures).filter(|(_, it)| it.read_only);
+        let read_only = read_only.map(|(it, _)| (it.entity.clone(), it.name.clone())).collect();
+        let replies = Vec::new();
+        Self {
+            application,
+            time: 0,
+            digest: 0,
+            engines,
+            repeater,
+            waiting,
+            reads,
+            read_only,
+            replies,
+        }
     }
 
-    /// Returns the call's ticket, unless a gateway would reject it.
+    /// Returns the call's ticket, unless a gateway would reject it. A function that says that it only
+    /// reads is sent as a read, as clients do.
     pub fn submit(&mut self, call: Call<'_>) -> Outcome<usize> {
         admit(&*self.application, &call)?;
         let ticket = self.replies.len();
         self.replies.push(None);
         let id = &ticket.to_string();
-        self.waiting.push(&Request { ticket: ticket as u64, id, action: Action::Run(call) });
+        let is_read = self.read_only.contains(&(call.entity.into(), call.function.into()));
+        let batch = if is_read { &mut self.reads } else { &mut self.waiting };
+        batch.push(&Request { ticket: ticket as u64, id, action: Action::Run(call) });
         Ok(ticket)
     }
 
@@ -68,7 +90,7 @@ impl Cluster {
         Ok(self.replies[ticket].clone().expect("the engine answers every call"))
     }
 
-    /// Returns whether some calls need another epoch.
+    /// Returns whether some calls or reads need another epoch.
     fn run_epoch(&mut self) -> bool {
         let record = mem::replace(&mut self.waiting, BatchWriter::new(GATEWAY)).finish();
         let reports = self.engines.run(&Input {
@@ -79,11 +101,17 @@ impl Cluster {
         for (_, replies) in reports.iter().flat_map(|report| &report.replies) {
             for reply in Reply::read_all(replies) {
                 let Reply { ticket, answer } = reply.expect("it was just written");
-                self.replies[ticket as usize] = Some(finished(answer));
+                self.replies[ticket as usize] = Some(finished(answer, self.engines.epoch));
             }
         }
         self.digest = self.digest.rotate_left(1) ^ reports[0].digest;
-        reports[0].carried > 0
+        // Reads begin once the calls are over, so they see those that were submitted before them.
+        if reports[0].carried == 0 && self.reads.requests() > 0 {
+            let record = mem::replace(&mut self.reads, BatchWriter::new(GATEWAY)).finish();
+            let reads = Batch::verify(record.into()).expect("it was just written");
+            self.engines.engines[0].read(&reads, |_| None);
+        }
+        reports[0].carried > 0 || self.engines.engines[0].has_reads()
     }
 }
 
@@ -101,12 +129,18 @@ fn admit(application: &dyn Application, call: &Call<'_>) -> Outcome<()> {
         .map_err(|problem| refuse("bad_request", problem))
 }
 
-fn finished(answer: Answer<'_>) -> Finished {
+fn finished(answer: Answer<'_>, epoch: u64) -> Finished {
     match answer {
         Answer::Committed { position, result } => Finished { position, outcome: Ok(result.into()) },
         Answer::Aborted { position, code, message } => {
             let refusal = Refusal { code: code.into(), message: message.into() };
             Finished { position, outcome: Err(refusal) }
+        }
+        Answer::NotReadOnly => {
+            let message =
+                "it is marked as read-only, but it or what it calls changes a field".into();
+            let refusal = Refusal { code: "not_read_only".into(), message };
+            Finished { position: Position::after(epoch), outcome: Err(refusal) }
         }
         other => unreachable!("with fresh IDs and no clock to be late by, no call gets {other:?}"),
     }

@@ -4,7 +4,7 @@ import { byId, element, request } from "./page.js";
 
 const EXAMPLES = { integer: 0, number: 0, string: "", boolean: false, array: [], object: {} };
 
-/** By name: the path, and arguments to start from. */
+/** By name: the path, whether it only reads, and arguments to start from. */
 const functions = new Map();
 const [call, lookup] = [byId("call").elements, byId("lookup").elements];
 /** A call whose outcome is not known. Sending the same again must use the same ID. */
@@ -33,7 +33,9 @@ async function listFunctions() {
     if (!path.startsWith("/v1/call/")) continue;
     const { properties = {} } = post.requestBody.content["application/json"].schema;
     const example = Object.entries(properties).map(([name, { type }]) => [name, EXAMPLES[type] ?? null]);
-    functions.set(post.operationId, { path, example: JSON.stringify(Object.fromEntries(example)) });
+    const isRead = post["x-read-only"];
+    const to = isRead ? path.replace("/v1/call/", "/v1/read/") : path;
+    functions.set(post.operationId, { path: to, isRead, example: JSON.stringify(Object.fromEntries(example)) });
   }
   call.function.replaceChildren(...[...functions.keys()].map((name) => element("option", {}, name)));
   call.function.dispatchEvent(new Event("change"));
@@ -51,6 +53,7 @@ onSubmit("sign-in", ({ token }) => {
 onSubmit("call", async () => {
   const path = functions.get(call.function.value).path.replace("{key}", encodeURIComponent(call.key.value));
   const body = call.arguments.value;
+  if (functions.get(call.function.value).isRead) return showReply(call.reply, request(path, { method: "POST", body }));
   if (unknown?.path !== path || unknown.body !== body) {
     unknown = { path, body, id: `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}` };
   }

@@ -37,8 +37,12 @@ impl Front {
         let mut rest = &lines[..];
         while !rest.is_empty() {
             let mut client = Client::new(sender.clone(), &self.admission);
-            let calls = self.validate_some(&mut rest, &mut validator, &mut client);
-            self.submit_some(calls, client, &mut admitted, received).await;
+            let (calls, reads) = self.validate_some(&mut rest, &mut validator, &mut client);
+            self.submit_some(&self.submit, calls, client, &mut admitted, received).await;
+            if reads.len() > 0 {
+                let client = Client::new(sender.clone(), &self.admission);
+                self.submit_some(&self.submit_reads, reads, client, &mut admitted, received).await;
+            }
             if !rest.is_empty() {
                 tokio::task::yield_now().await;
             }
@@ -54,33 +58,36 @@ impl Front {
         })
     }
 
-    /// Takes one submission's worth from the front of `lines`, and answers the bad ones.
+    /// Takes one submission's worth from the front of `lines`, and answers the bad ones. Returns the
+    /// calls and the reads.
     fn validate_some(
         &self,
         lines: &mut &[&[u8]],
         validator: &mut Validator<'_>,
         client: &mut Client,
-    ) -> Calls {
+    ) -> (Calls, Calls) {
         let most = lines.len().min(limits::SUBMISSION_CALLS);
         let bytes: usize = lines[..most].iter().map(|line| line.len()).sum();
         let mut calls = Calls::with_capacity(most, bytes.min(limits::SUBMISSION_BYTES));
-        let mut read = 0;
+        let (mut reads, mut read) = (Calls::default(), 0);
         while read < limits::SUBMISSION_BYTES
             && !calls.is_full()
+            && !reads.is_full()
             && let Some(line) = lines.split_off_first()
         {
             read += line.len();
-            if let Err(refusal) = validator.line(line, &mut calls) {
+            if let Err(refusal) = validator.line(line, &mut calls, &mut reads) {
                 let id = salvage_id(line);
                 client.write(0, &self.metrics, |out| refusal.write(id.as_deref(), out));
             }
         }
         client.flush();
-        calls
+        (calls, reads)
     }
 
     async fn submit_some(
         &self,
+        to: &mpsc::Sender<Submission>,
         calls: Calls,
         client: Client,
         admitted: &mut Charge,
@@ -94,7 +101,7 @@ impl Front {
         submission.received = received;
         if has_room {
             // Only a gateway that is stopping has no dispatcher; the response then breaks off.
-            let _ = self.submit.send(submission).await;
+            let _ = to.send(submission).await;
         } else {
             submission.refuse(&Refusal::OVERLOADED, &self.metrics);
         }

@@ -51,6 +51,9 @@ pub(crate) struct Front {
     pub(crate) console: Arc<Console>,
     pub(crate) collector: Arc<Collector>,
     pub(crate) submit: mpsc::Sender<Submission>,
+    /// The same two for reads.
+    pub(crate) read_collector: Arc<Collector>,
+    pub(crate) submit_reads: mpsc::Sender<Submission>,
 }
 
 /// What stands behind a port.

@@ -23,7 +23,8 @@ const UNREADABLE_ID: &str = "a request ID must be UTF-8, given once, and percent
 
 #[derive(Clone, Copy)]
 enum Route<'a> {
-    Call(&'a str),
+    /// The rest of the path, and whether it is a read.
+    Call(&'a str, bool),
     Batch,
     Lookup(&'a str),
     Status,
@@ -48,13 +49,15 @@ impl<'a> Route<'a> {
             "/metrics" => Some(Self::Metrics),
             "/healthz" => Some(Self::Health),
             "/readyz" => Some(Self::Readiness),
-            _ => (path.strip_prefix("/v1/call/").map(Self::Call))
+            _ => (path.strip_prefix("/v1/call/").map(|rest| Self::Call(rest, false)))
+                .or_else(|| path.strip_prefix("/v1/read/").map(|rest| Self::Call(rest, true)))
                 .or_else(|| path.strip_prefix("/v1/requests/").map(Self::Lookup))
                 .or_else(|| console::file(path).map(|(kind, text)| Self::File(kind, text))),
         };
         route.ok_or_else(|| {
             let message = "there is no such path; try POST /v1/call/{entity}/{key}/{function}, \
-                           POST /v1/batch, GET /v1/requests/{id} or GET /v1/status";
+                           POST /v1/read/{entity}/{key}/{function}, POST /v1/batch, \
+                           GET /v1/requests/{id} or GET /v1/status";
             Refusal::new(StatusCode::NOT_FOUND, "not_found", message)
         })
     }
@@ -62,13 +65,13 @@ impl<'a> Route<'a> {
     fn needs(self) -> Right {
         match self {
             Self::Health | Self::Readiness | Self::File(..) => Right::Anyone,
-            Self::Call(_) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Right::Call,
+            Self::Call(..) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Right::Call,
             Self::Status | Self::Overview | Self::Latency | Self::Metrics => Right::Administer,
         }
     }
 
     fn method(self) -> &'static str {
-        if matches!(self, Self::Call(_) | Self::Batch) { "POST" } else { "GET" }
+        if matches!(self, Self::Call(..) | Self::Batch) { "POST" } else { "GET" }
     }
 }
 
@@ -83,7 +86,7 @@ impl Responder for Front {
         let route = Route::parse(head.uri.path());
         let allowed = route.as_ref().map_or("", |route| route.method());
         let id = match route {
-            Ok(Route::Call(_)) => call_id(&head),
+            Ok(Route::Call(..)) => call_id(&head),
             Ok(Route::Lookup(segment)) => decode("the request ID", segment).ok(),
             _ => None,
         };
@@ -123,9 +126,9 @@ impl Front {
         let reply = |(status, line): Reply| whole(status, JSON, line);
         let status = || Status::of(&self.control.borrow());
         Ok(match route {
-            Route::Call(path) => {
+            Route::Call(path, is_read) => {
                 let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
-                reply(self.call(id()?, id_is_new, path, body).await?)
+                reply(self.call(id()?, id_is_new, is_read, path, body).await?)
             }
             Route::Batch => Box::pin(self.batch(body)).await?,
             Route::Lookup(_) => reply(self.lookup(id()?).await?),
@@ -160,6 +163,7 @@ impl Front {
         &self,
         id: &str,
         id_is_new: bool,
+        is_read: bool,
         path: &str,
         body: &mut Incoming,
     ) -> Result<Reply, Refusal> {
@@ -167,7 +171,7 @@ impl Front {
         let [Some(entity), Some(key), Some(function), None] = [(); 4].map(|()| segments.next())
         else {
             return Err(Refusal::bad_request(
-                "the path must be /v1/call/{entity}/{key}/{function}, with %2F for a `/` in a key",
+                "the path must end in /{entity}/{key}/{function}, with %2F for a `/` in a key",
             ));
         };
         let entity = &decode("the entity type", entity)?;
@@ -176,9 +180,9 @@ impl Front {
         let body = body::receive(body, "a call", limits::CALL_BYTES, &self.admission).await?;
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 
-        let call = Unchecked { id, id_is_new, entity, key, function, arguments };
-        let reply = self
-            .collector
+        let call = Unchecked { id, id_is_new, is_read, entity, key, function, arguments };
+        let collector = if is_read { &self.read_collector } else { &self.collector };
+        let reply = collector
             .ask(|calls| Validator::new(&self.catalog, &self.admission.signs).call(&call, calls))?;
         drop(body);
         reply.await.map_err(|_| Refusal::UNAVAILABLE)

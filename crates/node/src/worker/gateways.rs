@@ -11,9 +11,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use epochwright_cluster::Greeting;
 use epochwright_engine::GatewayId;
-use epochwright_link::Link;
 use parking_lot::Mutex;
-use tokio::io::{AsyncWriteExt, BufWriter};
+use tokio::io::{AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -78,7 +77,11 @@ impl Gateways {
     }
 
     /// Takes a gateway's connection, in place of any older one.
-    pub(super) fn attach(&self, gateway: GatewayId, socket: Link) {
+    pub(super) fn attach(
+        &self,
+        gateway: GatewayId,
+        socket: impl AsyncWrite + Send + Unpin + 'static,
+    ) {
         let more = Arc::new(Notify::new());
         let writing = self.clone().write(gateway, socket, Arc::clone(&more));
         let writer = Task::new(tokio::spawn(async move {
@@ -91,7 +94,7 @@ impl Gateways {
     async fn write(
         self,
         gateway: GatewayId,
-        socket: Link,
+        socket: impl AsyncWrite + Unpin,
         more: Arc<Notify>,
     ) -> io::Result<std::convert::Infallible> {
         let mut socket = BufWriter::with_capacity(WRITE_BYTES, socket);

@@ -14,7 +14,7 @@ use super::gateways::Gateways;
 use super::grapevine::Grapevine;
 use super::inbox::{Arrival, Inbox};
 use super::storage::SpanCache;
-use super::{detour, frames, previews};
+use super::{detour, frames, previews, reads};
 use crate::pulse::Pulse;
 
 const GREETING_WAIT: Duration = Duration::from_secs(5);
@@ -74,8 +74,11 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
             previews::receive(socket, &inbox).await?
         }
         Greeting::SharedReads(wanted) if wanted == incarnation => spans.serve(socket).await?,
+        Greeting::Reads(gateway, wanted) if wanted == incarnation => {
+            reads::serve(gateway, socket, &gateways, &inbox).await?;
+        }
         // They were meant for an earlier process at this address, which may have had another log.
-        Greeting::Previews(_) | Greeting::SharedReads(_) => {}
+        Greeting::Previews(_) | Greeting::SharedReads(_) | Greeting::Reads(..) => {}
         Greeting::Probe => pulse.answer_probes(socket),
         Greeting::Bulletin => {
             let bulletin = noticeboard.read().encode();

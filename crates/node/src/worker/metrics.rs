@@ -155,6 +155,7 @@ impl Metrics {
                     ("committed", tally.committed),
                     ("aborted", tally.aborted),
                     ("duplicate", tally.duplicates),
+                    ("read", tally.reads),
                     ("shed", tally.shed),
                     ("recalled", tally.recalled),
                 ] {

@@ -23,6 +23,7 @@ mod memory;
 mod metrics;
 mod peers;
 mod previews;
+mod reads;
 mod step_delay;
 mod storage;
 mod timing;

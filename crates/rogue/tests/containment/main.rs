@@ -3,5 +3,6 @@
 mod bad_calls;
 mod damage;
 mod poison;
+mod reads;
 mod replays;
 mod rig;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use epochwright_cluster::worker::{Event, Now, Pressure};
 use epochwright_cluster::{
-    Accusation, Condition, ControlRecord, Liveness, Member, Offence, Preview,
+    Accusation, Condition, ControlRecord, Liveness, Member, Offence, Preview, ReadBatch,
 };
 use epochwright_engine::Running;
 use futures::channel::mpsc;
@@ -61,6 +61,10 @@ impl Process {
 
     pub(crate) fn preview(&self, preview: Preview, read_at: Duration) {
         self.inbox.unbounded_send(Event::Preview { preview, read_at }).ok();
+    }
+
+    pub(crate) fn read(&self, reads: ReadBatch) {
+        self.inbox.unbounded_send(Event::Reads(reads)).ok();
     }
 
     pub(crate) fn set_pressure(&self, pressure: Pressure) {

@@ -37,6 +37,14 @@ impl Client {
         Reply::read(request.header("Idempotency-Key", id).send(arguments).ok()?)
     }
 
+    /// Reads `entity/key/function` until the reply is not `retry`.
+    pub(crate) fn read(&self, path: &str, arguments: &str) -> Reply {
+        eventually(&format!("a final reply to {path}"), || {
+            let response = self.http.post(format!("{}/v1/read/{path}", self.url)).send(arguments);
+            Reply::read(response.ok()?).filter(|reply| reply.status != 503)
+        })
+    }
+
     /// The result of a call that must commit.
     pub(crate) fn commit(&self, id: &str, path: &str, arguments: &str) -> Value {
         let reply = self.call(id, path, arguments);

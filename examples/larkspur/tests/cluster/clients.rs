@@ -35,6 +35,7 @@ fn people_and_programs_can_call_a_cluster() -> Result<(), Box<dyn std::error::Er
     assert!(run("call wallet ada transfer to=bo amount=20", &cluster).0);
     let (succeeded, reply) = run(r#"call wallet ada deposit {"amount":1e30} --json"#, &cluster);
     assert_eq!((succeeded, &parse(&reply)["error"]["code"]), (false, &json!("bad_amount")));
+    assert_eq!(parse(&run("call wallet bo get --read", &cluster).1)["balance"], 20);
     assert!(run("status", &cluster).1.contains("worker-1"));
     assert_eq!(parse(&run("status --json", &cluster).1)["partitions"], 1024);
 
@@ -48,6 +49,7 @@ fn people_and_programs_can_call_a_cluster() -> Result<(), Box<dyn std::error::Er
         assert_eq!(ada.transfer("bo", 5).await?.balance, 45);
         let refused = ada.transfer("bo", 46).await;
         assert!(matches!(refused, Err(Error::Aborted(p)) if p.code == "insufficient_funds"));
+        assert_eq!(ada.get().await?.balance, 45);
         assert_eq!(client.entity_with_id::<Wallet>("ada", "first").deposit(70).await?.balance, 70);
         Ok(())
     })
@@ -58,6 +60,8 @@ fn the_openapi_document_has_each_public_function_with_its_types() {
     let output = Command::new(LARKSPUR).arg("openapi").output().unwrap();
     let document = parse(str::from_utf8(&output.stdout).unwrap());
     assert!(document["paths"].get("/v1/call/wallet/{key}/debit").is_none());
+    assert!(document["paths"].get("/v1/read/wallet/{key}/get").is_some());
+    assert!(document["paths"].get("/v1/read/wallet/{key}/transfer").is_none());
 
     let transfer = &document["paths"]["/v1/call/wallet/{key}/transfer"]["post"];
     assert!(transfer["summary"].as_str().unwrap().starts_with("Moves money"));

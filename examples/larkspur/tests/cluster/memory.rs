@@ -47,6 +47,7 @@ fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store
     let refusal = client.call_once("new", "wallet/ada/get", "").unwrap();
     assert_eq!(refusal.error(), (503, "overloaded"));
     assert!(refusal.body["error"]["message"].as_str().unwrap().contains("memory limit"));
+    assert_eq!(client.read("wallet/ada/get", "").body["result"]["balance"], 2000);
 
     worker.kill().unwrap();
     worker.wait().unwrap();

@@ -132,6 +132,7 @@ fn a_connection_refuses_calls_to_a_full_line_and_no_others() {
         let call = Unchecked {
             id: "i",
             id_is_new: false,
+            is_read: false,
             entity: "e",
             key,
             function: "f",

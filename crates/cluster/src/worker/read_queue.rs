@@ -1,0 +1,89 @@
+//! The reads that have arrived, and when each may begin.
+//!
+//! A read must see every transaction that was answered before it was sent. This worker cannot know
+//! that from its own state: the step that it is waiting for may have been an epoch's last, whose cut
+//! and replies are out already. And it may have been evicted long ago. So a read is *sealed* by the next
+//! step that this worker sends, and only then runs. That epoch's cut needs this step, so it is appended
+//! after the read arrived. The reply waits for it, and an evicted worker's never leaves.
+//!
+//! Between epochs every read is as good as sealed, since the next epoch cannot end without this worker.
+//! No clock has a part in this argument.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use epochwright_engine::Batch;
+
+use super::Context;
+use crate::ReadBatch;
+
+/// More reads than fit in this are shed.
+const MAX_BYTES: usize = 8 << 20;
+/// The time after each step in which reads may begin, so that a flood of them cannot stop the calls.
+const TIME_EACH_STEP: Duration = Duration::from_millis(4);
+/// By then its gateway has given up on it.
+const MAX_WAIT: Duration = Duration::from_secs(5);
+/// A read sees the time of the last epoch. If that began longer before it arrived, it waits for the next.
+const MAX_CLOCK_AGE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct ReadQueue {
+    /// Each with the time when it arrived.
+    batches: VecDeque<(ReadBatch, Duration)>,
+    bytes: usize,
+    /// How many of them arrived before the last step was sent.
+    sealed: usize,
+    /// When the first read since that step began.
+    running_since: Option<Duration>,
+    /// When the last new epoch of this view began, if one has finished.
+    state_time: Option<Duration>,
+}
+
+impl ReadQueue {
+    pub(super) fn arrive(cx: &mut Context, reads: ReadBatch) {
+        let (queue, now) = (&mut cx.reads, cx.now.elapsed);
+        while queue.batches.front().is_some_and(|(_, arrived)| now - *arrived > MAX_WAIT) {
+            queue.pop();
+        }
+        if queue.bytes > MAX_BYTES {
+            return cx.engine.shed_reads(&reads.batch);
+        }
+        queue.bytes += reads.batch.bytes();
+        queue.batches.push_back((reads, now));
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// This worker is sending a step.
+    pub(super) fn seal(&mut self) {
+        (self.sealed, self.running_since) = (self.batches.len(), None);
+    }
+
+    pub(super) fn epoch_finished(&mut self, began: Duration) {
+        self.state_time = Some(began);
+    }
+
+    pub(super) fn leave_view(&mut self) {
+        self.state_time = None;
+    }
+
+    /// Takes the next batch that may begin now.
+    pub(super) fn next(cx: &mut Context, is_between_epochs: bool) -> Option<Batch> {
+        let (is_held, queue, now) = (cx.is_held(), &mut cx.reads, cx.now.elapsed);
+        let (reads, arrived) = queue.batches.front()?;
+        let may_begin = (queue.sealed > 0 || is_between_epochs)
+            && !is_held
+            && reads.view <= cx.history.view_number()
+            && queue.state_time.is_some_and(|time| time + MAX_CLOCK_AGE >= *arrived)
+            && now - *queue.running_since.get_or_insert(now) < TIME_EACH_STEP;
+        may_begin.then(|| queue.pop())
+    }
+
+    fn pop(&mut self) -> Batch {
+        let (ReadBatch { batch, .. }, _) = self.batches.pop_front().expect("it has a front");
+        (self.bytes, self.sealed) = (self.bytes - batch.bytes(), self.sealed.saturating_sub(1));
+        batch
+    }
+}

@@ -1,0 +1,66 @@
+//! What workers tell each other about reads, in the steps of whatever epoch is running.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::key::KeyRef;
+use crate::post::append;
+use crate::row::PackedRow;
+use crate::run::Need;
+use crate::transaction::PackedTransaction;
+use crate::{Epoch, GatewayId};
+
+/// Among one worker's reads in one view.
+pub(super) type ReadId = i64;
+
+/// No message of an epoch begins with this byte.
+const MARKER: u8 = u8::MAX;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Message<'a> {
+    /// To an entity's owner: send it as `epoch` left it.
+    Fetch {
+        read: ReadId,
+        epoch: Epoch,
+        #[serde(borrow)]
+        key: KeyRef<'a>,
+        need: Need,
+    },
+    /// The answer. It has no row if the owner no longer has that state.
+    Copy { read: ReadId, key: KeyRef<'a>, need: Need, row: Option<PackedRow<'a>> },
+    /// A read that has been accused, to the worker that is to try it.
+    Trial { gateway: GatewayId, ticket: u64, transaction: PackedTransaction<'a> },
+}
+
+/// The oldest and the newest epoch to which any read is pinned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pins(pub(super) Option<(Epoch, Epoch)>);
+
+impl Pins {
+    pub(super) fn of(epoch: Option<Epoch>) -> Self {
+        Self(epoch.zip(epoch))
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.0 = self.0.into_iter().chain(other.0).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+    }
+}
+
+/// Puts messages in front of a parcel, which stays as it is if there are none.
+pub(super) fn enclose(messages: &[u8], parcel: &mut Bytes) {
+    if !messages.is_empty() {
+        let mut both = Vec::with_capacity(16 + messages.len() + parcel.len());
+        append(&mut both, &(MARKER, serde_bytes::Bytes::new(messages)));
+        both.extend_from_slice(parcel);
+        *parcel = both.into();
+    }
+}
+
+pub(super) fn extract(parcel: &mut Bytes) -> Option<Bytes> {
+    let enclosed = parcel.strip_prefix(&[MARKER])?;
+    let (messages, rest): (&[u8], _) =
+        postcard::take_from_bytes(enclosed).expect("bytes from another engine");
+    let messages = parcel.slice_ref(messages);
+    *parcel = parcel.slice_ref(rest);
+    Some(messages)
+}

@@ -1,0 +1,400 @@
+//! Reads: functions that run on the state between two epochs, and are neither logged nor stored.
+//!
+//! Entities are written only when an epoch closes. So while epoch 8 runs, every worker still has the
+//! state that epoch 7 left, and a read can run on it while the worker waits for a step. Its position is
+//! the end of epoch 7. Its reply leaves with those of epoch 8, so only if that cut counts.
+//!
+//! A read that needs another worker's entity is *pinned* to the state that it began on. It fetches
+//! copies as of that state in the parcels of later steps, and runs again when they have come. Owners
+//! keep [what they overwrite](versions) meanwhile. So a read never conflicts, and never starts over.
+//!
+//! ```text
+//! epoch 8, step 1   report.total runs, lacks two wallets, and is pinned to epoch 7
+//!          step 2   its worker asks their owners
+//! epoch 9, step 1   the owners send both as epoch 7 left them, though epoch 8 has paid from one
+//!          step 2   it runs again, and finishes. The reply waits for the cut of epoch 9
+//! ```
+//!
+//! Invariants:
+//!
+//! - Reads change nothing that an epoch produces. Their messages are put into parcels after the commit
+//!   rule has filled them and taken out before it reads them, so they never add a step.
+//! - Nothing here outlives a view. Gateways send again what has no reply.
+//!
+//! Left out: when a read may begin, which is what makes it fresh. [`Engine::read`](crate::Engine::read)
+//! has the rule.
+
+mod messages;
+mod read;
+mod router;
+mod versions;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) use self::messages::Pins;
+use self::messages::{Message, ReadId};
+use self::read::{Read, Snapshot, Step};
+pub use self::router::Router;
+use self::versions::Versions;
+use crate::commit::{Budget, Cause, Payer};
+use crate::key::{EntityKey, KeyMap};
+use crate::plan::{Directions, ReadDirection};
+use crate::post::{Post, read_all};
+use crate::request::{CheckedCall, split};
+use crate::row::Row;
+use crate::run::{Guesses, Manner, Need, Runner};
+use crate::state::{State, WARMED_AT_ONCE, Work};
+use crate::transaction::{Order, PackedTransaction, Record};
+use crate::waiter::{Answers, Waiter};
+use crate::{
+    Answer, Batch, Epoch, GatewayId, Inbox, Outbox, Position, Refusal, RequestHash, Reservation,
+    Secret, Stamp, WorkerIndex,
+};
+
+/// What unfinished reads may hold on one worker: room for the largest, and as much again.
+const MAX_HELD_BYTES: usize = 2 * crate::limits::TRANSACTION_BYTES;
+/// The copies that a worker sends in one step. The rest wait for the next.
+const MAX_SENT_BYTES: usize = 16 << 20;
+/// While no epoch finishes, no more reads than this are told that they were shed.
+const MAX_UNSENT_REPLIES: usize = 1 << 20;
+/// A read that was set aside gets another chance after this many microseconds.
+const IDENTITY_PERIOD: u64 = 3_600_000_000;
+
+/// Stands for a read where a call has its ID: in accusations, rulings and strikes. A read may be sent
+/// again under any label, so it goes by what it asks. No ruling outlasts the version or the hour.
+pub(crate) fn identify(
+    secret: &Secret,
+    version: u64,
+    time: u64,
+    encoded_call: &[u8],
+) -> RequestHash {
+    let salt = u128::from(version) << 64 | u128::from(!(time / IDENTITY_PERIOD));
+    RequestHash(secret.identify(encoded_call) ^ salt)
+}
+
+/// One worker's reads, and what it does for those of the others.
+pub(crate) struct Reads {
+    /// The state that the worker has now, and the rulings of the epoch that left it.
+    present: Option<(Snapshot, Directions)>,
+    /// Numbers the reads.
+    next_id: ReadId,
+    unfinished: BTreeMap<ReadId, Read>,
+    held_bytes: usize,
+    /// Those of them that can run again now, and those that wait for the next epoch.
+    ready: Vec<ReadId>,
+    postponed: Vec<ReadId>,
+    /// Reads to send to the worker that is to try them.
+    trials: Vec<(WorkerIndex, Read)>,
+    /// What other workers' reads have asked for, and has not been sent.
+    fetches: VecDeque<(WorkerIndex, ReadId, Epoch, EntityKey, Need)>,
+    /// The entities whose large values were asked for in this epoch, and in the last.
+    wanted: [KeyMap<Need>; 2],
+    versions: Versions,
+    /// Of the whole cluster, as of the last step.
+    pins: Pins,
+    /// One for each epoch, and apart from that of calls.
+    budget: Budget,
+    /// Apart from those of calls, which steer the plan.
+    guesses: Guesses,
+    answers: Answers,
+    /// How many have had an answer since the last epoch.
+    answered: usize,
+    version: u64,
+}
+
+/// What running a read works with.
+pub(crate) struct Context<'a> {
+    pub(crate) state: &'a mut State,
+    pub(crate) runner: &'a mut Runner,
+    pub(crate) store_is_late: bool,
+}
+
+impl Reads {
+    pub(crate) fn new(runner: &Runner) -> Self {
+        Self {
+            present: None,
+            next_id: 0,
+            unfinished: BTreeMap::new(),
+            held_bytes: 0,
+            ready: Vec::new(),
+            postponed: Vec::new(),
+            trials: Vec::new(),
+            fetches: VecDeque::new(),
+            wanted: Default::default(),
+            versions: Versions::default(),
+            pins: Pins::default(),
+            budget: Budget::new(Default::default(), true),
+            guesses: vec![None; runner.application.functions().len()],
+            answers: Answers::new(Reservation::default()),
+            answered: 0,
+            version: xxh3_64(runner.application.version().as_bytes()),
+        }
+    }
+
+    /// Whether any read needs another epoch, if only to let its reply out.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.answered > 0 || self.has_unfinished()
+    }
+
+    pub(crate) fn has_unfinished(&self) -> bool {
+        !self.unfinished.is_empty() || !self.trials.is_empty()
+    }
+
+    pub(crate) fn identify(&self, secret: &Secret, encoded_call: &[u8]) -> RequestHash {
+        let time = self.present.as_ref().map_or(0, |(snapshot, _)| snapshot.stamp.time);
+        identify(secret, self.version, time, encoded_call)
+    }
+
+    pub(crate) fn wanted(&self) -> impl Iterator<Item = &(EntityKey, Need)> {
+        self.wanted[1].iter()
+    }
+
+    pub(crate) fn begin(
+        &mut self,
+        batch: &Batch,
+        refusal: impl Fn(usize) -> Option<Refusal>,
+        cx: &mut Context,
+    ) {
+        self.budget.resume(cx.runner.monitor.elapsed());
+        let (gateway, mut some) = (batch.gateway(), Vec::with_capacity(WARMED_AT_ONCE));
+        let mut requests =
+            batch.encoded().map(|(_, request)| split(request)).enumerate().peekable();
+        while requests.peek().is_some() {
+            for (index, (ticket, _, _, call)) in requests.by_ref().take(WARMED_AT_ONCE) {
+                let waiter = Waiter { gateway, ticket, fingerprint: None };
+                match (refusal(index), call) {
+                    (Some(Refusal::SendAgain), _) => self.answer(waiter, &Answer::SendAgain),
+                    (Some(_), _) => self.answer(waiter, &Answer::Quarantined),
+                    (None, None) => self.answer(waiter, &Answer::NotFound),
+                    (None, Some(call)) => some.push(self.prepare(waiter, call, cx)),
+                }
+            }
+            let roots = some.iter().map(|read| &read.transaction.root);
+            cx.state.warm(roots.filter(|root| cx.state.owns(root)).map(EntityKey::hash));
+            some.drain(..).for_each(|read| self.advance(read, cx));
+        }
+    }
+
+    pub(crate) fn shed(&mut self, batch: &Batch) {
+        if self.answered < MAX_UNSENT_REPLIES {
+            for request in batch.requests() {
+                let (gateway, ticket) = (batch.gateway(), request.ticket);
+                self.answer(Waiter { gateway, ticket, fingerprint: None }, &Answer::Shed);
+            }
+        }
+    }
+
+    fn prepare(&mut self, waiter: Waiter, call: &[u8], cx: &Context) -> Read {
+        let request = self.identify(&cx.state.secret, call);
+        let CheckedCall { entity, key, function, arguments } =
+            postcard::from_bytes(call).expect("its request was decoded");
+        let function = cx.runner.catalog.find(entity, function);
+        let root = cx.runner.catalog.entity(function, key);
+        let (order, record, root) = (Order::END, Record::default(), root.as_ref());
+        self.adopt(waiter, PackedTransaction { order, request, record, root, function, arguments })
+    }
+
+    fn adopt(&mut self, waiter: Waiter, packed: PackedTransaction) -> Read {
+        self.next_id += 1;
+        Read::new(waiter, PackedTransaction { order: Order(self.next_id), ..packed }.unpack())
+    }
+
+    /// Runs a read once, if it may run now, and then answers it or keeps it.
+    fn advance(&mut self, mut read: Read, cx: &mut Context) {
+        let (present, directions) = self.present.as_ref().expect("reads wait for a first epoch");
+        let (present, transaction) = (*present, &read.transaction);
+        let position = Position::after(present.epoch);
+        let manner = match directions.direct_read(transaction, cx.state.placement.workers) {
+            ReadDirection::Run => Manner::Exact,
+            ReadDirection::Trial(worker) if worker == cx.state.me => Manner::Careful,
+            ReadDirection::Trial(worker) => return self.trials.push((worker, read)),
+            ReadDirection::Wait => return self.postpone(read),
+            ReadDirection::Shed => return self.answer(read.waiter, &Answer::Shed),
+            ReadDirection::SetAside => {
+                return self.answer(read.waiter, &Answer::set_aside(position));
+            }
+        };
+        let (entity, function) = (transaction.root.hash(), transaction.function);
+        let payer = Payer { entity, function, order: transaction.order };
+        match self.budget.admit(payer) {
+            Ok(()) => {}
+            Err(Cause::Overloaded) => return self.answer(read.waiter, &Answer::Shed),
+            Err(_) => return self.postpone(read),
+        }
+        let snapshot = read.snapshot.unwrap_or(present);
+        let run = cx.runner.with(snapshot.stamp, &mut self.guesses, |runner| {
+            read.run(
+                manner,
+                runner,
+                |key| self.versions.get(key, snapshot.epoch, present.epoch, cx.state),
+                cx.state,
+            )
+        });
+        self.budget.charge(payer, cx.runner.monitor.elapsed(), run.output);
+        cx.state.charge(entity, Work::Check);
+        let (position, writes) = (Position::after(snapshot.epoch), run.writes().next().is_some());
+        let step = read.learn(&run, cx.store_is_late);
+        match (step, cx.runner.discard(run)) {
+            (Step::Fetch, _) => self.keep(read),
+            (Step::Restart, _) => self.postpone(read.restarted()),
+            (Step::Shed, _) | (Step::Finish, None) => self.answer(read.waiter, &Answer::Shed),
+            (Step::Finish, Some(Ok(_))) if writes => self.answer(read.waiter, &Answer::NotReadOnly),
+            (Step::Finish, Some(Ok(result))) => {
+                self.answer(read.waiter, &Answer::Committed { position, result: &result });
+            }
+            (Step::Finish, Some(Err(abort))) => {
+                let (code, message) = (&*abort.code, &*abort.message);
+                self.answer(read.waiter, &Answer::Aborted { position, code, message });
+            }
+        }
+    }
+
+    fn answer(&mut self, waiter: Waiter, answer: &Answer) {
+        self.answers.send(waiter, answer);
+        self.answered += 1;
+    }
+
+    fn postpone(&mut self, mut read: Read) {
+        if read.waits_too_long() {
+            return self.answer(read.waiter, &Answer::Shed);
+        }
+        self.postponed.push(read.id());
+        self.keep(read);
+    }
+
+    fn keep(&mut self, read: Read) {
+        if self.held_bytes + read.bytes() > MAX_HELD_BYTES {
+            return self.answer(read.waiter, &Answer::Shed);
+        }
+        self.held_bytes += read.bytes();
+        self.unfinished.insert(read.id(), read);
+    }
+
+    fn take(&mut self, id: ReadId) -> Option<Read> {
+        self.unfinished.remove(&id).inspect(|read| self.held_bytes -= read.bytes())
+    }
+
+    fn resume(&mut self, cx: &mut Context) {
+        if !self.ready.is_empty() {
+            self.budget.resume(cx.runner.monitor.elapsed());
+        }
+        for id in std::mem::take(&mut self.ready) {
+            self.take(id).into_iter().for_each(|read| self.advance(read, cx));
+        }
+    }
+
+    /// Takes the reads' part out of a step's inbox.
+    pub(crate) fn receive(&mut self, inbox: &mut Inbox) {
+        self.pins = inbox.facts.pins;
+        for (from, parcel) in (0..).zip(&mut inbox.parcels) {
+            let Some(ours) = messages::extract(parcel) else { continue };
+            read_all(&ours).for_each(|message| self.hear(from, message));
+        }
+    }
+
+    fn hear(&mut self, from: WorkerIndex, message: Message) {
+        match message {
+            Message::Fetch { read, epoch, key, need } => {
+                self.fetches.push_back((from, read, epoch, key.to_key(), need));
+            }
+            Message::Copy { read: id, key, need, row } => {
+                let Some(mut read) = self.take(id) else { return };
+                if read.receive(key, need, row.map(|row| row.unpack())) {
+                    self.ready.push(id);
+                }
+                self.keep(read);
+            }
+            Message::Trial { gateway, ticket, transaction } => {
+                let read = self.adopt(Waiter { gateway, ticket, fingerprint: None }, transaction);
+                self.ready.push(read.id());
+                self.keep(read);
+            }
+        }
+    }
+
+    /// Runs the reads whose copies have come, and adds the reads' part to a step's outbox.
+    pub(crate) fn send(&mut self, outbox: &mut Outbox, cx: &mut Context) {
+        if !self.has_unfinished() && self.fetches.is_empty() {
+            return;
+        }
+        self.resume(cx);
+        let present = self.present.as_ref().expect("reads wait for a first epoch").0;
+        let mut post = Post::new(cx.state.placement.workers);
+        for read in self.unfinished.values_mut() {
+            read.fetch(present, |key, message| post.send(cx.state.owner(key.hash()), message));
+            outbox.facts.pins.merge(Pins::of(read.snapshot.map(|snapshot| snapshot.epoch)));
+        }
+        for (worker, read) in self.trials.drain(..) {
+            let Waiter { gateway, ticket, .. } = read.waiter;
+            post.send(
+                worker,
+                &Message::Trial { gateway, ticket, transaction: read.transaction.pack() },
+            );
+        }
+        let mut sent = 0;
+        while sent < MAX_SENT_BYTES
+            && let Some((to, read, epoch, key, need)) = self.fetches.pop_front()
+        {
+            let row = self.lend(&key, need, epoch, present.epoch, cx.state);
+            sent += row.as_ref().map_or(0, |row| read::bytes(row, need));
+            let row = row.as_ref().map(|row| row.pack(|_, large| need.covers(large.bytes())));
+            post.send(to, &Message::Copy { read, key: key.as_ref(), need, row });
+        }
+        for (parcel, ours) in outbox.parcels.iter_mut().zip(post.finish().parcels) {
+            messages::enclose(&ours, parcel);
+        }
+    }
+
+    /// An entity as `epoch` left it, unless that is lost. A value that is only in the store is
+    /// fetched, and the read asks again.
+    fn lend(
+        &mut self,
+        key: &EntityKey,
+        need: Need,
+        epoch: Epoch,
+        present: Epoch,
+        state: &State,
+    ) -> Option<Row> {
+        let row = self.versions.get(key, epoch, present, state)?;
+        let mut needed = row.large_fields().iter().filter(|(_, large)| need.covers(large.bytes()));
+        if !needed.any(|(_, large)| large.value().is_none()) {
+            return Some(row);
+        }
+        let at = self.wanted[0].find_or_push(key, || need);
+        self.wanted[0][at] = need.max(self.wanted[0][at]);
+        // The store has only what has not been overwritten.
+        (row.large == state.read(key).large).then_some(row)
+    }
+
+    /// Keeps what the closing epoch is about to overwrite, if any read may ask for it.
+    pub(crate) fn before_writes<'a>(
+        &mut self,
+        rows: impl Iterator<Item = (&'a EntityKey, &'a Row, &'a Row)>,
+    ) {
+        let present = self.present.as_ref().map_or(0, |(snapshot, _)| snapshot.epoch);
+        self.versions.keep(self.pins, present, rows);
+    }
+
+    /// Moves on to the state that `epoch` has left. Returns the replies that wait for its cut, and
+    /// how many they are.
+    pub(crate) fn close(
+        &mut self,
+        (epoch, stamp): (Epoch, Stamp),
+        directions: Directions,
+        cx: &mut Context,
+    ) -> (Vec<(GatewayId, Bytes)>, usize) {
+        self.present = Some((Snapshot { epoch, stamp }, directions));
+        self.wanted[1] = std::mem::take(&mut self.wanted[0]);
+        if !self.is_busy() {
+            return (Vec::new(), 0);
+        }
+        self.resume(cx);
+        self.ready = std::mem::take(&mut self.postponed);
+        self.budget = Budget::new(Default::default(), true);
+        let answers = std::mem::replace(&mut self.answers, Answers::new(Reservation::default()));
+        (answers.finish(), std::mem::take(&mut self.answered))
+    }
+}

@@ -1,0 +1,151 @@
+//! One read, and the copies that it has gathered.
+
+use super::messages::{Message, ReadId};
+use crate::key::{EntityKey, KeyMap, KeyRef};
+use crate::row::Row;
+use crate::run::{Manner, Need, Run, Runner};
+use crate::state::State;
+use crate::transaction::Transaction;
+use crate::waiter::Waiter;
+use crate::{Epoch, Stamp, limits};
+
+/// How often a read waits for a time budget, a trial or the store, or starts over, before it is shed.
+const MAX_WAITS: u32 = 512;
+
+/// The state that an epoch left, with that epoch's time and seed.
+#[derive(Clone, Copy)]
+pub(super) struct Snapshot {
+    pub(super) epoch: Epoch,
+    pub(super) stamp: Stamp,
+}
+
+pub(super) struct Read {
+    pub(super) waiter: Waiter,
+    pub(super) transaction: Transaction,
+    /// What it is pinned to, from the step in which it first asks for a copy.
+    pub(super) snapshot: Option<Snapshot>,
+    /// As of that snapshot, each with what was asked of it.
+    copies: KeyMap<(Row, Need)>,
+    copied_bytes: usize,
+    /// The copies that it has yet to ask for, and how many are on their way.
+    wants: Vec<(EntityKey, Need)>,
+    awaited: usize,
+    /// Some owner no longer has its snapshot.
+    is_lost: bool,
+    waits: u32,
+}
+
+/// What follows a run.
+pub(super) enum Step {
+    Finish,
+    Fetch,
+    Restart,
+    Shed,
+}
+
+impl Read {
+    pub(super) fn new(waiter: Waiter, transaction: Transaction) -> Self {
+        Self {
+            waiter,
+            transaction,
+            snapshot: None,
+            copies: KeyMap::default(),
+            copied_bytes: 0,
+            wants: Vec::new(),
+            awaited: 0,
+            is_lost: false,
+            waits: 0,
+        }
+    }
+
+    /// Any later state will do as well.
+    pub(super) fn restarted(self) -> Self {
+        Self { waits: self.waits, ..Self::new(self.waiter, self.transaction) }
+    }
+
+    pub(super) fn id(&self) -> ReadId {
+        self.transaction.order.0
+    }
+
+    /// About the memory that it takes.
+    pub(super) fn bytes(&self) -> usize {
+        size_of::<Self>() + self.transaction.bytes() + self.copied_bytes
+    }
+
+    /// Counts one more wait.
+    pub(super) fn waits_too_long(&mut self) -> bool {
+        self.waits += 1;
+        self.waits > MAX_WAITS
+    }
+
+    /// `own` gives one of this worker's entities as of the snapshot, unless that is lost.
+    pub(super) fn run(
+        &mut self,
+        manner: Manner,
+        runner: &mut Runner,
+        own: impl Fn(&EntityKey) -> Option<Row>,
+        state: &State,
+    ) -> Run {
+        let Self { transaction, snapshot, copies, copied_bytes, is_lost, .. } = self;
+        runner.run(transaction, manner, manner == Manner::Careful, |key| {
+            if let Some((row, _)) = copies.get(key) {
+                return Some(row.clone());
+            }
+            let row = state.owns(key).then(|| own(key))?;
+            *is_lost |= row.is_none();
+            if let Some(row) = row.as_ref().filter(|_| snapshot.is_some()) {
+                *copied_bytes += bytes(row, Need::Row);
+                copies.push(key.clone(), (row.clone(), Need::Row));
+            }
+            row
+        })
+    }
+
+    /// Notes what a run lacked.
+    pub(super) fn learn(&mut self, run: &Run, store_is_late: bool) -> Step {
+        if run.outcome.is_some() {
+            return Step::Finish;
+        } else if self.is_lost {
+            return Step::Restart;
+        }
+        let lacking =
+            run.touches.iter().filter(|(_, touch)| touch.copy.is_none() || touch.lacks_value);
+        self.wants = lacking.map(|(key, touch)| (key.clone(), touch.need)).collect();
+        let was_sent =
+            |(key, need): &(EntityKey, Need)| self.copies.get(key).is_some_and(|it| it.1 >= *need);
+        let awaits_store = self.wants.iter().all(was_sent);
+        if self.wants.is_empty() || awaits_store && (store_is_late || self.waits_too_long()) {
+            return Step::Shed;
+        }
+        Step::Fetch
+    }
+
+    /// Asks for what it wants, and pins it to the `present` state unless it is pinned.
+    pub(super) fn fetch(&mut self, present: Snapshot, mut send: impl FnMut(&EntityKey, &Message)) {
+        let read = self.id();
+        for (key, need) in std::mem::take(&mut self.wants) {
+            let epoch = self.snapshot.get_or_insert(present).epoch;
+            send(&key, &Message::Fetch { read, epoch, key: key.as_ref(), need });
+            self.awaited += 1;
+        }
+    }
+
+    /// Takes an owner's answer. Says whether that was the last.
+    pub(super) fn receive(&mut self, key: KeyRef, need: Need, row: Option<Row>) -> bool {
+        self.is_lost |= row.is_none();
+        if let Some(row) = row {
+            let key = key.to_key();
+            self.copied_bytes += bytes(&row, need);
+            self.copied_bytes -= self.copies.get(&key).map_or(0, |(row, need)| bytes(row, *need));
+            self.copies.set(&key, (row, need));
+        }
+        self.awaited -= 1;
+        self.awaited == 0
+    }
+}
+
+/// The size of a copy, much as a transaction's limit counts it.
+pub(super) fn bytes(row: &Row, need: Need) -> usize {
+    let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
+    limits::ENTITY_BYTES + row.small.len() + lengths.filter(|it| need.covers(*it)).sum::<usize>()
+}

@@ -1,0 +1,125 @@
+//! The connection to one worker, on which reads leave and their replies come back.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use epochwright_cluster::{Greeting, Member, TimingFrame};
+use epochwright_engine::GatewayId;
+use epochwright_link::Links;
+use futures::{SinkExt, TryStreamExt};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tokio_util::codec::{FramedRead, FramedWrite};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::limits;
+use crate::links::dial;
+
+pub(super) enum LinkEvent {
+    Replies(Bytes),
+    /// What was sent on this link may never be answered.
+    Broken,
+}
+
+pub(super) struct WorkerLink {
+    pub(super) member: Member,
+    /// Bounded by admission, since a link that stops writing breaks.
+    queue: mpsc::UnboundedSender<Bytes>,
+    is_down: Arc<AtomicBool>,
+    _task: AbortOnDropHandle<()>,
+}
+
+struct Connector {
+    workers: Links,
+    greeting: Greeting,
+    member: Member,
+    queue: mpsc::UnboundedReceiver<Bytes>,
+    is_down: Arc<AtomicBool>,
+    events: mpsc::Sender<LinkEvent>,
+}
+
+impl WorkerLink {
+    pub(super) fn open(
+        workers: &Links,
+        gateway: GatewayId,
+        member: Member,
+        events: &mpsc::Sender<LinkEvent>,
+    ) -> Self {
+        let ((queue, queued), is_down) = (mpsc::unbounded_channel(), Arc::<AtomicBool>::default());
+        let connector = Connector {
+            workers: workers.clone(),
+            greeting: Greeting::Reads(gateway, member.incarnation),
+            member: member.clone(),
+            queue: queued,
+            is_down: is_down.clone(),
+            events: events.clone(),
+        };
+        Self {
+            member,
+            queue,
+            is_down,
+            _task: AbortOnDropHandle::new(tokio::spawn(connector.keep())),
+        }
+    }
+
+    /// A new link is, until it fails. After that the worker must first be heard again.
+    pub(super) fn is_usable(&self) -> bool {
+        !self.is_down.load(Relaxed)
+    }
+
+    pub(super) fn send(&self, frame: Bytes) {
+        let _ = self.queue.send(frame);
+    }
+}
+
+impl Connector {
+    async fn keep(mut self) {
+        loop {
+            let Err(error) = self.connect().await;
+            tracing::debug!(worker = self.member.name, %error, "cannot send reads");
+            let was_down = self.is_down.swap(true, Relaxed);
+            while self.queue.try_recv().is_ok() {}
+            if !was_down {
+                let _ = self.events.send(LinkEvent::Broken).await;
+            }
+            sleep(limits::REDIAL).await;
+        }
+    }
+
+    async fn connect(&mut self) -> io::Result<Infallible> {
+        let dialling = dial(&self.workers, &self.greeting, &self.member.address);
+        let link = timeout(limits::DIALLING, dialling).await??.into_parts();
+        let (incoming, outgoing) = tokio::io::split(link.io);
+        let mut outgoing = FramedWrite::new(outgoing, link.codec.clone());
+        let mut incoming =
+            FramedRead::with_capacity(incoming, link.codec, link.read_buf.capacity());
+        let sending = async {
+            loop {
+                let frame = self.queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
+                timeout(limits::DEADLINE, outgoing.send(frame)).await??;
+            }
+        };
+        let receiving = async {
+            loop {
+                let received = incoming.read_buffer().len();
+                let frame = match timeout(limits::SILENT_WORKER, incoming.try_next()).await {
+                    // A long frame on a slow network is not silence.
+                    Err(_) if incoming.read_buffer().len() > received => continue,
+                    frame => frame??.ok_or(io::ErrorKind::UnexpectedEof)?,
+                };
+                self.is_down.store(false, Relaxed);
+                if !frame.is_empty() && TimingFrame::decode(&frame).is_none() {
+                    let _ = self.events.send(LinkEvent::Replies(frame.freeze())).await;
+                }
+            }
+        };
+        tokio::select! {
+            failed = sending => failed,
+            failed = receiving => failed,
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! The way of reads: straight to the workers that own their entities, past the ledger and the log.
+//!
+//! A read has no effects, so sending it again is always safe. A worker answers every read that it gets,
+//! unless its view ends. So reads are sent again when there is a new view or a connection has broken.
+//! Any worker can run any read, and those for a worker that cannot be reached go to another.
+//!
+//! Reads have connections of their own, under a gateway ID of their own. None is made before the first read.
+
+mod link;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use epochwright_cluster::{ControlLog, Member, ReadBatch, ViewNumber};
+use epochwright_engine::{Answer, Application, BatchWriter, GatewayId, Reply, Router};
+use epochwright_link::Links;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{MissedTickBehavior, interval};
+
+use self::link::{LinkEvent, WorkerLink};
+use crate::admission::Admission;
+use crate::ledger::{TICKETS_EACH, large_part};
+use crate::limits;
+use crate::metrics::Metrics;
+use crate::outcome::{Refusal, write_answer};
+use crate::submission::Submission;
+
+pub(crate) struct Reads {
+    pub(crate) application: Arc<dyn Application>,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) workers: Links,
+    pub(crate) control: watch::Receiver<ControlLog>,
+}
+
+struct Pending {
+    submission: Submission,
+    unanswered: usize,
+    arrived: Instant,
+    /// It has not been sent, or is to be sent again.
+    is_due: bool,
+}
+
+struct InFlight {
+    reads: Reads,
+    gateway: GatewayId,
+    events: mpsc::Sender<LinkEvent>,
+    view: Option<(ViewNumber, Router)>,
+    /// By worker.
+    links: Vec<WorkerLink>,
+    pending: BTreeMap<u64, Pending>,
+    next_number: u64,
+    /// Submissions that have been given reply lines since the last flush.
+    unflushed: Vec<u64>,
+}
+
+impl Reads {
+    /// `view` changes with each view.
+    pub(crate) async fn run(
+        self,
+        mut submissions: mpsc::Receiver<Submission>,
+        mut view: watch::Receiver<Vec<Member>>,
+    ) {
+        let mut arrivals = Vec::new();
+        submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS).await;
+        let (sender, mut receiver) = mpsc::channel(limits::QUEUED_FRAMES);
+        let mut in_flight = InFlight {
+            reads: self,
+            gateway: GatewayId(rand::random()),
+            events: sender,
+            view: None,
+            links: Vec::new(),
+            pending: BTreeMap::new(),
+            next_number: 0,
+            unflushed: Vec::new(),
+        };
+        in_flight.follow_view();
+        let (mut events, mut sweeps) = (Vec::new(), interval(limits::SWEEP));
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            in_flight.submit(arrivals.drain(..));
+            tokio::select! {
+                biased;
+                Ok(()) = view.changed() => in_flight.follow_view(),
+                _ = sweeps.tick(), if !in_flight.pending.is_empty() => in_flight.sweep(),
+                1.. = receiver.recv_many(&mut events, limits::QUEUED_FRAMES) => {
+                    in_flight.hear(events.drain(..));
+                }
+                1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {}
+            }
+        }
+    }
+}
+
+impl InFlight {
+    fn follow_view(&mut self) {
+        let Reads { application, workers, control, .. } = &self.reads;
+        let Some(view) = control.borrow().view().cloned() else { return };
+        let mut former = std::mem::take(&mut self.links);
+        self.links.extend(view.members.into_iter().map(|member| {
+            let kept = former.extract_if(.., |link| link.member == member).next();
+            kept.unwrap_or_else(|| WorkerLink::open(workers, self.gateway, member, &self.events))
+        }));
+        self.view = Some((view.number, Router::new(&**application, view.secret, view.placement)));
+        self.send_all_again();
+    }
+
+    fn send_all_again(&mut self) {
+        self.pending.values_mut().for_each(|pending| pending.is_due = true);
+        self.send_due(0);
+    }
+
+    fn submit(&mut self, submissions: impl Iterator<Item = Submission>) {
+        let first = self.next_number;
+        for submission in submissions.filter(|submission| submission.calls.len() > 0) {
+            let (unanswered, arrived) = (submission.calls.len(), Instant::now());
+            self.pending.insert(
+                self.next_number,
+                Pending { submission, unanswered, arrived, is_due: true },
+            );
+            self.next_number += 1;
+        }
+        if self.next_number > first {
+            self.send_due(first);
+        }
+    }
+
+    /// Sends what is due from submission `first` on, unless no worker can be reached.
+    fn send_due(&mut self, first: u64) {
+        let (Some((view, router)), links) = (&self.view, &self.links) else { return };
+        let usable = Vec::from_iter((0..links.len()).filter(|at| links[*at].is_usable()));
+        if usable.is_empty() {
+            return;
+        }
+        let mut records: Vec<Option<BatchWriter>> = links.iter().map(|_| None).collect();
+        let send = |to: usize, record: BatchWriter| {
+            links[to].send(ReadBatch::encode(*view, record.finish()))
+        };
+        for (number, pending) in self.pending.range_mut(first..).filter(|(_, it)| it.is_due) {
+            pending.is_due = false;
+            let (calls, functions) =
+                (&pending.submission.calls, self.reads.application.functions());
+            for mut request in calls.unanswered(number * TICKETS_EACH, functions) {
+                let owner =
+                    usize::from(request.action.call().map_or(0, |call| router.owner(&call)));
+                let other = usable[request.ticket as usize % usable.len()];
+                let to = if links[owner].is_usable() { owner } else { other };
+                // Its label is only for the client.
+                request.id = "";
+                records[to].get_or_insert_with(|| BatchWriter::new(self.gateway)).push(&request);
+                if let Some(full) = records[to].take_if(|it| it.bytes() >= limits::READ_BATCH_BYTES)
+                {
+                    send(to, full);
+                }
+            }
+        }
+        for (to, record) in records.into_iter().enumerate() {
+            record.into_iter().for_each(|record| send(to, record));
+        }
+    }
+
+    /// Passes on the replies that have come, each submission's together.
+    fn hear(&mut self, events: impl Iterator<Item = LinkEvent>) {
+        for event in events {
+            match event {
+                LinkEvent::Broken => self.send_all_again(),
+                LinkEvent::Replies(frame) => {
+                    Reply::read_all(&frame).flatten().for_each(|it| self.answer(it))
+                }
+            }
+        }
+        for number in self.unflushed.drain(..) {
+            if let Some(pending) = self.pending.get_mut(&number) {
+                pending.submission.client.flush();
+                pending.submission.backlog.set(pending.unanswered);
+            }
+        }
+    }
+
+    fn answer(&mut self, Reply { ticket, answer }: Reply<'_>) {
+        let (number, index) = (ticket / TICKETS_EACH, ticket % TICKETS_EACH);
+        let Some(pending) = self.pending.get_mut(&number) else { return };
+        if answer == Answer::SendAgain {
+            pending.is_due = true;
+            return;
+        }
+        let Reads { admission, metrics, .. } = &self.reads;
+        let Submission { calls, client, .. } = &mut pending.submission;
+        let Some((label, _, tag)) = calls.answer(index as usize) else { return };
+        if !client.has_lines() {
+            client.expect(pending.unanswered);
+            self.unflushed.push(number);
+        }
+        // Small reads can ask for any amount of large replies, so admission cannot bound those.
+        let has_room = large_part(answer).is_none()
+            || admission.unread_bytes.used() < limits::UNREAD_BYTES / 2;
+        client.write(tag, metrics, |out| match has_room {
+            true => write_answer(label, answer, out),
+            false => Refusal::OVERLOADED.write(Some(label), out),
+        });
+        pending.unanswered -= 1;
+        if pending.unanswered == 0 {
+            client.flush();
+            self.pending.remove(&number);
+        }
+    }
+
+    fn sweep(&mut self) {
+        let now = Instant::now();
+        self.pending.retain(|_, Pending { submission, arrived, .. }| {
+            let is_late = now - *arrived >= limits::DEADLINE;
+            if is_late {
+                submission.refuse(&Refusal::UNAVAILABLE, &self.reads.metrics);
+            }
+            !is_late && !submission.client.is_gone()
+        });
+        self.send_due(0);
+    }
+}
