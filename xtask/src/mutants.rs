@@ -158,7 +158,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a reply is evicted before its checkpoint is announced",
-        edits: &[("engine/src/state/partition/mod.rs", "self.undo.front()", "self.undo.back()")],
+        edits: &[("engine/src/state/partition/mod.rs", "front().expect(\"an installed partition\").replies", "back().unwrap().replies")],
     },
     Mutant {
         bug: "the plan does not say which calls were dropped",
