@@ -285,7 +285,7 @@ const ADDITION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a load leaves out the IDs that expire",
-        edits: &[("snapshot/src/load.rs", "sink.restore_expiring_ids(&expiring);", "")],
+        edits: &[("snapshot/src/load.rs", "restore_expiring_ids(&expiring);", "restore_expiring_ids(&expiring[..0]);")],
     },
 ];
 
