@@ -127,7 +127,7 @@ impl Reads {
             versions: Versions::default(),
             pins: Pins::default(),
             budget: Budget::new(Default::default(), true),
-            guesses: vec![None; runner.application.functions().len()],
+            guesses: Guesses::new(runner.application.functions().len()),
             answers: Answers::new(Reservation::default()),
             answered: 0,
             version: xxh3_64(runner.application.version().as_bytes()),

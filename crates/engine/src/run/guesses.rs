@@ -16,7 +16,7 @@ const MAX_BYTES: usize = 64 << 10;
 const FORGETTING: f32 = 1.0 / 64.0;
 
 /// By function.
-pub(super) struct Guesses(Vec<Habits>);
+pub(crate) struct Guesses(Vec<Habits>);
 
 #[derive(Clone, Default)]
 struct Habits {
@@ -26,7 +26,7 @@ struct Habits {
 }
 
 impl Guesses {
-    pub(super) fn new(functions: usize) -> Self {
+    pub(crate) fn new(functions: usize) -> Self {
         Self(vec![Habits::default(); functions])
     }
 

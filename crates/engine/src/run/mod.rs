@@ -26,7 +26,7 @@ use decoded::DecodedFields;
 use execution::Buffers;
 pub(crate) use execution::{Manner, Need, Run, Touch};
 pub(crate) use footprint::Footprint;
-use guesses::Guesses;
+pub(crate) use guesses::Guesses;
 pub(crate) use trace::first_function;
 
 use crate::key::{EntityKey, KeyMap};
@@ -63,9 +63,6 @@ pub mod limits {
 
 /// How a transaction ended.
 pub(crate) type Outcome = Result<Json, Box<Abort>>;
-
-/// The last result of each function.
-pub(crate) type Guesses = Vec<Option<Json>>;
 
 /// The application, and what running it needs.
 pub(crate) struct Runner {
@@ -117,9 +114,9 @@ impl Runner {
         run: impl FnOnce(&mut Self) -> T,
     ) -> T {
         let usual = std::mem::replace(&mut self.stamp, stamp);
-        std::mem::swap(&mut self.last_results, guesses);
+        std::mem::swap(&mut self.guesses, guesses);
         let result = run(self);
-        std::mem::swap(&mut self.last_results, guesses);
+        std::mem::swap(&mut self.guesses, guesses);
         self.stamp = usual;
         result
     }
