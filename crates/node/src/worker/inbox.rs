@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(super) const WAKER: Token = Token(usize::MAX);
 pub(super) const CAPACITY: usize = 256;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every arrival is an event")]
 pub(super) enum Arrival {
     Event(Event),
     /// A connection to a peer, with the greeting behind it.
