@@ -25,6 +25,8 @@ const PROBE_BYTES: usize = 31 << 20;
 /// The reserve is at most this share of the process's limit.
 const RESERVE_DIVISOR: u64 = 32;
 const TICK: Duration = Duration::from_millis(100);
+/// Near the limit, freed memory must not count against the process for that long.
+const CLOSE_TICK: Duration = Duration::from_millis(10);
 
 /// More than a busy worker needs beside its state, for buffers, compaction and the reserve.
 pub(crate) const SLACK_BYTES: usize = 512 << 20;
@@ -63,8 +65,9 @@ pub(crate) fn tend(reserve_bytes: u64) -> io::Result<()> {
     let work = move || {
         let mut may_trim_at = Instant::now();
         loop {
-            thread::sleep(TICK);
-            let (used, limit) = (resident_bytes(), LIMIT.load(Relaxed));
+            let limit = LIMIT.load(Relaxed);
+            thread::sleep(if resident_bytes() as u64 > limit / 2 { CLOSE_TICK } else { TICK });
+            let used = resident_bytes();
             let is_bloated = used.saturating_sub(EXPECTED.load(Relaxed)) > SLACK_BYTES;
             if used as u64 > limit / 3 * 2 || is_bloated && may_trim_at <= Instant::now() {
                 give_back();

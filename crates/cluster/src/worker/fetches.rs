@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use epochwright_engine::{Absent, Found};
 
-use super::{Context, Effect, room};
+use super::{Context, Effect, Pressure, room};
 
 /// The most requests that are out at once.
 const MAX_REQUESTS: usize = 128;
@@ -35,11 +35,12 @@ impl Fetches {
     }
 
     /// Takes one epoch's share of what deferred transactions wait for. A value that has come stays for
-    /// some epochs, so fetching faster than those run would take memory without bound.
+    /// some epochs, so fetching faster than those run would take memory without bound. So would
+    /// the replies that values turn into, which is why a worker that is full fetches none.
     pub(super) fn epoch_finished(&mut self, cx: &Context) {
         let mut bytes = 0;
         let fits = |wanted: &Absent| {
-            let had_room = bytes < cx.settings.fetch_bytes;
+            let had_room = bytes < cx.settings.fetch_bytes && cx.pressure < Pressure::Full;
             bytes += wanted.bytes();
             had_room
         };

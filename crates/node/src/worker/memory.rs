@@ -37,7 +37,8 @@ pub(super) struct MemoryArgs {
     /// new calls get `retry` [default: the cgroup's limit, or the machine's]
     #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_MEMORY_LIMIT")]
     memory_limit: Option<u32>,
-    /// Memory for recent replies, up to a sixteenth of the limit. Older ones are fetched from the store when asked for
+    /// Memory for recent replies, up to a sixteenth of the limit. Older ones are fetched from the
+    /// store when asked for
     #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_REPLY_MEMORY", default_value_t = 128)]
     reply_memory: u32,
 }

@@ -39,6 +39,8 @@ struct Undo {
     large: Vec<Arc<LargeFields>>,
     /// The large values that have been written since. The next checkpoint stores them.
     written: Vec<Weak<Cell>>,
+    /// The size of the small changes that the next checkpoint has taken to the store.
+    taken_bytes: usize,
     replies: Mark,
     carried: Vec<Admitted>,
 }
@@ -217,6 +219,8 @@ impl Partition {
         } else if carried_before {
             self.changes.delete(&[CARRIED]);
         }
+        let covered = self.undo.back_mut().expect("an installed partition");
+        covered.taken_bytes = self.changes.small_bytes();
         self.begin_undo(epoch, time);
         self.changes.time = time;
         std::mem::take(&mut self.changes)
@@ -231,6 +235,7 @@ impl Partition {
             rows: Vec::new(),
             large: Vec::new(),
             written: Vec::new(),
+            taken_bytes: 0,
             replies: self.replies.end(),
             carried: self.carried.clone(),
         });
@@ -297,7 +302,10 @@ impl Partition {
     }
 
     pub(crate) fn unsaved_bytes(&self) -> usize {
-        let undo = self.undo.iter().map(|undo| undo.rows.len() + size_of_val(&undo.written[..]));
+        let undo = self
+            .undo
+            .iter()
+            .map(|undo| undo.rows.len() + size_of_val(&undo.written[..]) + undo.taken_bytes);
         self.changes.small_bytes() + self.unsaved_values.bytes() + undo.sum::<usize>()
     }
 
