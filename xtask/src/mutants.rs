@@ -199,10 +199,6 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/reactions.rs", "cx.engine.still_lacks(&wanted)", "true")],
     },
     Mutant {
-        bug: "a fetch gives up when its segment has been merged and deleted",
-        edits: &[("snapshot/src/values.rs", "if !self.names(&object)", "if false")],
-    },
-    Mutant {
         bug: "a replay does not fetch the values that it lacks",
         edits: &[("cluster/src/worker/membership.rs", "self.fetches.want(lacking);", "")],
     },
@@ -289,12 +285,18 @@ const ADDITION_MUTANTS: &[Mutant] = &[
     },
 ];
 
-/// These need a store that gives a wrong answer with a right checksum, which the simulated one never
-/// does. The snapshots' own tests must find them.
-const STORE_MUTANTS: &[Mutant] = &[Mutant {
-    bug: "a large value is taken without a look at its hash",
-    edits: &[("snapshot/src/values.rs", "wanted.matches(found)", "found.key == wanted.key")],
-}];
+/// These need a store that gives a wrong answer with a right checksum, or that holds one read
+/// through a whole compaction. The simulated one does neither. The snapshots' own tests must find them.
+const STORE_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a large value is taken without a look at its hash",
+        edits: &[("snapshot/src/values.rs", "wanted.matches(found)", "found.key == wanted.key")],
+    },
+    Mutant {
+        bug: "a fetch gives up when its segment has been merged and deleted",
+        edits: &[("snapshot/src/values.rs", "if !self.names(&object)", "if false")],
+    },
+];
 
 /// No answer depends on failure detection, so these cost only time. The timed scenarios of the
 /// simulator and of the coordinators must find them.

@@ -82,7 +82,7 @@ impl Shape {
                 },
                 load_pause: millis(dice, &[20, 500]),
                 fetch_bytes: pick(dice, &[1, usual.fetch_bytes]),
-                state_bytes: pick(dice, &[0, 8000, usual.state_bytes]),
+                state_bytes: pick(dice, &[0, 0, 8000, usual.state_bytes]),
                 ..usual
             },
             snapshots: pick(dice, &[epochwright_snapshot::Settings::TINY, Default::default()]),

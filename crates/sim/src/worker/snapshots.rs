@@ -220,7 +220,7 @@ async fn fetch(
             host.world.count("fetches");
             // Long enough for the value to be overwritten, before it is read or after.
             let dawdle = async || {
-                if host.world.one_in(16) {
+                if host.world.one_in(8) {
                     host.world.linger(0..1000).await;
                 }
             };

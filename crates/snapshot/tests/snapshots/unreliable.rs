@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use async_trait::async_trait;
 use bytes::Bytes;
 use epochwright_snapshot::{Error, Listed, MemoryStore, ObjectStore, Part};
+use futures::channel::oneshot;
 use parking_lot::Mutex;
 
 /// What becomes of one call.
@@ -23,6 +24,8 @@ pub(crate) struct Unreliable {
     /// For the next calls. Those after them succeed.
     pub fates: Mutex<VecDeque<Fate>>,
     pub traffic: Mutex<Traffic>,
+    /// The next read waits for this.
+    pub gate: Mutex<Option<oneshot::Receiver<()>>>,
     late: Mutex<Vec<(String, Option<Bytes>)>>,
     checksums: Mutex<BTreeMap<String, u32>>,
 }
@@ -83,6 +86,10 @@ impl ObjectStore for Unreliable {
     }
 
     async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+        let gate = self.gate.lock().take();
+        if let Some(gate) = gate {
+            gate.await.ok();
+        }
         let bytes = self.answer(self.objects.get(name, part).await)?;
         let mut traffic = self.traffic.lock();
         traffic.gets += 1;

@@ -1,26 +1,32 @@
-//! A large value that is fetched after its partition was loaded must be the one that was left out.
+//! Fetching a large value: it must be the right one, wherever it has moved, and take few requests.
 
-use epochwright_engine::{Partition, Placement, Secret};
+use epochwright_engine::{Absent, Partition, Placement, Secret};
 use epochwright_snapshot::{Error, Settings};
+use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::executor::block_on;
 
 use crate::cluster::Cluster;
 
-/// An entity's key, and a field's ID.
-const FIELD: &[u8] = b"\x06walletada\x01\0\0\0";
+/// An entity's key and a field's ID, behind a kind.
+fn key(kind: &str, entity: u32) -> Vec<u8> {
+    format!("{kind}type{entity:05}\x01\0\0\0").into()
+}
+
+fn absent(entity: u32, value: &[u8]) -> Absent {
+    let length = u32::try_from(value.len()).unwrap();
+    let summary = [&length.to_le_bytes()[..], blake3::hash(value).as_bytes()].concat();
+    let mut partition = Partition::empty(0, Secret::PUBLIC);
+    partition.restore(&key("h", entity), &summary).unwrap();
+    partition.absent_values().next().unwrap()
+}
 
 /// Fetches a field from a sound store that has `stored`, for a partition that awaits `awaited`.
 fn fetch(stored: &[u8], awaited: &[u8]) -> Result<usize, Error> {
     let mut cluster = Cluster::new(Settings::TINY, Placement::even(1, 1));
-    cluster.write(0, [b"f", FIELD].concat(), Some(stored.to_vec()));
+    cluster.write(0, key("f", 0), Some(stored.to_vec()));
     cluster.checkpoint();
-
-    let length = u32::try_from(awaited.len()).unwrap();
-    let summary = [&length.to_le_bytes()[..], blake3::hash(awaited).as_bytes()].concat();
-    let mut partition = Partition::empty(0, Secret::PUBLIC);
-    partition.restore(&[b"h", FIELD].concat(), &summary).unwrap();
-    let wanted = partition.absent_values().next().unwrap();
-    block_on(cluster.writers[0].fetch_value(&wanted, false)).map(|found| found.len())
+    block_on(cluster.writers[0].fetch_value(&absent(0, awaited), false)).map(|found| found.len())
 }
 
 /// Its block's checksum is right, as it would be if the store gave another version of the field.
@@ -32,4 +38,50 @@ fn a_large_value_that_does_not_match_its_hash_is_refused() {
         assert!(matches!(error, Error::Corrupt { .. }), "{error}");
         assert!(error.to_string().contains("does not match its hash"), "{error}");
     }
+}
+
+#[test]
+fn a_value_is_found_although_its_object_is_merged_and_deleted_during_the_read() {
+    let mut cluster = Cluster::new(Settings::TINY, Placement::even(1, 1));
+    cluster.write(0, key("f", 0), Some(vec![1; 300]));
+    cluster.checkpoint();
+    let (writer, wanted) = (cluster.writers[0].clone(), absent(0, &[1; 300]));
+    let (open, gate) = oneshot::channel();
+    *cluster.store.gate.lock() = Some(gate);
+    let mut fetching = Box::pin(writer.fetch_value(&wanted, false));
+    assert!(fetching.as_mut().now_or_never().is_none());
+
+    for round in 0..8 {
+        cluster.write(0, key("f", 1), Some(vec![round; 300]));
+        cluster.checkpoint();
+        cluster.compact();
+        cluster.clean();
+    }
+    assert!(cluster.load(&cluster.announced[0]).is_err(), "the first object is still there");
+    drop(open);
+    assert!(wanted.matches(&block_on(fetching).unwrap()[0]));
+}
+
+#[test]
+fn a_value_takes_one_request_however_many_segments_there_are_and_a_short_one_brings_others() {
+    let mut cluster = Cluster::new(Settings::default(), Placement::even(1, 1));
+    for entity in 0..5000 {
+        let bytes = if entity < 50 { 30_000 } else { 300 };
+        cluster.write(0, key("f", entity), Some(vec![entity as u8; bytes]));
+        if entity < 50 || entity == 4999 {
+            cluster.checkpoint();
+        }
+    }
+    cluster.change_view(Placement::even(1, 1));
+    let fetch = |entity: u32, bytes: usize| {
+        let (wanted, before) =
+            (absent(entity, &vec![entity as u8; bytes]), *cluster.store.traffic.lock());
+        let found = block_on(cluster.writers[0].fetch_value(&wanted, true)).unwrap();
+        let after = *cluster.store.traffic.lock();
+        assert!(found.iter().any(|found| wanted.matches(found)));
+        assert_eq!(after.gets - before.gets, 1);
+        (found.len(), after.read - before.read)
+    };
+    assert!(matches!(fetch(7, 30_000), (1, ..30_100)));
+    assert!(matches!(fetch(2500, 300), (150.., ..=65_536)));
 }
