@@ -19,8 +19,8 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// A load can take gigabytes a second.
 const CLOSE_PERIOD: Duration = Duration::from_millis(10);
 const NOTICE_PERIOD: Duration = Duration::from_millis(200);
-/// What a busy worker takes with no state: buffers, threads, and the allocator's reserve.
-const BASE_BYTES: usize = 256 << 20;
+/// What a busy worker takes with no state: buffers, threads, decoded values, and the allocator's holes.
+const BASE_BYTES: usize = 384 << 20;
 const HIGH_PERCENT: u64 = 75;
 /// The rest of the limit is for what is under way, and for checkpoints and compaction.
 const SHORT_PERCENT: u64 = 85;
