@@ -359,6 +359,10 @@ const DETECTION_MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/liveness.rs", " || has_woken", "")],
     },
     Mutant {
+        bug: "a spare is let back on the strength of an old sprint",
+        edits: &[("cluster/src/liveness.rs", "condition.activity == Activity::Spare", "false")],
+    },
+    Mutant {
         bug: "a spare waits for a young checkpoint",
         edits: &[("cluster/src/worker/prospect.rs", "is_growth && ", "false && ")],
     },

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::awake::AwakeClock;
 use crate::tuning::{Service, TUNING};
 use crate::watchlist::to_watch;
-use crate::{Condition, Heartbeat, Load, Member, ProbeReport, View, Vitals};
+use crate::{Activity, Condition, Heartbeat, Load, Member, ProbeReport, View, Vitals};
 
 /// Rises whenever a recovery gets further. Clones share it, so that it reaches the heartbeats from
 /// any thread, also in the middle of a long piece of work.
@@ -149,6 +149,8 @@ impl Liveness {
         // The first heartbeat after a pause tells the coordinators how long it was.
         let has_woken = std::mem::take(&mut self.clock.pause) >= TUNING.tick;
         let heartbeat = is_round || has_woken || wait >= Some(TUNING.stall);
+        // A spare has no work that would show that it is still starved.
+        self.is_sprint_wanted |= condition.activity == Activity::Spare;
         let sprint = self.begin_sprint(now);
         Tick { ping, heartbeat, sprint, fallen_silent, sleep: self.clock.sleep }
     }

@@ -93,7 +93,8 @@ fn a_freeze_just_after_a_wrong_eviction_is_found_in_three_times_that_stall() {
         let mut rig = Rig::running(4).quiet();
         rig.run(60_000 + phase);
         assert_eq!((stall(&mut rig, vec![Worker(0)], 130), rig.run(2000)), (1, 1));
-        assert_eq!(stall(&mut rig, vec![Worker(1)], 450), 1);
+        rig.frozen = vec![Worker(1)];
+        assert_eq!((rig.run(360), rig.run(60)), (0, 1));
     }
 }
 

@@ -141,3 +141,12 @@ fn the_owner_of_a_hot_key_stays_when_its_machine_becomes_crowded() {
     starve(&mut rig, 0..1);
     assert_eq!(rig.run(20_000), 0);
 }
+
+#[test]
+fn a_throttled_worker_that_only_its_lag_gave_away_stays_out() {
+    let mut rig = Rig::running(4).quiet();
+    (rig.workers[0].delay, rig.workers[0].sprint_share) = (Duration::from_millis(50), 0.1);
+    assert_eq!(rig.run(1500), 1);
+    rig.workers[0].delay = Duration::ZERO;
+    assert_eq!(rig.run(20_000), 0);
+}
