@@ -4,7 +4,8 @@ Workers move in lockstep, so one that is dead, cut off or slow stops them all. C
 2 s after a kill and 3 s after a freeze, load and replay included. A wrong eviction cannot give a
 wrong answer, since the control log fences it, but it costs everyone a rollback and a replay.
 
-[One rule](suspicion.md) has since replaced the timeouts and backoffs described here. The reasons for each check stand.
+[One rule](suspicion.md) has since replaced the timeouts and backoffs described here. The reasons for each check stand, but sprints are now
+shorter and more frequent.
 
 ## Witnesses, not a timeout
 

@@ -153,6 +153,8 @@ after the store was started. With two wiped that took 4.5 s. These missed a targ
 - A worker cut from one broker stopped commits for 5 to 11 s.
 - A freeze soon after a wrong eviction took about 1 s, not 250 ms. A worker stopped for 9 ms in every 10 went after 4.9 and 6.5 s, not 1.5.
 
+The detector [has since changed](suspicion.md#which-alarms-count) for all three.
+
 Four clusters reported nodes that had stopped. In three, the check had started a killed worker while its port was still held, and a
 worker does not wait for its port. That left one cluster with no worker for 75 s. In the fourth, two workers were frozen as the check's
 shell ended, which sends such processes SIGHUP. We reproduced that with other processes, but had not recorded these two's exit status.

@@ -89,12 +89,13 @@ fn a_wrong_eviction_is_not_repeated_and_is_forgotten_in_time() {
 
 #[test]
 fn a_freeze_just_after_a_wrong_eviction_is_found_in_three_times_that_stall() {
-    for phase in (0..100).step_by(20) {
+    for phase in (0..100).step_by(10) {
         let mut rig = Rig::running(4).quiet();
         rig.run(60_000 + phase);
         assert_eq!((stall(&mut rig, vec![Worker(0)], 130), rig.run(2000)), (1, 1));
         rig.frozen = vec![Worker(1)];
-        assert_eq!((rig.run(360), rig.run(60)), (0, 1));
+        // Probers begin to ask up to 20 ms into a stall, so they time this one at 110 ms or more.
+        assert_eq!((rig.run(330), rig.run(90)), (0, 1));
     }
 }
 
