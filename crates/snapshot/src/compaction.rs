@@ -75,6 +75,12 @@ impl Compaction {
         self.mostly_copies
     }
 
+    /// What it has yet to read of checkpoints' small segments, each of which costs a load a request.
+    pub fn sweep_bytes(&self) -> u64 {
+        let tasks = self.waiting.iter().flatten().filter(|_| self.lane == Lane::Sweep);
+        tasks.map(Task::bytes).sum()
+    }
+
     /// About what the first step will read.
     pub fn step_bytes(&self) -> u64 {
         let first = self.waiting.front().into_iter().flatten().map(Task::bytes).sum::<u64>();

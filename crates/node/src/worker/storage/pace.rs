@@ -28,6 +28,9 @@ const FIRST_SLOT: Duration = Duration::from_millis(100);
 const COMPACTION_FACTOR: f64 = 1.5;
 const LEAST_COMPACTION_BYTES: f64 = 2e6;
 const LEAST_COPYING_BYTES: f64 = 6e6;
+/// A sweep is paced to take no longer than this, however far behind it is. Every new view abandons
+/// the running one, so a longer one would never end while machines come and go.
+const MAX_SWEEP_TIME: Duration = Duration::from_secs(3);
 /// After this long without a checkpoint there are no calls to disturb.
 const IDLE: Duration = Duration::from_secs(2);
 const IDLE_COMPACTION_BYTES: f64 = 64e6;
@@ -45,6 +48,8 @@ pub(super) struct Pace {
     workers: u16,
     most_compaction_bytes: f64,
     least_bytes: f64,
+    /// The rate that ends this job's sweep in time.
+    sweep_rate: f64,
     /// When the last checkpoint came, and the bytes a second that checkpoints have lately had.
     recent: Arc<Mutex<(Instant, f64)>>,
     slowdown: Arc<Mutex<f64>>,
@@ -59,6 +64,7 @@ impl Pace {
             workers,
             most_compaction_bytes,
             least_bytes: LEAST_COMPACTION_BYTES,
+            sweep_rate: 0.0,
             recent: Arc::new(Mutex::new((Instant::now(), 0.0))),
             slowdown: Arc::new(Mutex::new(1.0)),
             free_from: Arc::new(Mutex::new(Instant::now())),
@@ -94,7 +100,11 @@ impl Pace {
 
     pub(super) fn for_job(&self, job: &Compaction) -> Self {
         let least_bytes = if job.mostly_copies() { LEAST_COPYING_BYTES } else { self.least_bytes };
-        Self { least_bytes, ..self.clone() }
+        Self { least_bytes, ..self.for_sweep(job.sweep_bytes()) }
+    }
+
+    fn for_sweep(&self, bytes: u64) -> Self {
+        Self { sweep_rate: bytes as f64 / MAX_SWEEP_TIME.as_secs_f64(), ..self.clone() }
     }
 
     /// When a compaction may begin. Every worker finds its own due at the same checkpoint.
@@ -113,7 +123,8 @@ impl Pace {
         let (last, written) = *self.recent.lock();
         let least = if last.elapsed() > IDLE { IDLE_COMPACTION_BYTES } else { self.least_bytes };
         let least = least * (WORKERS_AT_FULL_RATE / f64::from(self.workers)).min(1.0);
-        let rate = (written * COMPACTION_FACTOR).max(least) / *self.slowdown.lock();
+        let rate =
+            (written * COMPACTION_FACTOR).max(least).max(self.sweep_rate) / *self.slowdown.lock();
         Duration::from_secs_f64(bytes as f64 / rate.min(self.most_compaction_bytes))
     }
 
@@ -141,6 +152,12 @@ mod tests {
         tokio::time::sleep(Duration::from_secs(15)).await;
         let wait = |leeway| last.before_encoding(1 << 30, Duration::from_secs(leeway)).as_secs();
         assert_eq!([20, 6, 0].map(wait), [4, 1, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sweep_that_is_behind_takes_no_longer_unless_the_operator_limits_it() {
+        let rest = |limit| Pace::new(0, 96, limit).for_sweep(6_000_000).rest(6_000_000);
+        assert_eq!([f64::INFINITY, 1e6].map(rest), [MAX_SWEEP_TIME, Duration::from_secs(6)]);
     }
 
     #[tokio::test(start_paused = true)]
