@@ -84,7 +84,9 @@ impl World {
         }
         let view = if self.one_in(4) { self.log.borrow().control.view_number() } else { 0 };
         let reads = ReadBatch::decode(ReadBatch::encode(view, batch.finish()));
-        let (world, worker) = (Rc::clone(self), self.below(self.workers.borrow().len().max(1)));
+        // After the faults, a machine beyond the cluster's size is gone for good.
+        let machines = if self.is_stormy() { self.workers.borrow().len() } else { self.size.get() };
+        let (world, worker) = (Rc::clone(self), self.below(machines.max(1)));
         self.send(Node::Gateway(gateway), Node::Worker(worker), move || {
             if let Some(process) = world.live_worker(worker) {
                 process.read(reads.expect("a batch arrives as it left"));
