@@ -26,7 +26,7 @@ class Rejected(CallError):
 class OutcomeUnknown(CallError):
     """The call may have taken effect, or may yet. Look up its `id`, or send it again with it.
 
-    If `code` is `id_expired`, it never will from now on, and only the state can tell whether it has.
+    If `code` is `id_expired`, it no longer can, and only the state can tell whether it has.
     """
 
 

@@ -146,7 +146,9 @@ class AsyncClient:
 
     def read(self, entity: type[Entity] | str, key: str) -> Any:
         """Like `entity`, but every function is sent as a read, and must change nothing."""
-        return Remote(entity, key, lambda call: self._ask(_send, self._connection, call, None, True))
+        return Remote(
+            entity, key, lambda call: self._ask(_send, self._connection, call, None, True)
+        )
 
     async def request(self, id: str) -> Reply | None:
         connection = self._connection
