@@ -43,6 +43,9 @@ pub struct ChaosArgs {
     /// Calls a second, over all workloads
     #[arg(long, default_value = "4k", value_parser = epochwright_bench::count::<u64>)]
     rate: u64,
+    /// Reads a second beside them
+    #[arg(long, default_value = "0", value_parser = epochwright_bench::count::<u64>)]
+    read_rate: u64,
     /// Wallets in each workload; fewer make each --fault's set-up shorter [default: by the workload]
     #[arg(long, value_parser = epochwright_bench::count::<u32>)]
     fans: Option<u32>,
@@ -130,7 +133,13 @@ impl ChaosArgs {
             ([], _) => vec![Workload::Sale],
             (chosen, _) => chosen.to_vec(),
         };
-        let traffic = Traffic { workloads, rate: self.rate, fans: self.fans, seed };
+        let traffic = Traffic {
+            workloads,
+            rate: self.rate,
+            read_rate: self.read_rate,
+            fans: self.fans,
+            seed,
+        };
         if self.faults.is_empty() {
             let is_wanted = |fault: &&Fault| self.except.iter().all(|it| it.name != fault.name);
             let faults = Vec::from_iter(CATALOGUE.iter().filter(is_wanted));

@@ -16,6 +16,7 @@ pub(crate) struct Traffic {
     pub workloads: Vec<Workload>,
     /// Over all the workloads.
     pub rate: u64,
+    pub read_rate: u64,
     pub fans: Option<u32>,
     pub seed: u64,
 }
@@ -47,6 +48,7 @@ impl Load {
     ) -> anyhow::Result<Self> {
         let mut options = Options::new(testbed.manifest().gateways.clone());
         options.rate = traffic.rate.div_ceil(traffic.workloads.len() as u64);
+        options.read_rate = traffic.read_rate.div_ceil(traffic.workloads.len() as u64);
         (options.duration, options.timeline) = (at_most, Some(timeline));
         options.seed = Some(traffic.seed);
         options.scale.fans = traffic.fans;

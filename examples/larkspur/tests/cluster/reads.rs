@@ -9,6 +9,12 @@ use serde_json::{Value, json};
 use crate::client::{Client, eventually};
 use crate::start;
 
+fn appended_bytes(client: &Client) -> String {
+    let metrics = client.get("/metrics").body;
+    let mut lines = metrics.as_str().unwrap().lines();
+    lines.find(|line| line.starts_with("epochwright_gateway_appended_bytes")).unwrap().into()
+}
+
 #[test]
 fn a_read_is_answered_like_a_call_and_leaves_nothing() {
     let (_dir, cluster) = start(&["--workers", "3", "--gateways", "2"]);
@@ -33,6 +39,7 @@ fn a_read_is_answered_like_a_call_and_leaves_nothing() {
     assert_eq!((read.error(), &read.body["outcome"]), (call.error(), &json!("aborted")));
     assert_eq!(client.read("wallet/ada/nothing", "").error().0, 404);
 
+    let before = appended_bytes(&client);
     // A label may be that of a call, may be repeated, and does not expire.
     let line =
         |id| json!({"id": id, "read": true, "entity": "wallet", "key": "ada", "function": "get"});
@@ -42,6 +49,7 @@ fn a_read_is_answered_like_a_call_and_leaves_nothing() {
     echoed.sort_unstable();
     assert_eq!(echoed, labels);
     assert!(replies.iter().all(|reply| reply["result"]["balance"] == 49), "{replies:?}");
+    assert_eq!(appended_bytes(&client), before);
     assert_eq!(client.get("/v1/requests/label").status, 404);
 }
 
