@@ -81,6 +81,10 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/shard.rs", "records.iter().map(|record| match", "records.iter().filter(|it| it.offset().is_some()).map(|record| match")],
     },
     Mutant {
+        bug: "a replay takes all of a record of which its epoch took a part",
+        edits: &[("cluster/src/worker/shard.rs", "part.clone().map(", "part.clone().filter(|_| false).map(")],
+    },
+    Mutant {
         bug: "a reader's lost report is never sent again",
         edits: &[("cluster/src/worker/intake.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
     },

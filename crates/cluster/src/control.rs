@@ -20,6 +20,8 @@
 //! decides nothing until some record names an anchor that it has seen, and then goes on from that
 //! anchor. The log is trimmed only up to an anchor that has been named.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp, WorkerIndex};
 use serde::{Deserialize, Serialize};
@@ -60,8 +62,8 @@ pub struct Cut {
 /// How a cut names one record of its input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InputRecord {
-    /// Its offset in the shard.
-    At(u64),
+    /// Its offset in the shard, and which of its bytes the epoch took, unless it took all.
+    At(u64, Option<Range<usize>>),
     /// The record itself. It ran from a preview, and its append to the shard was late.
     Inline(Bytes),
 }
@@ -69,7 +71,7 @@ pub enum InputRecord {
 impl InputRecord {
     pub fn offset(&self) -> Option<u64> {
         match self {
-            Self::At(offset) => Some(*offset),
+            Self::At(offset, _) => Some(*offset),
             Self::Inline(_) => None,
         }
     }

@@ -22,9 +22,6 @@ pub enum Greeting {
     Probe,
     /// The worker answers with one frame of [`Bulletin`](crate::Bulletin).
     Bulletin,
-    /// From a gateway, whose later frames are each a [`Rumour`](crate::Rumour). The worker answers
-    /// each with an empty frame, and passes it on to the others who greeted it so.
-    Grapevine,
     /// From a gateway to the member with this incarnation. Its later frames are each a
     /// [`Preview`](crate::Preview), and get no answer.
     Previews(u64),

@@ -130,10 +130,13 @@ impl Requests {
             return cancel();
         }
         if let Some(refusal) = arrival.refusal {
-            let is_held = refusal == Refusal::Quarantined;
-            tally.shed += u64::from(is_held);
-            self.replies
-                .send(waiter, if is_held { &Answer::Quarantined } else { &Answer::SendAgain });
+            let answer = match refusal {
+                Refusal::SendAgain => Answer::SendAgain,
+                Refusal::Quarantined => Answer::Quarantined,
+                Refusal::Overloaded(flow) => Answer::Overloaded(flow),
+            };
+            tally.shed += u64::from(refusal != Refusal::SendAgain);
+            self.replies.send(waiter, &answer);
             return cancel();
         }
         if door.skips_repeats && (!runs || directions.drops(order)) {

@@ -129,6 +129,7 @@ pub(crate) fn count(commit: &mut Commit, tally: &mut Tally) {
             _ => continue,
         };
         *count += 1;
+        tally.cost(transaction.function).finished += 1;
         let last = tally.epochs_to_finish.len() - 1;
         tally.epochs_to_finish[last.min(transaction.order.age() as usize)] += 1;
     }

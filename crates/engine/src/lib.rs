@@ -73,14 +73,14 @@ pub use plan::Plan;
 pub use reads::Router;
 pub use recall::{Recall, Retention};
 pub use reply::{Answer, Position, Reply};
-pub use request::{Action, Batch, BatchWriter, Call, GatewayId, Request};
+pub use request::{Action, Backlog, Batch, BatchWriter, Call, GatewayId, Request};
 pub use reservation::Reservation;
 pub use run::limits;
 pub use sample::Sample;
 pub use schema::{Claim, FieldSchema, Named, SchemaHistory, TypeSchema};
 pub use secret::Secret;
 pub use state::{ExpiringHash, IdHash, Partition, expiring_hash, id_hash};
-pub use step::{Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
+pub use step::{Cost, Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
 pub use vet::{Unreadable, vet, vet_values};
 pub use writes::Writes;
 

@@ -89,6 +89,8 @@ impl Caution {
 pub enum Refusal {
     SendAgain,
     Quarantined,
+    /// See [`Answer::Overloaded`](crate::Answer::Overloaded).
+    Overloaded(u32),
 }
 
 /// By shard, and by index among the requests that the shard gives to the epoch.

@@ -50,6 +50,9 @@ pub enum Answer<'a> {
     IdExpired,
     /// To a read: it would have changed something.
     NotReadOnly,
+    /// It was dropped without effect, because this flow, which is its function or its entity, has
+    /// more calls than the cluster can run.
+    Overloaded(u32),
 }
 
 impl Answer<'_> {

@@ -1,17 +1,32 @@
 //! The records of the input log: batches of requests, each with the way back to its client.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Malformed;
 
-const FORMAT: u8 = 1;
-/// The format, a checksum of all that follows it, and the gateway.
-const HEADER_BYTES: usize = 1 + 8 + 8;
+const FORMAT: u8 = 2;
+/// The format, a checksum of all that follows it, the gateway, and its [`Backlog`].
+const HEADER_BYTES: usize = 1 + 8 + 8 + 2 + 2 + 4;
 
 /// One run of one gateway process, chosen at random when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GatewayId(pub u64);
+
+/// What a gateway says in each record about the calls that workers cannot see. It steers only which
+/// calls are shed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    /// The age of its oldest call that has not run.
+    pub age: Duration,
+    /// The age of this record's oldest call.
+    pub held: Duration,
+    /// How many calls it has throttled since its last record.
+    pub throttled: u32,
+}
 
 /// What a client asks to run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,8 +110,15 @@ impl BatchWriter {
     pub fn new(gateway: GatewayId) -> Self {
         let mut bytes = vec![0; HEADER_BYTES];
         bytes[0] = FORMAT;
-        bytes[9..].copy_from_slice(&gateway.0.to_le_bytes());
+        bytes[9..17].copy_from_slice(&gateway.0.to_le_bytes());
         Self { bytes, requests: 0 }
+    }
+
+    pub fn set_backlog(&mut self, Backlog { age, held, throttled }: Backlog) {
+        let millis = |time: Duration| u16::try_from(time.as_millis()).unwrap_or(u16::MAX);
+        self.bytes[17..19].copy_from_slice(&millis(age).to_le_bytes());
+        self.bytes[19..21].copy_from_slice(&millis(held).to_le_bytes());
+        self.bytes[21..25].copy_from_slice(&throttled.to_le_bytes());
     }
 
     pub fn push(&mut self, request: &Request<'_>) {
@@ -119,27 +141,67 @@ impl BatchWriter {
     }
 }
 
-/// A record of the input log whose checksum is right.
+/// A record of the input log whose checksum is right, or some of its requests.
 #[derive(Clone, Debug)]
-pub struct Batch(bytes::Bytes);
+pub struct Batch {
+    record: bytes::Bytes,
+    /// Where the requests lie in it.
+    part: Range<usize>,
+}
 
 impl Batch {
     pub fn verify(record: bytes::Bytes) -> Result<Self, Malformed> {
-        if record.len() < HEADER_BYTES || record[0] != FORMAT {
+        if record.first() != Some(&FORMAT) {
             return Err(Malformed("input record: unknown format"));
         }
-        if record[1..9] != xxh3_64(&record[9..]).to_le_bytes() {
+        if record.len() < HEADER_BYTES || record[1..9] != xxh3_64(&record[9..]).to_le_bytes() {
             return Err(Malformed("input record: wrong checksum"));
         }
-        Ok(Self(record))
+        Ok(Self { part: HEADER_BYTES..record.len(), record })
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.len()
+        self.part.len()
+    }
+
+    /// Keeps the first so many requests, and returns the others.
+    pub fn split_off(&mut self, requests: usize) -> Self {
+        let kept: usize = self.encoded().take(requests).map(|(_, bytes)| bytes.len()).sum();
+        let rest = self.with_part(self.part.start + kept..self.part.end);
+        self.part.end = rest.part.start;
+        rest
+    }
+
+    /// Which bytes of its record it has, unless it has all.
+    pub fn part(&self) -> Option<Range<usize>> {
+        Some(self.part.clone()).filter(|part| *part != (HEADER_BYTES..self.record.len()))
+    }
+
+    /// Another [`part`](Self::part) of the same record.
+    pub fn with_part(&self, part: Range<usize>) -> Self {
+        Self { record: self.record.clone(), part }
+    }
+
+    /// A record of just these requests.
+    pub fn to_record(&self) -> bytes::Bytes {
+        let bytes = [&self.record[..HEADER_BYTES], &self.record[self.part.clone()]].concat();
+        BatchWriter { bytes, requests: 0 }.finish().into()
     }
 
     pub fn gateway(&self) -> GatewayId {
-        GatewayId(u64::from_le_bytes(self.0[9..HEADER_BYTES].try_into().expect("eight bytes")))
+        GatewayId(u64::from_le_bytes(self.record[9..17].try_into().expect("eight bytes")))
+    }
+
+    /// Only the first part of a record counts its throttled calls.
+    pub fn backlog(&self) -> Backlog {
+        let millis = |at: usize| u16::from_le_bytes([self.record[at], self.record[at + 1]]);
+        let [age, held] = [17, 19].map(|at| Duration::from_millis(millis(at).into()));
+        let throttled = u32::from_le_bytes(*self.record[21..].first_chunk().expect("a header"));
+        Backlog {
+            age,
+            held,
+            throttled: if self.part.start == HEADER_BYTES { throttled } else { 0 },
+        }
     }
 
     pub fn requests(&self) -> impl Iterator<Item = Request<'_>> {
@@ -148,7 +210,7 @@ impl Batch {
 
     /// Each request with its bytes, which are quicker to pass on than to make again.
     pub(crate) fn encoded(&self) -> impl Iterator<Item = (Request<'_>, &[u8])> {
-        let mut rest = &self.0[HEADER_BYTES..];
+        let mut rest = &self.record[self.part.clone()];
         std::iter::from_fn(move || {
             let (request, tail) = postcard::take_from_bytes(rest).ok()?;
             Some((request, rest.split_off(..rest.len() - tail.len())?))

@@ -1,5 +1,7 @@
 //! What goes into an epoch, what passes between its steps, and what comes out.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -157,4 +159,24 @@ pub struct Tally {
     /// How many transactions took 1, 2, ... epochs. The last entry also counts all longer ones.
     pub epochs_to_finish: [u64; 8],
     pub samples: Vec<Sample>,
+    /// By the function that the client called.
+    pub costs: Vec<(FunctionId, Cost)>,
+}
+
+impl Tally {
+    pub(crate) fn cost(&mut self, function: FunctionId) -> &mut Cost {
+        let at = self.costs.iter().position(|(known, _)| *known == function).unwrap_or_else(|| {
+            self.costs.push((function, Cost::default()));
+            self.costs.len() - 1
+        });
+        &mut self.costs[at].1
+    }
+}
+
+/// The time that one function's transactions ran for, the discarded runs included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cost {
+    pub time: Duration,
+    pub runs: u32,
+    pub finished: u32,
 }

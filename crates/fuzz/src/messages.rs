@@ -4,14 +4,12 @@
 
 use bytes::Bytes;
 use epochwright_cluster::worker::{Note, PeerFrame};
-use epochwright_cluster::{
-    Bulletin, ControlLog, ControlRecord, Greeting, Heartbeat, Preview, Rumour,
-};
+use epochwright_cluster::{Bulletin, ControlLog, ControlRecord, Greeting, Heartbeat, Preview};
 use epochwright_engine::{Batch, BatchWriter, Malformed, Reply};
 use epochwright_snapshot::SharedRead;
 use xxhash_rust::xxh3::xxh3_64;
 
-const WIRE_KINDS: u8 = 9;
+const WIRE_KINDS: u8 = 8;
 const CONTROL_VARIANTS: u8 = 4;
 
 pub(crate) fn wire(input: &[u8]) -> bool {
@@ -20,15 +18,14 @@ pub(crate) fn wire(input: &[u8]) -> bool {
         0 => is_stable(bytes, |bytes| Ok(Greeting::decode(bytes)?.encode())),
         1 => is_stable(bytes, |bytes| Ok(Heartbeat::decode(bytes)?.encode())),
         2 => is_stable(bytes, |bytes| Ok(Bulletin::decode(bytes)?.encode())),
-        3 => is_stable(bytes, |bytes| Ok(Rumour::decode(bytes)?.encode())),
+        3 => is_stable(bytes, |bytes| Ok(Preview::decode(bytes)?.encode())),
         4 => is_stable(bytes, |bytes| {
             let mut again = Vec::new();
             PeerFrame::decode(&Bytes::copy_from_slice(bytes))?.encode(&mut again);
             Ok(again)
         }),
         5 => is_stable(bytes, |bytes| Ok(Note::decode(bytes)?.encode())),
-        6 => is_stable(bytes, |bytes| Ok(Preview::decode(bytes)?.encode())),
-        7 => is_stable(bytes, |frame| {
+        6 => is_stable(bytes, |frame| {
             let read = SharedRead::decode(frame)?;
             read.cut(&Bytes::from_static(b"a span"));
             Ok(read.encode())

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
-use epochwright_cluster::{ControlLog, Preview, Rumour};
+use epochwright_cluster::{ControlLog, Preview};
 use epochwright_engine::Reply;
 use epochwright_log::{Log, Stream};
 use futures::stream::FuturesUnordered;
@@ -25,23 +25,13 @@ pub(crate) struct Dispatcher {
     pub(crate) previews: Previews,
     pub(crate) submissions: mpsc::Receiver<Submission>,
     pub(crate) links: mpsc::Receiver<LinkEvent>,
-    pub(crate) rumours: watch::Sender<Rumour>,
     pub(crate) control: watch::Receiver<ControlLog>,
     pub(crate) metrics: Arc<Metrics>,
 }
 
 impl Dispatcher {
     pub(crate) async fn run(self) {
-        let Self {
-            mut ledger,
-            log,
-            previews,
-            mut submissions,
-            mut links,
-            rumours,
-            control,
-            metrics,
-        } = self;
+        let Self { mut ledger, log, previews, mut submissions, mut links, control, metrics } = self;
         let mut appends = FuturesUnordered::new();
         let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
         let (mut arrivals, mut events) = (Vec::new(), Vec::new());
@@ -74,23 +64,13 @@ impl Dispatcher {
                     metrics.append_seconds.observe(began.elapsed().as_secs_f64());
                     ledger.appended(shard, outcome.ok(), Instant::now());
                 }
-                () = &mut timer => {
-                    let now = Instant::now();
-                    if let Some(view) = control.borrow().view() {
-                        ledger.turnstiles.signs.learn(view.secret);
-                    }
-                    ledger.advance(control.borrow().last_cut(), now);
-                    if let Some(rumour) = ledger.turnstiles.tell(now) {
-                        rumours.send_replace(rumour);
-                    }
-                }
+                () = &mut timer => ledger.advance(control.borrow().last_cut(), Instant::now()),
                 // Replies go before new calls, and those that have come leave in one write.
                 1.. = links.recv_many(&mut events, limits::QUEUED_FRAMES) => {
                     let now = Instant::now();
                     for event in &events {
                         match event {
                             LinkEvent::Changed => ledger.links_changed(now),
-                            LinkEvent::Rumour(rumour) => ledger.turnstiles.hear(rumour, now),
                             LinkEvent::Timing(timing) => ledger.timer.hear(timing, now),
                             LinkEvent::Replies(..) => {}
                         }

@@ -6,8 +6,6 @@
 //!    └──────────┴───────────┴──────────┘           failed or stalled; passed over; replies overdue
 //! ```
 //!
-//! Calls to a crowded entity are first `InLine` at its turnstile, as a submission of their own.
-//!
 //! At the deadline the client is told `retry`. A submission that is then waiting in the log stays
 //! here until it is executed, because it is still work that newer calls must wait behind.
 
@@ -15,27 +13,28 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 use std::ptr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use epochwright_cluster::overload::Tuning;
 use epochwright_cluster::{Cut, EpochTimes};
-use epochwright_engine::{Answer, Application, BatchWriter, GatewayId, Reply};
+use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply};
 use epochwright_log::Offset;
 
-use crate::admission::{Admission, Governor};
+use crate::admission::Admission;
 use crate::latency::{CallTimer, SubmissionTimes};
 use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
 use crate::shards::{Fate, Place, Shards};
 use crate::submission::{SharedLine, Submission};
-use crate::turnstiles::Turnstiles;
+use crate::throttle::Rates;
 
 /// A ticket is a submission's number times this, plus the call's index in it.
 pub(crate) const TICKETS_EACH: u64 = limits::SUBMISSION_CALLS as u64;
 
 #[derive(Clone, Copy)]
 enum Stage {
-    InLine,
     Queued,
     Appending,
     Logged(Place),
@@ -57,7 +56,7 @@ struct Pending {
     resend: Resend,
     unanswered: usize,
     arrived: Instant,
-    /// When it passed the turnstiles, or was last known to have been executed. Calls that are sent
+    /// When it arrived, or was last known to have been executed. Calls that are sent
     /// again after that were waiting for the store or for a link, which is no sign of overload.
     entered: Instant,
     /// When it was last put in a record.
@@ -109,8 +108,10 @@ pub(crate) struct Ledger {
     application: Arc<dyn Application>,
     admission: Arc<Admission>,
     metrics: Arc<Metrics>,
-    governor: Governor,
-    pub(crate) turnstiles: Turnstiles,
+    rates: Rates,
+    /// The age of the oldest submission that has not been executed, as of the last sweep.
+    longest_wait: Duration,
+    cramped_until: Instant,
     pub(crate) timer: CallTimer,
     pub(crate) shards: Shards,
     pending: BTreeMap<u64, Pending>,
@@ -135,10 +136,11 @@ impl Ledger {
         Self {
             gateway,
             application,
-            turnstiles: Turnstiles::new(admission.signs.clone(), now),
             admission,
             metrics,
-            governor: Governor::default(),
+            rates: Rates::default(),
+            longest_wait: Duration::ZERO,
+            cramped_until: now,
             timer: CallTimer::default(),
             shards: Shards::new(shards, gateway.0 as usize, now),
             pending: BTreeMap::new(),
@@ -150,54 +152,28 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn submit(&mut self, mut submission: Submission, now: Instant) {
-        while let Some(turnstile) =
-            { submission.calls.turnstiles().find(|at| self.turnstiles.is_crowded(*at)) }
-        {
-            let mut crowd = submission.split_off(turnstile, &self.admission);
-            self.turnstiles.wait(turnstile, self.next_number, crowd.calls.len(), now);
-            // A line must not fill the backlog that everybody shares.
-            crowd.backlog.set(0);
-            self.add(crowd, now);
+    pub(crate) fn submit(&mut self, submission: Submission, now: Instant) {
+        if submission.calls.len() == 0 {
+            return;
         }
-        if submission.calls.len() > 0 {
-            self.turnstiles.note_bystanders(submission.calls.entities(), now);
-            let number = self.add(submission, now);
-            self.release(number, now);
-        }
-    }
-
-    fn add(&mut self, submission: Submission, now: Instant) -> u64 {
-        let pending = Pending {
+        let mut pending = Pending {
             unanswered: submission.calls.len(),
             times: SubmissionTimes::new(submission.received, now),
             submission,
-            stage: Stage::InLine,
+            stage: Stage::Queued,
             resend: Resend::Unasked,
             arrived: now,
             entered: now,
             sent: now,
             abandoned: false,
         };
+        self.queue.push(self.next_number, &mut pending);
         self.pending.insert(self.next_number, pending);
         self.next_number += 1;
-        self.next_number - 1
-    }
-
-    /// Lets a submission through its turnstile, unless it has been given up.
-    fn release(&mut self, number: u64, now: Instant) {
-        let Some(pending) = self.pending.get_mut(&number) else { return };
-        pending.submission.calls.turnstiles().for_each(|at| self.turnstiles.enter(at));
-        pending.submission.backlog.set(pending.unanswered);
-        pending.entered = now;
-        self.queue.push(number, pending);
     }
 
     /// A record to append now, and its shard. The outcome goes to [`appended`](Self::appended).
     pub(crate) fn next_record(&mut self, now: Instant) -> Option<(u16, Vec<u8>)> {
-        while let Some(number) = self.turnstiles.next(now) {
-            self.release(number, now);
-        }
         let full = self.queue.bytes >= limits::RECORD_BYTES;
         if self.queue.sizes.is_empty() || (!full && self.shards.spaced_until(now).is_some()) {
             return None;
@@ -215,6 +191,9 @@ impl Ledger {
             numbers.push(number);
             pending.times.sent(numbers[0], now);
         }
+        let held = now - self.pending[&numbers[0]].arrived;
+        let throttled = self.admission.throttle.take_refusals();
+        record.set_backlog(Backlog { age: self.longest_wait, held, throttled });
         self.shards.begin(shard, numbers, now);
         self.metrics.appended_calls.inc_by(record.requests() as u64);
         self.metrics.appended_bytes.inc_by(record.bytes() as u64);
@@ -261,7 +240,9 @@ impl Ledger {
         let mut last = None;
         let answered =
             replies.map(Into::into).filter(|reply| self.answer(reply, &mut last, now)).count();
-        self.governor.answered(answered, &self.admission, now);
+        if answered > 0 {
+            *self.admission.last_reply.lock() = Some(now);
+        }
         for number in self.unflushed.drain(..) {
             if let Some(pending) = self.pending.get_mut(&number) {
                 pending.submission.client.flush();
@@ -278,7 +259,7 @@ impl Ledger {
         now: Instant,
     ) -> bool {
         if *reply == Reply::CRAMPED {
-            self.governor.worker_is_cramped(now);
+            self.cramped_until = now + limits::CRAMPED;
         }
         let (number, index) = (reply.ticket / TICKETS_EACH, reply.ticket % TICKETS_EACH);
         let Some(pending) = self.pending.get_mut(&number) else { return false };
@@ -296,8 +277,8 @@ impl Ledger {
         let Submission { calls, client, .. } = &mut pending.submission;
         let is_unknown = reply.answer == Answer::NotFound;
         let rejection = is_unknown.then(|| calls.rejection(index as usize).cloned()).flatten();
-        let Some((id, turnstile, tag)) = calls.answer(index as usize) else { return false };
-        self.turnstiles.leave(turnstile);
+        let Some((id, flows, tag)) = calls.answer(index as usize) else { return false };
+        self.rates.count(flows, &reply.answer, now);
         if !pending.abandoned {
             if let Some(times) = times {
                 self.timer.answered(number, &pending.times, times);
@@ -346,16 +327,22 @@ impl Ledger {
     /// Does what is due, given the newest cut.
     pub(crate) fn advance(&mut self, cut: Option<&Cut>, now: Instant) {
         if self.sweep_at <= now {
+            // Time in which this process did not run says nothing about the cluster.
+            let stopped = (now - self.sweep_at).saturating_sub(limits::LATE_SWEEP);
+            if !stopped.is_zero() {
+                self.pending.values_mut().for_each(|it| it.entered = now.min(it.entered + stopped));
+            }
             self.sweep_at = now + limits::SWEEP;
             if let Some(cut) = cut {
                 self.shards.observe(cut, now);
             }
             let stalled = self.shards.newly_stalled(now);
             self.send_again(stalled, "append_stalled");
-            let longest_wait = self.sweep(now);
-            self.turnstiles.adjust(longest_wait, now);
-            self.metrics.flooded_entities.set(self.turnstiles.floods() as i64);
-            self.governor.adjust(longest_wait, &self.admission, now);
+            self.longest_wait = self.sweep(now);
+            let is_hopeless = self.longest_wait > Tuning::DEFAULT.hopeless_wait;
+            self.admission.hopeless.store(is_hopeless, Relaxed);
+            self.rates.adjust(&self.admission.throttle, now);
+            self.admission.cramped.store(now < self.cramped_until, Relaxed);
         }
     }
 
@@ -367,11 +354,6 @@ impl Ledger {
                 pending.entered = now;
             }
             let doubt = match pending.stage {
-                Stage::InLine if now - pending.arrived < limits::WAITING_IN_LINE => return true,
-                Stage::InLine => {
-                    pending.submission.refuse(&Refusal::OVERLOADED, &self.metrics);
-                    return false;
-                }
                 Stage::Queued | Stage::Appending => None,
                 Stage::Logged(place) => match self.shards.fate(place, now) {
                     Fate::Waiting => None,
@@ -403,7 +385,6 @@ impl Ledger {
             pending.abandoned |= pending.submission.client.is_gone();
             let over = pending.abandoned && !matches!(pending.stage, Stage::Logged(_));
             if over {
-                pending.submission.calls.turnstiles().for_each(|at| self.turnstiles.leave(at));
                 self.queue.remove(*number);
             }
             !over

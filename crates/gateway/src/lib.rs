@@ -31,7 +31,6 @@ mod command;
 mod console;
 mod control;
 mod dispatch;
-mod grapevine;
 mod http;
 mod latency;
 mod ledger;
@@ -45,7 +44,7 @@ mod reads;
 mod shards;
 mod submission;
 mod threads;
-mod turnstiles;
+mod throttle;
 mod validate;
 
 use std::sync::Arc;
@@ -89,7 +88,7 @@ async fn serve_on(
     workers: Links,
 ) {
     let gateway = GatewayId(rand::random());
-    let admission = Arc::new(Admission::new());
+    let admission = Arc::new(Admission::new(std::time::Instant::now()));
     let metrics = Arc::new(Metrics::new());
     let (submit, mut submissions) = mpsc::channel(limits::QUEUED_SUBMISSIONS);
     let (submit_reads, reads) = mpsc::channel(limits::QUEUED_SUBMISSIONS);
@@ -131,16 +130,12 @@ async fn serve_on(
     let log = dispatch::refuse_until(log, &mut submissions, &metrics).await;
 
     let (report, links) = mpsc::channel(limits::QUEUED_FRAMES);
-    let (rumours, ours) = watch::channel(Default::default());
     let now = std::time::Instant::now();
     let ledger = Ledger::new(gateway, application, log.shards(), admission, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
-    tasks.spawn(grapevine::maintain(workers.clone(), view.clone(), ours, report.clone()));
     let previews = previews::Previews::start(&mut tasks, &workers, &view, log.shards());
     tasks.spawn(links::maintain(workers, gateway, view, report));
-    tasks.spawn(
-        Dispatcher { ledger, log, previews, submissions, links, rumours, control, metrics }.run(),
-    );
+    tasks.spawn(Dispatcher { ledger, log, previews, submissions, links, control, metrics }.run());
 
     // None of them ends by itself, and a gateway that lacks one must not look healthy.
     if let Some(Err(failure)) = tasks.join_next().await {

@@ -24,6 +24,8 @@ pub(crate) const READING_A_CHUNK: Duration = Duration::from_secs(30);
 
 // How much is held for clients.
 pub(crate) const BACKLOG_CALLS: usize = 500_000;
+/// The same while calls wait so long that they are about to time out.
+pub(crate) const HOPELESS_BACKLOG_CALLS: usize = 1000;
 pub(crate) const BACKLOG_BYTES: usize = 256 * MIB;
 pub(crate) const ARRIVING_BYTES: usize = 256 * MIB;
 pub(crate) const UNREAD_BYTES: usize = 512 * MIB;
@@ -31,33 +33,8 @@ pub(crate) const UNREAD_BYTES: usize = 512 * MIB;
 pub(crate) const SMALL_RESULT_BYTES: usize = KIB;
 pub(crate) const QUEUED_SUBMISSIONS: usize = 4096;
 pub(crate) const QUEUED_FRAMES: usize = 64;
-
-// Overload: see `admission`.
-pub(crate) const CONGESTED_AGE: Duration = Duration::from_millis(1500);
-/// The same after a pause. It leaves time to answer before the [`DEADLINE`].
-pub(crate) const MAX_PAUSED_WAIT: Duration = Duration::from_millis(3500);
 /// How long calls are refused after a worker says that it has no room for its partitions.
 pub(crate) const CRAMPED: Duration = Duration::from_secs(1);
-pub(crate) const CONGESTED_BACKLOG: Duration = Duration::from_millis(500);
-/// A shorter wait never lowers the bound on the backlog.
-pub(crate) const LONG_WAIT: Duration = Duration::from_secs(1);
-/// With no longer a wait, a refusal shows only that the bound is too low.
-pub(crate) const SHORT_WAIT: Duration = Duration::from_millis(250);
-pub(crate) const CONGESTION_ENDS: Duration = Duration::from_secs(2);
-pub(crate) const LEAST_BACKLOG_CALLS: usize = 1000;
-
-// Crowds at one entity: see `turnstiles`.
-pub(crate) const FIRST_WINDOW_CALLS: usize = 4096;
-pub(crate) const NARROW_WINDOW_CALLS: usize = 3072;
-pub(crate) const LEAST_WINDOW_CALLS: usize = 128;
-pub(crate) const ACCEPTABLE_DELAY: Duration = Duration::from_millis(100);
-pub(crate) const LINE_CALLS: usize = 3 * BATCH_LINES;
-pub(crate) const WAITING_IN_LINE: Duration = Duration::from_secs(3);
-/// The time between a gateway's rumours, with and without a line.
-pub(crate) const BUSY_RUMOURS: Duration = Duration::from_millis(50);
-pub(crate) const CALM_RUMOURS: Duration = Duration::from_secs(1);
-pub(crate) const SILENT_GRAPEVINE: Duration = Duration::from_secs(3);
-pub(crate) const RUMOUR_LINES: usize = 1000;
 
 // The way to the log and back.
 pub(crate) const SUBMISSION_CALLS: usize = 1024;
@@ -74,6 +51,8 @@ pub(crate) const CHUNK_BYTES: usize = 128 * KIB;
 // When to try again, and when to give up.
 pub(crate) const DEADLINE: Duration = Duration::from_secs(5);
 pub(crate) const SWEEP: Duration = Duration::from_millis(10);
+/// A sweep that is later than this shows that the process was stopped.
+pub(crate) const LATE_SWEEP: Duration = Duration::from_millis(250);
 pub(crate) const LEAST_STALL: Duration = Duration::from_millis(50);
 pub(crate) const SICK_SHARD: Duration = Duration::from_secs(1);
 pub(crate) const UNREAD_SHARD: Duration = Duration::from_millis(300);

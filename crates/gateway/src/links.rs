@@ -10,7 +10,7 @@ use std::io;
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochwright_cluster::{EpochTimes, Greeting, Member, Rumour, Timing, TimingFrame};
+use epochwright_cluster::{EpochTimes, Greeting, Member, Timing, TimingFrame};
 use epochwright_engine::GatewayId;
 use epochwright_link::{Link, Links};
 use futures::{SinkExt, TryStreamExt};
@@ -32,7 +32,6 @@ pub(crate) enum LinkEvent {
     Timing(Timing<Instant>),
     /// There is a new view or a new connection, so earlier replies may have gone astray.
     Changed,
-    Rumour(Rumour),
 }
 
 pub(crate) async fn maintain(

@@ -4,7 +4,7 @@ use hyper::StatusCode;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -25,7 +25,6 @@ pub(crate) struct Metrics {
     pub(crate) appended_bytes: Counter,
     resent_calls: Labelled,
     pub(crate) failed_appends: Counter,
-    pub(crate) flooded_entities: Gauge,
     pub(crate) append_seconds: Histogram,
     pub(crate) submission_seconds: Histogram,
     pub(crate) stages: Histograms,
@@ -43,7 +42,6 @@ impl Metrics {
             appended_bytes: Counter::default(),
             resent_calls: Labelled::default(),
             failed_appends: Counter::default(),
-            flooded_entities: Gauge::default(),
             append_seconds: seconds(),
             submission_seconds: seconds(),
             stages: Histograms::new(),
@@ -74,8 +72,6 @@ impl Metrics {
         let gateway = registry.sub_registry_with_prefix("gateway");
         gateway.register("replies", "Replies; a batch refused whole is one", self.replies.clone());
         gateway.register("resent_calls", "Calls queued again", self.resent_calls.clone());
-        let help = "Entities that are held back, since most calls to them are refused";
-        gateway.register("flooded_entities", help, self.flooded_entities.clone());
         gateway.register("stage_seconds", "Where each call's time went", self.stages.clone());
         for (name, help, counter) in [
             ("appended_calls", "Calls sent to the log, repeats included", &self.appended_calls),
@@ -96,7 +92,7 @@ impl Metrics {
         }
         for (name, help, value) in [
             ("backlog_calls", "Calls let in and unanswered", admission.backlog_calls.used()),
-            ("backlog_limit_calls", "The backlog at which calls are refused", admission.bound()),
+            ("throttled_flows", "Overloaded functions and entities", admission.throttle.flows()),
             ("backlog_bytes", "Memory held by the backlog", admission.backlog_bytes.used()),
             ("arriving_bytes", "Memory held by request bodies", admission.arriving_bytes.used()),
             ("unread_bytes", "Memory held by unread replies", admission.unread_bytes.used()),

@@ -172,7 +172,7 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
         Answer::Unfinished | Answer::SendAgain => Refusal::UNFINISHED.write(id, out),
         Answer::ShortOfMemory => Refusal::SHORT_OF_MEMORY.write(id, out),
         Answer::Quarantined => Refusal::QUARANTINED.write(id, out),
-        Answer::Shed => Refusal::OVERLOADED.write(id, out),
+        Answer::Shed | Answer::Overloaded(_) => Refusal::OVERLOADED.write(id, out),
     }
 }
 

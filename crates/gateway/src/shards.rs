@@ -48,7 +48,7 @@ struct Append {
 struct Shard {
     append: Option<Append>,
     sick_at: Option<Instant>,
-    /// The offset after the last record that was executed, and when it last grew.
+    /// The offset after the last record that was executed, and when an epoch last took anything.
     end: Offset,
     advanced: Moment,
     /// The offset after the record of this gateway's last append, unless that failed or there is none.
@@ -159,8 +159,9 @@ impl Shards {
 
     pub(crate) fn observe(&mut self, cut: &Cut, now: Instant) {
         self.epoch = cut.epoch;
-        for (shard, end) in self.shards.iter_mut().zip(&cut.ends) {
-            if shard.end != *end {
+        for ((number, shard), end) in (0..).zip(&mut self.shards).zip(&cut.ends) {
+            // An epoch may have taken only a part of a record.
+            if shard.end != *end || cut.inputs.iter().any(|(gave, _)| *gave == number) {
                 (shard.end, shard.advanced) = (*end, Moment { time: now, epoch: cut.epoch });
             }
         }

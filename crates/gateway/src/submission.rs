@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use epochwright_cluster::overload::Flows;
 use epochwright_engine::{Action, Call, Function, FunctionId, Request};
 use futures::channel::mpsc;
 use hyper::StatusCode;
@@ -11,7 +12,6 @@ use crate::admission::{Admission, Charge};
 use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::Refusal;
-use crate::turnstiles::Turnstile;
 
 /// Tells whose a reply is, where a submission has the calls of many clients.
 pub(crate) type Tag = u32;
@@ -47,7 +47,7 @@ enum Target {
 struct Entry {
     bounds: [u32; 4],
     target: Target,
-    turnstile: Turnstile,
+    flows: Flows,
     tag: Tag,
     answered: bool,
 }
@@ -68,15 +68,8 @@ impl Calls {
         let start = self.text.len() as u32;
         self.text.push_str(id);
         let end = self.text.len() as u32;
-        // A lookup enters no entity, so any turnstile will do.
-        let (bounds, turnstile) = ([start, end, end, end], rand::random());
-        self.entries.push(Entry {
-            bounds,
-            target: Target::Lookup,
-            turnstile,
-            tag: 0,
-            answered: false,
-        });
+        let (bounds, flows) = ([start, end, end, end], Flows::default());
+        self.entries.push(Entry { bounds, target: Target::Lookup, flows, tag: 0, answered: false });
     }
 
     /// Adds a call, unless `write_arguments` refuses it. That may only add to the text it is given,
@@ -85,7 +78,7 @@ impl Calls {
         &mut self,
         id: &str,
         key: &str,
-        turnstile: Turnstile,
+        flows: Flows,
         write_arguments: impl FnOnce(&mut String) -> Result<Result<FunctionId, Rejection>, Refusal>,
     ) -> Result<(), Refusal> {
         let start = self.text.len();
@@ -94,12 +87,8 @@ impl Calls {
         let function =
             write_arguments(&mut self.text).inspect_err(|_| self.text.truncate(start))?;
         let bounds = [start, start + id.len(), arguments, self.text.len()].map(|at| at as u32);
-        let (target, turnstile) = match function {
-            Ok(function) => (Target::Function(function), turnstile),
-            // Like a lookup, it enters no entity.
-            Err(rejection) => (self.keep(rejection), rand::random()),
-        };
-        self.entries.push(Entry { bounds, target, turnstile, tag: 0, answered: false });
+        let target = function.map_or_else(|rejection| self.keep(rejection), Target::Function);
+        self.entries.push(Entry { bounds, target, flows, tag: 0, answered: false });
         Ok(())
     }
 
@@ -128,39 +117,11 @@ impl Calls {
         self.text.len() + self.rejection_bytes
     }
 
-    /// Marks a call as answered and returns its ID, turnstile and tag, the first time.
-    pub(crate) fn answer(&mut self, index: usize) -> Option<(&str, Turnstile, Tag)> {
+    /// Marks a call as answered and returns its ID, flows and tag, the first time.
+    pub(crate) fn answer(&mut self, index: usize) -> Option<(&str, Flows, Tag)> {
         let entry = self.entries.get_mut(index).filter(|entry| !entry.answered)?;
         entry.answered = true;
-        Some((entry.id(&self.text), entry.turnstile, entry.tag))
-    }
-
-    /// Those of the calls that have no answer yet.
-    pub(crate) fn turnstiles(&self) -> impl Iterator<Item = Turnstile> {
-        self.entries.iter().filter(|entry| !entry.answered).map(|entry| entry.turnstile)
-    }
-
-    /// Those of the calls that may run.
-    pub(crate) fn entities(&self) -> impl Iterator<Item = Turnstile> {
-        let runs = |entry: &&Entry| matches!(entry.target, Target::Function(_));
-        self.entries.iter().filter(runs).map(|entry| entry.turnstile)
-    }
-
-    /// Moves the first calls for one turnstile out: no more than the least window has room for.
-    fn extract(&mut self, turnstile: Turnstile) -> Self {
-        let mut taken = Self::default();
-        let theirs = self.entries.extract_if(.., |entry| entry.turnstile == turnstile);
-        for entry in theirs.take(limits::LEAST_WINDOW_CALLS) {
-            let (start, new_start) = (entry.bounds[0], taken.text.len() as u32);
-            taken.text.push_str(&self.text[start as usize..entry.bounds[3] as usize]);
-            let bounds = entry.bounds.map(|at| at - start + new_start);
-            let target = match entry.target {
-                Target::Rejected(at) => taken.keep(self.rejections[usize::from(at)].clone()),
-                other => other,
-            };
-            taken.entries.push(Entry { bounds, target, ..entry });
-        }
-        taken
+        Some((entry.id(&self.text), entry.flows, entry.tag))
     }
 
     /// The calls that have no answer yet. A call's ticket is `first_ticket` plus its index.
@@ -230,13 +191,6 @@ impl Submission {
         self.calls.entries.last_mut().expect("a call was added").tag = tag;
         self.backlog.set(self.calls.len());
         self.memory.set(self.calls.memory());
-    }
-
-    /// Makes a submission of its own of some calls for one turnstile.
-    pub(crate) fn split_off(&mut self, turnstile: Turnstile, admission: &Admission) -> Self {
-        let client = Client::new(self.client.sender.clone(), admission);
-        let part = Self::new(self.calls.extract(turnstile), client, &mut self.backlog, admission);
-        Self { received: self.received, ..part }
     }
 
     /// Tells the client about every call that has no answer yet.

@@ -7,7 +7,9 @@
 use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Instant;
 
+use epochwright_cluster::overload::Flows;
 use epochwright_engine::{Application, FunctionId};
 use hyper::StatusCode;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
@@ -18,7 +20,7 @@ use crate::canonical::{Canonicalizer, Invalid};
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Rejection};
-use crate::turnstiles::Signs;
+use crate::throttle::Throttle;
 
 /// The functions that clients may call.
 pub(crate) struct Catalog {
@@ -81,16 +83,16 @@ pub(crate) struct Unchecked<'a> {
 
 pub(crate) struct Validator<'a> {
     catalog: &'a Catalog,
-    signs: &'a Signs,
+    throttle: &'a Throttle,
     canonicalizer: Canonicalizer,
 }
 
 impl<'a> Validator<'a> {
-    pub(crate) fn new(catalog: &'a Catalog, signs: &'a Signs) -> Self {
-        Self { catalog, signs, canonicalizer: Canonicalizer::default() }
+    pub(crate) fn new(catalog: &'a Catalog, throttle: &'a Throttle) -> Self {
+        Self { catalog, throttle, canonicalizer: Canonicalizer::default() }
     }
 
-    /// Adds the call to `calls` if it is good or its ID must be checked, and its entity's line has room.
+    /// Adds the call to `calls` if it is good or its ID must be checked, and it is not throttled.
     pub(crate) fn call(&mut self, call: &Unchecked<'_>, calls: &mut Calls) -> Result<(), Refusal> {
         let Unchecked { id, id_is_new, is_read, entity, key, function: name, arguments } = *call;
         check_id(id)?;
@@ -100,11 +102,11 @@ impl<'a> Validator<'a> {
             return Err(Refusal::too_large("a key", limits::KEY_BYTES, "bytes"));
         }
         let function = self.catalog.find(entity, name);
-        let turnstile = self.signs.turnstile(entity, key);
-        if function.is_ok() && !is_read && self.signs.refuse(turnstile) {
+        let flows = Flows::of(entity, key, name);
+        if function.is_ok() && !is_read && !self.throttle.allows(flows, Instant::now) {
             return Err(Refusal::OVERLOADED);
         }
-        calls.push(id, key, turnstile, |text| {
+        calls.push(id, key, flows, |text| {
             let start = text.len();
             self.canonicalizer.write(arguments, text).map_err(|Invalid { problem, at }| {
                 Refusal::bad_request(format!("at byte {at} of the arguments: {problem}"))

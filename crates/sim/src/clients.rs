@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_cluster::{Preview, shard_reader};
 use epochwright_engine::testing::OwnedCall;
-use epochwright_engine::{Action, Answer, BatchWriter, GatewayId, Reply, Request};
+use epochwright_engine::{Action, Answer, Backlog, BatchWriter, GatewayId, Reply, Request};
 
 use crate::judge::Question;
 use crate::log::Stream;
@@ -65,6 +65,10 @@ impl World {
         while !open.is_empty() {
             let gateway = self.below(GATEWAYS);
             let mut batch = BatchWriter::new(GatewayId(gateway as u64));
+            if self.is_stormy() && self.one_in(4) {
+                let (age, throttled) = (self.millis(0..8000), self.below(1000) as u32);
+                batch.set_backlog(Backlog { age, throttled, ..Backlog::default() });
+            }
             for (question, tickets) in &mut open {
                 let ticket = self.judge.borrow_mut().sent(question, self.cluster_time());
                 tickets.push(ticket);
@@ -135,6 +139,7 @@ impl World {
                 Answer::NotFound => "replies: not found",
                 Answer::Unfinished => "replies: unfinished",
                 Answer::Shed => "replies: shed",
+                Answer::Overloaded(_) => "replies: overloaded",
                 Answer::ShortOfMemory => "replies: short of memory",
                 Answer::SendAgain => "replies: send again",
                 Answer::Quarantined => "replies: quarantined",
@@ -147,7 +152,9 @@ impl World {
             }
             let dropped =
                 [Answer::Shed, Answer::ShortOfMemory, Answer::SendAgain, Answer::Quarantined];
-            tickets.extend((!dropped.contains(&reply.answer)).then_some(reply.ticket));
+            let is_dropped =
+                dropped.contains(&reply.answer) || matches!(reply.answer, Answer::Overloaded(_));
+            tickets.extend((!is_dropped).then_some(reply.ticket));
         }
         let world = Rc::clone(self);
         self.send(from, Node::Gateway(gateway.0 as usize), move || {

@@ -106,7 +106,7 @@ impl Judge {
                 return Err(format!("{id} was not found after its final reply"));
             }
             (Answer::NotFound | Answer::Unfinished, None)
-            | (Answer::Shed | Answer::ShortOfMemory, Some(_))
+            | (Answer::Shed | Answer::Overloaded(_) | Answer::ShortOfMemory, Some(_))
             | (Answer::SendAgain | Answer::Quarantined, _) => {}
             (answer, _) => {
                 return Err(format!("{answer:?} is no answer to {:?}", attempt.question));

@@ -169,6 +169,9 @@ impl World {
                     if offsets.len() < records.len() {
                         self.count("late records in cuts");
                     }
+                    if records.iter().any(|record| matches!(record, InputRecord::At(_, Some(_)))) {
+                        self.count("parts of records");
+                    }
                     let logged = log.stream(Stream::Shard(*shard)).all.len() as u64;
                     if offsets.iter().any(|offset| *offset >= logged) {
                         self.fail(format!("the cut of epoch {epoch} came before its input"));

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use epochwright_cluster::overload::Tuning;
 use epochwright_cluster::worker::Settings;
 use epochwright_engine::Retention;
 use epochwright_engine::testing::{Dice, Oracle};
@@ -11,6 +12,15 @@ use futures::future::{join, join_all};
 use crate::judge::Question;
 use crate::nemesis;
 use crate::world::World;
+
+/// Takes even a short queue for overload, if a gateway says that its calls are old.
+const EAGER_TO_SHED: Tuning = Tuning {
+    overload_wait: Duration::from_millis(1),
+    queue_wait: Duration::from_millis(2),
+    hold: Duration::from_millis(20),
+    flood_refusals: 0.5,
+    ..Tuning::DEFAULT
+};
 
 /// After the last fault, for every call to finish.
 const RESUMPTION: Duration = Duration::from_secs(30);
@@ -83,6 +93,7 @@ impl Shape {
                 load_pause: millis(dice, &[20, 500]),
                 fetch_bytes: pick(dice, &[1, usual.fetch_bytes]),
                 state_bytes: pick(dice, &[0, 0, 8000, usual.state_bytes]),
+                overload: pick(dice, &[usual.overload, usual.overload, EAGER_TO_SHED]),
                 ..usual
             },
             snapshots: pick(dice, &[epochwright_snapshot::Settings::TINY, Default::default()]),

@@ -1,5 +1,6 @@
 //! The speed targets, each measured on fresh clusters and printed in a few lines.
 
+mod overload;
 mod rig;
 
 use std::fs;
@@ -22,7 +23,7 @@ const P99_LIMIT_MS: f64 = 100.0;
 /// What a search raises or lowers the rate by.
 const RUNG: f64 = 1.2;
 const MOST_RUNGS: usize = 12;
-/// How long the load is low after an overload.
+/// By how much a neighbour outlasts the load beside it.
 const CALM_SECONDS: u32 = 10;
 
 #[derive(Args)]
@@ -45,6 +46,9 @@ pub(crate) struct Figures {
     /// Draw p99 against load, from all the runs of these parts in --results
     #[arg(long, value_name = "SVG")]
     chart: Option<PathBuf>,
+    /// For overload: a workload of `bench` with its options. It may be repeated
+    #[arg(long = "workload", default_values = overload::WORKLOADS, allow_hyphen_values = true)]
+    workloads: Vec<String>,
     /// The options of `up`
     #[arg(long, default_value = "--replicated --workers 8", allow_hyphen_values = true)]
     up: String,
@@ -89,7 +93,7 @@ enum Part {
     BestAvailable,
     SingleHttp1,
     SingleHttp2,
-    /// all-buy at twice its highest rate, which @RATE gives, and then at half
+    /// Goodput and latency of each --workload, at twice and ten times its capacity, or at most @RATE
     Overload,
     /// Transfers alone, beside a floor flooded at @RATE, and beside very long transactions
     Bystanders,
@@ -164,7 +168,11 @@ impl Figures {
             Part::BestAvailable => ("best-available", 30_000),
             Part::SingleHttp1 => ("all-buy --transport http1", 100_000),
             Part::SingleHttp2 => ("all-buy --transport http2", 100_000),
-            Part::Overload => return self.overload(&fresh()?, given.unwrap_or(400_000)),
+            Part::Overload => {
+                let most = given.unwrap_or(2_000_000);
+                let measure = |it: &String| overload::measure(&fresh, it, most, self.seconds);
+                return self.workloads.iter().try_for_each(measure);
+            }
             Part::Bystanders => return self.bystanders(&fresh()?, given.unwrap_or(2_000_000)),
             Part::Light => return self.light(&fresh()?),
         };
@@ -257,25 +265,6 @@ impl Figures {
         neighbour.finish().context(MIXED_NEIGHBOUR)?;
         println!("sale-beside-mixed {beside}");
         println!("p99 x{:.2} beside {MIXED_NEIGHBOUR}", beside.p99_ms() / alone.p99_ms());
-        Ok(())
-    }
-
-    fn overload(&self, rig: &Rig, best: u64) -> anyhow::Result<()> {
-        let seconds = self.seconds;
-        let waves = format!("{}:{seconds}s,{}:{CALM_SECONDS}s", 2 * best, best / 2);
-        let run =
-            rig.bench(&format!("all-buy --defer-refused --waves {waves}"), seconds + CALM_SECONDS)?;
-        let commits: f64 = run.each_second("commits_received").take(seconds as usize).sum();
-        let rate = commits / f64::from(seconds);
-        let troubled = run.each_second("refused").zip(run.each_second("p99_ms"));
-        let troubled = troubled.map(|(refused, p99)| refused > 0.0 || p99 > P99_LIMIT_MS);
-        let troubled: Vec<_> = troubled.skip(seconds as usize).collect();
-        println!("{run}");
-        println!(
-            "committed {rate:.0} a second, {:.0}% of {best}; first normal second after the drop: {}",
-            100.0 * rate / best as f64,
-            troubled.iter().position(|troubled| !troubled).map_or("none".into(), |s| s.to_string())
-        );
         Ok(())
     }
 

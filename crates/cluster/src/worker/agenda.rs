@@ -6,6 +6,7 @@ use epochwright_engine::{Facts, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::exchange::{Frame, Merge};
+use crate::overload::Usage;
 
 pub type PeerFrame = Frame<StepFacts>;
 
@@ -38,6 +39,8 @@ pub(super) struct Agenda {
     pub(super) full: bool,
     /// Some worker has requests that wait for the store.
     pub(super) recalling: bool,
+    /// Of the epoch before.
+    pub(super) usage: Option<Box<Usage>>,
 }
 
 impl Merge for StepFacts {
@@ -54,5 +57,8 @@ impl Merge for StepFacts {
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
         ours.recalling |= theirs.recalling;
+        if let Some(usage) = &theirs.usage {
+            ours.usage.get_or_insert_default().merge(usage);
+        }
     }
 }

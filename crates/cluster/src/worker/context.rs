@@ -13,6 +13,7 @@ use super::relay::Relay;
 use super::trail::Trails;
 use super::{Effect, Identity, Now, Pressure, Settings, StepFacts};
 use crate::exchange::Mailbox;
+use crate::overload::Size;
 use crate::{ProgressCounter, ViewNumber, version_hash};
 
 pub(super) struct Context {
@@ -32,6 +33,8 @@ pub(super) struct Context {
     /// When this worker began to run new epochs in each of its recent views.
     pub(super) running_since: BTreeMap<ViewNumber, Duration>,
     pub(super) meter: Meter,
+    /// It outlives views, so that a recovery begins with epochs of the right size.
+    pub(super) size: Size,
     pub(super) progress: ProgressCounter,
     pub(super) pressure: Pressure,
     pub(super) mailbox: Mailbox<StepFacts>,
@@ -48,6 +51,7 @@ impl Context {
         engine.retain(settings.retention);
         Self {
             application: version_hash(&identity.application_version),
+            size: Size::new(settings.overload, identity.shards),
             identity,
             trails: Trails::new(settings.trail_bytes),
             settings,

@@ -7,6 +7,7 @@
 //! - A cut names only records that are in the log, or holds them, so nothing is answered before its input is durable.
 //! - An epoch may take a preview ahead of an older record. A cut therefore lists its records, and
 //!   its `ends` stop at the first record that has not run.
+//! - An epoch may take only a part of a record. The cut names that part, and the rest waits.
 //! - A new view reads on from those ends, and may run a record again. That is safe because an ID
 //!   runs once.
 //! - A shard may stall, or a gateway may die before its append, and every later epoch's replies would
@@ -17,12 +18,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Batch, Epoch, WorkerIndex};
+use epochwright_engine::{Batch, Epoch, Refusal, Refusals, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use super::epoch_size::EpochSize;
 use super::shard::Shard;
 use super::{Context, Effect, Halt, Wake};
+use crate::overload::Usage;
 use crate::{Cut, InputRecord, Preview, View, shard_reader};
 
 /// An epoch's records, by shard.
@@ -41,8 +42,8 @@ pub(super) struct Logged {
 #[derive(Default)]
 pub(super) struct Intake {
     shards: Vec<Shard>,
-    workers: usize,
-    pub(super) epoch_size: EpochSize,
+    /// This worker's part of the running epoch, or of the last.
+    pub(super) usage: Usage,
     /// The reports for epochs whose cuts have not counted yet.
     reports: VecDeque<Logged>,
     /// When to send them again, since a note may be lost.
@@ -63,7 +64,7 @@ impl Intake {
             cx.effects.push_back(Effect::ReadShard { view: view.number, shard, from });
             shards.push(Shard::new(shard, from));
         }
-        Self { shards, workers: view.members.len(), ..Self::default() }
+        Self { shards, ..Self::default() }
     }
 
     pub(super) fn accept(
@@ -94,12 +95,16 @@ impl Intake {
         self.shards.iter().any(Shard::awaits_record)
     }
 
-    /// Takes a new epoch's share of each shard.
-    pub(super) fn take_share(&mut self, cx: &mut Context) -> Input {
-        let bytes = self.epoch_size.stretch(cx.settings.epoch_bytes * self.workers);
-        let share = bytes / usize::from(cx.identity.shards);
-        let ready = self.shards.iter_mut().filter(|shard| !shard.is_empty());
-        ready.map(|shard| (shard.number, shard.take_share(cx, share))).collect()
+    /// Takes a new epoch's share of each shard, and says which of its calls are shed.
+    pub(super) fn take_share(&mut self, cx: &mut Context) -> (Input, Refusals) {
+        let (mut input, mut refusals) = (Input::new(), Refusals::new());
+        for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty()) {
+            let (batches, shed) = shard.take_share(cx, &mut self.usage);
+            let refusal = |(index, flow)| ((shard.number, index), Refusal::Overloaded(flow));
+            refusals.append(&mut shed.into_iter().map(refusal).collect());
+            input.push((shard.number, batches));
+        }
+        (input, refusals)
     }
 
     /// Gives the newest share to `epoch`, and returns its shards. It may have waited to be screened.

@@ -140,7 +140,6 @@ impl Membership {
             }
             Progress::Finished(report) => {
                 (self.epoch, self.step) = (self.epoch + 1, 0);
-                self.intake.epoch_size.epoch_ends();
                 self.fetches.epoch_finished(cx);
                 Turn::Finished(Box::new(report), std::mem::take(&mut self.agenda))
             }
@@ -158,7 +157,6 @@ impl Membership {
             return Ok(self.held.take());
         }
         let Some(mut delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
-        self.intake.epoch_size.step_ends(cx.now.elapsed);
         let delivered = Observation::Step { step: self.step_id(), at: cx.now.elapsed };
         cx.effects.push_back(Effect::Observe(delivered));
         let StepFacts { engine: mut facts, agenda } = delivery.facts;
@@ -180,7 +178,6 @@ impl Membership {
     fn post(&mut self, cx: &mut Context, outbox: Outbox, agenda: Agenda) {
         self.step += 1;
         cx.reads.seal();
-        self.intake.epoch_size.step_begins(cx.now.elapsed);
         let facts = StepFacts { engine: outbox.facts, agenda };
         let send = |frame| cx.effects.push_back(Effect::Send(frame));
         self.exchange.post(self.step_id(), outbox.parcels, facts, send);

@@ -10,15 +10,23 @@ const WINDOW: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Meter {
     since: Duration,
-    pub(super) worked: Duration,
+    worked: Duration,
+    /// Since the last epoch began.
+    pub(super) epoch_work: Duration,
     /// In the last whole window, which may have been in an earlier view.
     busy_permille: u32,
 }
 
 impl Meter {
+    pub(super) fn add(&mut self, time: Duration) {
+        self.worked += time;
+        self.epoch_work += time;
+    }
+
     /// A recovery's work says nothing about the load.
     pub(super) fn restart(cx: &mut Context) {
         cx.engine.take_work();
+        cx.meter.epoch_work = Duration::ZERO;
         (cx.meter.since, cx.meter.worked) = (cx.now.elapsed, Duration::ZERO);
     }
 

@@ -33,7 +33,6 @@ mod confirm;
 mod context;
 mod departure;
 mod effect;
-mod epoch_size;
 mod event;
 mod fetches;
 mod halt;
@@ -191,7 +190,7 @@ impl Worker {
 
     /// Takes note of how long a call of `advance` took.
     pub fn worked(&mut self, time: Duration) {
-        self.context.meter.worked += time;
+        self.context.meter.add(time);
     }
 
     pub fn next_effect(&mut self) -> Option<Effect> {

@@ -239,6 +239,8 @@ impl Running {
         let (now, epoch) = (cx.now.elapsed, self.membership.epoch() + 1);
         let first = self.scribe.is_some();
         let running_for = now.saturating_sub(self.began);
+        let mut usage = std::mem::take(&mut self.membership.intake.usage);
+        usage.work = std::mem::take(&mut cx.meter.epoch_work);
         let (shards, refusals) = if self.takes_input(cx) {
             self.screening.take(cx, &mut self.membership, running_for).begin_reads(cx)
         } else {
@@ -257,6 +259,7 @@ impl Running {
             saved: self.cadence.tell().into(),
             full: self.said_full,
             recalling: cx.engine.is_recalling(),
+            usage: Some(Box::new(usage)),
         };
         let stamp = self.scribe.as_ref().map(|scribe| scribe.stamp(cx, epoch));
         let rulings = cx.history.log().rulings().in_force(epoch);
@@ -299,6 +302,16 @@ impl Running {
             let leeway = if agenda.full { Duration::ZERO } else { left };
             Taken { changes: cx.engine.checkpoint(epoch), leeway }
         });
+        let (intake, took) = (&mut self.membership.intake, now - self.last_start);
+        let functions = cx.engine.application().functions();
+        intake.usage.add_epoch(
+            took,
+            [self.carried, report.carried],
+            &report.tally.costs,
+            functions,
+        );
+        let usage = agenda.usage.as_ref().expect("every worker tells it");
+        cx.size.epoch_finished(usage, took, report.carried, now);
         (self.carried, self.anyone_full) = (report.carried, agenda.full);
         self.is_hurried = report.carried * 200 > report.finished;
         self.screening.epoch_finished(
@@ -317,7 +330,7 @@ impl Running {
             cx.effects.push_back(Effect::Recall(recalls));
         }
 
-        let (took, unsaved_bytes) = (now - self.last_start, cx.engine.unsaved_bytes());
+        let unsaved_bytes = cx.engine.unsaved_bytes();
         let seen = Observation::Epoch { epoch, tally: report.tally, took, unsaved_bytes };
         cx.effects.push_back(Effect::Observe(seen));
     }

@@ -205,9 +205,8 @@ impl Screening {
             (self.stage, self.began) = (Stage::Running(epoch), (epoch, cx.now.elapsed));
             return share;
         }
-        let input = membership.intake.take_share(cx);
-        let mut share =
-            Share { input, refusals: Refusals::new(), reads: std::mem::take(&mut self.reads) };
+        let (input, refusals) = membership.intake.take_share(cx);
+        let mut share = Share { input, refusals, reads: std::mem::take(&mut self.reads) };
         let listed = self.sort_out(cx, epoch, running_for, &mut share);
         if listed.is_empty() {
             return share;
@@ -239,6 +238,7 @@ impl Screening {
             for (index, request) in batches.iter().flat_map(Batch::requests).enumerate() {
                 let (place, hash) = ((*shard, index), hash(cx, *shard, &request));
                 let (room, need) = match strikes.of(&hash) {
+                    _ if share.refusals.contains_key(&place) => continue,
                     Some(struck) if strikes.refuses(struck, waited(cx, struck)) => {
                         self.report(&request, hash, struck);
                         share.refusals.insert(place, Refusal::Quarantined);

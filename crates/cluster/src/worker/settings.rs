@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use epochwright_engine::{Epoch, Retention};
 
+use crate::overload;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The least time between the starts of two epochs, so that light load is not all overhead.
@@ -11,10 +13,10 @@ pub struct Settings {
     pub epoch_gap: Duration,
     /// An idle cluster runs an empty epoch this often. Its cut shows that the view is alive.
     pub idle_epoch_gap: Duration,
-    /// The input of one epoch for each worker, where steps are quick. A larger epoch has more
-    /// conflicts, and outgrows the caches. The shards share it equally, and each may give at least
-    /// one record.
+    /// The most input of one epoch. Any call may add a few bytes to the cut, which must fit in one
+    /// record. The shards share it equally, and each may give at least one record.
     pub epoch_bytes: usize,
+    pub overload: overload::Tuning,
     /// The input that a reader holds for one shard before it stops reading ahead.
     pub read_ahead_bytes: usize,
     /// If a record that an epoch took from its preview is not in the log after this long, it goes
@@ -73,7 +75,8 @@ impl Default for Settings {
         Self {
             epoch_gap: Duration::from_millis(2),
             idle_epoch_gap: Duration::from_millis(400),
-            epoch_bytes: 96 << 10,
+            epoch_bytes: 16 << 20,
+            overload: overload::Tuning::DEFAULT,
             read_ahead_bytes: 16 << 20,
             preview_timeout: Duration::from_millis(100),
             unconfirmed_epochs: 64,

@@ -1,6 +1,7 @@
 //! One shard as its reader sees it. [`intake`](super::intake) has the rules.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::intake::Logged;
 use super::{Context, Effect, Observation, Wake, spill};
+use crate::overload::{Flow, Share, Shedder, Usage, Waiting};
 use crate::{InputRecord, Preview};
 
 /// How many previews may await their records, and how many records a preview may be late by.
@@ -16,6 +18,7 @@ const MAX_PREVIEWS: usize = 64;
 
 pub(super) struct Shard {
     pub(super) number: u16,
+    shedder: Shedder,
     /// The offset of the next record to come from the log.
     next: u64,
     /// The records from the log that no epoch has taken, by offset.
@@ -33,26 +36,30 @@ pub(super) struct Shard {
 #[derive(Clone)]
 struct Record {
     bytes: Bytes,
-    batch: Batch,
-    read_at: Duration,
+    /// The requests that no epoch has taken.
+    part: Waiting,
 }
 
 /// Where a record is that an epoch has taken.
 enum Place {
-    Logged(u64),
+    /// With the part that was taken, unless that is all of it.
+    Logged(u64, Option<Range<usize>>),
     Awaited(Awaited),
 }
 
 struct Awaited {
     bytes: Bytes,
+    /// What was taken of it. The rest waits until the record is in the log.
+    batch: Batch,
+    rest: Option<Record>,
     /// From then on it goes into the cut instead.
     late_at: Duration,
 }
 
 impl Shard {
     pub(super) fn new(number: u16, next: u64) -> Self {
-        let (waiting, recent, previews, taken) = Default::default();
-        Self { number, next, waiting, waiting_bytes: 0, paused: false, recent, previews, taken }
+        let (shedder, waiting, waiting_bytes, paused, recent, previews, taken) = Default::default();
+        Self { number, shedder, next, waiting, waiting_bytes, paused, recent, previews, taken }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -84,15 +91,20 @@ impl Shard {
         self.previews.retain(|preview| preview.bytes != bytes);
 
         let mut places = self.taken.iter_mut().flat_map(|(_, places)| places);
-        if let Some(place) =
-            places.find(|place| place.awaited().is_some_and(|it| it.bytes == bytes))
-        {
-            *place = Place::Logged(offset);
-            return Ok(());
-        }
-        let batch = Batch::verify(bytes.clone()).map_err(|e| format!("{e}, at offset {offset}"))?;
-        self.waiting_bytes += bytes.len();
-        self.waiting.push_back((offset, Record { bytes, batch, read_at }));
+        let place = places.find(|place| place.awaited().is_some_and(|it| it.bytes == bytes));
+        let record = if let Some(place) = place {
+            let Awaited { batch, rest, .. } = place.awaited().expect("it was found so");
+            let rest = rest.clone();
+            *place = Place::Logged(offset, batch.part());
+            let Some(rest) = rest else { return Ok(()) };
+            rest
+        } else {
+            let batch = Batch::verify(bytes.clone());
+            let batch = batch.map_err(|error| format!("{error}, at offset {offset}"))?;
+            Record { bytes, part: Waiting::new(batch, read_at) }
+        };
+        self.waiting_bytes += record.bytes.len();
+        self.waiting.push_back((offset, record));
         // Cuts wait for an awaited record, so the reader must go on to it.
         if self.waiting_bytes > cx.settings.read_ahead_bytes && self.awaited().next().is_none() {
             self.pause(cx, true);
@@ -114,30 +126,43 @@ impl Shard {
             && self.previews.len() + self.awaited().count() < MAX_PREVIEWS
             && let Ok(batch) = Batch::verify(bytes.clone())
         {
-            self.previews.push(Record { bytes, batch, read_at });
+            self.previews.push(Record { bytes, part: Waiting::new(batch, read_at) });
         }
     }
 
-    /// Takes up to `share` bytes, and at least one record. Previews come after all that is in the
-    /// log. Those that do not fit are dropped, and their records come through the log.
-    pub(super) fn take_share(&mut self, cx: &mut Context, share: usize) -> Vec<Batch> {
-        let mut bytes = 0;
+    /// Takes as many requests as the shedder says. Previews come after all that is in the log.
+    /// Those that do not fit are dropped, and their records come through the log.
+    pub(super) fn take_share(
+        &mut self,
+        cx: &mut Context,
+        usage: &mut Usage,
+    ) -> (Vec<Batch>, Vec<(usize, Flow)>) {
         let all = self.waiting.iter().map(|(_, record)| record).chain(&self.previews);
-        let fitting = all.take_while(|record| {
-            bytes += record.bytes.len();
-            bytes <= share
-        });
-        let count = fitting.count().max(1);
-        let late_at = cx.now.elapsed + cx.settings.preview_timeout;
-        let logged = self.remove(cx, count.min(self.waiting.len())).into_iter();
-        let logged = logged.map(|(offset, record)| (Place::Logged(offset), record));
-        let previewed = self.previews.drain(..).map(|record| {
-            (Place::Awaited(Awaited { bytes: record.bytes.clone(), late_at }), record)
-        });
-        let taken = logged.chain(previewed).take(count);
-        let (places, batches) = taken.map(|(place, record)| (place, record.take(cx))).unzip();
+        let queue = Vec::from_iter(all.map(|record| &record.part));
+        let max_bytes = cx.settings.epoch_bytes / usize::from(cx.identity.shards);
+        let Share { records, last_requests, shed } =
+            self.shedder.take(&queue, max_bytes, &cx.size, cx.now.elapsed, usage);
+        let logged = self.remove(cx, records.min(self.waiting.len())).into_iter();
+        let logged = logged.map(|(offset, record)| (Some(offset), record));
+        let previewed = self.previews.drain(..).map(|record| (None, record));
+        let taken = Vec::from_iter(logged.chain(previewed).take(records));
+        let (mut places, mut batches) = (Vec::new(), Vec::new());
+        for (number, (offset, mut record)) in (1..).zip(taken) {
+            let rest = (number == records).then(|| record.part.split_off(last_requests)).flatten();
+            let rest = rest.map(|part| Record { bytes: record.bytes.clone(), part });
+            let (bytes, batch) = (record.bytes.clone(), record.take(cx));
+            places.push(if let Some(offset) = offset {
+                self.waiting_bytes += rest.as_ref().map_or(0, |rest| rest.bytes.len());
+                rest.into_iter().for_each(|rest| self.waiting.push_front((offset, rest)));
+                Place::Logged(offset, batch.part())
+            } else {
+                let late_at = cx.now.elapsed + cx.settings.preview_timeout;
+                Place::Awaited(Awaited { bytes, batch: batch.clone(), rest, late_at })
+            });
+            batches.push(batch);
+        }
         self.taken.push_back((None, places));
-        batches
+        (batches, shed)
     }
 
     pub(super) fn give(&mut self, epoch: Epoch) {
@@ -163,10 +188,11 @@ impl Shard {
         end: u64,
     ) -> Vec<Batch> {
         let batches = Vec::from_iter(records.iter().map(|record| match record {
-            InputRecord::At(offset) => {
+            InputRecord::At(offset, part) => {
                 let index = self.waiting.binary_search_by_key(offset, |(offset, _)| *offset);
                 let index = index.expect("no cut lists a record before the previous cut's end");
-                self.waiting[index].1.clone().take(cx)
+                let whole = self.waiting[index].1.clone().take(cx);
+                part.clone().map(|part| whole.with_part(part)).unwrap_or(whole)
             }
             InputRecord::Inline(bytes) => {
                 Batch::verify(bytes.clone()).expect("it was verified, and a cut has a checksum")
@@ -218,33 +244,36 @@ impl Shard {
 
 impl Record {
     fn take(self, cx: &mut Context) -> Batch {
-        if let Some(first) = self.batch.requests().next() {
-            let (gateway, first_ticket) = (self.batch.gateway(), first.ticket);
-            let taken = Observation::Taken { gateway, first_ticket, read_at: self.read_at };
+        let Waiting { batch, read_at, .. } = self.part;
+        if let Some(first) = batch.requests().next() {
+            let (gateway, first_ticket) = (batch.gateway(), first.ticket);
+            let taken = Observation::Taken { gateway, first_ticket, read_at };
             cx.effects.push_back(Effect::Observe(taken));
         }
-        self.batch
+        batch
     }
 }
 
 impl Place {
     fn for_cut(&self, now: Duration) -> Option<InputRecord> {
         match self {
-            Self::Logged(offset) => Some(InputRecord::At(*offset)),
-            Self::Awaited(it) => (it.late_at <= now).then(|| InputRecord::Inline(it.bytes.clone())),
+            Self::Logged(offset, part) => Some(InputRecord::At(*offset, part.clone())),
+            Self::Awaited(it) => {
+                (it.late_at <= now).then(|| InputRecord::Inline(it.batch.to_record()))
+            }
         }
     }
 
     fn offset(&self) -> Option<u64> {
         match self {
-            Self::Logged(offset) => Some(*offset),
+            Self::Logged(offset, _) => Some(*offset),
             Self::Awaited(_) => None,
         }
     }
 
     fn awaited(&self) -> Option<&Awaited> {
         match self {
-            Self::Logged(_) => None,
+            Self::Logged(..) => None,
             Self::Awaited(awaited) => Some(awaited),
         }
     }

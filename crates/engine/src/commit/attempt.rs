@@ -158,7 +158,9 @@ impl Attempt {
         let manner = if self.is_suspect { Manner::Careful } else { manner };
         let on_trial = self.is_suspect && !self.must_finish;
         let run = runner.run(&self.transaction, manner, on_trial, |key| view(key, state));
-        if budget.charge(self.payer(), runner.monitor.elapsed(), run.output) {
+        let (now, cost) = (runner.monitor.elapsed(), tally.cost(self.transaction.function));
+        (cost.time, cost.runs) = (cost.time + (now - budget.since), cost.runs + 1);
+        if budget.charge(self.payer(), now, run.output) {
             policy.note_slow(self.transaction.request);
         }
         state.charge(self.transaction.root.hash(), Work::Run);

@@ -74,7 +74,7 @@ pub(crate) struct Budget {
     /// Few are ever charged.
     accounts: BTreeMap<Name, Account>,
     /// When the last run or check ended. Timing from there halves the reads of the clock.
-    since: Duration,
+    pub(super) since: Duration,
     /// A replay has no choice of what to run.
     is_enforced: bool,
 }

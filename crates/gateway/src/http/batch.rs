@@ -33,7 +33,7 @@ impl Front {
         let mut admitted = self.admission.admit(count)?;
 
         let (sender, mut chunks) = futures::channel::mpsc::unbounded();
-        let mut validator = Validator::new(&self.catalog, &self.admission.signs);
+        let mut validator = Validator::new(&self.catalog, &self.admission.throttle);
         let mut rest = &lines[..];
         while !rest.is_empty() {
             let mut client = Client::new(sender.clone(), &self.admission);

@@ -182,8 +182,9 @@ impl Front {
 
         let call = Unchecked { id, id_is_new, is_read, entity, key, function, arguments };
         let collector = if is_read { &self.read_collector } else { &self.collector };
-        let reply = collector
-            .ask(|calls| Validator::new(&self.catalog, &self.admission.signs).call(&call, calls))?;
+        let reply = collector.ask(|calls| {
+            Validator::new(&self.catalog, &self.admission.throttle).call(&call, calls)
+        })?;
         drop(body);
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
     }

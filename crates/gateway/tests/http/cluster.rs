@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use epochwright_cluster::overload::Flows;
 use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Cut, Greeting, Member, View};
 use epochwright_engine::{
     Action, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
@@ -126,6 +127,7 @@ impl State {
     }
 
     /// The keys `never` and `shed` get no answer and `Shed`, and `large` gets a result of 1 MiB.
+    /// `flooded` is overloaded.
     fn answer(&mut self, request: &Request<'_>, replies: &mut Vec<u8>) {
         let mut reply =
             |answer: Answer<'_>| Reply { ticket: request.ticket, answer }.write(replies);
@@ -136,6 +138,9 @@ impl State {
         match request.action.call().map(|call| call.key) {
             Some("never") => return,
             Some("shed") => return reply(Answer::Shed),
+            Some(key @ "flooded") => {
+                return reply(Answer::Overloaded(Flows::of("echo", key, "say").entity));
+            }
             None if request.id == "running" => return reply(Answer::Unfinished),
             _ => {}
         }
@@ -219,10 +224,7 @@ impl Cluster {
             let codec = LengthDelimitedCodec::builder().max_frame_length(1 << 30).new_codec();
             let mut link = Framed::new(socket, codec);
             let greeting = Greeting::decode(&link.next().await.unwrap().unwrap());
-            if matches!(
-                greeting,
-                Ok(Greeting::Detour(..) | Greeting::Grapevine | Greeting::Previews(_))
-            ) {
+            if matches!(greeting, Ok(Greeting::Detour(..) | Greeting::Previews(_))) {
                 continue;
             }
             assert!(matches!(greeting, Ok(Greeting::Gateway(_))));

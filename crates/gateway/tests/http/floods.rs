@@ -1,43 +1,25 @@
-//! A gateway on the grapevine.
+//! A gateway whose calls a worker sheds.
 
-use bytes::Bytes;
-use epochwright_cluster::{Greeting, Rumour};
-use epochwright_gateway::Access;
-use futures::{SinkExt, StreamExt};
-use tokio::net::TcpListener;
-use tokio_util::codec::{Framed, LengthDelimitedCodec};
-
-use crate::client::{Client, eventually, line};
+use crate::client::{Client, eventually, line, summary};
 use crate::cluster::Cluster;
 
-/// Answers each line that a gateway tells of, as another would where most calls to it are refused.
-async fn cry_flood(worker: TcpListener) {
-    while let Ok((socket, _)) = worker.accept().await {
-        let mut link = Framed::new(socket, LengthDelimitedCodec::new());
-        let Some(Ok(greeting)) = link.next().await else { continue };
-        while Greeting::decode(&greeting) == Ok(Greeting::Grapevine)
-            && let Some(Ok(frame)) = link.next().await
-        {
-            let mut rumour = Rumour::decode(&frame).unwrap();
-            rumour.earnings.iter_mut().for_each(|(_, credit)| *credit = isize::MIN);
-            let _ = link.send(Bytes::from(rumour.encode())).await;
-        }
-    }
-}
-
 #[tokio::test]
-async fn a_gateway_with_a_short_line_hears_of_a_flood_at_another() {
-    let (cluster, worker) = (Cluster::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let client = Client::new(cluster.start_gateway(Access::default()).await);
-    cluster.announce(worker.local_addr().unwrap().to_string());
-    let crowd = String::from_iter((0..6000).map(|id| line(id, "never")));
-    tokio::spawn(async move {
-        loop {
-            client.batch(crowd.clone()).await;
+async fn a_flow_that_a_worker_sheds_is_kept_from_the_log_and_no_other_is() {
+    let (_cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    assert_eq!(client.metric("throttled_flows").await, 0);
+    let appended = async || client.metric("appended_calls_total").await;
+    let is_throttled = async || {
+        let keys = (0..6000).map(|id| line(id, if id % 10 == 0 { "calm" } else { "flooded" }));
+        let (before, replies) = (appended().await, client.batch(String::from_iter(keys)).await);
+        assert_eq!(replies.lines().len(), 6000);
+        for reply in replies.lines() {
+            let is_calm = reply["id"].as_str().unwrap().ends_with('0');
+            assert_eq!(reply["outcome"] == "committed", is_calm, "{reply}");
+            assert!(is_calm || summary(&reply).contains("overloaded"), "{reply}");
         }
-    });
-    eventually(async || client.metric("appended_calls_total").await >= 6000).await;
-    assert_eq!(client.metric("flooded_entities").await, 0);
-    tokio::spawn(cry_flood(worker));
-    eventually(async || client.metric("flooded_entities").await == 1).await;
+        appended().await - before < 3000 && client.metric("throttled_flows").await == 1
+    };
+    eventually(is_throttled).await;
+    eventually(async || client.metric("throttled_flows").await == 0).await;
 }

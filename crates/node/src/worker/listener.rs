@@ -11,14 +11,13 @@ use tokio::time::{sleep, timeout};
 
 use super::bulletin::Noticeboard;
 use super::gateways::Gateways;
-use super::grapevine::Grapevine;
 use super::inbox::{Arrival, Inbox};
 use super::storage::SpanCache;
 use super::{detour, frames, previews, reads};
 use crate::pulse::Pulse;
 
 const GREETING_WAIT: Duration = Duration::from_secs(5);
-/// The connections that may be waiting to greet, or carry detours, rumours, previews or shared reads.
+/// The connections that may be waiting to greet, or carry detours, previews or shared reads.
 const MOST_UNROUTED: usize = 1024;
 
 /// The parts of a worker that take connections.
@@ -28,7 +27,6 @@ pub(super) struct Handlers {
     pub(super) links: Links,
     pub(super) inbox: Inbox,
     pub(super) gateways: Gateways,
-    pub(super) grapevine: Grapevine,
     pub(super) pulse: Pulse,
     pub(super) noticeboard: Noticeboard,
     pub(super) spans: SpanCache,
@@ -59,8 +57,7 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 }
 
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
-    let Handlers { incarnation, links, inbox, gateways, grapevine, pulse, noticeboard, spans } =
-        handlers;
+    let Handlers { incarnation, links, inbox, gateways, pulse, noticeboard, spans } = handlers;
     let mut socket = links.accept(socket).await?;
     match timeout(GREETING_WAIT, frames::read_greeting(&mut socket)).await?? {
         Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_polled()?)).await,
@@ -69,7 +66,6 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
             let member = noticeboard.member(incarnation).ok_or(io::ErrorKind::NotFound)?;
             detour::pass_on(&links, &member, gateway, socket).await?;
         }
-        Greeting::Grapevine => grapevine.serve(socket).await?,
         Greeting::Previews(wanted) if wanted == incarnation => {
             previews::receive(socket, &inbox).await?
         }

@@ -13,7 +13,6 @@ mod driver;
 mod early;
 mod frames;
 mod gateways;
-mod grapevine;
 mod guard;
 mod inbox;
 mod interrupts;
@@ -47,7 +46,6 @@ pub(crate) use self::args::WorkerArgs;
 use self::bulletin::Noticeboard;
 use self::driver::Driver;
 use self::gateways::Gateways;
-use self::grapevine::Grapevine;
 use self::guard::Guard;
 use self::listener::Handlers;
 use self::logs::Logs;
@@ -110,7 +108,6 @@ async fn serve(
         links: links.clone(),
         inbox: inbox.clone(),
         gateways: gateways.clone(),
-        grapevine: Grapevine::default(),
         pulse: pulse.clone(),
         noticeboard: noticeboard.clone(),
         spans: SpanCache::new(Arc::clone(&store), store_threads.clone()),

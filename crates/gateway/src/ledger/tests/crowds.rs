@@ -1,51 +1,10 @@
 //! Many calls at one entity.
 
+use epochwright_cluster::overload::{Shedder, Size, Tuning, Usage, Waiting};
+use epochwright_engine::{Action, Backlog, BatchWriter, Call, Request};
+
 use super::*;
 use crate::validate::{Catalog, Unchecked, Validator};
-
-#[test]
-fn a_crowd_at_one_entity_waits_and_is_refused_while_others_pass() {
-    const BATCHES: usize = 100;
-    const CROWD: usize = 999;
-    let (mut now, (client, mut chunks)) = (Instant::now(), mpsc::unbounded());
-    let mut ledger = ledger(now);
-    for batch in 0..BATCHES {
-        let mut calls = Calls::default();
-        let mut client = Client::new(client.clone(), &ledger.admission);
-        for call in [("hot", 0); CROWD].into_iter().chain([("other", 1 + batch as Turnstile)]) {
-            push(call, &mut calls, &mut client, &ledger);
-        }
-        client.flush();
-        let mut admitted = ledger.admission.admit(CROWD + 1).unwrap();
-        ledger.submit(Submission::new(calls, client, &mut admitted, &ledger.admission), now);
-    }
-
-    let mut rounds = Vec::new();
-    while !ledger.pending.is_empty() {
-        let (mut sent, mut others) = (Vec::new(), 0);
-        now += limits::MOST_SPACING;
-        while let Some((shard, record)) = ledger.next_record(now) {
-            ledger.appended(shard, Some(0), now);
-            for request in Batch::verify(record.into()).unwrap().requests() {
-                assert_eq!(request.id, request.action.call().unwrap().key);
-                others += usize::from(request.id == "other");
-                sent.push(request.ticket);
-            }
-        }
-        assert!((1..limits::FIRST_WINDOW_CALLS + CROWD).contains(&(sent.len() - others)));
-        rounds.push((sent.len() - others, others));
-        let answer = Answer::Committed { position: Position { epoch: 1, rank: 0 }, result: b"0" };
-        ledger.replied(sent.into_iter().map(|ticket| Reply { ticket, answer }), now);
-    }
-
-    assert_eq!(rounds[0].1, BATCHES);
-    let served: usize = rounds.iter().map(|(crowd, _)| crowd).sum();
-    assert!((limits::LINE_CALLS..2 * limits::LINE_CALLS).contains(&served));
-    let refusals =
-        std::iter::from_fn(|| chunks.try_recv().ok()).filter(|c| !c.lines[0].status.is_success());
-    assert_eq!(served + refusals.map(|chunk| chunk.lines.len()).sum::<usize>(), BATCHES * CROWD);
-    assert_eq!(ledger.admission.backlog_calls.used(), 0);
-}
 
 #[test]
 fn one_entity_gets_most_of_the_capacity_also_after_a_pause() {
@@ -56,25 +15,25 @@ fn one_entity_gets_most_of_the_capacity_also_after_a_pause() {
 }
 
 #[test]
-fn a_flooded_entity_leaves_the_cluster_room_and_a_busy_one_need_not() {
+fn an_entity_that_delays_nobody_keeps_the_whole_cluster_however_flooded() {
     let served = |load| {
         let run =
             Run::at(|| 0, Cluster::new(200), 6000, 0..0, |time| if time < 1000 { 5 } else { load });
         run.total(5000..6000, |seen| seen.committed) / 1000
     };
     assert!(served(350) > 160);
-    assert!(served(2000) < 140);
+    assert!(served(2000) > 160);
 }
 
 /// Nearly all calls are for one entity.
-fn with_bystanders() -> Turnstile {
+fn with_bystanders() -> Key {
     if rand::random_ratio(1, 200) { rand::random() } else { 0 }
 }
 
 /// The calls a millisecond that two gateways get served, once `load` has lasted a while.
-fn served(turnstiles: [fn() -> Turnstile; 2], load: impl Fn(usize) -> [usize; 2]) -> usize {
+fn served(keys: [fn() -> Key; 2], load: impl Fn(usize) -> [usize; 2]) -> usize {
     let load = |time| if time < 1000 { [5, 5] } else { load(time) };
-    let run = Run::through(turnstiles, Cluster::new(200), 7000, 0..0, load);
+    let run = Run::through(keys, Cluster::new(200), 7000, 0..0, load);
     run.total(6000..7000, |seen| seen.committed) / 1000
 }
 
@@ -113,51 +72,62 @@ fn bystanders_cost_a_busy_entity_nothing_after_a_pause() {
 }
 
 #[test]
-fn a_full_line_refuses_no_other_entity() {
+fn a_throttled_entity_has_no_other_refused() {
     let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
-    let mut ledger = ledger(now);
-    for _ in 0..100 {
-        submit_at(|| 0, &mut ledger, 1000, &client, now);
-    }
-    let refused = (0..1 << 20).filter(|at| ledger.admission.signs.refuse(*at));
-    assert_eq!(Vec::from_iter(refused), [0]);
+    let (mut ledger, flows) = (ledger(now), |key: u32| Flows::of("e", &key.to_string(), "f"));
+    submit(&mut ledger, 1, &client, now);
+    let answer = Answer::Overloaded(flows(0).entity);
+    ledger.replied([Reply { ticket: 0, answer }].into_iter(), now);
+    ledger.advance(None, now);
+    let allows = |key: &u32| ledger.admission.throttle.allows(flows(*key), || now);
+    assert!([0; 1000].into_iter().filter(allows).count() < 200);
+    assert_eq!(Vec::from_iter((0..1 << 20).filter(|key| !allows(key))), [0]);
 }
 
 #[test]
-fn a_connection_refuses_calls_to_a_full_line_and_no_others() {
+fn a_connection_refuses_calls_to_a_throttled_entity_and_no_others() {
     let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
     let mut ledger = ledger(now);
-    let (catalog, admission) = (Catalog::new(ledger.application.clone()), ledger.admission.clone());
-    let mut is_taken = |key| {
-        let call = Unchecked {
-            id: "i",
-            id_is_new: false,
-            is_read: false,
-            entity: "e",
-            key,
-            function: "f",
-            arguments: "{}",
-        };
-        let (mut calls, client) = (Calls::default(), Client::new(client.clone(), &admission));
-        let checked = Validator::new(&catalog, &admission.signs).call(&call, &mut calls);
-        let mut admitted = admission.admit(calls.len()).unwrap();
-        ledger.submit(Submission::new(calls, client, &mut admitted, &admission), now);
-        checked.is_ok()
+    submit(&mut ledger, 1, &client, now);
+    let answer = Answer::Overloaded(Flows::of("e", "hot", "f").entity);
+    ledger.replied([Reply { ticket: 0, answer }].into_iter(), now);
+    ledger.advance(None, now);
+    let catalog = Catalog::new(ledger.application.clone());
+    let is_taken = |key| {
+        let (id, entity, function, arguments) = ("i", "e", "f", "{}");
+        let call =
+            Unchecked { id, id_is_new: false, is_read: false, entity, key, function, arguments };
+        Validator::new(&catalog, &ledger.admission.throttle)
+            .call(&call, &mut Calls::default())
+            .is_ok()
     };
-    let taken = (0..2 * limits::LINE_CALLS).filter(|_| is_taken("hot")).count();
-    assert_eq!(taken, limits::FIRST_WINDOW_CALLS + limits::LINE_CALLS);
-    assert!(is_taken("other"));
+    let taken = (0..60_000).filter(|_| is_taken("hot")).count();
+    assert!(taken as u128 <= 2 + now.elapsed().as_millis(), "{taken}");
+    assert!((0..60_000).all(|_| is_taken("other")));
 }
 
 #[test]
-fn a_lookup_is_no_bystander() {
-    let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
-    let (mut ledger, mut calls) = (ledger(now), Calls::default());
-    calls.push_lookup("probe");
-    let client = Client::new(client, &ledger.admission);
-    let mut admitted = ledger.admission.admit(1).unwrap();
-    ledger.submit(Submission::new(calls, client, &mut admitted, &ledger.admission), now);
-    assert!(!ledger.turnstiles.tell(now + limits::CALM_RUMOURS).unwrap().has_bystanders);
+fn a_lookup_is_no_bystander_and_is_never_shed() {
+    let mut record = BatchWriter::new(GatewayId(0));
+    record.set_backlog(Backlog { age: Duration::from_secs(10), ..Backlog::default() });
+    for ticket in 0..100_000 {
+        let call = Call { entity: "e", key: "hot", function: "f", arguments: b"{}" };
+        let action = if ticket % 100 == 0 { Action::Lookup } else { Action::Run(call) };
+        record.push(&Request { ticket, id: "i", action });
+    }
+    let record = Waiting::new(Batch::verify(record.finish().into()).unwrap(), Duration::ZERO);
+    let (mut size, mut shedder) = (Size::new(Tuning::DEFAULT, 1), Shedder::default());
+    let shares = [0, 200, 210, 220].map(|time| {
+        let (mut usage, now) = (Usage::default(), Duration::from_millis(time));
+        let share = shedder.take(&[&record], usize::MAX, &size, now, &mut usage);
+        usage.work = Duration::from_millis(10);
+        usage.add_epoch(usage.work, [0; 2], &[], &[]);
+        size.epoch_finished(&usage, usage.work, 0, now);
+        assert!(!size.has_flood(now));
+        share
+    });
+    assert!(shares[1].shed.len() > 80_000);
+    assert!(shares[1].shed.iter().all(|(index, _)| index % 100 != 0));
 }
 
 #[test]
@@ -176,8 +146,8 @@ fn a_pause_is_no_flood_and_nor_are_the_bursts_of_retries_after_it() {
 
 #[test]
 fn a_flood_is_noticed_though_its_own_epochs_are_as_long_as_pauses() {
-    let cluster = Cluster { empty_epoch: 600, ..Cluster::new(200) };
-    let run = Run::at(with_bystanders, cluster, 9000, 0..0, |_| 30);
-    let served = run.total(6000..9000, |seen| seen.committed);
-    assert!(served < limits::FIRST_WINDOW_CALLS, "{served}");
+    let cluster = Cluster { empty_epoch: 600, ..Cluster::new(20) };
+    let run = Run::at(with_bystanders, cluster, 12_000, 0..0, |_| 200);
+    assert_eq!(run.total(0..12_000, |seen| seen.timed_out), 0);
+    assert!(run.p99(0..1, 6000..9000) < 2 * 2 * 600);
 }

@@ -1,37 +1,35 @@
 //! The ledger and admission in simulated time, in front of a cluster of known capacity.
 
 mod crowds;
+mod model;
+mod overload;
 
-use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::Cut;
+use epochwright_cluster::overload::Flows;
 use epochwright_engine::{
     Answer, Application, Batch, Function, FunctionId, GatewayId, Invocation, Json, Position, Reply,
     Scope, Stop,
 };
 use futures::channel::mpsc;
-use futures::stream::FusedStream;
+use model::{Cluster, Run};
 
 use super::Ledger;
 use crate::admission::Admission;
 use crate::limits;
 use crate::metrics::Metrics;
-use crate::outcome::Refusal;
-use crate::submission::{Calls, Chunk, Chunks, Client, Submission};
-use crate::turnstiles::Turnstile;
+use crate::submission::{Calls, Chunk, Client, Submission};
 
-/// Times are in milliseconds, and rates in calls a millisecond.
-const APPEND: usize = 9;
-const EMPTY_EPOCH: usize = 5;
-const LONGEST_EPOCH: usize = 100;
 const SHARDS: u16 = 8;
 
-struct OneFunction([Function; 1]);
+/// An entity's key.
+type Key = u32;
 
-impl Application for OneFunction {
+struct TwoFunctions([Function; 2]);
+
+impl Application for TwoFunctions {
     fn version(&self) -> &str {
         "test"
     }
@@ -49,10 +47,13 @@ impl Application for OneFunction {
     }
 }
 
+fn functions() -> [Function; 2] {
+    ["f", "g"].map(|name| Function { entity: "e".into(), name: name.into(), internal: false })
+}
+
 fn ledger(now: Instant) -> Ledger {
-    let function = Function { entity: "e".into(), name: "f".into(), internal: false };
-    let (application, metrics) = (Arc::new(OneFunction([function])), Arc::new(Metrics::new()));
-    Ledger::new(GatewayId(0), application, SHARDS, Arc::new(Admission::new()), metrics, now)
+    let (application, metrics) = (Arc::new(TwoFunctions(functions())), Arc::new(Metrics::new()));
+    Ledger::new(GatewayId(0), application, SHARDS, Arc::new(Admission::new(now)), metrics, now)
 }
 
 /// Says whether the calls were let in.
@@ -62,34 +63,31 @@ fn submit(
     to: &mpsc::UnboundedSender<Chunk>,
     now: Instant,
 ) -> bool {
-    submit_at(rand::random, ledger, count, to, now)
+    submit_at((rand::random, 0), ledger, count, to, now) == count
 }
 
+/// Does what a connection's thread does with good calls. Returns how many were let in.
 fn submit_at(
-    turnstile: fn() -> Turnstile,
+    (key, function): (fn() -> Key, u16),
     ledger: &mut Ledger,
     count: usize,
     to: &mpsc::UnboundedSender<Chunk>,
     now: Instant,
-) -> bool {
-    let Ok(mut admitted) = ledger.admission.admit(count) else { return false };
+) -> usize {
+    let Ok(mut admitted) = ledger.admission.admit(count) else { return 0 };
+    let name = &ledger.application.functions()[usize::from(function)].name;
     let mut calls = Calls::default();
-    let mut client = Client::new(to.clone(), &ledger.admission);
     for _ in 0..count {
-        push(("i", turnstile()), &mut calls, &mut client, ledger);
+        let key = key().to_le_bytes().map(|byte| byte & 0x7f);
+        let key = str::from_utf8(&key).unwrap();
+        let flows = Flows::of("e", key, name);
+        if ledger.admission.throttle.allows(flows, || now) {
+            calls.push("i", key, flows, |_| Ok(Ok(FunctionId(function)))).unwrap();
+        }
     }
-    client.flush();
+    let (client, taken) = (Client::new(to.clone(), &ledger.admission), calls.len());
     ledger.submit(Submission::new(calls, client, &mut admitted, &ledger.admission), now);
-    true
-}
-
-/// Does what a connection's thread does with a good call.
-fn push((id, at): (&str, Turnstile), calls: &mut Calls, client: &mut Client, ledger: &Ledger) {
-    if ledger.admission.signs.refuse(at) {
-        client.write(0, &ledger.metrics, |out| Refusal::OVERLOADED.write(Some(id), out));
-    } else {
-        calls.push(id, id, at, |_| Ok(Ok(FunctionId(0)))).unwrap();
-    }
+    taken
 }
 
 fn tickets(record: Vec<u8>) -> Vec<u64> {
@@ -112,164 +110,6 @@ fn cut(ends: [u64; SHARDS as usize]) -> Cut {
         resting: false,
         checkpoint: None,
         legacy: Default::default(),
-    }
-}
-
-struct Record {
-    gateway: usize,
-    shard: u16,
-    tickets: Vec<u64>,
-}
-
-/// Appends take a fixed time, and an epoch's time grows with the calls that it takes.
-#[derive(Default)]
-struct Cluster {
-    capacity: usize,
-    empty_epoch: usize,
-    appending: VecDeque<(usize, Record)>,
-    logged: VecDeque<Record>,
-    log_ends: [u64; SHARDS as usize],
-    running: Vec<Record>,
-    epoch_ends_at: usize,
-    cut: Option<Cut>,
-}
-
-impl Cluster {
-    fn new(capacity: usize) -> Self {
-        Self { capacity, empty_epoch: EMPTY_EPOCH, ..Self::default() }
-    }
-
-    fn append(&mut self, ledgers: &mut [Ledger], time: usize, now: Instant) {
-        while let Some((_, record)) = self.appending.pop_front_if(|(at, _)| *at <= time) {
-            let end = &mut self.log_ends[usize::from(record.shard)];
-            ledgers[record.gateway].appended(record.shard, Some(*end), now);
-            *end += 1;
-            self.logged.push_back(record);
-        }
-        for (gateway, ledger) in ledgers.iter_mut().enumerate() {
-            while let Some((shard, record)) = ledger.next_record(now) {
-                let record = Record { gateway, shard, tickets: tickets(record) };
-                self.appending.push_back((time + APPEND, record));
-            }
-        }
-    }
-
-    fn execute(&mut self, ledgers: &mut [Ledger], time: usize, now: Instant) {
-        if time < self.epoch_ends_at {
-            return;
-        }
-        let cut = self.cut.get_or_insert_with(|| cut(Default::default()));
-        cut.epoch += 1;
-        let answer = Answer::Committed { position: Position { epoch: 1, rank: 0 }, result: b"0" };
-        for Record { gateway, shard, tickets } in self.running.drain(..) {
-            cut.ends[usize::from(shard)] += 1;
-            let replies = tickets.into_iter().map(|ticket| Reply { ticket, answer });
-            ledgers[gateway].replied(replies, now);
-        }
-        let mut calls = 0;
-        while calls < self.capacity * LONGEST_EPOCH
-            && let Some(record) = self.logged.pop_front()
-        {
-            calls += record.tickets.len();
-            self.running.push(record);
-        }
-        self.epoch_ends_at = time + self.empty_epoch + calls / self.capacity;
-    }
-}
-
-/// What clients saw in one millisecond.
-#[derive(Clone, Default)]
-struct Seen {
-    committed: usize,
-    refused: usize,
-    timed_out: usize,
-    latency: usize,
-    backlog: usize,
-}
-
-struct Run(Vec<Seen>);
-
-impl Run {
-    /// `load` gives the calls that arrive at each time. The cluster stands still during `pause`.
-    fn new(
-        capacity: usize,
-        length: usize,
-        pause: Range<usize>,
-        load: impl Fn(usize) -> usize,
-    ) -> Self {
-        Self::at(rand::random, Cluster::new(capacity), length, pause, load)
-    }
-
-    fn at(
-        turnstile: fn() -> Turnstile,
-        cluster: Cluster,
-        length: usize,
-        pause: Range<usize>,
-        load: impl Fn(usize) -> usize,
-    ) -> Self {
-        Self::through([turnstile], cluster, length, pause, |time| [load(time)])
-    }
-
-    /// With several gateways, each of which has its own turnstiles and load.
-    fn through<const GATEWAYS: usize>(
-        turnstiles: [fn() -> Turnstile; GATEWAYS],
-        mut cluster: Cluster,
-        length: usize,
-        pause: Range<usize>,
-        load: impl Fn(usize) -> [usize; GATEWAYS],
-    ) -> Self {
-        let start = Instant::now();
-        let mut ledgers = turnstiles.map(|_| ledger(start));
-        let mut waiting = Vec::<(usize, Chunks)>::new();
-        let mut run = vec![Seen::default(); length];
-        for (time, seen) in run.iter_mut().enumerate() {
-            let now = start + Duration::from_millis(time as u64);
-            let (sender, chunks) = mpsc::unbounded();
-            for ((ledger, turnstile), load) in ledgers.iter_mut().zip(turnstiles).zip(load(time)) {
-                for count in (0..load).step_by(1000).map(|first| (load - first).min(1000)) {
-                    if !submit_at(turnstile, ledger, count, &sender, now) {
-                        seen.refused += count;
-                    }
-                }
-            }
-            waiting.push((time, chunks));
-
-            cluster.append(&mut ledgers, time, now);
-            if !pause.contains(&time) {
-                cluster.execute(&mut ledgers, time, now);
-            }
-            for teller in 0..GATEWAYS {
-                ledgers[teller].advance(cluster.cut.as_ref(), now);
-                if let Some(rumour) = ledgers[teller].turnstiles.tell(now) {
-                    let others = (0..GATEWAYS).filter(|other| *other != teller);
-                    others.for_each(|other| ledgers[other].turnstiles.hear(&rumour, now));
-                }
-            }
-
-            seen.backlog = ledgers.iter().map(|ledger| ledger.admission.backlog_calls.used()).sum();
-            waiting.retain_mut(|(sent, chunks)| {
-                while let Ok(chunk) = chunks.try_recv() {
-                    let committed = chunk.lines[0].status.is_success();
-                    *(if committed { &mut seen.committed } else { &mut seen.timed_out }) +=
-                        chunk.lines.len();
-                    seen.latency = seen.latency.max(time - *sent);
-                }
-                !chunks.is_terminated()
-            });
-        }
-        Self(run)
-    }
-
-    fn total(&self, times: Range<usize>, what: fn(&Seen) -> usize) -> usize {
-        self.0[times].iter().map(what).sum()
-    }
-
-    fn most(&self, times: Range<usize>, what: fn(&Seen) -> usize) -> usize {
-        self.0[times].iter().map(what).max().unwrap()
-    }
-
-    fn retries(&self, times: Range<usize>) -> usize {
-        self.total(times, |seen| seen.refused + seen.timed_out)
     }
 }
 

@@ -1,0 +1,130 @@
+//! Refuses here the calls that workers would only shed.
+//!
+//! A worker that sheds a call names its flow: see [`overload`](epochwright_cluster::overload). From
+//! then on this gateway passes a little more of that flow than has lately run, as in the client-side
+//! throttling of Google's SRE book (Beyer et al., 2016). The surplus finds any new room, and shows the
+//! workers that the overload goes on. Gateways need not agree, since each follows its own replies.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwap;
+use epochwright_cluster::overload::{Flow, Flows, Tuning};
+use epochwright_engine::Answer;
+
+const TUNING: Tuning = Tuning::DEFAULT;
+
+/// What the connections' threads ask about each call.
+pub(crate) struct Throttle {
+    origin: Instant,
+    pacers: ArcSwap<BTreeMap<Flow, Arc<Pacer>>>,
+    refusals: AtomicU32,
+}
+
+/// Spaces one flow's calls. Both are in nanoseconds, and `next` is from the throttle's origin.
+#[derive(Default)]
+struct Pacer {
+    interval: AtomicU64,
+    next: AtomicU64,
+}
+
+impl Throttle {
+    pub(crate) fn new(origin: Instant) -> Self {
+        Self { origin, pacers: ArcSwap::default(), refusals: AtomicU32::new(0) }
+    }
+
+    pub(crate) fn allows(&self, flows: Flows, now: impl FnOnce() -> Instant) -> bool {
+        let pacers = self.pacers.load();
+        let Some(pacer) = pacers.get(&flows.entity).or_else(|| pacers.get(&flows.function)) else {
+            return true;
+        };
+        let now = self.nanos(now());
+        let earliest = now.saturating_sub(TUNING.rate_window.as_nanos() as u64);
+        let advance =
+            |next: u64| (next <= now).then(|| next.max(earliest) + pacer.interval.load(Relaxed));
+        let is_allowed = pacer.next.fetch_update(Relaxed, Relaxed, advance).is_ok();
+        if !is_allowed {
+            self.refusals.fetch_add(1, Relaxed);
+        }
+        is_allowed
+    }
+
+    fn nanos(&self, time: Instant) -> u64 {
+        (time - self.origin).as_nanos() as u64
+    }
+
+    pub(crate) fn take_refusals(&self) -> u32 {
+        self.refusals.swap(0, Relaxed)
+    }
+
+    pub(crate) fn flows(&self) -> usize {
+        self.pacers.load().len()
+    }
+}
+
+/// The rate at which each throttled flow's calls run, from their replies.
+#[derive(Default)]
+pub(crate) struct Rates(BTreeMap<Flow, Rate>);
+
+struct Rate {
+    pacer: Arc<Pacer>,
+    /// The calls that ran, and in how many seconds. Older ones fade.
+    calls: f64,
+    seconds: f64,
+    updated: Instant,
+    has_news: bool,
+    last_shed: Instant,
+}
+
+impl Rates {
+    pub(crate) fn count(&mut self, flows: Flows, answer: &Answer, now: Instant) {
+        if let Answer::Overloaded(flow) = answer {
+            let rate = self.0.entry(*flow).or_insert_with(|| Rate::new(now));
+            (rate.has_news, rate.last_shed) = (true, now);
+        } else if *answer != Answer::Shed {
+            let flow =
+                if self.0.contains_key(&flows.entity) { flows.entity } else { flows.function };
+            if let Some(rate) = self.0.get_mut(&flow) {
+                (rate.has_news, rate.calls) = (true, rate.calls + 1.0);
+            }
+        }
+    }
+
+    pub(crate) fn adjust(&mut self, throttle: &Throttle, now: Instant) {
+        self.0.retain(|_, rate| now - rate.last_shed < TUNING.hold);
+        // No news is a pause, which says nothing of the rate.
+        self.0.values_mut().filter(|rate| rate.has_news).for_each(|rate| rate.adjust(now));
+        if !self.0.keys().eq(throttle.pacers.load().keys()) {
+            // A new pacer has saved nothing up.
+            self.0
+                .values()
+                .for_each(|rate| _ = rate.pacer.next.fetch_max(throttle.nanos(now), Relaxed));
+            let pacers = self.0.iter().map(|(flow, rate)| (*flow, rate.pacer.clone()));
+            throttle.pacers.store(Arc::new(pacers.collect()));
+        }
+    }
+}
+
+impl Rate {
+    fn new(now: Instant) -> Self {
+        // The first replies are those of a whole epoch.
+        let seconds = TUNING.min_work.as_secs_f64();
+        let pacer = Arc::default();
+        Self { pacer, calls: 0.0, seconds, updated: now, has_news: false, last_shed: now }
+    }
+
+    fn adjust(&mut self, now: Instant) {
+        let Tuning { rate_window, surplus, min_rate, .. } = TUNING;
+        let passed = (now - std::mem::replace(&mut self.updated, now)).min(rate_window);
+        self.seconds += passed.as_secs_f64();
+        let surplus = if now - self.last_shed < rate_window { surplus.0 } else { surplus.1 };
+        let interval =
+            Duration::from_secs(1).div_f64(self.calls / self.seconds * surplus + min_rate);
+        self.pacer.interval.store(interval.as_nanos() as u64, Relaxed);
+        let kept = (rate_window.as_secs_f64() / self.seconds).min(1.0);
+        (self.calls, self.seconds, self.has_news) = (self.calls * kept, self.seconds * kept, false);
+    }
+}
