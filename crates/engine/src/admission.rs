@@ -7,6 +7,8 @@
 //! been evicted, they wait for the store instead: see [`recall`](crate::recall). A request whose
 //! ID has [expired](crate::expiry) is only told so.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,7 @@ use smallvec::SmallVec;
 
 use crate::engine::Context;
 use crate::recall::Recalls;
-use crate::request::{ActionKind, CheckedCall, split};
+use crate::request::{ActionKind, split};
 use crate::run::Runner;
 use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::transaction::{Lane, Order, Record, Slot};
@@ -36,12 +38,17 @@ pub(crate) struct Arrival<'a> {
 /// A call that has claimed its ID and has no final reply yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Admitted {
-    order: Order,
-    id_length: u32,
-    fingerprint: Fingerprint,
+    claim: Claim,
     /// The ID, and then the encoded [`Call`](crate::Call).
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Claim {
+    order: Order,
+    id_length: u32,
+    fingerprint: Fingerprint,
     /// Not part of the state: a gateway that gets no answer asks again.
     #[serde(skip)]
     waiters: SmallVec<[Waiter; 1]>,
@@ -49,14 +56,11 @@ pub(crate) struct Admitted {
     record: Record,
 }
 
-impl Admitted {
-    fn id(&self) -> &[u8] {
-        &self.bytes[..self.id_length as usize]
-    }
-
-    fn call(&self) -> CheckedCall<'_> {
-        postcard::from_bytes(&self.bytes[self.id().len()..]).expect("it was encoded on admission")
-    }
+/// An [`Admitted`] during an epoch, whose bytes are in [`Requests::bytes`].
+struct Running {
+    hash: u64,
+    bytes: Range<usize>,
+    claim: Claim,
 }
 
 /// What an epoch did with an admitted call.
@@ -70,8 +74,9 @@ pub(crate) enum Fate<'a> {
 
 /// The requests of one epoch whose IDs this worker owns.
 pub(crate) struct Requests {
-    /// In order, with the hash of each ID.
-    admitted: Vec<(RequestHash, Admitted)>,
+    /// In order.
+    admitted: Vec<Running>,
+    bytes: Vec<u8>,
     by_id: HashTable<u32>,
     replies: Answers,
 }
@@ -88,21 +93,25 @@ impl Requests {
     /// Takes up the deferred calls, and sends them to run again.
     pub(crate) fn resume(repeat_room: &Reservation, context: &mut Context) -> Self {
         let replies = Answers::new(repeat_room.clone());
-        let mut requests = Self { admitted: Vec::new(), by_id: HashTable::new(), replies };
+        let (admitted, bytes, by_id) = Default::default();
+        let mut requests = Self { admitted, bytes, by_id, replies };
         let partitions = context.state.partitions_mut();
         let mut deferred = Vec::from_iter(partitions.flat_map(|held| held.take_deferred()));
-        deferred.sort_unstable_by_key(|admitted| admitted.order);
-        for admitted in deferred {
-            let hash = RequestHash::of(&context.state.secret, admitted.id());
-            dispatch::send_call(admitted.order, hash, admitted.record, admitted.call(), context);
-            requests.push(hash, admitted);
+        deferred.sort_unstable_by_key(|admitted| admitted.claim.order);
+        for Admitted { claim, bytes } in deferred {
+            let (id, call) = bytes.split_at(claim.id_length as usize);
+            let hash = RequestHash::of(&context.state.secret, id);
+            let checked = postcard::from_bytes(call).expect("it was encoded on admission");
+            dispatch::send_call(claim.order, hash, claim.record, checked, context);
+            requests.push(hash.short(), id, call, claim);
         }
         requests
     }
 
     pub(crate) fn admit(&mut self, arrivals: &[Arrival], mut door: Door, context: &mut Context) {
         self.admitted.reserve(arrivals.len());
-        self.by_id.reserve(arrivals.len(), |&at| self.admitted[at as usize].0.short());
+        self.bytes.reserve(arrivals.iter().map(|arrival| arrival.request.len()).sum());
+        self.by_id.reserve(arrivals.len(), |&at| self.admitted[at as usize].hash);
         door.recalls.settle(context.runner.stamp.time, &mut self.replies);
         for some in arrivals.chunks(WARMED_AT_ONCE) {
             context.state.warm_ids(some.iter().map(|arrival| arrival.hash.short()));
@@ -142,9 +151,9 @@ impl Requests {
         if door.skips_repeats && (!runs || directions.drops(order)) {
             return;
         }
-        if let Some(&at) = self.by_id.find(hash, |&at| self.admitted[at as usize].1.id() == id) {
+        if let Some(&at) = self.by_id.find(hash, |&at| self.id(at) == id) {
             tally.duplicates += u64::from(call.is_some());
-            self.admitted[at as usize].1.waiters.push(waiter);
+            self.admitted[at as usize].claim.waiters.push(waiter);
             return cancel();
         }
         let maybe_answered = partition.may_have_answered(hash, id);
@@ -166,18 +175,25 @@ impl Requests {
         } else {
             door.recalls.end_clearance(id);
             let (id_length, record) = (id.len() as u32, Record::default());
-            let (bytes, waiters) = ([id, call.unwrap_or_default()].concat(), [waiter].into());
             let fingerprint = fingerprint.expect("it is not a lookup");
-            let admitted = Admitted { order, id_length, fingerprint, bytes, waiters, record };
-            return self.push(arrival.hash, admitted);
+            let claim = Claim { order, id_length, fingerprint, waiters: [waiter].into(), record };
+            return self.push(hash, id, call.unwrap_or_default(), claim);
         }
         cancel();
     }
 
-    fn push(&mut self, hash: RequestHash, admitted: Admitted) {
-        let index = self.admitted.len() as u32;
-        self.admitted.push((hash, admitted));
-        self.by_id.insert_unique(hash.short(), index, |&at| self.admitted[at as usize].0.short());
+    fn id(&self, index: u32) -> &[u8] {
+        let Running { bytes, claim, .. } = &self.admitted[index as usize];
+        &self.bytes[bytes.start..][..claim.id_length as usize]
+    }
+
+    #[inline]
+    fn push(&mut self, hash: u64, id: &[u8], call: &[u8], claim: Claim) {
+        let (index, start) = (self.admitted.len() as u32, self.bytes.len());
+        self.bytes.extend_from_slice(id);
+        self.bytes.extend_from_slice(call);
+        self.admitted.push(Running { hash, bytes: start..self.bytes.len(), claim });
+        self.by_id.insert_unique(hash, index, |&at| self.admitted[at as usize].hash);
     }
 
     /// Records the final replies, keeps the deferred calls, and returns what to tell each gateway.
@@ -188,36 +204,32 @@ impl Requests {
         state: &mut State,
     ) -> Vec<(GatewayId, Bytes)> {
         fates.sort_by_key(|(order, _)| *order);
-        let expected = self.admitted.iter().map(|(_, admitted)| admitted.order);
+        let expected = self.admitted.iter().map(|admitted| admitted.claim.order);
         assert!(fates.iter().map(|(order, _)| *order).eq(expected), "each call has one fate");
 
         let (mut reply, mut rest) = (Vec::new(), self.admitted.into_iter());
         for (index, (_, fate)) in fates.into_iter().enumerate() {
             if index.is_multiple_of(WARMED_AT_ONCE) {
-                state.warm_replies(
-                    rest.as_slice().iter().take(WARMED_AT_ONCE).map(|it| it.0.short()),
-                );
+                state.warm_replies(rest.as_slice().iter().take(WARMED_AT_ONCE).map(|it| it.hash));
             }
-            let (hash, mut admitted) = rest.next().expect("each fate has its call");
-            let hash = hash.short();
+            let Running { hash, bytes, claim: mut admitted } =
+                rest.next().expect("each fate has its call");
+            let (id, call) = self.bytes[bytes.clone()].split_at(admitted.id_length as usize);
             state.charge(hash, Work::Request);
             let partition = state.partition_mut(hash);
-            let has_expired = expiry::has_expired(admitted.id(), runner.stamp.time);
+            let has_expired = expiry::has_expired(id, runner.stamp.time);
             match fate {
                 Fate::Finished(answer) => {
-                    let (id, call) = admitted.bytes.split_at(admitted.id_length as usize);
                     runner.monitor.finished(id, call, answer);
                     reply.clear();
-                    reply.extend(admitted.fingerprint);
+                    reply.extend_from_slice(&admitted.fingerprint);
                     reply.extend_from_slice(answer);
                     if !has_expired {
-                        partition.record_reply(hash, admitted.id(), &reply);
+                        partition.record_reply(hash, id, &reply);
                     }
                     if let Some((first, others)) = admitted.waiters.split_first() {
                         self.replies.first(*first, &reply);
-                        others
-                            .iter()
-                            .for_each(|it| self.replies.repeat(*it, admitted.id(), &reply));
+                        others.iter().for_each(|it| self.replies.repeat(*it, id, &reply));
                     }
                 }
                 Fate::Shed | Fate::Deferred(..) if has_expired => {
@@ -239,7 +251,8 @@ impl Requests {
                     }
                     admitted.waiters.retain(|waiter| waiter.fingerprint.is_some());
                     admitted.waiters.truncate(MOST_WAITERS);
-                    partition.carried.push(admitted);
+                    let bytes = self.bytes[bytes].to_vec();
+                    partition.carried.push(Admitted { claim: admitted, bytes });
                 }
             }
         }

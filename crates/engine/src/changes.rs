@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde_bytes::Bytes;
 
 use crate::post::{append, read_all};
+use crate::prefetch::prefetch_end;
 
 /// The writes to one partition since its last checkpoint.
 ///
@@ -45,6 +46,10 @@ impl Changes {
         self.recent_shared.push(key.clone());
         self.shared_bytes += value.as_ref().map_or(0, |value| value.len());
         self.shared_bytes -= self.shared.insert(key, value).flatten().map_or(0, |old| old.len());
+    }
+
+    pub(crate) fn prefetch_end(&self) {
+        prefetch_end(&self.appended);
     }
 
     pub fn is_empty(&self) -> bool {

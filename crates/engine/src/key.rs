@@ -82,7 +82,7 @@ impl EntityKey {
 
     /// The key as the application knows it.
     pub(crate) fn name(&self) -> &str {
-        str::from_utf8(&self.bytes[size_of::<TypeTag>()..]).expect("keys are made from strings")
+        crate::text(&self.bytes[size_of::<TypeTag>()..]).expect("keys are made from strings")
     }
 }
 

@@ -37,6 +37,7 @@ mod monitor;
 mod placement;
 mod plan;
 mod post;
+mod prefetch;
 mod reads;
 mod recall;
 mod reply;
@@ -51,6 +52,7 @@ mod state;
 mod step;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod text;
 mod transaction;
 #[cfg(test)]
 mod transcripts;
@@ -81,6 +83,7 @@ pub use schema::{Claim, FieldSchema, Named, SchemaHistory, TypeSchema};
 pub use secret::Secret;
 pub use state::{ExpiringHash, IdHash, Partition, expiring_hash, id_hash};
 pub use step::{Cost, Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
+pub use text::text;
 pub use vet::{Unreadable, vet, vet_values};
 pub use writes::Writes;
 

@@ -28,7 +28,9 @@ pub enum Answer<'a> {
     },
     Aborted {
         position: Position,
+        #[serde(deserialize_with = "crate::text::deserialize")]
         code: &'a str,
+        #[serde(deserialize_with = "crate::text::deserialize")]
         message: &'a str,
     },
     /// The ID belongs to a different call.

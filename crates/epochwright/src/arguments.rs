@@ -40,7 +40,7 @@ impl Arguments {
 #[inline]
 pub fn parse<'json, A: Deserialize<'json>>(json: &'json [u8]) -> Result<A, String> {
     // Checking the whole text once is quicker than checking each string in it.
-    let json = str::from_utf8(json).map_err(|error| error.to_string())?;
+    let json = epochwright_engine::text(json).map_err(|error| error.to_string())?;
     serde_json::from_str(json).map_err(|error| explain::<A>(json, &error))
 }
 

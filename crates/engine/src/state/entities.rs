@@ -8,13 +8,17 @@
 //! An entity that is too big for a record, or has large fields, is kept [loose](super::loose).
 //! No entity is in both places.
 
-use std::hint::{black_box, select_unpredictable};
+use std::hint::select_unpredictable;
 
+use smallvec::SmallVec;
+
+use super::WARMED_AT_ONCE;
 use super::loose::{LargeTotal, Loose};
 use super::records::{Record, Records};
 use super::shelf::Shelf;
 use crate::Secret;
 use crate::key::EntityKey;
+use crate::prefetch::{prefetch, prefetch_entry};
 use crate::row::Row;
 
 /// The mean. A shelf that is about to be split has up to twice as much.
@@ -82,11 +86,6 @@ impl Entities {
             self.split();
         }
         first
-    }
-
-    /// Reads the memory where an entity would go that is new, or has changed in size.
-    pub(super) fn touch_end(&self, hash: u64) -> u8 {
-        self.shelf(hash).records().touch_end()
     }
 
     /// Removes an entity if that leaves no gap, as it will not for the one that moved last.
@@ -159,18 +158,24 @@ impl Entities {
     }
 }
 
-/// Pulls entities into the processor's cache. Finding one takes two dependent reads of memory; in
-/// loops this short, those of many entities overlap.
-pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Entities, u64)>) {
-    let wanted = Vec::from_iter(wanted.map(|(all, hash)| (all.shelf(hash), &all.loose, hash)));
-    black_box(wanted.iter().fold(0, |any, &(shelf, loose, hash)| {
-        any ^ shelf.touch(hash) ^ u32::from(loose.touch(hash))
-    }));
-    let mut found = Vec::with_capacity(wanted.len());
-    for (shelf, loose, hash) in wanted {
-        found.extend(loose.locate(hash).or_else(|| shelf.locate(hash)));
+/// Pulls entities into the processor's cache, and for those that `are_written` also the place where
+/// one would go that is new or has changed in size. Finding one takes three dependent reads of memory;
+/// in loops this short, those of many entities overlap.
+pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Entities, u64)>, are_written: bool) {
+    let wanted = wanted.map(|(all, hash)| (all.shelf(hash), &all.loose, hash));
+    let wanted = SmallVec::<[_; WARMED_AT_ONCE]>::from_iter(wanted.inspect(|it| prefetch(it.0)));
+    for (shelf, loose, hash) in &wanted {
+        shelf.prefetch(*hash);
+        loose.prefetch(*hash);
     }
-    black_box(found.iter().fold(0, |any, bytes| any ^ bytes[0] ^ bytes[bytes.len() - 1]));
+    for (shelf, loose, hash) in &wanted {
+        if let Some(bytes) = loose.locate(*hash).or_else(|| shelf.locate(*hash)) {
+            prefetch_entry(bytes.as_ptr());
+        }
+        if are_written {
+            shelf.records().prefetch_end();
+        }
+    }
 }
 
 fn shelf_for(hash: u64, shelves: usize) -> usize {

@@ -8,10 +8,13 @@
 //! is sorted, and lies end to end with its neighbours in a *volume*. When a head is full, all the
 //! heads of that volume are merged into it.
 
-use std::hint::black_box;
 use std::ops::{Index, Range};
 
+use smallvec::SmallVec;
+
+use super::WARMED_AT_ONCE;
 use super::remainders::{Remainder, Remainders, sort, value};
+use crate::prefetch::prefetch;
 use crate::{RequestHash, Secret};
 
 const CLUSTER_PAGES: usize = 1 << 20;
@@ -116,9 +119,9 @@ impl Ids {
         })
     }
 
-    /// Reads the memory that an insertion would wait for.
-    pub(super) fn touch_head(&self, hash: IdHash) -> bool {
-        self.page(hash).is_some_and(|(head, ..)| head.end > 0)
+    /// Prefetches what an insertion would wait for.
+    pub(super) fn prefetch_head(&self, hash: IdHash) {
+        self.page(hash).inspect(|(head, ..)| prefetch(*head));
     }
 
     pub(super) fn insert(&mut self, hash: IdHash) {
@@ -177,18 +180,22 @@ impl Ids {
     }
 }
 
-/// Pulls into the processor's cache what searches for these IDs will read: first the heads, and
-/// then both sides of the likely place in each page.
+/// Pulls into the processor's cache what searches for these IDs will read: first the heads and the
+/// volumes, then the lists of chunks, and then both sides of the likely place in each page.
 pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Ids, IdHash)>) {
     const REACH: usize = 10;
-    let pages = Vec::from_iter(wanted.filter_map(|(ids, hash)| ids.page(hash)));
-    black_box(pages.iter().fold(0, |any, (head, ..)| any ^ head.end));
-    let mut likely = Vec::with_capacity(pages.len());
-    for (head, volume, wanted) in pages.into_iter().filter(|(head, ..)| head.start < head.end) {
-        let (at, last) = (guess(head.sorted(), wanted), head.sorted().end - 1);
-        likely.push([&volume[at.saturating_sub(REACH)], &volume[last.min(at + REACH)]]);
+    let pages = wanted.filter_map(|(ids, hash)| ids.page(hash));
+    let pages = SmallVec::<[_; WARMED_AT_ONCE]>::from_iter(pages.inspect(|&(head, volume, _)| {
+        prefetch(head);
+        prefetch(volume);
+    }));
+    let pages = || pages.iter().filter(|(head, ..)| head.start < head.end);
+    pages().for_each(|(head, volume, wanted)| volume.prefetch_chunk(guess(head.sorted(), *wanted)));
+    for (head, volume, wanted) in pages() {
+        let (at, last) = (guess(head.sorted(), *wanted), head.sorted().end - 1);
+        prefetch(&volume[at.saturating_sub(REACH)]);
+        prefetch(&volume[last.min(at + REACH)]);
     }
-    black_box(likely.iter().fold(0, |any, [before, after]| any ^ before[0] ^ after[0]));
 }
 
 fn find(volume: &Remainders, page: Range<usize>, wanted: Remainder) -> Option<usize> {

@@ -82,8 +82,8 @@ impl Loose {
         self.find(key).map(|at| self.table[at].row())
     }
 
-    pub(super) fn touch(&self, hash: u64) -> bool {
-        self.table.len() > 0 && self.table.touch(hash as u32)
+    pub(super) fn prefetch(&self, hash: u64) {
+        self.table.prefetch(hash as u32);
     }
 
     /// The memory of the entity with this hash, found without reading that memory.

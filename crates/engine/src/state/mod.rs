@@ -27,8 +27,6 @@ pub use partition::Partition;
 pub(crate) use partition::{field_key, split_field_key};
 pub(crate) use work::Work;
 
-use std::hint::black_box;
-
 use crate::key::EntityKey;
 use crate::large::ValueCache;
 use crate::row::Row;
@@ -110,7 +108,7 @@ impl State {
 
     /// Pulls the entities with these hashes into the processor's cache.
     pub(crate) fn warm(&self, hashes: impl Iterator<Item = u64>) {
-        entities::warm(hashes.map(|hash| (&self.partition(hash).entities, hash)));
+        entities::warm(hashes.map(|hash| (&self.partition(hash).entities, hash)), false);
     }
 
     /// The same for what says whether these request IDs are new.
@@ -120,10 +118,12 @@ impl State {
 
     /// The same for all that recording their replies writes to.
     pub(crate) fn warm_replies(&self, hashes: impl Iterator<Item = u64>) {
-        black_box(hashes.fold(false, |any, hash| {
-            let Partition { ids, replies, .. } = self.partition(hash);
-            any ^ ids.touch_head(ids::shorten(hash)) ^ replies.touch(hash)
-        }));
+        for hash in hashes {
+            let partition = self.partition(hash);
+            partition.ids.prefetch_head(ids::shorten(hash));
+            partition.replies.prefetch(hash);
+            partition.changes.prefetch_end();
+        }
     }
 
     /// Takes entities as they were and as they are, and writes those that have changed.
@@ -135,10 +135,12 @@ impl State {
         let mut some = Vec::with_capacity(WARMED_AT_ONCE);
         while changed.peek().is_some() {
             some.extend(changed.by_ref().take(WARMED_AT_ONCE));
-            self.warm(some.iter().map(|(key, ..)| key.hash()));
-            black_box(some.iter().fold(0, |any, (key, ..)| {
-                any ^ self.partition(key.hash()).entities.touch_end(key.hash())
-            }));
+            let wanted = some.iter().map(|(key, ..)| {
+                let partition = self.partition(key.hash());
+                partition.prefetch_logs();
+                (&partition.entities, key.hash())
+            });
+            entities::warm(wanted, true);
             for (key, old, new) in some.drain(..) {
                 self.partition_mut(key.hash()).write(key, old, new);
             }

@@ -4,6 +4,8 @@
 //! is copied to make room. A record is its length, its key's length, the key and the small fields.
 //! A record that was removed has a key of no length, and the unused end of a chunk is zeros.
 
+use crate::prefetch::{prefetch_end, prefetch_entry};
+
 pub(super) const CHUNK_BYTES: usize = 8 << 10;
 pub(super) const HEADER_BYTES: usize = 2;
 
@@ -77,10 +79,14 @@ impl Records {
         place
     }
 
-    /// Reads the memory that the next record will take.
-    pub(super) fn touch_end(&self) -> u8 {
-        let at = self.end % CHUNK_BYTES;
-        self.chunks.last().map_or(0, |chunk| chunk[at] ^ chunk[(at + 64) % CHUNK_BYTES])
+    /// Prefetches the memory that the next record will take.
+    pub(super) fn prefetch_end(&self) {
+        self.chunks.last().inspect(|chunk| prefetch_end(&chunk[..self.end % CHUNK_BYTES]));
+    }
+
+    /// Prefetches the list of chunks.
+    pub(super) fn prefetch_chunks(&self) {
+        prefetch_entry(self.chunks.as_ptr().cast());
     }
 
     pub(super) fn get(&self, place: Place) -> Record<'_> {

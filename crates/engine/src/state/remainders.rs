@@ -23,6 +23,11 @@ impl Remainders {
         self.len
     }
 
+    /// Prefetches the address of the chunk that has this place.
+    pub(super) fn prefetch_chunk(&self, at: usize) {
+        crate::prefetch::prefetch(self.chunks.as_ptr().wrapping_add(at / CHUNK));
+    }
+
     pub(super) fn extend(&mut self, mut more: &[Remainder]) {
         while !more.is_empty() {
             if self.len == self.chunks.len() * CHUNK {

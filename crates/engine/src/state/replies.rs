@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::table::{Hashed, Table};
 use crate::expiry::{self, Second};
 use crate::post::{append, read_all};
+use crate::prefetch::prefetch_end;
 
 const CHUNK_BYTES: usize = 16 << 10;
 /// More than the two lengths in an entry take.
@@ -94,9 +95,10 @@ impl Replies {
         })
     }
 
-    /// Reads the memory that an insertion would wait for.
-    pub(super) fn touch(&self, hash: u64) -> bool {
-        self.indexes.back().is_some_and(|index| index.places.touch(hash as u32))
+    /// Prefetches what an insertion would wait for.
+    pub(super) fn prefetch(&self, hash: u64) {
+        self.indexes.back().inspect(|index| index.places.prefetch(hash as u32));
+        self.chunks.back().inspect(|chunk| prefetch_end(&chunk.entries));
     }
 
     pub(super) fn insert(&mut self, hash: u64, id: &[u8], reply: &[u8]) {

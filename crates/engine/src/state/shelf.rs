@@ -5,6 +5,7 @@
 
 use super::records::{CHUNK_BYTES, Place, Record, Records};
 use crate::Secret;
+use crate::prefetch::prefetch;
 
 /// Only keys that were chosen to collide can fill a shelf so far.
 const MOST_BYTES: usize = 4 << 20;
@@ -79,17 +80,18 @@ impl Shelf {
         self.find(hash, key).ok().map(|(_, place)| self.records.get(place).small)
     }
 
-    /// Reads the start of the index that a search for `hash` would read, without a branch.
-    pub(super) fn touch(&self, hash: u64) -> u32 {
-        let home = home(&self.slots, hash);
-        self.slots[home].0 ^ self.slots[(home + 4).min(self.slots.len() - 1)].0
+    /// Prefetches what [`locate`](Self::locate) reads.
+    pub(super) fn prefetch(&self, hash: u64) {
+        let home = self.slots.as_ptr().wrapping_add(home(&self.slots, hash));
+        prefetch(home);
+        prefetch(home.wrapping_add(8));
+        self.records.prefetch_chunks();
     }
 
     /// The memory that the entity with this hash is likely to be in, found without reading it.
     pub(super) fn locate(&self, hash: u64) -> Option<&[u8]> {
         let (_, place) = search(&self.slots, hash, |_| true).ok()?;
-        let bytes = self.records.bytes(place);
-        Some(&bytes[..bytes.len().min(64)])
+        Some(self.records.bytes(place))
     }
 
     /// Adds or replaces a record. Returns false, having done nothing, if the shelf is full.

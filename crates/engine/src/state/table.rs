@@ -5,6 +5,8 @@
 //! wait for one cache miss after another. The size need not be a power of two, so tables that fill
 //! at the same rate can be made to grow at different times.
 
+use crate::prefetch::prefetch;
+
 pub(super) trait Hashed {
     fn hash(&self) -> u32;
 }
@@ -37,10 +39,11 @@ impl<T: Hashed> Table<T> {
         self.slots.iter().flatten()
     }
 
-    /// Reads the start of the memory that a search for `hash` would read, without a branch.
-    pub(super) fn touch(&self, hash: u32) -> bool {
-        let home = self.home(hash);
-        self.slots[home].is_some() ^ self.slots[(home + 2).min(self.slots.len() - 1)].is_some()
+    /// Prefetches the start of what a search for `hash` would read.
+    pub(super) fn prefetch(&self, hash: u32) {
+        let home = self.slots.as_ptr().wrapping_add(self.home(hash));
+        prefetch(home);
+        prefetch(home.wrapping_add(2));
     }
 
     /// The place of an entry, which holds until the table is next changed.

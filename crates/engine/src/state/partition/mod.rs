@@ -20,6 +20,7 @@ use crate::key::EntityKey;
 use crate::kind::CARRIED;
 use crate::large::{Cell, Meter, ValueCache};
 use crate::post::{append, read_all};
+use crate::prefetch::prefetch_end;
 use crate::row::{LargeFields, Row};
 use crate::{Changes, Epoch, PartitionId, RequestHash, Secret, expiry};
 
@@ -57,7 +58,7 @@ pub struct Partition {
     has_resumed: bool,
     /// The large values that no announced checkpoint has.
     unsaved_values: Meter,
-    changes: Changes,
+    pub(super) changes: Changes,
     /// Oldest first. Empty only while the partition is being restored.
     undo: VecDeque<Undo>,
     /// Counts the `Undo`s that were ever begun.
@@ -139,6 +140,12 @@ impl Partition {
 
     pub(crate) fn rows(&self) -> impl Iterator<Item = (EntityKey, Row)> {
         self.entities.rows()
+    }
+
+    /// Prefetches the memory in which the next write will be noted.
+    pub(super) fn prefetch_logs(&self) {
+        self.changes.prefetch_end();
+        self.undo.back().inspect(|undo| prefetch_end(&undo.rows));
     }
 
     pub(crate) fn write(&mut self, key: &EntityKey, old: &Row, new: &Row) {
@@ -288,7 +295,7 @@ impl Partition {
         // What the writes appended comes off first. Otherwise it would leave gaps to close.
         for is_restoring in [false, true] {
             for batch in rows.rchunks(WARMED_AT_ONCE) {
-                entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())));
+                entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())), true);
                 for (key, small, large) in batch.iter().rev() {
                     if is_restoring {
                         let row = Row { large: large.cloned(), ..Row::of_small(small) };

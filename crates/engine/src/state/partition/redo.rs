@@ -53,7 +53,7 @@ impl Partition {
             self.carried = postcard::from_bytes(calls).expect("bytes from an engine");
         }
         for batch in rows.chunks(WARMED_AT_ONCE) {
-            entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())));
+            entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())), true);
             batch.iter().for_each(|(key, field, value)| self.rewrite(key, *field, *value));
         }
         for batch in replies.chunks(WARMED_AT_ONCE) {
