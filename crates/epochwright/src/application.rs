@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::frame::Frame;
-use crate::{Entity, Error, Functions, Result, SCRATCH_BYTES, abort, arguments, hash_order, stack};
+use crate::scratch::Scratch;
+use crate::{Entity, Error, Functions, Result, abort, arguments, hash_order, stack};
 
 /// One function, as `#[functions]` describes it.
 pub struct Declaration {
@@ -198,8 +199,8 @@ pub fn run<'json, E: Entity, A: Deserialize<'json>, T: Serialize>(
         return Ok(Json::new());
     }
     hash_order::refuse_in(&result, || "the result".into());
-    let mut json = Vec::with_capacity(SCRATCH_BYTES);
-    if let Err(error) = serde_json::to_writer(&mut json, &result) {
+    let mut json = Scratch::default();
+    if let Err(error) = serde_json::to_writer(&mut *json, &result) {
         panic!("the result cannot be written as JSON: {error}");
     }
     Ok(Json::from_slice(&json))

@@ -2,26 +2,22 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SCRATCH_BYTES, hash_order};
+use crate::hash_order;
+use crate::scratch::Scratch;
 
 /// Writes the object for a typed reference's call.
-pub struct Arguments(Vec<u8>);
-
-impl Default for Arguments {
-    #[inline]
-    fn default() -> Self {
-        Self(Vec::with_capacity(SCRATCH_BYTES))
-    }
-}
+#[derive(Default)]
+pub struct Arguments(Scratch);
 
 impl Arguments {
     /// `label` is the parameter's name, already quoted and followed by a colon.
     #[inline]
     pub fn push(&mut self, label: &str, value: &impl Serialize) {
         hash_order::refuse_in(value, || "an argument".into());
-        self.0.push(if self.0.is_empty() { b'{' } else { b',' });
+        let separator = if self.0.is_empty() { b'{' } else { b',' };
+        self.0.push(separator);
         self.0.extend_from_slice(label.as_bytes());
-        if let Err(error) = serde_json::to_writer(&mut self.0, value) {
+        if let Err(error) = serde_json::to_writer(&mut *self.0, value) {
             panic!("the argument {label} cannot be written as JSON: {error}");
         }
     }

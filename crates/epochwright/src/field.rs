@@ -14,8 +14,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::frame::Frame;
+use crate::hash_order;
 use crate::layout::{Layout, Parts, decode};
-use crate::{SCRATCH_BYTES, hash_order};
+use crate::scratch::Scratch;
 
 /// What a field's type must be able to do.
 #[diagnostic::on_unimplemented(
@@ -66,8 +67,8 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
     pub fn save(this: &Self) {
         if this.changed.take() {
             hash_order::refuse_in(&**this, || format!("the field `{}`", this.layout.name));
-            let mut bytes = Vec::with_capacity(SCRATCH_BYTES);
-            if let Err(error) = rmp_serde::encode::write_named(&mut bytes, &**this) {
+            let mut bytes = Scratch::default();
+            if let Err(error) = rmp_serde::encode::write_named(&mut *bytes, &**this) {
                 panic!("the field `{}` cannot be stored: {error}", this.layout.name);
             }
             Frame::with(|frame| frame.scope.write(FieldId(ID), &bytes));

@@ -62,6 +62,7 @@ mod item_counts;
 mod layout;
 mod route;
 mod schema;
+mod scratch;
 mod stack;
 pub mod testing;
 
@@ -101,10 +102,6 @@ struct ExamplesInTheGuide;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/clients.md")]
 struct ExamplesOfClients;
-
-/// Room for a typical encoded value. Serializers make many tiny writes, and those are so much
-/// quicker into a `Vec` than into a `SmallVec` that the allocation pays for itself.
-const SCRATCH_BYTES: usize = 128;
 
 /// What the macros expand to. Not for use by hand.
 #[doc(hidden)]
