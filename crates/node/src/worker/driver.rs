@@ -45,7 +45,7 @@ impl Driver {
         let (mut waiter, mut ready) = (Waiter::new(poll), Events::with_capacity(256));
         let mut wake = Some(Duration::ZERO);
         loop {
-            waiter.wait(&mut ready, wake.map(|at| origin + at))?;
+            waiter.wait(&mut ready, self.peers.awaited(), wake.map(|at| origin + at))?;
             let woken = now(origin);
             for link in ready.iter().filter(|event| event.token() != inbox::WAKER) {
                 self.peers.serve(link, |event| {
@@ -72,11 +72,7 @@ impl Driver {
             self.worker.worked(origin.elapsed() - began.elapsed);
             let mut sent = false;
             while let Some(effect) = self.worker.next_effect() {
-                match effect {
-                    Effect::Send(_) => sent = true,
-                    Effect::Observe(Observation::Epoch { .. }) => waiter.expect_nothing(),
-                    _ => {}
-                }
+                sent |= matches!(effect, Effect::Send(_));
                 if self.carry_out(effect).is_break() {
                     return Ok(());
                 }

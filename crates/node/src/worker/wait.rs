@@ -1,57 +1,49 @@
 //! Where the engine's thread waits.
 //!
-//! A step ends when the last worker has woken, and a sleeping core is slow to wake, a virtual one
-//! most of all. So after sending a step's frames the thread stays awake for a moment. That is waste
-//! where peers are far away or short of cores, so it does so only while most steps are quick.
+//! Waking a thread is expensive, in a virtual machine most of all, and a step cannot end before every
+//! peer's frame is here. So while several are missing, the thread first waits for just one of them.
+//! The others that come meanwhile do not wake it. Anything else is held up by at most [`FOCUS`].
 
 use std::io::{self, ErrorKind};
+use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
+use nix::poll::{PollFd, PollFlags, ppoll};
 
-const SPIN: Duration = Duration::from_millis(1);
-/// A step is quick if it takes less than this, the engine's own work included.
-const QUICK_STEP: Duration = Duration::from_millis(2);
-/// So many slow steps in a row end the spinning, however well it has gone, and the reverse.
-const MEMORY: i8 = 16;
+/// For so long after sending a step's frames.
+const FOCUS: Duration = Duration::from_millis(1);
 
 pub(super) struct Waiter {
     poll: Poll,
-    /// When the frames were sent whose answers are awaited.
-    sent: Option<Instant>,
-    /// Quick steps less slow ones.
-    score: i8,
+    focus_until: Instant,
 }
 
 impl Waiter {
     pub(super) fn new(poll: Poll) -> Self {
-        Self { poll, sent: None, score: 0 }
+        Self { poll, focus_until: Instant::now() }
     }
 
     pub(super) fn expect_frames(&mut self) {
-        let now = Instant::now();
-        if let Some(before) = self.sent.replace(now) {
-            let point = if now - before < QUICK_STEP { 1 } else { -1 };
-            self.score = (self.score + point).clamp(-MEMORY, MEMORY);
+        self.focus_until = Instant::now() + FOCUS;
+    }
+
+    /// Returns once something is ready, or by the deadline. `awaited` is a link whose frame is missing.
+    pub(super) fn wait(
+        &mut self,
+        ready: &mut Events,
+        awaited: Option<BorrowedFd>,
+        deadline: Option<Instant>,
+    ) -> io::Result<()> {
+        let left = |until: Instant| until.saturating_duration_since(Instant::now());
+        let focus = left(deadline.map_or(self.focus_until, |at| at.min(self.focus_until)));
+        if let Some(link) = awaited.filter(|_| !focus.is_zero()) {
+            // Whatever it finds, or fails at, the poll below sees too.
+            ppoll(&mut [PollFd::new(link, PollFlags::POLLIN)], Some(focus.into()), None).ok();
         }
-    }
-
-    pub(super) fn expect_nothing(&mut self) {
-        self.sent = None;
-    }
-
-    /// Returns once something is ready, or by the deadline.
-    pub(super) fn wait(&mut self, ready: &mut Events, deadline: Option<Instant>) -> io::Result<()> {
-        let awake_until = self.sent.filter(|_| self.score > 0).map(|sent| sent + SPIN);
-        loop {
-            let now = Instant::now();
-            let left = deadline.map(|deadline| deadline.saturating_duration_since(now));
-            let spins = left != Some(Duration::ZERO) && awake_until > Some(now);
-            match self.poll.poll(ready, if spins { Some(Duration::ZERO) } else { left }) {
-                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-                _ if spins && ready.is_empty() => std::thread::yield_now(),
-                _ => return Ok(()),
-            }
+        match self.poll.poll(ready, deadline.map(left)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
+            _ => Ok(()),
         }
     }
 }
