@@ -1,5 +1,6 @@
 //! The engine thread's loop.
 
+use std::io::ErrorKind;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -19,7 +20,6 @@ use super::peers::Peers;
 use super::step_delay::StepDelay;
 use super::storage::Storage;
 use super::timing::{EpochTimer, ORIGIN, StepClosers};
-use super::wait::Waiter;
 use crate::pulse::Pulse;
 
 pub(super) struct Driver {
@@ -38,14 +38,21 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub(super) fn run(mut self, poll: Poll, mut arrivals: Receiver<Arrival>) -> anyhow::Result<()> {
+    pub(super) fn run(
+        mut self,
+        mut poll: Poll,
+        mut arrivals: Receiver<Arrival>,
+    ) -> anyhow::Result<()> {
         self.guard.start()?;
         self.pulse.watch_this_thread();
         let origin = *ORIGIN;
-        let (mut waiter, mut ready) = (Waiter::new(poll), Events::with_capacity(256));
+        let mut ready = Events::with_capacity(256);
         let mut wake = Some(Duration::ZERO);
         loop {
-            waiter.wait(&mut ready, self.peers.awaited(), wake.map(|at| origin + at))?;
+            match poll.poll(&mut ready, wake.map(|at| at.saturating_sub(origin.elapsed()))) {
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
+                _ => {}
+            }
             let woken = now(origin);
             for link in ready.iter().filter(|event| event.token() != inbox::WAKER) {
                 self.peers.serve(link, |event| {
@@ -70,15 +77,10 @@ impl Driver {
             let began = now(origin);
             wake = self.worker.advance(began)?;
             self.worker.worked(origin.elapsed() - began.elapsed);
-            let mut sent = false;
             while let Some(effect) = self.worker.next_effect() {
-                sent |= matches!(effect, Effect::Send(_));
                 if self.carry_out(effect).is_break() {
                     return Ok(());
                 }
-            }
-            if sent {
-                waiter.expect_frames();
             }
             self.pulse.report(self.worker.condition());
             self.noticeboard.worked(origin.elapsed() - woken.elapsed);

@@ -26,7 +26,6 @@ mod reads;
 mod step_delay;
 mod storage;
 mod timing;
-mod wait;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -6,12 +6,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use epochwright_cluster::worker::{Event, Note, PeerFrame};
-use epochwright_cluster::{Greeting, Member, StepId};
+use epochwright_cluster::{Greeting, Member};
 use epochwright_engine::{Malformed, WorkerIndex};
 use epochwright_link::{Links, PolledLink};
 use mio::unix::SourceFd;
@@ -52,9 +52,6 @@ struct Link {
     inbound: BytesMut,
     /// At most the frames of two steps, twice, unless views change while the peer reads nothing.
     outbound: Outbound,
-    /// The steps of the last frames in each direction.
-    sent: StepId,
-    heard: StepId,
 }
 
 /// Small parcels are copied, so that a frame takes one write. Large ones are shared.
@@ -142,38 +139,27 @@ impl Peers {
             token(peer),
             Interest::READABLE | Interest::WRITABLE,
         )?;
-        let (inbound, outbound, sent, heard) = Default::default();
-        let link = Link { socket, inbound, outbound, sent, heard };
+        let link = Link { socket, inbound: BytesMut::new(), outbound: Outbound::default() };
         self.links.insert(token(peer), link);
         self.dialing.remove(&token(peer));
         Ok(())
     }
 
     pub(super) fn send(&mut self, frame: &PeerFrame) {
-        self.write(frame.to, |link| {
-            link.sent = frame.step;
-            link.outbound.push(frame);
-        });
+        self.write(frame.to, |outbound| outbound.push(frame));
     }
 
     pub(super) fn tell(&mut self, note: &Note) {
-        self.write(note.to, |link| link.outbound.push_note(note));
+        self.write(note.to, |outbound| outbound.push_note(note));
     }
 
-    fn write(&mut self, to: WorkerIndex, push: impl FnOnce(&mut Link)) {
+    fn write(&mut self, to: WorkerIndex, push: impl FnOnce(&mut Outbound)) {
         let Some(token) = self.wanted.get(&to).map(token) else { return };
         let Some(link) = self.links.get_mut(&token) else { return };
-        push(link);
+        push(&mut link.outbound);
         if let Err(error) = link.flush() {
             self.close(token, &error);
         }
-    }
-
-    /// One link of several that have yet to answer a step's frame, if nothing waits to be written.
-    pub(super) fn awaited(&self) -> Option<BorrowedFd<'_>> {
-        let is_idle = self.links.values().all(|link| link.outbound.pieces.is_empty());
-        let second = self.links.values().filter(|link| link.heard < link.sent).nth(1);
-        second.filter(|_| is_idle).map(|link| link.socket.socket().as_fd())
     }
 
     /// Does what the poll says that a link is ready for.
@@ -254,11 +240,7 @@ impl Link {
                     // Or the link would keep the memory of its largest frame.
                     self.inbound = self.inbound[..].into();
                 }
-                let event = decode(&frame).map_err(io::Error::other)?;
-                if let Event::Frame(frame) = &event {
-                    self.heard = frame.step;
-                }
-                deliver(event);
+                deliver(decode(&frame).map_err(io::Error::other)?);
             }
             // A short read has emptied the socket, which saves a system call for every frame. But
             // an end that has already been signalled would not be signalled again.
