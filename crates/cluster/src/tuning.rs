@@ -82,7 +82,7 @@ pub struct Tuning {
     pub(crate) slowdown: f32,
     /// Timers on an idle machine are less late than this.
     pub(crate) late_timer: Duration,
-    /// CPU time: several time slices of a scheduler, and two periods' quota at a tenth of a CPU.
+    /// CPU time: several time slices of a scheduler, and over two periods' quota at a tenth of a CPU.
     pub sprint: Duration,
     /// From a slow sprint to the next. It also bounds their length.
     pub sprint_interval: Duration,
@@ -108,6 +108,6 @@ pub const TUNING: Tuning = Tuning {
     lag_factor: 4,
     slowdown: 3.0,
     late_timer: ms(3),
-    sprint: ms(20),
+    sprint: ms(25),
     sprint_interval: ms(250),
 };
