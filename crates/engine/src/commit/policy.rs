@@ -166,8 +166,11 @@ impl Policy {
                 false
             }
             Setback::TooLarge | Setback::Failed(Cause::TooLong) => true,
-            _ if lane != Lane::Serial && self.lent.get(root).is_some() => {
-                is_strict || !self.stays(root)
+            Setback::Failed(Cause::Conflict | Cause::Exposed | Cause::Behind)
+                if record.stalls < MAX_STALLS =>
+            {
+                record.stalls += 1;
+                false
             }
             Setback::Lacks { reach } => {
                 record.stalls += u32::from(reach <= record.reach);
