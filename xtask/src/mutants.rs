@@ -169,6 +169,14 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/admission.rs", "{ directions.drops(order) }", "{ maybe_old }")],
     },
     Mutant {
+        bug: "an entity that one share of the serial lane may write is lent to another",
+        edits: &[("engine/src/commit/loans.rs", "writer != to => return None", "writer != to => Holder::Writer(to)")],
+    },
+    Mutant {
+        bug: "a share of the serial lane writes a copy that it may only read",
+        edits: &[("engine/src/commit/copies.rs", "self.table[at].right == Right::Write", "self.table[at].right >= Right::Read")],
+    },
+    Mutant {
         bug: "an ID stays cleared after its call has run",
         edits: &[("engine/src/admission.rs", "door.recalls.end_clearance(id);", "")],
     },

@@ -10,21 +10,23 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::admission::Fate;
 use crate::application::OUT_OF_STACK;
-use crate::commit::{self, Attempt, Commit, Loans, Policy, Status};
+use crate::commit::{self, Attempt, Borrower, Commit, Demands, Loans, Policy, Shares, Status};
 use crate::engine::Context;
 use crate::key::KeyRef;
 use crate::plan::{Exception, Hints};
 use crate::post::{Post, append, likely_messages, messages};
-use crate::run::{Footprint, Need};
+use crate::run::{Footprint, Need, Want};
 use crate::transaction::{Lane, Order, Transaction};
-use crate::{Answer, Epoch, Outbox, Plan, Position, Tally};
+use crate::{Answer, Epoch, Facts, Outbox, Plan, Position, Tally};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
     /// To the owner of the request's ID.
     Fate(Order, #[serde(borrow)] Fate<'a>),
-    /// To an entity's owner: the next epoch needs a copy in this lane.
-    Fetch(Lane, KeyRef<'a>, Need),
+    /// To an entity's owner: the next epoch needs a copy, in the sender's lane for retries.
+    Fetch(KeyRef<'a>, Need),
+    /// The same, for the transaction that will have this place in the serial lane.
+    FetchFor(Order, Want<'a>),
     /// To worker 0, which logs the plan.
     Exception(Order, Exception),
     Hints(Footprint),
@@ -35,6 +37,7 @@ pub(crate) struct Closing<'a> {
     /// Of its admitted calls.
     pub(crate) fates: Vec<(Order, Fate<'a>)>,
     pub(crate) loans: Loans,
+    pub(crate) shares: Shares,
     /// Complete only on worker 0.
     pub(crate) plan: Plan,
 }
@@ -45,6 +48,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
     let rows = commit.rows().map(|(key, old, new)| new.digest(old, key.hash()));
     post.facts.digest = rows.fold(0, u64::wrapping_add);
     let (is_free, mut has_room) = (!cx.directions.is_replay(), Policy::room());
+    let mut demands = Demands::default();
     for attempt in commit.attempts() {
         if is_free
             && matches!(attempt.status, Status::Deferred(_))
@@ -73,6 +77,9 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
         post.send(cx.state.owner(request.short()), &Message::Fate(order, fate));
         if let Some(lane) = attempt.wanted_in() {
             ask_for_copies(attempt, lane, &mut post, cx);
+            if lane == Lane::Serial {
+                demands.push(attempt);
+            }
         }
         if let Some(footprint) = attempt.hints() {
             post.send(0, &Message::Hints(footprint.clone()));
@@ -82,8 +89,9 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
         }
     }
     for (key, need) in commit.popular() {
-        post.send(cx.state.owner(key.hash()), &Message::Fetch(Lane::Retry, key, need));
+        post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
     }
+    post.facts.demands.extend(demands.finish());
     let Outbox { parcels, facts } = post.finish();
     for (to, parcel) in (0..).zip(parcels).filter(|(_, parcel)| !parcel.is_empty()) {
         commit::send_offer(to, &parcel, cx.post);
@@ -92,29 +100,35 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
 }
 
 fn ask_for_copies(attempt: &Attempt, lane: Lane, post: &mut Post, cx: &Context) {
-    for (key, need) in attempt.wants() {
+    for want @ Want { key, need, .. } in attempt.wants() {
         let owner = cx.state.owner(key.hash());
-        // Asking itself for a large value has a worker fetch it, if it is only in the store.
-        if lane == Lane::Serial || owner != cx.state.me || need > Need::Row {
-            post.send(owner, &Message::Fetch(lane, key, need));
+        if lane == Lane::Serial {
+            post.send(owner, &Message::FetchFor(attempt.transaction.order.deferred(lane), want));
+        } else if owner != cx.state.me || need > Need::Row {
+            // Asking itself for a large value has a worker fetch it, if it is only in the store.
+            post.send(owner, &Message::Fetch(key, need));
         }
     }
 }
 
 /// Reads the last step's offers. `cancelled` are the calls that were not admitted.
-pub(crate) fn receive<'a>(offers: &'a [Bytes], cancelled: &[Order]) -> Closing<'a> {
+pub(crate) fn receive<'a>(offers: &'a [Bytes], facts: &Facts, cancelled: &[Order]) -> Closing<'a> {
+    let shares = Shares::divide(&facts.demands, facts.quiet);
     let mut fates = Vec::with_capacity(likely_messages(offers));
     let mut exceptions = Vec::from_iter(cancelled.iter().map(|order| (*order, Exception::Dropped)));
     let (mut loans, mut hints) = (Loans::default(), Hints::default());
     for (from, message) in messages(offers) {
         match message {
             Message::Fate(order, fate) => fates.push((order, fate)),
-            Message::Fetch(lane, key, need) => loans.ask(lane, from, key, need),
+            Message::Fetch(key, need) => {
+                loans.ask(Borrower::Retry(from), Want::to_write(key, need))
+            }
+            Message::FetchFor(order, want) => loans.ask(Borrower::Serial(shares.of(order)), want),
             Message::Exception(order, exception) => exceptions.push((order, exception)),
             Message::Hints(footprint) => hints.add(&footprint),
         }
     }
-    Closing { fates, loans, plan: Plan::encode(exceptions, &hints) }
+    Closing { fates, loans, shares, plan: Plan::encode(exceptions, &hints) }
 }
 
 pub(crate) fn count(commit: &mut Commit, tally: &mut Tally) {

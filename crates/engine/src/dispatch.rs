@@ -63,7 +63,7 @@ pub(crate) fn send_call(
     let function = cx.runner.catalog.find(entity, function);
     let key = cx.runner.catalog.entity(function, key);
     let runner = match order.lane() {
-        Lane::Serial => cx.directions.serial_worker,
+        Lane::Serial => cx.directions.serial_worker_for(order),
         Lane::Retry | Lane::New => cx.state.owner(key.hash()),
     };
     let packed =
@@ -73,9 +73,7 @@ pub(crate) fn send_call(
 
 /// Sends the copies that the last epoch asked for.
 pub(crate) fn send_copies(loans: Loans, cx: &mut Context) {
-    let send = |to, copy: Copy<'_>| cx.post.send(to, &Message::Copy(copy));
-    let lent = loans.lend(cx.directions.serial_worker, cx.state, send);
-    cx.policy.begin_epoch(lent);
+    loans.lend(cx, |cx, to, copy| cx.post.send(to, &Message::Copy(copy)));
 }
 
 pub(crate) fn receive(parcels: &[Bytes]) -> Dispatched<'_> {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::admission::{Door, Requests};
 use crate::closing::{self, Closing};
-use crate::commit::{self, Commit, Loans, Policy, Said};
+use crate::commit::{self, Borrower, Commit, Lent, Loans, Policy, Said, Shares};
 use crate::dispatch::{self, Dispatched};
 use crate::plan::Directions;
 use crate::post::Post;
@@ -14,7 +14,7 @@ use crate::reads::{self, Reads};
 use crate::recall::Recalls;
 use crate::run::Runner;
 use crate::state::State;
-use crate::transaction::{Lane, Order};
+use crate::transaction::Order;
 use crate::{
     Absent, Application, Batch, Call, Changes, Epoch, EpochReport, Facts, Found, Inbox, Monitor,
     Opening, Outbox, Partition, PartitionId, Placement, Progress, Recall, Refusal, RequestHash,
@@ -32,6 +32,8 @@ pub struct Engine {
     policy: Policy,
     /// The copies that the next epoch needs.
     loans: Loans,
+    /// How it divides its serial lane. Every worker has the same.
+    shares: Shares,
     retention: Retention,
     /// The memory that recent replies took after the last epoch.
     reply_bytes: usize,
@@ -46,6 +48,7 @@ pub struct Engine {
 struct RunningEpoch {
     epoch: Epoch,
     directions: Directions,
+    lent: Lent,
     requests: Requests,
     /// The calls that were not admitted, in the whole cluster.
     cancelled: Vec<Order>,
@@ -64,6 +67,7 @@ pub(crate) struct Context<'a> {
     pub(crate) runner: &'a mut Runner,
     pub(crate) post: &'a mut Post,
     pub(crate) policy: &'a mut Policy,
+    pub(crate) lent: &'a mut Lent,
     pub(crate) directions: &'a Directions,
     pub(crate) tally: &'a mut Tally,
 }
@@ -81,6 +85,7 @@ impl Engine {
             runner,
             policy: Policy::default(),
             loans: Loans::default(),
+            shares: Shares::default(),
             retention: Retention::default(),
             reply_bytes: 0,
             recalls: Recalls::default(),
@@ -109,7 +114,8 @@ impl Engine {
         placement: Placement,
         secret: Secret,
     ) -> Vec<Partition> {
-        (self.recalls, self.loans) = (Recalls::new(&self.retention), Loans::default());
+        self.recalls = Recalls::new(&self.retention);
+        (self.loans, self.shares) = Default::default();
         self.reads = Reads::new(&self.runner);
         (self.state.secret, self.runner.catalog.secret) = (secret, secret);
         self.state.join(me, placement)
@@ -142,7 +148,9 @@ impl Engine {
     pub fn begin(&mut self, mut opening: Opening) -> Outbox {
         assert!(self.running.is_none(), "an epoch began while another was running");
         let Self { state, runner, policy, .. } = self;
-        let directions = Directions::new(&mut opening, state.placement.workers);
+        let (shares, mut lent) = (std::mem::take(&mut self.shares), Lent::default());
+        let directions = Directions::new(&mut opening, shares, state.placement.workers);
+        policy.begin_epoch();
         let (mut post, mut tally) = (Post::new(state.placement.workers), Tally::default());
         post.facts.stamp = opening.stamp;
         post.facts.short_of_memory = self.short_of_memory;
@@ -154,6 +162,7 @@ impl Engine {
             runner,
             post: &mut post,
             policy,
+            lent: &mut lent,
             directions: &directions,
             tally: &mut tally,
         };
@@ -162,14 +171,12 @@ impl Engine {
         }
         let requests = Requests::resume(&self.repeat_room, cx);
         let mut loans = std::mem::take(&mut self.loans);
-        for (key, need) in
-            directions.hints().filter(|(key, _)| cx.state.owner(key.hash()) == cx.state.me)
-        {
-            loans.ask(Lane::Serial, cx.state.me, key, need);
+        for want in directions.hints().filter(|it| cx.state.owner(it.key.hash()) == cx.state.me) {
+            loans.ask(Borrower::Serial(0), want);
         }
         dispatch::send_copies(loans, cx);
         let (epoch, cancelled) = (opening.epoch, Vec::new());
-        let running = RunningEpoch { epoch, directions, requests, cancelled, tally };
+        let running = RunningEpoch { epoch, directions, lent, requests, cancelled, tally };
         self.running = Some((Phase::Dispatching { skips_repeats: opening.skips_repeats }, running));
         self.send(post)
     }
@@ -214,8 +221,7 @@ impl Engine {
 
     /// The large values that deferred transactions wait for. Ask between epochs.
     pub fn wanted_values(&self) -> impl Iterator<Item = Absent> {
-        let for_calls = self.loans.iter().map(|(_, key, need)| (key, need));
-        let wanted = for_calls.chain(self.reads.wanted().map(|(key, need)| (key, *need)));
+        let wanted = self.loans.needs().chain(self.reads.wanted().map(|(key, need)| (key, *need)));
         wanted.flat_map(|(key, need)| self.state.absent(key, need))
     }
 
@@ -268,12 +274,12 @@ impl Engine {
         self.reads.receive(&mut inbox);
         let Inbox { parcels, facts } = inbox;
         let (phase, mut running) = self.running.take().expect("a running epoch");
-        let RunningEpoch { epoch, directions, requests, cancelled, tally } = &mut running;
+        let RunningEpoch { epoch, directions, lent, requests, cancelled, tally } = &mut running;
         let Self { state, runner, policy, recalls, retention, .. } = self;
         let mut post = Post::new(state.placement.workers);
         tally.steps += 1;
         cancelled.extend(&facts.cancelled);
-        let cx = &mut Context { state, runner, post: &mut post, policy, directions, tally };
+        let cx = &mut Context { state, runner, post: &mut post, policy, lent, directions, tally };
         let (mut commit, said) = match phase {
             Phase::Dispatching { skips_repeats } => {
                 cx.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
@@ -309,7 +315,7 @@ impl Engine {
 
     fn finish(
         &mut self,
-        RunningEpoch { epoch, directions, requests, cancelled, mut tally }: RunningEpoch,
+        RunningEpoch { epoch, directions, requests, cancelled, mut tally, .. }: RunningEpoch,
         mut commit: Commit,
         offers: &[Bytes],
         facts: &Facts,
@@ -320,8 +326,8 @@ impl Engine {
         self.reads.before_writes(commit.rows());
         self.state.write(commit.rows());
         let logged = if self.state.me == 0 { &cancelled[..] } else { &[] };
-        let Closing { fates, loans, plan } = closing::receive(offers, logged);
-        self.loans = loans;
+        let Closing { fates, loans, shares, plan } = closing::receive(offers, facts, logged);
+        (self.loans, self.shares) = (loans, shares);
         let mut replies = requests.close(fates, &self.runner, &mut self.state);
         self.evict_replies();
         let (reads, cx) = &mut self.reads();
@@ -388,7 +394,8 @@ impl Engine {
     /// that was installed with no checkpoint up to `epoch` since returns to its installed state.
     pub fn roll_back(&mut self, epoch: Epoch) {
         self.running = None;
-        (self.recalls, self.loans) = (Recalls::new(&self.retention), Loans::default());
+        self.recalls = Recalls::new(&self.retention);
+        (self.loans, self.shares) = Default::default();
         self.reads = Reads::new(&self.runner);
         self.state.partitions_mut().for_each(|partition| partition.roll_back(epoch));
         self.state.values.forget_readers();

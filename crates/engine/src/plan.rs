@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::key::KeyRef;
+use crate::commit::{Share, Shares};
 use crate::post::{append, read_all};
-use crate::run::{Footprint, Need};
+use crate::run::{Footprint, Want};
 use crate::transaction::{Lane, Order, Transaction};
 use crate::{Caution, Opening, RequestHash, Ruling, WorkerIndex};
 
@@ -57,9 +57,9 @@ impl Hints {
     const MAX_BYTES: usize = 1 << 20;
 
     pub(crate) fn add(&mut self, footprint: &Footprint) {
-        for (key, need) in footprint.iter() {
+        for want in footprint.iter() {
             if self.0.bytes() < Self::MAX_BYTES {
-                self.0.push(key, need);
+                self.0.push(want);
             }
         }
     }
@@ -123,12 +123,15 @@ pub(crate) struct Directions {
     /// This is a replay that may also run the calls that it defers, to learn what they need. Their
     /// first run may not have run them, so it does not while input is suspected of killing workers.
     pub(crate) looks_ahead: bool,
-    /// The worker that runs the serial lane.
+    /// The worker that runs the serial lane, or its first share. A replay or a trial may have to
+    /// fetch any entity, so then the lane is not divided.
     pub(crate) serial_worker: WorkerIndex,
+    pub(crate) shares: Shares,
+    workers: u16,
 }
 
 impl Directions {
-    pub(crate) fn new(opening: &mut Opening, workers: u16) -> Self {
+    pub(crate) fn new(opening: &mut Opening, shares: Shares, workers: u16) -> Self {
         let trials = opening.rulings.iter().filter_map(|(_, ruling)| match ruling {
             Ruling::Trial(worker) => Some(*worker),
             Ruling::SetAside => None,
@@ -136,7 +139,10 @@ impl Directions {
         // Trials on different workers take turns.
         let turn = opening.epoch as usize % trials.clone().count().max(1);
         let (replay, hints) = opening.replay.as_ref().map(Plan::decode).unzip();
+        let may_divide = replay.is_none() && trials.clone().count() == 0;
         Self {
+            shares: if may_divide { shares } else { Shares::default() },
+            workers,
             serial_worker: trials.clone().nth(turn).unwrap_or(WorkerIndex::MAX).min(workers - 1),
             looks_ahead: replay.is_some() && !opening.skips_repeats,
             replay,
@@ -146,12 +152,20 @@ impl Directions {
         }
     }
 
+    pub(crate) fn worker_of(&self, share: Share) -> WorkerIndex {
+        if self.shares.is_divided() { self.workers - 1 - share } else { self.serial_worker }
+    }
+
+    pub(crate) fn serial_worker_for(&self, order: Order) -> WorkerIndex {
+        self.worker_of(self.shares.of(order))
+    }
+
     pub(crate) fn is_replay(&self) -> bool {
         self.replay.is_some()
     }
 
     /// Empty but in a replay.
-    pub(crate) fn hints(&self) -> impl Iterator<Item = (KeyRef<'_>, Need)> {
+    pub(crate) fn hints(&self) -> impl Iterator<Item = Want<'_>> {
         self.hints.0.iter()
     }
 

@@ -69,6 +69,8 @@ pub struct Facts {
     pub(crate) finished: u64,
     pub(crate) carried: u64,
     pub(crate) most_epochs: u32,
+    /// What the next epoch's serial lane will touch, from which every worker divides it alike.
+    pub(crate) demands: Vec<Bytes>,
 }
 
 impl Facts {
@@ -89,6 +91,7 @@ impl Facts {
         self.store_is_late |= other.store_is_late;
         self.pins.merge(other.pins);
         self.quiet += other.quiet;
+        self.demands.extend_from_slice(&other.demands);
         self.digest = self.digest.wrapping_add(other.digest);
         self.finished += other.finished;
         self.carried += other.carried;

@@ -2,8 +2,8 @@
 //!
 //!     cargo bench -p tpcc --bench engine -- [WORKERS] [CALLS_PER_EPOCH] [WORKLOAD,...]
 //!
-//! The workloads are `standard-N` and `two-N` (NewOrder and Payment), for N of 1, 10 and 100
-//! warehouses. A hundred need about 20 GB.
+//! The workloads are `standard-N` and `two-N` (NewOrder and Payment), for 1 or 10 warehouses. Conflicts
+//! depend on the calls that each warehouse has in an epoch, so 10 with 150 behave as 100 with 1,500.
 
 #[path = "../../larkspur/benches/rig/mod.rs"]
 mod rig;
@@ -30,10 +30,8 @@ fn main() {
         vec![
             workload("standard-1", Mix::Standard, 1),
             workload("standard-10", Mix::Standard, 10),
-            workload("standard-100", Mix::Standard, 100),
             workload("two-1", Mix::NewOrderPayment, 1),
             workload("two-10", Mix::NewOrderPayment, 10),
-            workload("two-100", Mix::NewOrderPayment, 100),
         ]
     });
 }

@@ -8,13 +8,14 @@
 use std::collections::BTreeSet;
 
 use super::budget::{Budget, Payer};
-use super::policy::{self, Policy, Setback};
+use super::loans::Lent;
+use super::policy::{self, Setback};
 use crate::FunctionId;
 use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap, KeyRef};
+use crate::key::{EntityKey, KeyMap};
 use crate::plan::Direction;
 use crate::row::Row;
-use crate::run::{Footprint, Manner, Need, Outcome, Run};
+use crate::run::{Footprint, Manner, Need, Outcome, Run, Want};
 use crate::state::{State, Work};
 use crate::transaction::{Lane, PackedTransaction, Transaction};
 
@@ -41,7 +42,7 @@ pub(crate) struct Attempt {
     pub(super) must_finish: bool,
     /// It may have hung or killed a worker, so it must not run on guessed state.
     pub(super) is_suspect: bool,
-    /// Its latest run lacked an entity.
+    /// One of its runs lacked an entity, so it takes its place among those that scout.
     lacks: bool,
 }
 
@@ -107,18 +108,17 @@ impl Attempt {
     }
 
     /// The entities to copy for its next run.
-    pub(crate) fn wants(&self) -> impl Iterator<Item = (KeyRef<'_>, Need)> {
-        let root =
-            (self.footprint.bytes() == 0).then(|| (self.transaction.root.as_ref(), Need::Row));
+    pub(crate) fn wants(&self) -> impl Iterator<Item = Want<'_>> {
+        let root = Want::to_write(self.transaction.root.as_ref(), Need::Row);
+        let root = (self.footprint.bytes() == 0).then_some(root);
         self.footprint.iter().chain(root)
     }
 
     /// Whether it is deferred, and could find more of its entities with one more round of copies.
-    pub(super) fn looks_again(&self, policy: &Policy) -> bool {
+    pub(super) fn looks_again(&self, lent: &Lent) -> bool {
         let is_deferred = matches!(self.status, Status::Deferred(_));
         let may_gain = || {
-            policy::peeks(&self.transaction, &self.status)
-                || policy.has_stale_root(&self.transaction)
+            policy::peeks(&self.transaction, &self.status) || lent.has_root_of(&self.transaction)
         };
         self.lacks && is_deferred && !self.is_suspect && may_gain()
     }
@@ -142,7 +142,7 @@ impl Attempt {
     pub(super) fn set_back(&mut self, setback: Setback, cx: &mut Context) {
         self.status = match self.must_finish {
             true => Status::Ready,
-            false => cx.policy.decide(&mut self.transaction, setback),
+            false => cx.policy.decide(&mut self.transaction, setback, cx.lent),
         };
     }
 
@@ -252,7 +252,7 @@ impl Attempt {
         cx: &mut Context,
     ) {
         self.footprint.add(&run);
-        self.lacks = run.outcome.is_none();
+        self.lacks |= run.outcome.is_none();
         if let Some(scratch) = scratch {
             run.writes().for_each(|(key, row)| scratch.rows.set(key, row.clone()));
         }
@@ -275,7 +275,7 @@ pub(super) fn look_again<'a>(
     let budget = &mut Budget::new(cx.runner.monitor.elapsed(), true);
     let scratch = &mut Scratch::default();
     for attempt in attempts {
-        if attempt.looks_again(cx.policy) && budget.has_room(attempt.payer()) {
+        if attempt.looks_again(cx.lent) && budget.has_room(attempt.payer()) {
             let lack = &mut Lack::default();
             attempt.scout(Manner::Exact, view, scratch, lack, budget, cx);
             let record = &mut attempt.transaction.record;

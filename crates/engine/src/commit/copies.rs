@@ -1,107 +1,30 @@
-//! Copies of entities for deferred transactions: what owners lend, and what a lane holds.
-//!
-//! They are asked for in an epoch's last step and sent in the next epoch's first, so they cost no
-//! step and show each entity exactly as that epoch finds it.
-
-use std::collections::BTreeMap;
+//! Copies of entities for deferred transactions, as they travel and as a lane holds them.
 
 use serde::{Deserialize, Serialize};
 
+use super::loans::Right;
 use super::policy::POPULAR_READERS;
-use crate::WorkerIndex;
 use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::row::{PackedRow, Row};
-use crate::run::Need;
-use crate::state::{State, WARMED_AT_ONCE};
+use crate::run::{Need, Want};
 use crate::transaction::Lane;
-
-/// The large values that a worker lends when an epoch begins, shared equally by the borrowers. So
-/// none receives more either. A transaction that goes without ends up in the serial lane's rounds.
-const MAX_LENT_BYTES: usize = 128 << 20;
-/// An entity whose large values come to no more is lent whole, which may save an epoch.
-const WHOLE_BYTES: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Copy<'a> {
     pub(super) lane: Lane,
+    pub(super) right: Right,
     #[serde(borrow)]
     pub(crate) key: KeyRef<'a>,
     /// A value that this covers, and the row lacks, is still in the store.
-    need: Need,
-    row: PackedRow<'a>,
-}
-
-impl<'a> Copy<'a> {
-    pub(super) fn of(lane: Lane, key: &'a EntityKey, need: Need, row: &'a Row) -> Self {
-        Self { lane, key: key.as_ref(), need, row: row.pack(|_, large| need.covers(large.bytes())) }
-    }
-
-    pub(super) fn to_peek(lane: Lane, key: &'a EntityKey, row: &'a Row) -> Self {
-        let sent = if is_lent_whole(row) { Need::ALL } else { Need::Row };
-        Self { need: Need::Row, ..Self::of(lane, key, sent, row) }
-    }
-}
-
-fn is_lent_whole(row: &Row) -> bool {
-    row.large_fields().iter().map(|(_, large)| large.bytes()).sum::<usize>() <= WHOLE_BYTES
-}
-
-/// What an owner has been asked for. The serial lane goes by `None`, since its worker may change.
-#[derive(Default)]
-pub(crate) struct Loans(BTreeMap<Option<WorkerIndex>, KeyMap<Need>>);
-
-impl Loans {
-    pub(crate) fn ask(&mut self, lane: Lane, from: WorkerIndex, key: KeyRef, need: Need) {
-        let asked = self.0.entry((lane != Lane::Serial).then_some(from)).or_default();
-        match asked.find_ref(key) {
-            Some(at) => asked[at] = asked[at].max(need),
-            None => drop(asked.push(key.to_key(), need)),
-        }
-    }
-
-    /// Each with the worker that asked, or `None` for the serial lane.
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (Option<WorkerIndex>, &EntityKey, Need)> {
-        let asked = self.0.iter().flat_map(|(from, asked)| asked.iter().map(move |it| (*from, it)));
-        asked.map(|(from, (key, need))| (from, key, *need))
-    }
-
-    /// Sends them all, as the last epoch left them. Returns those that went to the serial lane.
-    pub(crate) fn lend(
-        mut self,
-        serial_worker: WorkerIndex,
-        state: &State,
-        mut send: impl FnMut(WorkerIndex, Copy),
-    ) -> KeyMap<Need> {
-        // A worker reads its own entities without copies.
-        for (borrower, asked) in self.0.iter().filter(|(it, _)| **it != Some(state.me)) {
-            let lane = if borrower.is_some() { Lane::Retry } else { Lane::Serial };
-            let mut room = MAX_LENT_BYTES / usize::from(state.placement.workers);
-            for (at, (key, need)) in asked.iter().enumerate() {
-                if at.is_multiple_of(WARMED_AT_ONCE) {
-                    let next = at..asked.len().min(at + WARMED_AT_ONCE);
-                    state.warm(next.map(|at| asked.key(at).hash()));
-                }
-                let row = state.read(key);
-                let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
-                let sent = if is_lent_whole(&row) { Need::ALL } else { *need };
-                let bytes: usize = lengths.filter(|bytes| sent.covers(*bytes)).sum();
-                let (need, sent) =
-                    if bytes <= room { (*need, sent) } else { (Need::Row, Need::Row) };
-                room = room.checked_sub(bytes).unwrap_or(room);
-                send(
-                    borrower.unwrap_or(serial_worker),
-                    Copy { need, ..Copy::of(lane, key, sent, &row) },
-                );
-            }
-        }
-        self.0.remove(&None).unwrap_or_default()
-    }
+    pub(super) need: Need,
+    pub(super) row: PackedRow<'a>,
 }
 
 /// One of the states that a lane's copies have had.
 pub(super) type Version = u32;
 
 struct Held {
+    right: Right,
     need: Need,
     received: Version,
     /// As the lane's own transactions have left it.
@@ -117,17 +40,18 @@ pub(super) struct Copies {
 }
 
 impl Copies {
-    pub(super) fn receive(&mut self, Copy { key, need, row, .. }: &Copy) {
-        let (need, received) = (*need, self.add(row.unpack()));
-        let Some(at) = self.table.find_ref(*key) else {
-            self.table.push(key.to_key(), Held { need, received, current: received, readers: 0 });
+    pub(super) fn receive(&mut self, &Copy { key, right, need, ref row, .. }: &Copy) {
+        let received = self.add(row.unpack());
+        let Some(at) = self.table.find_ref(key) else {
+            self.table
+                .push(key.to_key(), Held { right, need, received, current: received, readers: 0 });
             return;
         };
-        // It comes again with its large values, and the lane may have written it meanwhile.
+        // It comes again with its large values or the right to write, and the lane may have written it meanwhile.
         let Held { current, received: earlier, readers, .. } = self.table[at];
         let filled = self.row(current).clone().filled_from(self.row(received));
         let current = if current == earlier { received } else { self.add(filled) };
-        self.table[at] = Held { need, received, current, readers };
+        self.table[at] = Held { right, need, received, current, readers };
     }
 
     pub(super) fn version(&self, key: &EntityKey) -> Option<Version> {
@@ -168,6 +92,14 @@ impl Copies {
     /// Whether its owner has sent all that it has for this need.
     pub(super) fn has(&self, key: KeyRef, need: Need) -> bool {
         self.table.find_ref(key).is_some_and(|at| self.table[at].need >= need)
+    }
+
+    pub(super) fn may_write(&self, key: KeyRef) -> bool {
+        self.table.find_ref(key).is_some_and(|at| self.table[at].right == Right::Write)
+    }
+
+    pub(super) fn satisfies(&self, Want { key, need, may_write }: Want) -> bool {
+        self.has(key, need) && (!may_write || self.may_write(key))
     }
 
     /// Those that were written, without the large values that their owners have.

@@ -19,12 +19,13 @@
 //!
 //! **Defer.** A deferred transaction goes before all new ones, with copies of the entities that it
 //! touched, much as after a reconnaissance query in Calvin (Thomson et al., 2012). At first it runs
-//! at its root again. If it keeps conflicting it moves to the [serial lane](serial), which one
-//! worker runs ahead of everything else, and in the same steps. Nothing can conflict with it there.
+//! at its root again. If it keeps conflicting it moves to the [serial lane](serial), which runs
+//! ahead of everything else, and in the same steps. Transactions that might conflict there go to the
+//! same worker, and others to different ones: see [shares].
 //!
 //! ```text
 //! step  new: Ada buys seat 1, Bob too       deferred: Cy's transfer, in the serial lane
-//!  1    the calls go to the seat's owner    the call and both wallets go to the serial worker
+//!  1    the calls go to the seat's owner    the call and both wallets go to one worker
 //!  2    Ada's purchase runs, and visits     the transfer runs, and the wallets go back
 //!       wallet, promoter and ticket.
 //!       Bob's aborts: sold
@@ -35,7 +36,7 @@
 //!
 //! Only the order matters to the outcome. Who is deferred may depend on placement and on clocks,
 //! since it goes into the [`Plan`](crate::Plan). A replay may defer nobody else, so it hands whatever
-//! it could not finish to the serial worker, which takes as many steps as that needs.
+//! it could not finish to one *serial worker*, which takes as many steps as that needs.
 
 mod attempt;
 mod budget;
@@ -43,30 +44,35 @@ mod copies;
 mod entities;
 mod failures;
 mod groups;
+mod loans;
 mod optimistic;
 mod pass;
 mod policy;
 mod serial;
+mod shares;
 
 pub(crate) use attempt::{Attempt, Status};
 pub(crate) use budget::{Budget, Payer};
 use bytes::Bytes;
 use copies::Copies;
-pub(crate) use copies::{Copy, Loans};
+pub(crate) use copies::Copy;
 use entities::Entities;
 pub(crate) use failures::{Cause, Failure};
 use groups::PackedGroup;
+pub(crate) use loans::{Borrower, Lent, Loans};
+use loans::{Right, Room};
 use optimistic::{Optimistic, PackedVisit};
 use pass::Rules;
 pub(crate) use policy::Policy;
 use serde::{Deserialize, Serialize};
 use serial::Serial;
+pub(crate) use shares::{Demands, Share, Shares};
 
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyRef};
 use crate::post::{Post, likely_messages, messages};
 use crate::row::{PackedRow, Row};
-use crate::run::Need;
+use crate::run::{Need, Want};
 use crate::transaction::{Lane, Order, PackedTransaction};
 use crate::{Abort, Facts, Sample, WorkerIndex};
 
@@ -80,12 +86,12 @@ pub(crate) enum Message<'a> {
     Group(PackedGroup<'a>),
     /// To the worker that ran a transaction: one of its visits aborts, with this code and message.
     Aborted(Order, &'a str, &'a str),
-    /// To an entity's owner: the serial lane wants a copy now.
-    Fetch(KeyRef<'a>, Need),
+    /// To an entity's owner: this share of the serial lane wants a copy now.
+    Fetch(Share, Want<'a>),
     /// To an entity's owner: this lane wants to scout on the entity as the next pass leaves it.
     Peek(Lane, KeyRef<'a>),
     Copy(Copy<'a>),
-    /// From the serial worker: an entity as it leaves it.
+    /// From the serial lane: an entity as it leaves it.
     Return(KeyRef<'a>, PackedRow<'a>),
     /// To the serial worker, in a replay: a transaction that has yet to finish.
     Unfinished(PackedTransaction<'a>),
@@ -96,7 +102,9 @@ pub(crate) enum Message<'a> {
 /// The entities whose large values these parcels ask for.
 pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = (EntityKey, Need)> {
     messages(parcels).filter_map(|(_, message)| match message {
-        Message::Fetch(key, need @ Need::LargeFields(_)) => Some((key.to_key(), need)),
+        Message::Fetch(_, Want { key, need: need @ Need::LargeFields(_), .. }) => {
+            Some((key.to_key(), need))
+        }
         _ => None,
     })
 }
@@ -192,9 +200,10 @@ impl Commit {
             Phase::Running => self.pass(1, facts, cx),
             Phase::Checking(passes) => self.pass(passes + 1, facts, cx),
         }
+        let mut room = Room::new(cx.state);
         for (from, lane, key) in peeks {
             let (key, row) = (key.to_key(), self.entities.current(key, cx.state));
-            cx.post.send(from, &Message::Copy(Copy::to_peek(lane, &key, row)));
+            cx.post.send(from, &Message::Copy(room.copy(lane, Right::Read, &key, Need::Row, row)));
         }
         self.second_look = self.second_look.map(|steps| steps.saturating_sub(1));
         if self.second_look.take_if(|steps| *steps == 0 && !waits).is_some() {
@@ -240,11 +249,11 @@ impl Commit {
 
     fn prepare_second_look(&mut self, cx: &mut Context) {
         let (mut wanted, mut is_stale) = (Vec::new(), false);
-        for attempt in self.attempts().filter(|attempt| attempt.looks_again(cx.policy)) {
+        for attempt in self.attempts().filter(|attempt| attempt.looks_again(cx.lent)) {
             let (lane, transaction) = (attempt.transaction.order.lane(), &attempt.transaction);
-            is_stale |= cx.policy.has_stale_root(transaction);
+            is_stale |= cx.lent.has_root_of(transaction);
             if policy::peeks(transaction, &attempt.status) {
-                wanted.extend(attempt.wants().map(|(key, _)| (lane, key.to_key())));
+                wanted.extend(attempt.wants().map(|want| (lane, want.key.to_key())));
             }
         }
         self.second_look = is_stale.then_some(1);
@@ -293,13 +302,13 @@ impl Commit {
         for attempt in self.optimistic.attempts().filter(unfinished) {
             attempt.status = Status::Elsewhere;
             cx.post.send(serial_worker, &Message::Unfinished(attempt.transaction.pack()));
-            for (key, need) in attempt.wants() {
-                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
+            for want in attempt.wants() {
+                cx.post.send(cx.state.owner(want.key.hash()), &Message::Fetch(0, want));
             }
         }
         if cx.state.me == serial_worker {
-            for (key, need) in cx.directions.hints() {
-                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
+            for want in cx.directions.hints() {
+                cx.post.send(cx.state.owner(want.key.hash()), &Message::Fetch(0, want));
             }
         }
         cx.post.facts.serial_busy = true;
@@ -325,7 +334,7 @@ impl Commit {
                 Message::Aborted(order, code, message) => self
                     .optimistic
                     .abort(order, Abort { code: code.into(), message: message.into() }),
-                Message::Fetch(key, need) => loans.ask(Lane::Serial, from, key, need),
+                Message::Fetch(share, want) => loans.ask(Borrower::Serial(share), want),
                 Message::Peek(lane, key) => peeks.push((from, lane, key)),
                 Message::Copy(copy) => self.copies(copy.lane).receive(&copy),
                 Message::Return(key, row) => self.entities.replace(key, &row, cx.state),
@@ -335,11 +344,7 @@ impl Commit {
         }
         self.optimistic.receive(&visits, &mut self.entities, cx.state);
         self.optimistic.receive_groups(&groups, &mut self.entities, cx.state);
-        for (from, key, need) in loans.iter() {
-            let lane = if from.is_some() { Lane::Retry } else { Lane::Serial };
-            let copy = Copy::of(lane, key, need, self.entities.start(key.as_ref(), cx.state));
-            cx.post.send(from.unwrap_or(cx.directions.serial_worker), &Message::Copy(copy));
-        }
+        loans.lend_now(&mut self.entities, cx);
         peeks
     }
 }

@@ -18,7 +18,7 @@ use super::{Attempt, Message, Status};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyRef};
 use crate::post::{append, read_all};
-use crate::run::{Access, Manner, Need, Run, Touch, first_function, limits};
+use crate::run::{Access, Manner, Need, Run, Touch, Want, first_function, limits};
 use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::transaction::{Lane, Order, PackedTransaction};
 use crate::{Abort, Facts, FunctionId, RequestHash, Sample, WorkerIndex};
@@ -51,6 +51,7 @@ pub(super) struct Visit {
     pub(super) entity: EntityId,
     pub(super) function: FunctionId,
     pub(super) need: Need,
+    pub(super) may_write: bool,
     /// Empty for a root.
     pub(super) trace: Range<usize>,
     /// Empty unless it does nothing else.
@@ -75,8 +76,15 @@ impl Guest {
         arena: &mut Arena,
     ) -> Self {
         let (function, trace) = (first_function(trace), arena.keep(trace));
-        let visit =
-            Visit { entity, function, need: Need::Row, trace, additions: 0..0, stood: None };
+        let visit = Visit {
+            entity,
+            function,
+            need: Need::Row,
+            may_write: true,
+            trace,
+            additions: 0..0,
+            stood: None,
+        };
         Self { visitor, from, visit, abort: None }
     }
 }
@@ -97,6 +105,7 @@ pub(super) struct Sent<'a> {
     #[serde(borrow)]
     pub(super) key: KeyRef<'a>,
     pub(super) need: Need,
+    may_write: bool,
     /// The copy on which it ran.
     pub(super) copy: Option<Version>,
     #[serde(with = "serde_bytes")]
@@ -119,10 +128,16 @@ impl Arena {
 
     /// Adds the entities of its latest run to a transaction's footprint.
     pub(super) fn add_footprint(&self, own: &mut Own, entities: &Entities) {
-        for visit in &self.visits[own.visits.clone()] {
-            own.attempt.footprint.push(entities.key(visit.entity).as_ref(), visit.need);
+        for &Visit { entity, need, may_write, .. } in &self.visits[own.visits.clone()] {
+            own.attempt.footprint.push(Want {
+                key: entities.key(entity).as_ref(),
+                need,
+                may_write,
+            });
         }
-        self.sent(own).for_each(|sent| own.attempt.footprint.push(sent.key, sent.need));
+        for Sent { key, need, may_write, .. } in self.sent(own) {
+            own.attempt.footprint.push(Want { key, need, may_write });
+        }
     }
 
     /// Files a run's visits to this worker's entities, each as standing on the current row.
@@ -135,7 +150,7 @@ impl Arena {
         let first = self.visits.len();
         for (key, touch) in run.touches.iter_mut().filter(|(key, _)| state.owns(key)) {
             let entity = entities.open(key.as_ref(), state);
-            let before = entities[entity].current;
+            let (before, may_write) = (entities[entity].current, touch.may_write());
             let after = match touch.written().is_some_and(|row| row != entities.row(before)) {
                 true => entities.add(touch.copy.take().expect("it was written").row),
                 false => before,
@@ -147,7 +162,7 @@ impl Arena {
             let adds = |all: &&[Access]| all.iter().all(|access| matches!(access, Access::Add(..)));
             self.additions.extend(touch.accesses.known().filter(adds).unwrap_or_default());
             let (additions, stood) = (first..self.additions.len() as u32, Some((before, after)));
-            self.visits.push(Visit { entity, function, need, trace, additions, stood });
+            self.visits.push(Visit { entity, function, need, may_write, trace, additions, stood });
         }
         first..self.visits.len()
     }
@@ -281,9 +296,9 @@ impl Optimistic {
         }
         let first = arena.sent.len();
         for (key, touch) in run.touches.iter().filter(|(key, _)| !cx.state.owns(key)) {
-            let (need, trace) = (touch.need, &touch.trace[..]);
+            let (need, may_write, trace) = (touch.need, touch.may_write(), &touch.trace[..]);
             let copy = touch.copy.as_ref().and_then(|_| copies.version(key));
-            append(&mut arena.sent, &Sent { key: key.as_ref(), need, copy, trace });
+            append(&mut arena.sent, &Sent { key: key.as_ref(), need, may_write, copy, trace });
             if let Some((accesses, room)) = for_group(key, touch, own.visitor.allowance, copies) {
                 outgoing.push(key.as_ref(), own.visitor, accesses, room, trace);
             } else {

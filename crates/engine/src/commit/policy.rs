@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Status;
 use super::failures::Cause;
-use crate::key::{EntityKey, KeyMap};
-use crate::run::Need;
+use super::loans::Lent;
+use crate::key::EntityKey;
 use crate::transaction::{Lane, Order, Transaction};
 use crate::{Epoch, FunctionId, RequestHash};
 
@@ -26,6 +26,8 @@ pub(super) const POPULAR_READERS: u32 = 2;
 /// After so many stalls a transaction moves to the serial lane. It gets a round there, and one more
 /// for each further stall. Otherwise one whose keys change from epoch to epoch would never have them all.
 const MAX_STALLS: u32 = 2;
+/// A round cannot fetch what another share writes, so after so many stalls the lane is not divided.
+const MAX_STALLS_IN_A_SHARE: u32 = 4;
 /// The epoch of a transaction in which it gets more rounds in any case, and how many.
 const LAST_USUAL_EPOCH: u32 = 4;
 const LAST_USUAL_ROUNDS: u32 = 1;
@@ -74,9 +76,7 @@ pub(crate) struct Policy {
     /// The last epoch in which a first pass did not settle everything.
     last_failure: Option<Epoch>,
     strict: BTreeMap<FunctionId, Strictness>,
-    /// This worker's entities that the serial lane has in this epoch.
-    lent: KeyMap<Need>,
-    /// By hash, the roots that it has had lately.
+    /// By hash, the roots that the serial lane has had lately.
     followed: BTreeMap<u64, Following>,
     /// Requests of which one run here took a whole time budget.
     slow: BTreeSet<RequestHash>,
@@ -97,11 +97,10 @@ struct Following {
 }
 
 impl Policy {
-    pub(crate) fn begin_epoch(&mut self, lent: KeyMap<Need>) {
+    pub(crate) fn begin_epoch(&mut self) {
         self.epoch += 1;
         self.strict.retain(|_, it| self.epoch <= it.through + CALM_EPOCHS);
         self.followed.retain(|_, it| self.epoch <= it.last + 2 * STAYING_EPOCHS);
-        self.lent = lent;
     }
 
     /// Says, in each epoch, whether the store has stopped answering. Nothing waits for it then.
@@ -146,13 +145,14 @@ impl Policy {
         self.last_failure == Some(self.epoch - 1)
     }
 
-    /// Whether its first run is on a root that the serial lane is changing meanwhile.
-    pub(super) fn has_stale_root(&self, transaction: &Transaction) -> bool {
-        transaction.order.lane() != Lane::Serial && self.lent.get(&transaction.root).is_some()
-    }
-
     /// Defers or sheds a transaction, and adds the setback to its record.
-    pub(super) fn decide(&mut self, transaction: &mut Transaction, setback: Setback) -> Status {
+    pub(super) fn decide(
+        &mut self,
+        transaction: &mut Transaction,
+        setback: Setback,
+        lent: &Lent,
+    ) -> Status {
+        let is_root_lent = lent.has_root_of(transaction);
         let Transaction { order, function, ref root, ref mut record, .. } = *transaction;
         let (lane, is_strict) = (order.lane(), self.is_strict(function));
         let is_serial = match setback {
@@ -166,12 +166,7 @@ impl Policy {
                 false
             }
             Setback::TooLarge | Setback::Failed(Cause::TooLong) => true,
-            Setback::Failed(Cause::Conflict | Cause::Exposed | Cause::Behind)
-                if record.stalls < MAX_STALLS =>
-            {
-                record.stalls += 1;
-                false
-            }
+            _ if is_root_lent => is_strict || !self.stays(root),
             Setback::Lacks { reach } => {
                 record.stalls += u32::from(reach <= record.reach);
                 record.reach = record.reach.max(reach);
@@ -228,6 +223,10 @@ pub(super) fn extra_rounds(transaction: &Transaction, is_suspect: bool) -> u32 {
 /// one look, but in the serial lane others would wait while it scouts.
 pub(super) fn peeks(transaction: &Transaction, status: &Status) -> bool {
     transaction.order.age() > 0 || *status == Status::Deferred(Lane::Serial)
+}
+
+pub(super) fn needs_whole_lane(transaction: &Transaction) -> bool {
+    transaction.record.stalls >= MAX_STALLS_IN_A_SHARE
 }
 
 pub(super) fn needs_hints(transaction: &Transaction) -> bool {

@@ -1,5 +1,6 @@
-//! The serial lane: one worker runs its transactions one after another, on copies, and sends the
-//! entities back. It comes first in the order, so what finishes here is final.
+//! One worker's [share](super::shares) of the serial lane: it runs its transactions one after
+//! another, on copies, and sends the entities back. The lane comes first in the order, so what
+//! finishes here is final.
 //!
 //! A transaction that lacks a copy is deferred again, and the others pass it. Only one that has
 //! earned it, or that a replay must finish, holds the lane while its copies are fetched. That is a
@@ -12,7 +13,7 @@ use super::policy::{self, Setback};
 use super::{Attempt, Message, Status};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyMap};
-use crate::run::{Manner, Need};
+use crate::run::{Manner, Need, Want};
 use crate::state::State;
 use crate::transaction::{Order, PackedTransaction};
 
@@ -31,7 +32,7 @@ pub(super) struct Serial {
 
 impl Serial {
     pub(super) fn enqueue(&mut self, packed: &PackedTransaction, cx: &Context) {
-        assert_eq!(cx.state.me, cx.directions.serial_worker);
+        assert_eq!(cx.state.me, cx.directions.serial_worker_for(packed.order));
         self.queue.push(Attempt::new(packed, cx));
     }
 
@@ -130,6 +131,11 @@ impl Serial {
             Ok(run) => run,
             Err(lack) => return Some(lack),
         };
+        if run.writes().any(|(key, _)| !self.copies.may_write(key.as_ref())) {
+            let mut lack = Lack::default();
+            attempt.learn(run, Some(scratch), &mut lack, cx);
+            return Some(lack);
+        }
         run.writes().for_each(|(key, row)| self.copies.write(key, row.clone()));
         attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
         cx.tally.serial += 1;
@@ -142,14 +148,19 @@ impl Serial {
         &self,
         attempt: &Attempt,
         again: Option<&(EntityKey, Need)>,
-        asked: &mut KeyMap<Need>,
+        asked: &mut KeyMap<(Need, bool)>,
         cx: &mut Context,
     ) {
-        let lacking = attempt.wants().filter(|(key, need)| !self.copies.has(*key, *need));
-        for (key, need) in lacking.chain(again.map(|(key, need)| (key.as_ref(), *need))) {
-            if asked.find_ref(key).is_none_or(|at| asked[at] < need) {
-                asked.set(&key.to_key(), need);
-                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
+        let share = cx.directions.shares.of(attempt.transaction.order);
+        let lacking = attempt.wants().filter(|want| !self.copies.satisfies(*want));
+        let again =
+            again.map(|(key, need)| Want { key: key.as_ref(), need: *need, may_write: false });
+        for want @ Want { key, need, may_write } in lacking.chain(again) {
+            let known = asked.find_ref(key).map(|at| asked[at]);
+            let both = known.map_or((need, may_write), |it| (it.0.max(need), it.1 | may_write));
+            if known != Some(both) {
+                asked.set(&key.to_key(), both);
+                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(share, want));
             }
         }
     }

@@ -64,6 +64,8 @@ pub(crate) struct Touch {
     pub(crate) lacks_value: bool,
     /// A caller used one of its results.
     pub(crate) is_read: bool,
+    /// One of the functions that were called on it is not known only to read.
+    has_writer: Hint,
     /// The first that was called on it.
     pub(crate) function: FunctionId,
     /// Kept by an optimistic run, except for its root, which is cheaper to check by running again.
@@ -72,7 +74,22 @@ pub(crate) struct Touch {
     pub(crate) accesses: Accesses,
 }
 
+/// It comes from what the worker has learned, so two runs that differ only in this are the same.
+#[derive(Debug)]
+struct Hint(bool);
+
+impl PartialEq for Hint {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
 impl Touch {
+    /// Whether another run of its transaction would probably write it.
+    pub(crate) fn may_write(&self) -> bool {
+        self.has_writer.0 || self.written().is_some()
+    }
+
     pub(crate) fn written(&self) -> Option<&Row> {
         self.copy.as_ref().filter(|copy| copy.revision > 0).map(|copy| &copy.row)
     }
@@ -248,6 +265,7 @@ impl Execution<'_, '_> {
                 need: Need::Row,
                 lacks_value: false,
                 is_read: false,
+                has_writer: Hint(false),
                 function,
                 trace,
                 accesses,
@@ -255,6 +273,7 @@ impl Execution<'_, '_> {
         });
         self.produce(bytes)?;
         self.run.touches[callee].is_read |= result_used;
+        self.run.touches[callee].has_writer.0 |= self.runner.guesses.may_write(function);
         let entry = Event::Enter { function, arguments, result_used };
         if self.run.touches[callee].copy.is_none() {
             return self.go_without(callee, invocation, &entry);
@@ -262,10 +281,16 @@ impl Execution<'_, '_> {
         self.record(callee, &entry);
         let caller = std::mem::replace(&mut self.current, callee);
         self.depth += 1;
+        let revision = self.revision();
         let returned = super::invoke(self.application, invocation, self);
-        let returned = self.exit(returned);
+        let (returned, has_written) = (self.exit(returned), self.revision() != revision);
         (self.current, self.depth) = (caller, self.depth - 1);
+        if returned == Err(Stop::Pending) && self.depth > 0 && self.run.touches[callee].lacks_value
+        {
+            return self.guess(invocation);
+        }
         let result = returned?;
+        self.runner.guesses.note_return(function, has_written);
         if self.depth == 0 {
             self.runner.guesses.note_end(function, self.calls);
         } else if result_used {
@@ -287,6 +312,11 @@ impl Execution<'_, '_> {
             self.run_blind(callee, invocation);
             return Ok(Json::new());
         }
+        self.guess(invocation)
+    }
+
+    /// Goes on without a call's result, only to learn what else the transaction will need.
+    fn guess(&mut self, invocation: Invocation) -> Result<Json, Stop> {
         self.stop = Some(Stop::Pending);
         if self.manner == Manner::Careful {
             return Err(Stop::Pending);

@@ -23,6 +23,8 @@ struct Habits {
     result: Option<Json>,
     /// The calls of the longest transaction that has lately begun with it.
     calls: f32,
+    /// Whether it has ever written its entity, once it has returned here.
+    writes: Option<bool>,
 }
 
 impl Guesses {
@@ -37,6 +39,14 @@ impl Guesses {
             last.clear();
             last.extend_from_slice(result);
         }
+    }
+
+    pub(super) fn note_return(&mut self, function: FunctionId, has_written: bool) {
+        *self.0[usize::from(function.0)].writes.get_or_insert_default() |= has_written;
+    }
+
+    pub(super) fn may_write(&self, function: FunctionId) -> bool {
+        self.0.get(usize::from(function.0)).is_none_or(|it| it.writes != Some(false))
     }
 
     /// A transaction of this function has come to its end, if only on guesses.

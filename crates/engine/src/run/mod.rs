@@ -25,7 +25,7 @@ pub(crate) use check::{Checked, Verdict};
 use decoded::DecodedFields;
 use execution::Buffers;
 pub(crate) use execution::{Manner, Need, Run, Touch};
-pub(crate) use footprint::Footprint;
+pub(crate) use footprint::{Footprint, Want};
 pub(crate) use guesses::Guesses;
 pub(crate) use trace::first_function;
 

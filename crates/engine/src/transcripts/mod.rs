@@ -1,7 +1,7 @@
 //! The commit rule step by step, as transcripts. `UPDATE_GOLDENFILES=1` rewrites their output.
 //!
 //! There are three workers, and an entity is on the one that ends its name: `ada1` is on worker 1.
-//! Worker 2 runs the serial lane.
+//! Worker 2 runs the serial lane, or its first share.
 //!
 //! | command | meaning |
 //! |---|---|
@@ -137,7 +137,7 @@ impl Script {
                 let names = it.visitors().map(|visitor| &self.names[&visitor.order]);
                 Some(format!("sends {} a group: {}", name(it.key), names.format(", ")))
             }
-            Message::Fetch(key, _) | Message::Peek(_, key) => {
+            Message::Fetch(_, run::Want { key, .. }) | Message::Peek(_, key) => {
                 Some(format!("asks for {}", name(key)))
             }
             Message::Copy(copy) => Some(format!("copies {} to w{to}", name(copy.key))),
@@ -233,6 +233,7 @@ transcripts! {
     repeat
     chain
     conflict
+    shares
     late_failure
     cascade
     last_pass

@@ -30,6 +30,8 @@ pub(crate) struct Cluster {
     /// Made in the last epoch.
     pub(crate) checks: u64,
     pub(crate) serial: u64,
+    /// The most of those on one worker.
+    pub(crate) most_serial: u64,
     epochs_to_finish: [u64; 8],
 }
 
@@ -55,6 +57,7 @@ impl Cluster {
             carried: 0,
             checks: 0,
             serial: 0,
+            most_serial: 0,
             epochs_to_finish: [0; 8],
             took,
         }
@@ -107,6 +110,7 @@ impl Cluster {
             self.replies.insert(ticket, (outcome, self.engines.epoch));
         }
         (input.replay, self.carried) = (Some(reports[0].plan.clone()), reports[0].carried);
+        self.most_serial = reports.iter().map(|report| report.tally.serial).max().unwrap();
         self.checks = reports.iter().map(|report| report.tally.checks).sum();
         self.serial = reports.iter().map(|report| report.tally.serial).sum();
         for (at, count) in self.epochs_to_finish.iter_mut().enumerate() {

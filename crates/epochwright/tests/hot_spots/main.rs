@@ -81,6 +81,26 @@ fn a_truly_serial_chain_finishes_in_its_third_epoch() {
 }
 
 #[test]
+fn chains_with_no_written_entity_in_common_run_side_by_side() {
+    let busiest = [1, 8].map(|groups| {
+        let mut cluster = Cluster::new();
+        for _ in 0..10 {
+            for n in 0..160 {
+                let (group, key) = (n % groups, n / groups % 5);
+                let arguments = format!(r#"{{"other":"hub {group}"}}"#);
+                cluster.send(format!("{key} of {group}"), "entangle_by_rate", &arguments);
+            }
+            assert!(cluster.epoch() <= MAX_STEPS);
+        }
+        assert!(cluster.serial > 120, "{}", cluster.serial);
+        let busiest = cluster.most_serial;
+        cluster.finish();
+        busiest
+    });
+    assert!(busiest[1] * 6 < busiest[0], "{busiest:?}");
+}
+
+#[test]
 fn chains_that_keep_coming_cost_other_calls_no_steps() {
     let mut cluster = Cluster::new();
     let steps = Vec::from_iter((1..=300).map(|epoch| {
@@ -195,6 +215,22 @@ fn a_plain_loop_costs_what_all_does_once_its_function_has_been_seen_to_finish() 
             (steps, cluster.engines.sent_bytes - sent)
         });
         assert!(plain.0 == all.0 && plain.1 <= all.1 + 16, "{plain:?} against {all:?}");
+    }
+}
+
+#[test]
+fn a_plain_loop_asks_for_all_its_large_values_together() {
+    let mut cluster = Cluster::new();
+    (0..50).for_each(|n| _ = cluster.send(n, "name", r#"{"bytes":10000}"#));
+    cluster.finish();
+    for most_epochs in [8, 3] {
+        let first = cluster.engines.epoch;
+        let titles = cluster.send("reader", "scan_titles", r#"{"count":50}"#);
+        while !cluster.replies.contains_key(&titles) {
+            cluster.epoch();
+        }
+        assert_eq!(cluster.replies[&titles].0, Ok("500000".into()));
+        assert!(cluster.engines.epoch - first <= most_epochs, "{}", cluster.engines.epoch - first);
     }
 }
 

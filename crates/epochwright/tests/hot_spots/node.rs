@@ -86,6 +86,12 @@ impl Node {
         Ok(self.value)
     }
 
+    /// Also reads an entity that every such call reads.
+    pub fn entangle_by_rate(&mut self, other: &str) -> Result<u64> {
+        self.value += self.entity::<Node>("rate").get()?;
+        self.entangle(other)
+    }
+
     pub fn gather(&self, count: u64) -> Result<u64> {
         Ok(all((0..count).map(|n| self.entity::<Node>(&n.to_string()).get()))?.iter().sum())
     }
@@ -165,6 +171,10 @@ impl Node {
 
     pub fn all_bytes(&self) -> usize {
         self.title.len() + self.text.len()
+    }
+
+    pub fn scan_titles(&self, count: u64) -> Result<usize> {
+        (0..count).map(|n| self.entity::<Node>(&n.to_string()).title_bytes()).sum()
     }
 
     pub fn read_titles(&self, count: u64) -> Result<usize> {

@@ -1,0 +1,184 @@
+//! An owner's side of the copies: what it has been asked for, and what it has lent.
+//!
+//! Copies are asked for in an epoch's last step and sent in the next epoch's first, so they cost no
+//! step and show each entity exactly as that epoch finds it.
+
+use std::collections::BTreeMap;
+
+use super::Message;
+use super::copies::Copy;
+use super::entities::Entities;
+use super::shares::{Share, Shares};
+use crate::WorkerIndex;
+use crate::engine::Context;
+use crate::key::{EntityKey, KeyMap};
+use crate::row::Row;
+use crate::run::{Need, Want};
+use crate::state::{State, WARMED_AT_ONCE};
+use crate::transaction::{Lane, Transaction};
+
+/// The large values that a worker lends in one step, shared equally by the borrowers. So none
+/// receives more either. A transaction that goes without ends up in the serial lane's rounds, which
+/// get what they ask for.
+const MAX_LENT_BYTES: usize = 128 << 20;
+/// An entity whose large values come to no more is lent whole, which may save an epoch.
+const WHOLE_BYTES: usize = 4 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Borrower {
+    /// Which worker that is depends on the epoch.
+    Serial(Share),
+    Retry(WorkerIndex),
+}
+
+/// What an owner has been asked for: how much of each entity, and whether it may be written.
+#[derive(Default)]
+pub(crate) struct Loans(BTreeMap<Borrower, KeyMap<(Need, bool)>>);
+
+impl Loans {
+    pub(crate) fn ask(&mut self, borrower: Borrower, Want { key, need, may_write }: Want) {
+        let asked = self.0.entry(borrower).or_default();
+        match asked.find_ref(key) {
+            Some(at) => asked[at] = (asked[at].0.max(need), asked[at].1 | may_write),
+            None => drop(asked.push(key.to_key(), (need, may_write))),
+        }
+    }
+
+    pub(crate) fn needs(&self) -> impl Iterator<Item = (&EntityKey, Need)> {
+        self.0.values().flat_map(|asked| asked.iter().map(|(key, (need, _))| (key, *need)))
+    }
+
+    /// Sends them all, as the last epoch left them.
+    pub(crate) fn lend(self, cx: &mut Context, send: impl Fn(&mut Context, WorkerIndex, Copy)) {
+        for (borrower, asked) in self.0 {
+            let (lane, to) = match borrower {
+                Borrower::Serial(share) => (Lane::Serial, cx.directions.worker_of(share)),
+                // A worker reads its own entities without copies.
+                Borrower::Retry(worker) if worker == cx.state.me => continue,
+                Borrower::Retry(worker) => (Lane::Retry, worker),
+            };
+            let mut room = Room::new(cx.state);
+            for (at, &(ref key, (need, may_write))) in asked.iter().enumerate() {
+                if at.is_multiple_of(WARMED_AT_ONCE) {
+                    let next = at..asked.len().min(at + WARMED_AT_ONCE);
+                    cx.state.warm(next.map(|at| asked.key(at).hash()));
+                }
+                let right = match lane {
+                    Lane::Serial => cx.lent.grant(key, to, may_write, &cx.directions.shares),
+                    _ => Some(Right::Read),
+                };
+                let Some(right) = right else { continue };
+                let row = cx.state.read(key);
+                let need = if bytes_for(need, &row) <= room.0 { need } else { Need::Row };
+                send(cx, to, room.copy(lane, right, key, need, &row));
+            }
+        }
+    }
+
+    /// Sends what the serial lane has asked for in the middle of an epoch.
+    pub(super) fn lend_now(self, entities: &mut Entities, cx: &mut Context) {
+        for (borrower, asked) in self.0 {
+            let Borrower::Serial(share) = borrower else { unreachable!("only that lane fetches") };
+            let (to, mut room) = (cx.directions.worker_of(share), Room::new(cx.state));
+            for &(ref key, (need, may_write)) in asked.iter() {
+                if let Some(right) = cx.lent.grant(key, to, may_write, &cx.directions.shares) {
+                    let row = entities.start(key.as_ref(), cx.state);
+                    cx.post
+                        .send(to, &Message::Copy(room.copy(Lane::Serial, right, key, need, row)));
+                }
+            }
+        }
+    }
+}
+
+/// How many more bytes of large values may go to one borrower.
+pub(super) struct Room(usize);
+
+impl Room {
+    pub(super) fn new(state: &State) -> Self {
+        Self(MAX_LENT_BYTES / usize::from(state.placement.workers))
+    }
+
+    /// A copy with all that is needed, and with the rest too if that is short.
+    pub(super) fn copy<'a>(
+        &mut self,
+        lane: Lane,
+        right: Right,
+        key: &'a EntityKey,
+        need: Need,
+        row: &'a Row,
+    ) -> Copy<'a> {
+        let is_whole = bytes_for(Need::ALL, row) <= WHOLE_BYTES.min(self.0);
+        let sent = if is_whole { Need::ALL } else { need };
+        self.0 = self.0.saturating_sub(bytes_for(sent, row));
+        Copy {
+            lane,
+            right,
+            key: key.as_ref(),
+            need,
+            row: row.pack(|_, it| sent.covers(it.bytes())),
+        }
+    }
+}
+
+fn bytes_for(need: Need, row: &Row) -> usize {
+    let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
+    lengths.filter(|bytes| need.covers(*bytes)).sum()
+}
+
+/// What the serial lane may do with a copy. The other lanes' writes are all checked by the owner.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub(crate) enum Right {
+    Read,
+    Write,
+}
+
+/// This worker's entities that the serial lane has in this epoch.
+///
+/// Invariant: an entity that one worker may write is lent to no other. This alone keeps the shares
+/// of the lane apart, whatever the footprints said.
+#[derive(Default)]
+pub(crate) struct Lent(KeyMap<Loan>);
+
+struct Loan {
+    holder: Holder,
+    is_write_expected: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Holder {
+    Writer(WorkerIndex),
+    Reader(WorkerIndex),
+    Readers,
+}
+
+impl Lent {
+    /// A lane that is not divided gets the right to write everything.
+    fn grant(
+        &mut self,
+        key: &EntityKey,
+        to: WorkerIndex,
+        may_write: bool,
+        shares: &Shares,
+    ) -> Option<Right> {
+        let first = || Loan { holder: Holder::Reader(to), is_write_expected: false };
+        let at = self.0.find_or_push(key, first);
+        let (loan, wants_to_write) = (&mut self.0[at], may_write || !shares.is_divided());
+        loan.is_write_expected |= may_write;
+        loan.holder = match loan.holder {
+            Holder::Writer(writer) if writer != to => return None,
+            Holder::Reader(reader) if reader != to => Holder::Readers,
+            Holder::Reader(_) if wants_to_write => Holder::Writer(to),
+            holder => holder,
+        };
+        Some(if loan.holder == Holder::Writer(to) { Right::Write } else { Right::Read })
+    }
+
+    /// Whether a transaction is outside the serial lane, which expects to write its root meanwhile.
+    pub(super) fn has_root_of(&self, transaction: &Transaction) -> bool {
+        transaction.order.lane() != Lane::Serial
+            && self.0.get(&transaction.root).is_some_and(|loan| loan.is_write_expected)
+    }
+}

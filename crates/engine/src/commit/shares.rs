@@ -1,0 +1,139 @@
+//! How the serial lane is divided among workers.
+//!
+//! Two of its transactions are connected if one may write an entity that the other touches. Each
+//! connected component goes to one worker, and all that a worker gets is its *share*. Shares have no
+//! written entity in common, so running them side by side equals running the whole lane in order.
+//! Strife (Prasaad et al., 2020) divides a batch in the same way.
+//!
+//! Footprints go to everyone in an epoch's last step, as hashes, and each worker finds the same
+//! components. So this costs no step. Footprints are only guesses, and the outcome does not rest on
+//! them: see [`Lent`](super::Lent).
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
+
+use super::{Attempt, policy};
+use crate::post::{append, read_all};
+use crate::transaction::{Lane, Order};
+
+/// Shares are numbered from the largest component on.
+pub(crate) type Share = u16;
+
+/// What a transaction will need of the next epoch's serial lane.
+#[derive(Serialize, Deserialize)]
+struct Demand<'a> {
+    /// Its place there.
+    order: Order,
+    /// It may have to fetch any entity, so no other share may hold one.
+    needs_whole_lane: bool,
+    /// For each entity, four bytes of its hash. The lowest bit is set if it may be written.
+    #[serde(with = "serde_bytes")]
+    marks: &'a [u8],
+}
+
+impl Demand<'_> {
+    /// Each entity, and whether it may be written.
+    fn entities(&self) -> impl Iterator<Item = (u32, bool)> {
+        let marks = self.marks.as_chunks().0.iter().map(|mark| u32::from_le_bytes(*mark));
+        marks.map(|mark| (mark >> 1, mark & 1 == 1))
+    }
+}
+
+/// One worker's demands, encoded.
+#[derive(Default)]
+pub(crate) struct Demands {
+    encoded: Vec<u8>,
+    marks: Vec<u8>,
+}
+
+impl Demands {
+    pub(crate) fn push(&mut self, attempt: &Attempt) {
+        self.marks.clear();
+        for want in attempt.wants() {
+            let mark = (want.key.hash() as u32) << 1 | u32::from(want.may_write);
+            self.marks.extend(mark.to_le_bytes());
+        }
+        let order = attempt.transaction.order.deferred(Lane::Serial);
+        let needs_whole_lane = policy::needs_whole_lane(&attempt.transaction);
+        append(&mut self.encoded, &Demand { order, needs_whole_lane, marks: &self.marks });
+    }
+
+    pub(crate) fn finish(self) -> Option<Bytes> {
+        (!self.encoded.is_empty()).then(|| self.encoded.into())
+    }
+}
+
+/// The share of each transaction, in order. It is empty if one worker runs them all.
+#[derive(Default)]
+pub(crate) struct Shares(Vec<(Order, Share)>);
+
+impl Shares {
+    /// The order of `demands` does not matter.
+    pub(crate) fn divide(demands: &[Bytes], workers: u16) -> Self {
+        let mut demands: Vec<Demand> = demands.iter().flat_map(|it| read_all(it)).collect();
+        if workers == 1 || demands.iter().any(|demand| demand.needs_whole_lane) {
+            return Self::default();
+        }
+        demands.sort_unstable_by_key(|demand| demand.order);
+        let components = components(&demands);
+        let mut sizes = vec![0; demands.len()];
+        components.iter().zip(&demands).for_each(|(first, it)| sizes[*first] += it.marks.len());
+        let mut firsts = Vec::from_iter((0..demands.len()).filter(|at| components[*at] == *at));
+        if firsts.len() == 1 {
+            return Self::default();
+        }
+        // Each component, from the largest, goes to the share that has least so far.
+        firsts.sort_by_key(|first| Reverse(sizes[*first]));
+        let mut loads = BinaryHeap::from_iter((0..workers).map(|share| Reverse((0, share))));
+        let mut shares = vec![0; demands.len()];
+        for first in firsts {
+            let Reverse((load, share)) = &mut *loads.peek_mut().expect("there is a worker");
+            (*load, shares[first]) = (*load + sizes[first], *share);
+        }
+        Self(demands.iter().zip(components).map(|(it, first)| (it.order, shares[first])).collect())
+    }
+
+    pub(crate) fn is_divided(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    pub(crate) fn of(&self, order: Order) -> Share {
+        self.0.binary_search_by_key(&order, |it| it.0).map_or(0, |at| self.0[at].1)
+    }
+}
+
+/// For each demand, the index of the first one in its component.
+fn components(demands: &[Demand]) -> Vec<usize> {
+    let hash = |entity: u32| u64::from(entity).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mut writers = HashTable::with_capacity(demands.iter().map(|it| it.marks.len() / 4).sum());
+    for (at, demand) in (0..).zip(demands) {
+        for (entity, _) in demand.entities().filter(|(_, may_write)| *may_write) {
+            let entry =
+                writers.entry(hash(entity), |it: &(u32, u32)| it.0 == entity, |it| hash(it.0));
+            entry.or_insert((entity, at));
+        }
+    }
+    // A union-find forest, in which a parent comes before its child.
+    let mut parents = Vec::from_iter(0..demands.len());
+    for (at, demand) in demands.iter().enumerate() {
+        for (entity, _) in demand.entities() {
+            if let Some(&(_, writer)) = writers.find(hash(entity), |it| it.0 == entity) {
+                let [a, b] = [at, writer as usize].map(|node| root(&mut parents, node));
+                parents[a.max(b)] = a.min(b);
+            }
+        }
+    }
+    (0..demands.len()).map(|at| root(&mut parents, at)).collect()
+}
+
+fn root(parents: &mut [usize], mut node: usize) -> usize {
+    while parents[node] != node {
+        parents[node] = parents[parents[node]];
+        node = parents[node];
+    }
+    node
+}
