@@ -384,6 +384,94 @@ const DETECTION_MUTANTS: &[Mutant] = &[
     },
 ];
 
+/// These need large epochs at few entities, so the engine's own tests must find them.
+const GROUP_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "the amounts of a failed transaction are added",
+        edits: &[(
+            "engine/src/commit/groups.rs",
+            "failures.against(order, chain).is_none()",
+            "true",
+        )],
+    },
+    Mutant {
+        bug: "the amounts of a transaction that aborted when it ran are added",
+        edits: &[(
+            "engine/src/commit/groups.rs",
+            "filter(|group| !group.aborted)",
+            "filter(|_| true)",
+        )],
+    },
+    Mutant {
+        bug: "only the net sum of a field's amounts must fit",
+        edits: &[(
+            "engine/src/commit/groups.rs",
+            "range.contains(&(value + sum.up)) && range.contains(&(value + sum.down))",
+            "range.contains(&(value + sum.up + sum.down))",
+        )],
+    },
+    Mutant {
+        bug: "an unpacked visit's amounts are added too",
+        edits: &[("engine/src/commit/groups.rs", "order.min(group.end)", "order")],
+    },
+    Mutant {
+        bug: "a group stands although a field that it read has changed",
+        edits: &[("engine/src/commit/groups.rs", "row.has_same(*field, base) && ", "")],
+    },
+    Mutant {
+        bug: "a group reads a field that another adds to",
+        edits: &[(
+            "engine/src/commit/groups.rs",
+            " && self.sums.iter().all(|sum| sum.field.id() != *field)",
+            "",
+        )],
+    },
+    Mutant {
+        bug: "a group reads a field that its sender's transactions have changed",
+        edits: &[(
+            "engine/src/commit/optimistic.rs",
+            "copy.row.has_same(*field, copies.received(key))",
+            "true",
+        )],
+    },
+    Mutant {
+        bug: "a write does not disturb the groups behind it",
+        edits: &[(
+            "engine/src/commit/pass.rs",
+            "self.groups.guard(visit.entity, order, self.entities, unpack);",
+            "",
+        )],
+    },
+    Mutant {
+        bug: "a visit finds none of the amounts before it",
+        edits: &[(
+            "engine/src/commit/pass.rs",
+            "self.groups.catch_up(visit.entity, visitor.order, self.entities, self.failures);",
+            "",
+        )],
+    },
+    Mutant {
+        bug: "a rerun finds none of the amounts before it",
+        edits: &[(
+            "engine/src/commit/pass.rs",
+            "self.groups.catch_up(entity, order, self.entities, self.failures);",
+            "",
+        )],
+    },
+    Mutant {
+        bug: "a blind run that aborts is taken for one that returns",
+        edits: &[(
+            "engine/src/run/access.rs",
+            "&mut scope).is_err()",
+            "&mut scope).is_err() && false",
+        )],
+    },
+    Mutant {
+        bug: "equal rows get new numbers in each pass",
+        edits: &[("engine/src/commit/groups.rs", "self.found.insert(order, current);", "")],
+    },
+];
+
 /// Builds the sources in a folder, and says how they first fail, if they do.
 type Finder = fn(&Path) -> anyhow::Result<Option<String>>;
 
@@ -395,11 +483,12 @@ pub(crate) fn run() -> anyhow::Result<()> {
     }
     let survivors = survivors(copy, STORE_MUTANTS, failed_test)?
         + survivors(copy, DETECTION_MUTANTS, failed_scenario)?
+        + survivors(copy, GROUP_MUTANTS, failed_oracle)?
         + survivors(copy, MUTANTS, failed_seed)?
         + survivors(copy, ADDITION_MUTANTS, failed_addition)?;
     ensure!(survivors == 0, "{survivors} planted bugs survived the tests and {SEEDS} seeds");
     let simulated = MUTANTS.len() + ADDITION_MUTANTS.len();
-    let tested = STORE_MUTANTS.len() + DETECTION_MUTANTS.len();
+    let tested = STORE_MUTANTS.len() + GROUP_MUTANTS.len() + DETECTION_MUTANTS.len();
     println!(
         "The simulator found all {simulated} of its planted bugs, and tests the other {tested}."
     );
@@ -443,6 +532,11 @@ fn failed_addition(sources: &Path) -> anyhow::Result<Option<String>> {
 
 fn failed_test(sources: &Path) -> anyhow::Result<Option<String>> {
     let test = "test --package epochwright-snapshot --test snapshots values";
+    failure(sources, test, |line| line.ends_with("... FAILED"))
+}
+
+fn failed_oracle(sources: &Path) -> anyhow::Result<Option<String>> {
+    let test = "test --package epochwright-engine --lib --test serializable";
     failure(sources, test, |line| line.ends_with("... FAILED"))
 }
 

@@ -50,6 +50,9 @@ pub use crate::census::{Census, census};
 pub use crate::poison::poison;
 use crate::world::World;
 
+/// From this seed on, most visits only add to integers or read them, and so travel in groups.
+pub const COUNTING_SEEDS: u64 = 1 << 32;
+
 /// How often each notable thing happened, so that a run that tests nothing can be seen to.
 pub type Counts = BTreeMap<&'static str, u64>;
 

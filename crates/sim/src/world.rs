@@ -71,6 +71,7 @@ impl World {
         let secrets = [(); 3]
             .map(|()| Secret::new(u128::from(aside.roll()) << 64 | u128::from(aside.roll())));
         let application = match shape.hot_calls {
+            _ if seed >= crate::COUNTING_SEEDS => RandomApplication::with_counters(dice.roll()),
             0 => RandomApplication::new(dice.roll()),
             _ => RandomApplication::with_hubs(dice.roll()),
         };

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use epochwright_sim::{Counts, additions, census, poison, run, survey, survey_of};
+use epochwright_sim::{COUNTING_SEEDS, Counts, additions, census, poison, run, survey, survey_of};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -16,6 +16,11 @@ fn keep_every_promise(seeds: Range<u64>) -> Counts {
 #[test]
 fn a_few_seeds_keep_every_promise() {
     keep_every_promise(0..48);
+}
+
+#[test]
+fn applications_of_counters_keep_every_promise() {
+    keep_every_promise(COUNTING_SEEDS..COUNTING_SEEDS + 32);
 }
 
 #[test]
