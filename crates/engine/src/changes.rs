@@ -71,6 +71,11 @@ impl Changes {
         read_all(&self.appended).chain(shared)
     }
 
+    /// The small writes that have not been [copied](Self::copy_recent).
+    pub(crate) fn recent_bytes(&self) -> usize {
+        self.appended.len() - self.recent_start
+    }
+
     /// Adds the writes since the last call to `out`, each in the form that `iter` gives.
     pub(crate) fn copy_recent(&mut self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.appended[self.recent_start..]);

@@ -72,6 +72,7 @@ pub use lockstep::{Input, Lockstep};
 pub use monitor::{Caution, Monitor, Refusal, Refusals, RequestHash, Ruling, Running, Unmonitored};
 pub use placement::{PartitionId, Placement, WorkerIndex};
 pub use plan::Plan;
+pub use post::append;
 pub use reads::Router;
 pub use recall::{Recall, Retention};
 pub use reply::{Answer, Position, Reply};

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Facts, Outbox, WorkerIndex};
 
-const USUAL_PARCEL_BYTES: usize = 2 << 10;
+/// What a step usually sends in all. A parcel starts with its share, so that it is seldom moved.
+const USUAL_STEP_BYTES: usize = 128 << 10;
 
 /// An outbox that is being filled. What a parcel holds depends on the phase, which all workers share.
 pub(crate) struct Post {
@@ -19,9 +20,9 @@ impl Post {
     }
 
     pub(crate) fn send(&mut self, to: WorkerIndex, message: &impl Serialize) {
-        let parcel = &mut self.parcels[usize::from(to)];
+        let (workers, parcel) = (self.parcels.len(), &mut self.parcels[usize::from(to)]);
         if parcel.is_empty() {
-            parcel.reserve(USUAL_PARCEL_BYTES);
+            parcel.reserve(USUAL_STEP_BYTES / workers);
         }
         append(parcel, message);
     }
@@ -47,8 +48,9 @@ pub(crate) fn likely_messages(parcels: &[Bytes]) -> usize {
     parcels.iter().map(|parcel| parcel.len().min(1 << 20) / 48).sum()
 }
 
+/// Encodes an item with postcard, more quickly than through `io::Write`.
 #[inline]
-pub(crate) fn append(buffer: &mut Vec<u8>, item: &impl Serialize) {
+pub fn append(buffer: &mut Vec<u8>, item: &impl Serialize) {
     postcard::serialize_with_flavor(item, Appending(buffer)).expect("memory takes any write");
 }
 
@@ -71,6 +73,9 @@ impl postcard::ser_flavors::Flavor for Appending<'_> {
             [a] => self.0.push(a),
             [a, b] => self.0.extend([a, b]),
             [a, b, c] => self.0.extend([a, b, c]),
+            // Hashes.
+            _ if bytes.len() == 8 => self.0.extend_from_slice(&bytes[..8]),
+            _ if bytes.len() == 16 => self.0.extend_from_slice(&bytes[..16]),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

@@ -14,7 +14,9 @@ pub struct Writes {
 
 impl Writes {
     pub(crate) fn take<'a>(partitions: impl Iterator<Item = &'a mut Partition>) -> Self {
-        let Self { mut lengths, mut entries } = Self::default();
+        let partitions = Vec::from_iter(partitions);
+        let bytes = partitions.iter().map(|partition| partition.recent_bytes()).sum();
+        let (mut lengths, mut entries) = (Vec::new(), Vec::with_capacity(bytes));
         for partition in partitions {
             let start = entries.len();
             partition.copy_recent_changes(&mut entries);

@@ -26,7 +26,7 @@ impl Slice {
             heads.extend(reader.next()?.map(|(key, value)| Reverse((key, age, value))));
         }
 
-        let mut previous: &[u8] = &[];
+        let (mut previous, mut has_begun): (&[u8], _) = (&[], false);
         while let Some(mut head) = heads.peek_mut() {
             let Reverse((key, age, value)) = *head;
             if self.until.as_deref().is_some_and(|until| key >= until) {
@@ -34,7 +34,8 @@ impl Slice {
             }
             let reader = &mut readers[age];
             match key.cmp(previous) {
-                Ordering::Greater if *key >= *self.from => {
+                Ordering::Greater if has_begun || *key >= *self.from => {
+                    has_begun = true;
                     take((key, value)).map_err(|error| Error::corrupt(reader.object(), error))?;
                 }
                 Ordering::Less => return Err(Error::corrupt(reader.object(), "keys out of order")),

@@ -11,19 +11,27 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 
 use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::get_frame_content_size;
+use zstd::zstd_safe::{CParameter, get_frame_content_size};
 
 const PLAIN: u8 = 0;
 const ZSTD: u8 = 1;
 const LEVEL: i32 = 1;
+/// An entry's matches are in the few before it, so a small table finds them, and is quicker to clear.
+const HASH_BITS: u32 = 10;
 
 /// A bigger body is left plain, so that a reader need not believe any length that it is told.
 const MOST_PACKED_BYTES: usize = 4 << 20;
 
 thread_local! {
     // Making one costs more than a small block does.
-    static PACKER: RefCell<Compressor<'static>> = Compressor::new(LEVEL).expect("a valid level").into();
+    static PACKER: RefCell<Compressor<'static>> = packer().into();
     static UNPACKER: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+fn packer() -> Compressor<'static> {
+    let mut packer = Compressor::new(LEVEL).expect("a valid level");
+    packer.set_parameter(CParameter::HashLog(HASH_BITS)).expect("a valid size");
+    packer
 }
 
 /// Begins a body, which is valid as it stands once the entries follow.

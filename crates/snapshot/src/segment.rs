@@ -15,7 +15,7 @@
 use std::borrow::Cow;
 
 use epochwright_engine::expiry::{self, Second};
-use epochwright_engine::{Secret, expiring_hash, id_hash, kind};
+use epochwright_engine::{Secret, append, expiring_hash, id_hash, kind};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -168,8 +168,7 @@ impl<L> SegmentWriter<L> {
             key.clone_into(&mut self.first_key);
         }
         key.clone_into(&mut self.last_key);
-        postcard::to_io(&(Bytes::new(key), value.map(Bytes::new)), &mut self.bytes)
-            .expect("a vector takes any write");
+        append(&mut self.bytes, &(Bytes::new(key), value.map(Bytes::new)));
         match key {
             [kind::REPLY, id @ ..] => self.hashes.extend(id_hash(&self.secret, id)),
             [kind::EXPIRING, id @ ..] => {

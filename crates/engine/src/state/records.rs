@@ -9,6 +9,9 @@ use crate::prefetch::{prefetch_end, prefetch_entry};
 pub(super) const CHUNK_BYTES: usize = 8 << 10;
 pub(super) const HEADER_BYTES: usize = 2;
 
+/// No key is empty.
+pub(super) const MIN_RECORD_BYTES: usize = HEADER_BYTES + 1;
+
 /// Where a record is, as if the chunks were one array.
 pub(super) type Place = usize;
 
@@ -51,6 +54,11 @@ pub(super) struct Records {
 impl Records {
     pub(super) fn count(&self) -> usize {
         self.count
+    }
+
+    /// No record's place is this far.
+    pub(super) fn end(&self) -> Place {
+        self.end
     }
 
     pub(super) fn live_bytes(&self) -> usize {

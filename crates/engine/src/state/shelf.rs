@@ -3,7 +3,7 @@
 //! A slot has no room for a whole hash, so the index can only be made again from the records. That
 //! is why a shelf is small: doing so, or closing the gaps between records, pauses nobody for long.
 
-use super::records::{CHUNK_BYTES, Place, Record, Records};
+use super::records::{CHUNK_BYTES, MIN_RECORD_BYTES, Place, Record, Records};
 use crate::Secret;
 use crate::prefetch::prefetch;
 
@@ -33,8 +33,15 @@ impl Slot {
     }
 
     fn place_for(self, hash: u64) -> Option<Place> {
-        let place = (self.0 % (1 << Self::PLACE_BITS)) as Place;
-        (self.0 >> Self::PLACE_BITS == Self::tag(hash)).then_some(place)?.checked_sub(1)
+        self.place().filter(|_| self.0 >> Self::PLACE_BITS == Self::tag(hash))
+    }
+
+    fn place(self) -> Option<Place> {
+        ((self.0 % (1 << Self::PLACE_BITS)) as Place).checked_sub(1)
+    }
+
+    fn moved_to(self, place: Place) -> Self {
+        Self::new(u64::from(self.0) << 32, place)
     }
 }
 
@@ -132,13 +139,29 @@ impl Shelf {
         search(&self.slots, hash, |place| self.records.get(place).key == key)
     }
 
+    /// The records keep their slots, so no key is hashed.
+    fn close_gaps(&mut self) {
+        let old = std::mem::take(&mut self.records);
+        let mut moved = vec![0; old.end().div_ceil(MIN_RECORD_BYTES)];
+        for (place, record) in old.iter() {
+            moved[place / MIN_RECORD_BYTES] = self.records.push(record) as u32;
+        }
+        for slot in &mut self.slots {
+            if let Some(place) = slot.place() {
+                *slot = slot.moved_to(moved[place / MIN_RECORD_BYTES] as Place);
+            }
+        }
+    }
+
     fn tidy(&mut self, secret: &Secret) {
         let allowed = (self.records.live_bytes() / DEAD_DIVISOR).max(CHUNK_BYTES);
-        if self.records.dead_bytes() > allowed {
-            let mut kept = Records::default();
-            std::mem::take(&mut self.records).drain(|record| _ = kept.push(record));
-            self.records = kept;
-        } else if self.taken * 5 <= self.slots.len() * 4 {
+        let has_gaps = self.records.dead_bytes() > allowed;
+        if has_gaps {
+            self.close_gaps();
+        }
+        // An index that removals have left mostly empty is made again too.
+        let is_sparse = has_gaps && self.slots.len() > LEAST_SLOTS + 2 * self.records.count();
+        if self.taken * 5 <= self.slots.len() * 4 && !is_sparse {
             return;
         }
         let hashes = Vec::from_iter(self.records.iter().map(|(_, record)| secret.hash(record.key)));

@@ -17,6 +17,12 @@ use crate::state::ids::{self, shorten};
 use crate::state::{WARMED_AT_ONCE, entities};
 
 impl Partition {
+    /// About what [`copy_recent_changes`](Self::copy_recent_changes) will add.
+    pub(crate) fn recent_bytes(&self) -> usize {
+        let deferred = if self.has_resumed || !self.carried.is_empty() { 256 } else { 0 };
+        self.changes.recent_bytes() + deferred * (1 + self.carried.len())
+    }
+
     pub(crate) fn copy_recent_changes(&mut self, out: &mut Vec<u8>) {
         self.changes.copy_recent(out);
         if std::mem::take(&mut self.has_resumed) || !self.carried.is_empty() {
