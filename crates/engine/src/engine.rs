@@ -328,6 +328,7 @@ impl Engine {
         let logged = if self.state.me == 0 { &cancelled[..] } else { &[] };
         let Closing { fates, loans, shares, plan } = closing::receive(offers, facts, logged);
         (self.loans, self.shares) = (loans, shares);
+        commit.lend_unasked(&mut self.loans);
         let mut replies = requests.close(fates, &self.runner, &mut self.state);
         self.evict_replies();
         let (reads, cx) = &mut self.reads();

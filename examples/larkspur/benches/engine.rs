@@ -4,7 +4,7 @@
 
 mod rig;
 
-use epochwright::{Result, entity, functions};
+use epochwright::{Result, abort, entity, functions};
 use epochwright_engine::testing::Dice;
 use rig::{Line, Workload};
 
@@ -26,6 +26,10 @@ impl PriceList {
     pub fn price(&self, item: usize) -> u64 {
         self.prices[item]
     }
+
+    pub fn require(&self, item: usize) -> Result<()> {
+        if item < self.prices.len() { Ok(()) } else { abort("unlisted", "there is no such item") }
+    }
 }
 
 #[entity]
@@ -38,6 +42,12 @@ impl Basket {
     pub fn add(&mut self, item: usize) -> Result<u64> {
         self.total += self.entity::<PriceList>("all").price(item)?;
         Ok(self.total)
+    }
+
+    /// It uses no result of the list.
+    pub fn count(&mut self, item: usize) -> Result<()> {
+        self.total += 1;
+        self.entity::<PriceList>("all").require(item)
     }
 }
 
@@ -96,6 +106,16 @@ fn workloads(calls: u64) -> Vec<Workload> {
         setup: Box::new(fans().chain(seats(calls, promoters))),
         call: Box::new(buy),
     };
+    let baskets = |name, function| Workload {
+        name,
+        setup: Box::new(
+            [("price_list", "all".into(), "publish", r#"{"items":500}"#.into())].into_iter(),
+        ),
+        call: Box::new(move |_, dice| {
+            let item = format!(r#"{{"item":{}}}"#, dice.below(500));
+            ("basket", dice.below(FANS).to_string(), function, item)
+        }),
+    };
     let floor = r#"{"capacity":1000000000,"price":100,"promoter":"promoter-0"}"#;
     vec![
         Workload {
@@ -105,16 +125,8 @@ fn workloads(calls: u64) -> Vec<Workload> {
         },
         all_buy("all-buy", 1),
         all_buy("all-buy-1000", 1000),
-        Workload {
-            name: "price-list",
-            setup: Box::new(
-                [("price_list", "all".into(), "publish", r#"{"items":500}"#.into())].into_iter(),
-            ),
-            call: Box::new(|_, dice| {
-                let item = format!(r#"{{"item":{}}}"#, dice.below(500));
-                ("basket", dice.below(FANS).to_string(), "add", item)
-            }),
-        },
+        baskets("price-list", "add"),
+        baskets("price-list-unheard", "count"),
         Workload {
             name: "floor",
             setup: Box::new(fans().chain([("floor", "pit".into(), "open", floor.into())])),

@@ -239,6 +239,13 @@ impl Commit {
         self.optimistic.copies.popular()
     }
 
+    /// Adds the copies that other workers will probably gain by, although they have not asked.
+    pub(crate) fn lend_unasked(&self, loans: &mut Loans) {
+        for (to, key) in self.optimistic.worth_lending(&self.entities) {
+            loans.ask(Borrower::Retry(to), Want::to_write(key.as_ref(), Need::Row));
+        }
+    }
+
     pub(crate) fn sample(&self, seed: u64) -> Vec<Sample> {
         self.optimistic.sample(seed, &self.entities)
     }

@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use super::attempt::{Scratch, View, look_again};
 use super::budget::Budget;
 use super::copies::{Copies, Version};
-use super::entities::{Entities, EntityId, RowId};
+use super::entities::{Entities, Entity, EntityId, RowId};
 use super::failures::{Cause, Chain, Failures};
 use super::groups::{Groups, Outgoing, PackedGroup};
 use super::pass::{Pass, Rules};
-use super::policy::Setback;
+use super::policy::{HOT_VISITS, Setback};
 use super::{Attempt, Message, Status};
 use crate::engine::Context;
 use crate::key::{EntityKey, KeyRef};
@@ -299,13 +299,15 @@ impl Optimistic {
             let (need, may_write, trace) = (touch.need, touch.may_write(), &touch.trace[..]);
             let copy = touch.copy.as_ref().and_then(|_| copies.version(key));
             append(&mut arena.sent, &Sent { key: key.as_ref(), need, may_write, copy, trace });
+            let mut is_read = touch.is_read;
             if let Some((accesses, room)) = for_group(key, touch, own.visitor.allowance, copies) {
+                is_read |= accesses.iter().any(|access| matches!(access, Access::Read(_)));
                 outgoing.push(key.as_ref(), own.visitor, accesses, room, trace);
             } else {
                 let visit = PackedVisit { key: key.as_ref(), visitor: own.visitor, trace };
                 cx.post.send(cx.state.owner(key.hash()), &Message::Visit(visit));
             }
-            if touch.is_read {
+            if is_read {
                 copies.note_reader(key);
             }
             if let Some(row) = touch.written().filter(|_| !own.visitor.aborted) {
@@ -406,6 +408,18 @@ impl Optimistic {
 
     pub(super) fn attempts(&mut self) -> impl Iterator<Item = &mut Attempt> {
         self.own.iter_mut().map(|own| &mut own.attempt)
+    }
+
+    /// The hot entities that nobody wrote, each with a worker whose visits had to be run. With a copy
+    /// its next visits would go in a group, although it uses no result and so would never ask for one.
+    pub(super) fn worth_lending<'a>(
+        &'a self,
+        entities: &'a Entities,
+    ) -> impl Iterator<Item = (WorkerIndex, &'a EntityKey)> {
+        let is_worth = |entity: &Entity| entity.visits >= HOT_VISITS && !entity.is_written();
+        let guests =
+            self.guests.iter().filter(move |guest| is_worth(&entities[guest.visit.entity]));
+        guests.map(|guest| (guest.from, entities.key(guest.visit.entity)))
     }
 
     pub(super) fn sample(&self, seed: u64, entities: &Entities) -> Vec<Sample> {

@@ -20,8 +20,26 @@ fn any_number_of_credits_to_one_account_take_three_steps() {
         cluster.send(payer, "pay", r#"{"to":"promoter"}"#);
     }
     let total = cluster.send("promoter", "get", "{}");
-    assert_eq!(cluster.epoch(), 3);
+    assert_eq!((cluster.epoch(), cluster.checks), (3, 0));
     cluster.committed(total, 5_000, 1);
+}
+
+#[test]
+fn the_owner_of_what_every_call_reads_runs_visits_only_at_first_and_after_a_write() {
+    let mut cluster = Cluster::new();
+    let enter = |cluster: &mut Cluster| {
+        let calls =
+            Vec::from_iter((0..500).map(|n| cluster.send(n, "enter", r#"{"gate":"gate"}"#)));
+        cluster.epoch();
+        calls.iter().filter(|call| cluster.replies.get(call).is_some_and(|it| it.0.is_ok())).count()
+    };
+    assert!(enter(&mut cluster) == 500 && cluster.checks > 400);
+    for _ in 0..3 {
+        assert_eq!((enter(&mut cluster), cluster.checks), (500, 0));
+    }
+    cluster.send("gate", "add", r#"{"amount":1}"#);
+    assert!(enter(&mut cluster) == 0 && cluster.checks > 400);
+    assert_eq!((enter(&mut cluster), cluster.checks, cluster.carried), (0, 0, 0));
 }
 
 #[test]
@@ -31,7 +49,7 @@ fn credits_are_checked_once_although_others_are_taken_back() {
         for payer in 0..1_000 {
             cluster.send(
                 payer,
-                if payer % 50 == 0 { "pay_in_vain" } else { "pay" },
+                if payer % 50 == 0 { "pay_in_vain" } else { "pay_if_room" },
                 r#"{"to":"promoter"}"#,
             );
         }

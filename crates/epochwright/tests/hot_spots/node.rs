@@ -69,6 +69,24 @@ impl Node {
         self.entity::<Node>(to).add(1)
     }
 
+    /// It reads, so its owner must run it.
+    pub fn add_if_room(&mut self, amount: u64) {
+        self.value = self.value.saturating_add(amount);
+    }
+
+    pub fn pay_if_room(&mut self, to: &str) -> Result<()> {
+        self.entity::<Node>(to).add_if_room(1)
+    }
+
+    pub fn require_open(&self) -> Result<()> {
+        if self.value > 0 { abort("closed", "") } else { Ok(()) }
+    }
+
+    pub fn enter(&mut self, gate: &str) -> Result<()> {
+        self.value += 1;
+        self.entity::<Node>(gate).require_open()
+    }
+
     pub fn pay_in_vain(&mut self, to: &str) -> Result<()> {
         self.entity::<Node>(to).add(1)?;
         self.entity::<Node>(&format!("guard of {}", self.key())).refuse()
