@@ -169,14 +169,6 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/admission.rs", "{ directions.drops(order) }", "{ maybe_old }")],
     },
     Mutant {
-        bug: "an entity that one share of the serial lane may write is lent to another",
-        edits: &[("engine/src/commit/loans.rs", "writer != to => return None", "writer != to => Holder::Writer(to)")],
-    },
-    Mutant {
-        bug: "a share of the serial lane writes a copy that it may only read",
-        edits: &[("engine/src/commit/copies.rs", "self.table[at].right == Right::Write", "self.table[at].right >= Right::Read")],
-    },
-    Mutant {
         bug: "an ID stays cleared after its call has run",
         edits: &[("engine/src/admission.rs", "door.recalls.end_clearance(id);", "")],
     },
@@ -385,7 +377,23 @@ const DETECTION_MUTANTS: &[Mutant] = &[
 ];
 
 /// These need large epochs at few entities, so the engine's own tests must find them.
-const GROUP_MUTANTS: &[Mutant] = &[
+const COMMIT_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "an entity that one share of the serial lane may write is lent to another",
+        edits: &[(
+            "engine/src/commit/loans.rs",
+            "writer != to => return None",
+            "writer != to => Holder::Writer(to)",
+        )],
+    },
+    Mutant {
+        bug: "a share of the serial lane writes a copy that it may only read",
+        edits: &[(
+            "engine/src/commit/copies.rs",
+            "self.table[at].right == Right::Write",
+            "self.table[at].right >= Right::Read",
+        )],
+    },
     Mutant {
         bug: "the amounts of a failed transaction are added",
         edits: &[(
@@ -483,12 +491,12 @@ pub(crate) fn run() -> anyhow::Result<()> {
     }
     let survivors = survivors(copy, STORE_MUTANTS, failed_test)?
         + survivors(copy, DETECTION_MUTANTS, failed_scenario)?
-        + survivors(copy, GROUP_MUTANTS, failed_oracle)?
+        + survivors(copy, COMMIT_MUTANTS, failed_oracle)?
         + survivors(copy, MUTANTS, failed_seed)?
         + survivors(copy, ADDITION_MUTANTS, failed_addition)?;
     ensure!(survivors == 0, "{survivors} planted bugs survived the tests and {SEEDS} seeds");
     let simulated = MUTANTS.len() + ADDITION_MUTANTS.len();
-    let tested = STORE_MUTANTS.len() + GROUP_MUTANTS.len() + DETECTION_MUTANTS.len();
+    let tested = STORE_MUTANTS.len() + COMMIT_MUTANTS.len() + DETECTION_MUTANTS.len();
     println!(
         "The simulator found all {simulated} of its planted bugs, and tests the other {tested}."
     );

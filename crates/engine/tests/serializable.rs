@@ -18,6 +18,8 @@ const PARTITIONS: u32 = 32;
 const CROWDED: u64 = 10_000;
 /// From this one on, most visits to the hubs only add to integers or read them.
 const COUNTING: u64 = 20_000;
+/// From this one on, no call is on trial, so the serial lane is divided among the workers.
+const DIVIDED: u64 = 30_000;
 
 /// A run of one random application, with everything that was logged and answered.
 struct History {
@@ -68,7 +70,7 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
 
 fn record(seed: u64, workers: u16) -> History {
     let (random, most_calls) = match seed {
-        ..CROWDED => (Arc::new(RandomApplication::new(seed)), 60),
+        ..CROWDED | DIVIDED.. => (Arc::new(RandomApplication::new(seed)), 60),
         CROWDED..COUNTING => (Arc::new(RandomApplication::with_hubs(seed)), 400),
         _ => (Arc::new(RandomApplication::with_counters(seed)), 200),
     };
@@ -101,8 +103,8 @@ fn record(seed: u64, workers: u16) -> History {
         }
         let batches = writers.into_iter().map(|w| vec![Batch::verify(w.finish().into()).unwrap()]);
         let stamp = Stamp { time: cluster.epoch, seed: dice.roll() };
-        let suspects =
-            (0..3).map(|_| RequestHash::of(&Secret::PUBLIC, format!("r{}", dice.below(200))));
+        let suspects = (0..if seed < DIVIDED { 3 } else { 0 })
+            .map(|_| RequestHash::of(&Secret::PUBLIC, format!("r{}", dice.below(200))));
         let rulings = suspects.map(|request| (request, Ruling::Trial(workers / 2))).collect();
         let mut input = Input { stamp, shards: batches.collect(), rulings, replay: None };
         let reports = cluster.run(&input);
@@ -116,7 +118,9 @@ fn record(seed: u64, workers: u16) -> History {
 
 #[test]
 fn replies_are_those_of_a_serial_run_in_position_order() {
-    for seed in (0..1000).chain(CROWDED..CROWDED + 400).chain(COUNTING..COUNTING + 1000) {
+    let seeds =
+        [0..1000, CROWDED..CROWDED + 400, COUNTING..COUNTING + 1000, DIVIDED..DIVIDED + 1000];
+    for seed in seeds.into_iter().flatten() {
         let history = record(seed, 1 + seed as u16 % 8);
         let replies: BTreeMap<_, _> = (history.epochs.iter())
             .flat_map(|(_, outcome)| outcome.replies.values())

@@ -8,7 +8,6 @@
 use std::collections::BTreeSet;
 
 use super::budget::{Budget, Payer};
-use super::loans::Lent;
 use super::policy::{self, Setback};
 use crate::FunctionId;
 use crate::engine::Context;
@@ -44,6 +43,16 @@ pub(crate) struct Attempt {
     pub(super) is_suspect: bool,
     /// One of its runs lacked an entity, so it takes its place among those that scout.
     lacks: bool,
+    second_look: Option<Look>,
+}
+
+/// What a second look has that the first had not.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Look {
+    /// The root, as the serial lane has left it.
+    AtRoot,
+    /// Also the entities that the first one lacked.
+    WithCopies,
 }
 
 /// Where a lane finds its entities.
@@ -64,6 +73,8 @@ pub(super) struct Scratch {
 pub(super) struct Lack {
     reach: u32,
     is_too_large: bool,
+    /// It had to guess a result.
+    has_guessed: bool,
     /// An entity whose large value it lacks.
     pub(super) value: Option<(EntityKey, Need)>,
 }
@@ -99,6 +110,7 @@ impl Attempt {
             must_finish,
             is_suspect,
             lacks: false,
+            second_look: None,
         }
     }
 
@@ -114,13 +126,15 @@ impl Attempt {
         self.footprint.iter().chain(root)
     }
 
-    /// Whether it is deferred, and could find more of its entities with one more round of copies.
-    pub(super) fn looks_again(&self, lent: &Lent) -> bool {
-        let is_deferred = matches!(self.status, Status::Deferred(_));
-        let may_gain = || {
-            policy::peeks(&self.transaction, &self.status) || lent.has_root_of(&self.transaction)
+    /// Decides whether it scouts a second time in this epoch.
+    pub(super) fn plan_second_look(&mut self, cx: &Context) -> Option<Look> {
+        let Status::Deferred(lane) = self.status else { return None };
+        self.second_look = match self.lacks && !self.is_suspect {
+            true if cx.policy.peeks(&self.transaction, lane) => Some(Look::WithCopies),
+            true if cx.lent.has_root_of(&self.transaction) => Some(Look::AtRoot),
+            _ => None,
         };
-        self.lacks && is_deferred && !self.is_suspect && may_gain()
+        self.second_look
     }
 
     /// The lane in which the next epoch needs copies of those. If it has aborted, the transactions
@@ -258,6 +272,7 @@ impl Attempt {
         }
         let reach = run.touches.iter().filter(|(_, touch)| touch.copy.is_some()).count();
         lack.reach = lack.reach.max(reach as u32);
+        lack.has_guessed |= run.touches.iter().any(|(_, it)| it.is_read && it.copy.is_none());
         lack.is_too_large |= run.is_too_large() && self.transaction.order.lane() != Lane::Serial;
         if let Some((key, touch)) = run.touches.iter().find(|(_, touch)| touch.lacks_value) {
             lack.value = Some((key.clone(), touch.need));
@@ -275,9 +290,12 @@ pub(super) fn look_again<'a>(
     let budget = &mut Budget::new(cx.runner.monitor.elapsed(), true);
     let scratch = &mut Scratch::default();
     for attempt in attempts {
-        if attempt.looks_again(cx.lent) && budget.has_room(attempt.payer()) {
+        if attempt.second_look.is_some() && budget.has_room(attempt.payer()) {
             let lack = &mut Lack::default();
             attempt.scout(Manner::Exact, view, scratch, lack, budget, cx);
+            if attempt.second_look == Some(Look::WithCopies) {
+                cx.policy.note_peek(attempt.transaction.function, lack.has_guessed);
+            }
             let record = &mut attempt.transaction.record;
             record.reach = record.reach.max(lack.reach);
         }

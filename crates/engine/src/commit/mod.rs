@@ -51,6 +51,7 @@ mod policy;
 mod serial;
 mod shares;
 
+use attempt::Look;
 pub(crate) use attempt::{Attempt, Status};
 pub(crate) use budget::{Budget, Payer};
 use bytes::Bytes;
@@ -69,7 +70,7 @@ use serial::Serial;
 pub(crate) use shares::{Demands, Share, Shares};
 
 use crate::engine::Context;
-use crate::key::{EntityKey, KeyRef};
+use crate::key::{EntityKey, KeyMap, KeyRef};
 use crate::post::{Post, likely_messages, messages};
 use crate::row::{PackedRow, Row};
 use crate::run::{Need, Want};
@@ -256,17 +257,23 @@ impl Commit {
 
     fn prepare_second_look(&mut self, cx: &mut Context) {
         let (mut wanted, mut is_stale) = (Vec::new(), false);
-        for attempt in self.attempts().filter(|attempt| attempt.looks_again(cx.lent)) {
-            let (lane, transaction) = (attempt.transaction.order.lane(), &attempt.transaction);
-            is_stale |= cx.lent.has_root_of(transaction);
-            if policy::peeks(transaction, &attempt.status) {
+        for attempt in self.attempts() {
+            let (look, lane) = (attempt.plan_second_look(cx), attempt.transaction.order.lane());
+            is_stale |= look.is_some() && cx.lent.has_root_of(&attempt.transaction);
+            if look == Some(Look::WithCopies) {
                 wanted.extend(attempt.wants().map(|want| (lane, want.key.to_key())));
             }
         }
         self.second_look = is_stale.then_some(1);
+        let mut asked = [KeyMap::default(), KeyMap::default()];
         for (lane, key) in wanted {
             let is_own = lane != Lane::Serial && cx.state.owns(&key);
-            if !is_own && !self.copies(lane).has(key.as_ref(), Need::Row) {
+            let asked = &mut asked[usize::from(lane == Lane::Serial)];
+            if !is_own
+                && !self.copies(lane).has(key.as_ref(), Need::Row)
+                && asked.find(&key).is_none()
+            {
+                asked.push(key.clone(), ());
                 cx.post.send(cx.state.owner(key.hash()), &Message::Peek(lane, key.as_ref()));
                 self.second_look = Some(2);
             }

@@ -37,6 +37,8 @@ const LAST_USUAL_ROUNDS: u32 = 1;
 const MIN_FOLLOWING_EPOCHS: Epoch = 48;
 const MAX_FOLLOWING_EPOCHS: Epoch = 3072;
 const STAYING_EPOCHS: Epoch = 8;
+/// After so many, only one in as many new calls of a function fetches copies for a second look.
+const MAX_PEEKS_IN_VAIN: u64 = 16;
 /// A call on trial may not guess, so each round finds it only one more entity.
 const TRIAL_ROUNDS: u32 = 32;
 /// The most epochs that a transaction waits for a time budget before it is shed.
@@ -78,6 +80,8 @@ pub(crate) struct Policy {
     strict: BTreeMap<FunctionId, Strictness>,
     /// By hash, the roots that the serial lane has had lately.
     followed: BTreeMap<u64, Following>,
+    /// By function, how many second looks in a row have found nothing.
+    peeks_in_vain: BTreeMap<FunctionId, u64>,
     /// Requests of which one run here took a whole time budget.
     slow: BTreeSet<RequestHash>,
     /// How many more transactions may wait for the store in this epoch.
@@ -143,6 +147,21 @@ impl Policy {
     /// Whether this epoch will probably need a second pass anyway.
     pub(super) fn expects_failures(&self) -> bool {
         self.last_failure == Some(self.epoch - 1)
+    }
+
+    /// Whether a transaction fetches what it lacks, to scout a second time in its epoch. Most new
+    /// calls need only one look, but in the serial lane others would wait while it scouts.
+    pub(super) fn peeks(&self, transaction: &Transaction, lane: Lane) -> bool {
+        let in_vain = self.peeks_in_vain.get(&transaction.function).copied().unwrap_or(0);
+        let may_gain = in_vain < MAX_PEEKS_IN_VAIN
+            || transaction.request.short().is_multiple_of(MAX_PEEKS_IN_VAIN);
+        transaction.order.age() > 0 || (lane == Lane::Serial && may_gain)
+    }
+
+    /// `has_gained` says that the second look needed the result of an entity that the first had not.
+    pub(super) fn note_peek(&mut self, function: FunctionId, has_gained: bool) {
+        let in_vain = self.peeks_in_vain.entry(function).or_default();
+        *in_vain = if has_gained { 0 } else { *in_vain + 1 };
     }
 
     /// Defers or sheds a transaction, and adds the setback to its record.
@@ -217,12 +236,6 @@ pub(super) fn extra_rounds(transaction: &Transaction, is_suspect: bool) -> u32 {
         LAST_USUAL_EPOCH => earned.max(LAST_USUAL_ROUNDS),
         _ => earned,
     }
-}
-
-/// Whether it fetches what it lacks, to scout a second time in its epoch. Most new calls need only
-/// one look, but in the serial lane others would wait while it scouts.
-pub(super) fn peeks(transaction: &Transaction, status: &Status) -> bool {
-    transaction.order.age() > 0 || *status == Status::Deferred(Lane::Serial)
 }
 
 pub(super) fn needs_whole_lane(transaction: &Transaction) -> bool {
