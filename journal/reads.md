@@ -39,4 +39,6 @@ and a read that is still bad costs one more trial each hour.
 ## What is left
 
 - A read still needs the log's majority, and its reply waits for an append.
-- Reads do not take part in the gateway's admission. A worker gives them 4 ms after each step, queues 8 MiB of them, and sheds the rest.
+- Reads are not throttled by flow. A gateway holds 200,000, a worker gives them 4 ms after each step and queues 8 MiB, and the rest get `retry`.
+  So a flood of reads lengthens epochs, and has other reads refused.
+- While calls have waited so long that a gateway refuses new ones, it refuses reads too.

@@ -26,6 +26,8 @@ pub(crate) const READING_A_CHUNK: Duration = Duration::from_secs(30);
 pub(crate) const BACKLOG_CALLS: usize = 500_000;
 /// The same while calls wait so long that they are about to time out.
 pub(crate) const HOPELESS_BACKLOG_CALLS: usize = 1000;
+/// The part of the backlog that reads may take, so that a flood of them has no call refused.
+pub(crate) const BACKLOG_READS: usize = 200_000;
 pub(crate) const BACKLOG_BYTES: usize = 256 * MIB;
 pub(crate) const ARRIVING_BYTES: usize = 256 * MIB;
 pub(crate) const UNREAD_BYTES: usize = 512 * MIB;
