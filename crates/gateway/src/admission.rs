@@ -61,6 +61,8 @@ impl Drop for Charge {
 
 pub(crate) struct Admission {
     pub(crate) backlog_calls: Budget,
+    /// Those of them that are reads in batches. Single ones are bounded by their connections.
+    pub(crate) backlog_reads: Budget,
     pub(crate) backlog_bytes: Budget,
     /// Request bodies that have not been checked yet.
     pub(crate) arriving_bytes: Budget,
@@ -78,6 +80,7 @@ impl Admission {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
             backlog_calls: Budget::default(),
+            backlog_reads: Budget::default(),
             backlog_bytes: Budget::default(),
             arriving_bytes: Budget::default(),
             unread_bytes: Budget::default(),

@@ -53,7 +53,8 @@ impl Args {
         let _ = fcntl(std::io::stderr(), last_file).and_then(close);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(MOST_DEFAULT_THREADS), usize::from);
-        let threads = threads::start(threads)?;
+        let threads = threads::start("connections", threads)?;
+        let reads = threads::start("reads", 1)?.remove(0);
 
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let bound = epochwright_link::when_port_is_free(&self.listen, || listen(&self.listen));
@@ -64,7 +65,8 @@ impl Args {
             tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
             let (connected, log) = oneshot::channel();
             let log = log.map(|log| log.expect("serving stops if connecting fails"));
-            let serving = serve_on(threads, listener, application, log, access, links.clone());
+            let serving =
+                serve_on((threads, reads), listener, application, log, access, links.clone());
             let connecting = async {
                 let _ = connected.send(epochwright_log::connect_over(&links, &self.log).await?);
                 Ok(())

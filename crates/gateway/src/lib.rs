@@ -75,12 +75,13 @@ pub async fn serve(
     access: Access,
     workers: Links,
 ) {
-    serve_on(vec![Handle::current()], listener, application, log, access, workers).await;
+    let threads = (vec![Handle::current()], Handle::current());
+    serve_on(threads, listener, application, log, access, workers).await;
 }
 
-/// The same, with the clients' connections spread over `threads`.
+/// The same, with the clients' connections spread over `threads`, and a thread for reads.
 async fn serve_on(
-    threads: Vec<Handle>,
+    (threads, read_thread): (Vec<Handle>, Handle),
     listener: TcpListener,
     application: Arc<dyn Application>,
     log: impl Future<Output = Arc<dyn Log>>,
@@ -126,7 +127,7 @@ async fn serve_on(
         workers: workers.clone(),
         control: control.clone(),
     };
-    tasks.spawn(reader.run(reads, view.clone()));
+    tasks.spawn_on(reader.run(reads, view.clone()), &read_thread);
     let log = dispatch::refuse_until(log, &mut submissions, &metrics).await;
 
     let (report, links) = mpsc::channel(limits::QUEUED_FRAMES);

@@ -163,6 +163,7 @@ pub(crate) struct Submission {
     pub(crate) calls: Calls,
     pub(crate) client: Client,
     pub(crate) backlog: Charge,
+    pub(crate) reads: Option<Charge>,
     /// When the gateway began to work on its first call.
     pub(crate) received: Instant,
     memory: Charge,
@@ -179,6 +180,7 @@ impl Submission {
         let memory = admission.backlog_bytes.charge(calls.memory());
         Self {
             backlog: admitted.split_off(calls.len()),
+            reads: None,
             calls,
             client,
             received: Instant::now(),

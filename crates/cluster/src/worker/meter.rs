@@ -11,8 +11,11 @@ const WINDOW: Duration = Duration::from_secs(1);
 pub(super) struct Meter {
     since: Duration,
     worked: Duration,
-    /// Since the last epoch began.
+    /// Since the last epoch began. It leaves out reads, or a flood of them would make epochs take
+    /// ever fewer calls. They count as a wait instead, which makes epochs larger.
     pub(super) epoch_work: Duration,
+    /// The time that is added next was spent on reads.
+    pub(super) is_reading: bool,
     /// In the last whole window, which may have been in an earlier view.
     busy_permille: u32,
 }
@@ -20,7 +23,9 @@ pub(super) struct Meter {
 impl Meter {
     pub(super) fn add(&mut self, time: Duration) {
         self.worked += time;
-        self.epoch_work += time;
+        if !std::mem::take(&mut self.is_reading) {
+            self.epoch_work += time;
+        }
     }
 
     /// A recovery's work says nothing about the load.

@@ -188,6 +188,7 @@ impl Running {
     fn begin_reads(&mut self, cx: &mut Context) -> bool {
         let batch = ReadQueue::next(cx, self.membership.is_between_epochs());
         let running_for = cx.now.elapsed.saturating_sub(self.began);
+        cx.meter.is_reading = batch.is_some();
         batch.map(|batch| self.screening.read(cx, batch, running_for)).is_some()
     }
 

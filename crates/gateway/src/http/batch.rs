@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::response::{Frames, NDJSON, Response, streamed, whole};
 use super::{Front, body};
-use crate::admission::Charge;
+use crate::admission::{Admission, Charge};
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Chunk, Chunks, Client, Submission};
@@ -38,10 +38,10 @@ impl Front {
         while !rest.is_empty() {
             let mut client = Client::new(sender.clone(), &self.admission);
             let (calls, reads) = self.validate_some(&mut rest, &mut validator, &mut client);
-            self.submit_some(&self.submit, calls, client, &mut admitted, received).await;
+            self.submit_some(false, calls, client, &mut admitted, received).await;
             if reads.len() > 0 {
                 let client = Client::new(sender.clone(), &self.admission);
-                self.submit_some(&self.submit_reads, reads, client, &mut admitted, received).await;
+                self.submit_some(true, reads, client, &mut admitted, received).await;
             }
             if !rest.is_empty() {
                 tokio::task::yield_now().await;
@@ -87,7 +87,7 @@ impl Front {
 
     async fn submit_some(
         &self,
-        to: &mpsc::Sender<Submission>,
+        are_reads: bool,
         calls: Calls,
         client: Client,
         admitted: &mut Charge,
@@ -96,10 +96,14 @@ impl Front {
         if calls.len() == 0 {
             return;
         }
-        let has_room = self.admission.backlog_bytes.used() < limits::BACKLOG_BYTES;
+        let Admission { backlog_reads, backlog_bytes, .. } = &*self.admission;
+        let has_room = backlog_bytes.used() < limits::BACKLOG_BYTES
+            && !(are_reads && backlog_reads.used() >= limits::BACKLOG_READS);
         let mut submission = Submission::new(calls, client, admitted, &self.admission);
         submission.received = received;
         if has_room {
+            submission.reads = are_reads.then(|| backlog_reads.charge(submission.calls.len()));
+            let to = if are_reads { &self.submit_reads } else { &self.submit };
             // Only a gateway that is stopping has no dispatcher; the response then breaks off.
             let _ = to.send(submission).await;
         } else {

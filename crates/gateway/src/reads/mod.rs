@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
 use self::link::{LinkEvent, WorkerLink};
-use crate::admission::{Admission, Budget, Charge};
+use crate::admission::Admission;
 use crate::ledger::{TICKETS_EACH, large_part};
 use crate::limits;
 use crate::metrics::Metrics;
@@ -40,7 +40,6 @@ struct Pending {
     arrived: Instant,
     /// It has not been sent, or is to be sent again.
     is_due: bool,
-    _backlog: Charge,
 }
 
 struct InFlight {
@@ -51,7 +50,6 @@ struct InFlight {
     /// By worker.
     links: Vec<WorkerLink>,
     pending: BTreeMap<u64, Pending>,
-    backlog: Budget,
     next_number: u64,
     /// Submissions that have been given reply lines since the last flush.
     unflushed: Vec<u64>,
@@ -74,7 +72,6 @@ impl Reads {
             view: None,
             links: Vec::new(),
             pending: BTreeMap::new(),
-            backlog: Budget::default(),
             next_number: 0,
             unflushed: Vec::new(),
         };
@@ -116,16 +113,11 @@ impl InFlight {
 
     fn submit(&mut self, submissions: impl Iterator<Item = Submission>) {
         let first = self.next_number;
-        for mut submission in submissions.filter(|submission| submission.calls.len() > 0) {
-            if self.backlog.used() >= limits::BACKLOG_READS {
-                submission.refuse(&Refusal::OVERLOADED, &self.reads.metrics);
-                continue;
-            }
+        for submission in submissions.filter(|submission| submission.calls.len() > 0) {
             let (unanswered, arrived) = (submission.calls.len(), Instant::now());
-            let _backlog = self.backlog.charge(unanswered);
             self.pending.insert(
                 self.next_number,
-                Pending { submission, unanswered, arrived, is_due: true, _backlog },
+                Pending { submission, unanswered, arrived, is_due: true },
             );
             self.next_number += 1;
         }
