@@ -36,6 +36,9 @@ A label says nothing, since a client may send the same read under a new one. So 
 by a keyed hash of what it asks. What it does depends on the state, so the hash is salted with the hour and the application's version,
 and a read that is still bad costs one more trial each hour.
 
+A strike on a call is moot once it has run. At first we left those on reads too, and a popular read was then in an attempt at every later failure,
+and in the end quarantined. Now a read loses its strikes with the first attempt that it survives.
+
 ## What is left
 
 - A read still needs the log's majority, and its reply waits for an append.

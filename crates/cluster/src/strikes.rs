@@ -112,11 +112,17 @@ impl Struck {
 impl Strikes {
     /// Says whether the attempt counts. Only one worker at a time may run a request alone, or an
     /// innocent one would share its strike. The log takes such requests out of the others' attempts.
-    pub(crate) fn hear(&self, attempt: &Attempt, open: &mut Attempts) -> bool {
+    pub(crate) fn hear(&mut self, attempt: &Attempt, open: &mut Attempts) -> bool {
         if open.get(&attempt.worker).is_some_and(|last| last.number >= attempt.number) {
             return false;
         }
-        open.remove(&attempt.worker);
+        // A call that has run is over, but a read is asked again and again. So it must be cleared, or
+        // it would be in an attempt at every later failure.
+        for request in open.remove(&attempt.worker).into_iter().flat_map(|last| last.requests) {
+            if request.is_of_read() {
+                self.struck.remove(&request);
+            }
+        }
         let runs_alone = |request: &RequestHash| self.of(request).is_some_and(Struck::runs_alone);
         let mut attempt = attempt.clone();
         if attempt.requests.iter().any(runs_alone)

@@ -223,6 +223,19 @@ fn only_an_open_attempt_in_a_view_that_ends_unexplained_is_struck() {
 }
 
 #[test]
+fn a_popular_read_gathers_no_strikes_from_failures_that_are_far_apart() {
+    let [first, second] = [1, 2].map(|hash| RequestHash(hash).of_read().0);
+    let mut log = Readers::default();
+    for _ in 0..9 {
+        log.view(&["a", "b"]);
+        assert_eq!((log.attempt(0, &[first]), log.attempt(1, &[second])), (1, 1));
+        log.attempt(0, &[]);
+        log.attempt(1, &[]);
+        log.attempt(0, &[first, second]);
+    }
+}
+
+#[test]
 fn short_views_doubt_every_function_until_a_call_is_accused() {
     let mut log = Readers::default();
     (0..4).for_each(|_| assert_eq!(log.storm(&[], Hung).doubted, []));

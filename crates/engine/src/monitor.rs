@@ -28,8 +28,21 @@ impl From<RequestHash> for ByteArray<16> {
 }
 
 impl RequestHash {
+    const READ_MARK: u128 = (u32::MAX as u128) << 96;
+
     pub fn of(secret: &Secret, id: impl AsRef<[u8]>) -> Self {
         Self(secret.identify(id.as_ref()))
+    }
+
+    /// Marks it as standing for a read.
+    #[must_use]
+    pub fn of_read(self) -> Self {
+        Self(self.0 | Self::READ_MARK)
+    }
+
+    /// It is true of one ID in four billion too.
+    pub fn is_of_read(self) -> bool {
+        self == self.of_read()
     }
 
     /// Enough of it to choose a partition or a place in a table, but not to tell IDs apart.

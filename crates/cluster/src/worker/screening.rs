@@ -231,7 +231,7 @@ impl Screening {
         }
         let caution = log.rulings().caution(epoch, running_for);
         let draws_lots = strikes.sheds() && caution.doubted.contains(&None);
-        let mut new_room = MAX_GROUP;
+        let (mut new_room, mut listed_reads) = (MAX_GROUP, BTreeSet::new());
         let mut struck_room = if matches!(self.stage, Stage::Closed) { MAX_GROUP } else { 0 };
         let shards = share.input.iter().map(|(shard, batches)| (shard, &batches[..]));
         for (shard, batches) in shards.chain([(&READS, &share.reads[..])]) {
@@ -252,8 +252,10 @@ impl Screening {
                     None if screens_all => (&mut new_room, 1),
                     None => continue,
                 };
+                let need = if listed_reads.contains(&hash) { 0 } else { need };
                 if let Some(left) = room.checked_sub(need) {
                     *room = left;
+                    listed_reads.extend((*shard == READS).then_some(hash));
                     listed.push((place, hash));
                 } else {
                     share.refusals.insert(place, Refusal::SendAgain);

@@ -72,7 +72,7 @@ pub(crate) fn identify(
     encoded_call: &[u8],
 ) -> RequestHash {
     let salt = u128::from(version) << 64 | u128::from(!(time / IDENTITY_PERIOD));
-    RequestHash(secret.identify(encoded_call) ^ salt)
+    RequestHash(secret.identify(encoded_call) ^ salt).of_read()
 }
 
 /// One worker's reads, and what it does for those of the others.
