@@ -73,8 +73,6 @@ pub(crate) struct Admission {
     pub(crate) cramped: AtomicBool,
     /// A call has waited so long to be executed that those behind it will probably time out.
     pub(crate) hopeless: AtomicBool,
-    /// Set by the [`Limiter`].
-    pub(crate) window: AtomicUsize,
     pub(crate) last_reply: Mutex<Option<Instant>>,
 }
 
@@ -89,7 +87,6 @@ impl Admission {
             throttle: Throttle::new(now),
             cramped: AtomicBool::new(false),
             hopeless: AtomicBool::new(false),
-            window: AtomicUsize::new(limits::BACKLOG_CALLS),
             last_reply: Mutex::new(None),
         }
     }
@@ -100,7 +97,7 @@ impl Admission {
         }
         let bound = match self.hopeless.load(Relaxed) {
             true => limits::HOPELESS_BACKLOG_CALLS,
-            false => self.window.load(Relaxed),
+            false => limits::BACKLOG_CALLS,
         };
         if self.backlog_calls.used() < bound
             && self.backlog_bytes.used() < limits::BACKLOG_BYTES
@@ -119,40 +116,5 @@ impl Admission {
     /// Whether a worker has answered one of this gateway's calls so lately.
     pub(crate) fn answered_within(&self, time: Duration) -> bool {
         self.last_reply.lock().is_some_and(|at| at.elapsed() < time)
-    }
-}
-
-/// Holds the backlog to what is answered in `TARGET`, once calls wait longer than that.
-#[derive(Default)]
-pub(crate) struct Limiter {
-    pub(crate) answered: usize,
-    /// Calls a second.
-    rate: f64,
-    silence: Duration,
-    /// The part of the wait that is put down to a pause.
-    excused: Duration,
-    limited_for: Duration,
-}
-
-impl Limiter {
-    const TARGET: Duration = Duration::from_millis(150);
-
-    /// Takes one sweep's longest wait, and returns the window.
-    pub(crate) fn adjust(&mut self, waited: Duration, backlog: usize) -> usize {
-        let (tick, answered) = (limits::SWEEP, std::mem::take(&mut self.answered));
-        self.silence = if answered > 0 { Duration::ZERO } else { self.silence + tick };
-        if self.silence > Self::TARGET * 2 / 3 {
-            self.excused = waited;
-        } else {
-            self.excused = self.excused.saturating_sub(tick / 8).min(waited);
-            self.rate += (answered as f64 / tick.as_secs_f64() - self.rate) / 16.0;
-        }
-        let window = (self.rate * Self::TARGET.as_secs_f64()) as usize + 100;
-        let is_full = !self.limited_for.is_zero() && backlog > window / 2;
-        self.limited_for = match waited > Self::TARGET + self.excused || is_full {
-            true => Self::TARGET * 4,
-            false => self.limited_for.saturating_sub(tick),
-        };
-        if self.limited_for.is_zero() { limits::BACKLOG_CALLS } else { window }
     }
 }

@@ -21,7 +21,7 @@ use epochwright_cluster::{Cut, EpochTimes};
 use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply};
 use epochwright_log::Offset;
 
-use crate::admission::{Admission, Limiter};
+use crate::admission::Admission;
 use crate::latency::{CallTimer, SubmissionTimes};
 use crate::limits;
 use crate::metrics::Metrics;
@@ -109,7 +109,6 @@ pub(crate) struct Ledger {
     admission: Arc<Admission>,
     metrics: Arc<Metrics>,
     rates: Rates,
-    limiter: Limiter,
     /// The age of the oldest submission that has not been executed, as of the last sweep.
     longest_wait: Duration,
     cramped_until: Instant,
@@ -140,7 +139,6 @@ impl Ledger {
             admission,
             metrics,
             rates: Rates::default(),
-            limiter: Limiter::default(),
             longest_wait: Duration::ZERO,
             cramped_until: now,
             timer: CallTimer::default(),
@@ -242,7 +240,6 @@ impl Ledger {
         let mut last = None;
         let answered =
             replies.map(Into::into).filter(|reply| self.answer(reply, &mut last, now)).count();
-        self.limiter.answered += answered;
         if answered > 0 {
             *self.admission.last_reply.lock() = Some(now);
         }
@@ -344,9 +341,6 @@ impl Ledger {
             self.longest_wait = self.sweep(now);
             let is_hopeless = self.longest_wait > Tuning::DEFAULT.hopeless_wait;
             self.admission.hopeless.store(is_hopeless, Relaxed);
-            let window =
-                self.limiter.adjust(self.longest_wait, self.admission.backlog_calls.used());
-            self.admission.window.store(window, Relaxed);
             self.rates.adjust(&self.admission.throttle, now);
             self.admission.cramped.store(now < self.cramped_until, Relaxed);
         }

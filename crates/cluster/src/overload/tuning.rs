@@ -47,7 +47,7 @@ impl Tuning {
         first_rate: 20_000.0,
         min_calls: 64.0,
         flood_work: Duration::from_millis(4),
-        overload_wait: Duration::from_secs(3600),
+        overload_wait: Duration::from_millis(100),
         hopeless_wait: Duration::from_millis(3500),
         queue_wait: Duration::from_millis(80),
         hold: Duration::from_millis(750),
