@@ -143,7 +143,9 @@ pub(crate) fn count(commit: &mut Commit, tally: &mut Tally) {
             _ => continue,
         };
         *count += 1;
-        tally.cost(transaction.function).finished += 1;
+        let cost = tally.cost(transaction.function);
+        cost.finished += 1;
+        cost.deferrals = cost.deferrals.saturating_add(transaction.order.age());
         let last = tally.epochs_to_finish.len() - 1;
         tally.epochs_to_finish[last.min(transaction.order.age() as usize)] += 1;
     }

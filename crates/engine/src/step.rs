@@ -182,4 +182,6 @@ pub struct Cost {
     pub time: Duration,
     pub runs: u32,
     pub finished: u32,
+    /// How often those that finished had been deferred, in all.
+    pub deferrals: u32,
 }

@@ -3,7 +3,7 @@
 //! A call belongs to the *flow* of its entity if that has a large part of all calls, and otherwise
 //! to that of its function. So a flood is one flow whether its calls name the hot entity or reach it
 //! inside the transaction. Flows are compared by the engines' time that they ask for. The smallest
-//! are *light*, and lose no call. The others share the epoch's quota.
+//! are *light*, and lose no call unless they keep being deferred. The others share the epoch's quota.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -72,7 +72,7 @@ impl Demand {
         let mut shed = Vec::new();
         for (index, flows) in calls {
             let flow = flow_of(flows, &hot);
-            if heavy.contains(&flow) {
+            if heavy.contains(&flow) || size.is_backed_up(flows.function) {
                 shed.push((index, flow));
             } else if !self.last_shed.contains_key(&flow) {
                 usage.bystanders += 1;

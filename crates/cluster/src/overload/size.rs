@@ -33,8 +33,8 @@ pub struct Size {
     bystanders_until: Duration,
     /// The seconds that an epoch's calls cost, at their recent peak.
     pub(super) spent: f64,
-    /// By function, the same, and how many calls that finished.
-    costs: BTreeMap<Flow, (f64, f64)>,
+    /// By function, the same, how many calls that finished, and how often those had been deferred.
+    costs: BTreeMap<Flow, [f64; 3]>,
 }
 
 impl Size {
@@ -73,9 +73,10 @@ impl Size {
 
         let (mut spent, mut longest_run) = (0.0, Duration::ZERO);
         for (function, cost) in &usage.costs {
-            let (time, calls) = self.costs.entry(*function).or_default();
+            let [time, calls, deferrals] = self.costs.entry(*function).or_default();
             let seconds = cost.time.as_secs_f64() + MIN_COST * f64::from(cost.finished);
             average(time, seconds);
+            average(deferrals, cost.deferrals.into());
             average(calls, cost.finished.into());
             (spent, longest_run) = (spent + seconds, longest_run.max(cost.time / cost.runs.max(1)));
         }
@@ -137,9 +138,15 @@ impl Size {
             && now < self.bystanders_until
     }
 
+    /// Whether this function's calls pile up in the engine, however little time they take.
+    pub(super) fn is_backed_up(&self, function: Flow) -> bool {
+        let cost = self.costs.get(&function);
+        cost.is_some_and(|[_, calls, deferrals]| *deferrals > calls * self.tuning.light_deferrals)
+    }
+
     /// The seconds of runs that it takes to finish one call of this function.
     pub(super) fn cost(&self, function: Flow) -> f64 {
-        self.costs.get(&function).map_or(MIN_COST, |(time, calls)| time / calls.max(1.0 - KEPT))
+        self.costs.get(&function).map_or(MIN_COST, |[time, calls, _]| time / calls.max(1.0 - KEPT))
     }
 }
 

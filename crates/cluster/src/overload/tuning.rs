@@ -26,6 +26,8 @@ pub struct Tuning {
     pub hold: Duration,
     /// The part of the engines' time that the smallest flows may take together, and not be shed.
     pub light_share: f64,
+    /// Their calls may be deferred so often, on average.
+    pub light_deferrals: f64,
     /// An entity with this part of all calls is a flow of its own.
     pub hot_share: f64,
     /// A flood has more calls than this refused for each that runs.
@@ -52,6 +54,7 @@ impl Tuning {
         queue_wait: Duration::from_millis(80),
         hold: Duration::from_millis(750),
         light_share: 2.0 / 3.0,
+        light_deferrals: 2.0,
         hot_share: 0.125,
         flood_refusals: 5.0,
         surplus: (1.1, 1.5),

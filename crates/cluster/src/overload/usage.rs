@@ -51,11 +51,12 @@ impl Usage {
         self.bystanders += other.bystanders;
         self.refused += other.refused;
         self.shed_flows = self.shed_flows.max(other.shed_flows);
-        for (flow, Cost { time, runs, finished }) in &other.costs {
+        for (flow, Cost { time, runs, finished, deferrals }) in &other.costs {
             let sum = self.costs.entry(*flow).or_default();
             sum.time += *time;
             sum.runs += runs;
             sum.finished += finished;
+            sum.deferrals = sum.deferrals.saturating_add(*deferrals);
         }
     }
 }

@@ -133,7 +133,12 @@ impl State {
             let time = work(f64::from(runs) * cost * conflicts);
             (
                 FunctionId(function),
-                Cost { time, runs: (f64::from(runs) * conflicts) as u32, finished: runs },
+                Cost {
+                    time,
+                    runs: (f64::from(runs) * conflicts) as u32,
+                    finished: runs,
+                    deferrals: 0,
+                },
             )
         });
         usage.work = costs[0].1.time + costs[1].1.time + SHED_WORK * refused as u32;
