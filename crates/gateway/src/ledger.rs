@@ -9,6 +9,8 @@
 //! At the deadline the client is told `retry`. A submission that is then waiting in the log stays
 //! here until it is executed, because it is still work that newer calls must wait behind.
 
+mod shedding;
+
 use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 use std::ptr;
@@ -109,6 +111,7 @@ pub(crate) struct Ledger {
     admission: Arc<Admission>,
     metrics: Arc<Metrics>,
     rates: Rates,
+    growth: shedding::Growth,
     /// The age of the oldest submission that has not been executed, as of the last sweep.
     longest_wait: Duration,
     cramped_until: Instant,
@@ -139,6 +142,7 @@ impl Ledger {
             admission,
             metrics,
             rates: Rates::default(),
+            growth: Default::default(),
             longest_wait: Duration::ZERO,
             cramped_until: now,
             timer: CallTimer::default(),
@@ -204,6 +208,7 @@ impl Ledger {
     pub(crate) fn appended(&mut self, shard: u16, offset: Option<Offset>, now: Instant) {
         let (numbers, place) = self.shards.finish(shard, offset, now);
         let Some(place) = place else { return self.send_again(numbers, "append_failed") };
+        self.growth.last_append = Some(now);
         for number in numbers {
             if let Some(pending) = self.pending.get_mut(&number)
                 && matches!(pending.stage, Stage::Queued | Stage::Appending)
@@ -237,18 +242,27 @@ impl Ledger {
         replies: impl Iterator<Item: Into<TimedReply<'a>>>,
         now: Instant,
     ) {
+        if self.pass_on(replies, now) > 0 {
+            *self.admission.last_reply.lock() = Some(now);
+        }
+    }
+
+    /// Returns how many calls the replies answered.
+    fn pass_on<'a>(
+        &mut self,
+        replies: impl Iterator<Item: Into<TimedReply<'a>>>,
+        now: Instant,
+    ) -> usize {
         let mut last = None;
         let answered =
             replies.map(Into::into).filter(|reply| self.answer(reply, &mut last, now)).count();
-        if answered > 0 {
-            *self.admission.last_reply.lock() = Some(now);
-        }
         for number in self.unflushed.drain(..) {
             if let Some(pending) = self.pending.get_mut(&number) {
                 pending.submission.client.flush();
                 pending.submission.backlog.set(pending.unanswered);
             }
         }
+        answered
     }
 
     /// `last` is the last large answer and its line, which the repeats that follow it share.
@@ -341,6 +355,7 @@ impl Ledger {
             self.longest_wait = self.sweep(now);
             let is_hopeless = self.longest_wait > Tuning::DEFAULT.hopeless_wait;
             self.admission.hopeless.store(is_hopeless, Relaxed);
+            self.shed_queued(now);
             self.rates.adjust(&self.admission.throttle, now);
             self.admission.cramped.store(now < self.cramped_until, Relaxed);
         }

@@ -124,6 +124,12 @@ impl Calls {
         Some((entry.id(&self.text), entry.flows, entry.tag))
     }
 
+    /// The index and the flows of each call that may run and has no answer yet.
+    pub(crate) fn flows(&self) -> impl Iterator<Item = (usize, Flows)> {
+        let runs = |entry: &Entry| matches!(entry.target, Target::Function(_)) && !entry.answered;
+        self.entries.iter().enumerate().filter(move |it| runs(it.1)).map(|(at, it)| (at, it.flows))
+    }
+
     /// The calls that have no answer yet. A call's ticket is `first_ticket` plus its index.
     pub(crate) fn unanswered<'a>(
         &'a self,

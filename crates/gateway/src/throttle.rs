@@ -47,13 +47,17 @@ impl Throttle {
             |next: u64| (next <= now).then(|| next.max(earliest) + pacer.interval.load(Relaxed));
         let is_allowed = pacer.next.fetch_update(Relaxed, Relaxed, advance).is_ok();
         if !is_allowed {
-            self.refusals.fetch_add(1, Relaxed);
+            self.refused(1);
         }
         is_allowed
     }
 
     fn nanos(&self, time: Instant) -> u64 {
         (time - self.origin).as_nanos() as u64
+    }
+
+    pub(crate) fn refused(&self, calls: usize) {
+        self.refusals.fetch_add(calls as u32, Relaxed);
     }
 
     pub(crate) fn take_refusals(&self) -> u32 {
@@ -84,13 +88,20 @@ impl Rates {
         if let Answer::Overloaded(flow) = answer {
             let rate = self.0.entry(*flow).or_insert_with(|| Rate::new(now));
             (rate.has_news, rate.last_shed) = (true, now);
-        } else if *answer != Answer::Shed {
-            let flow =
-                if self.0.contains_key(&flows.entity) { flows.entity } else { flows.function };
-            if let Some(rate) = self.0.get_mut(&flow) {
-                (rate.has_news, rate.calls) = (true, rate.calls + 1.0);
-            }
+        } else if *answer != Answer::Shed
+            && let Some(rate) = self.throttled(flows).and_then(|flow| self.0.get_mut(&flow))
+        {
+            (rate.has_news, rate.calls) = (true, rate.calls + 1.0);
         }
+    }
+
+    /// The throttled flow that a call belongs to, if any.
+    pub(crate) fn throttled(&self, flows: Flows) -> Option<Flow> {
+        [flows.entity, flows.function].into_iter().find(|flow| self.0.contains_key(flow))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub(crate) fn adjust(&mut self, throttle: &Throttle, now: Instant) {

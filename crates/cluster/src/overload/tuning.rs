@@ -43,7 +43,7 @@ pub struct Tuning {
 
 impl Tuning {
     pub const DEFAULT: Self = Self {
-        min_work: Duration::from_millis(12),
+        min_work: Duration::from_millis(16),
         max_work: Duration::from_millis(40),
         work_per_wait: 16.0,
         first_rate: 20_000.0,

@@ -20,6 +20,8 @@ pub(super) struct Cluster {
     pub(super) capacity: usize,
     pub(super) empty_epoch: usize,
     pub(super) append: usize,
+    /// No append ends, and so no cut counts.
+    pub(super) log_pause: Range<usize>,
     /// In an epoch of so many calls, conflicts double the work of each.
     pub(super) contention: f64,
     /// The first gateway's calls have a function of their own, with so many times the usual work.
@@ -28,7 +30,14 @@ pub(super) struct Cluster {
 
 impl Cluster {
     pub(super) fn new(capacity: usize) -> Self {
-        Self { capacity, empty_epoch: 5, append: 9, contention: f64::INFINITY, first_cost: None }
+        Self {
+            capacity,
+            empty_epoch: 5,
+            append: 9,
+            log_pause: 0..0,
+            contention: f64::INFINITY,
+            first_cost: None,
+        }
     }
 }
 
@@ -215,9 +224,11 @@ impl Run {
                 waiting.push((gateway, time, chunks));
             }
 
-            state.append(&mut ledgers, time, now);
-            if !pause.contains(&time) {
-                state.execute(&mut ledgers, time, now);
+            if !state.cluster.log_pause.contains(&time) {
+                state.append(&mut ledgers, time, now);
+                if !pause.contains(&time) {
+                    state.execute(&mut ledgers, time, now);
+                }
             }
             ledgers.iter_mut().for_each(|ledger| ledger.advance(state.cut.as_ref(), now));
 

@@ -90,3 +90,27 @@ fn a_gateway_that_was_frozen_does_not_blame_the_cluster() {
     ledger.advance(None, thawed);
     assert!(submit(&mut ledger, 1000, &client, thawed));
 }
+
+/// With appends of 100 ms a gateway gets some 550 calls a millisecond into the log.
+#[test]
+fn a_log_that_is_the_limit_is_kept_busy_and_delays_nobody_for_long() {
+    let cluster = Cluster { append: 100, ..Cluster::new(4000) };
+    let load = |time| if time < 500 { 5 } else { 1500 };
+    let run = Run::at(
+        || if rand::random_ratio(1, 50) { rand::random() } else { 0 },
+        cluster,
+        3000,
+        0..0,
+        load,
+    );
+    let (served, p99) = (run.total(2000..3000, |seen| seen.committed), run.p99(0..1, 500..2500));
+    assert!(served > 500_000 && p99 < 400, "{served} calls, {p99} ms");
+}
+
+#[test]
+fn calls_that_queue_while_the_log_pauses_are_not_refused() {
+    for pause in [150, 600, 3000] {
+        let cluster = Cluster { log_pause: 1000..1000 + pause, ..Cluster::new(200) };
+        assert_eq!(Run::at(rand::random, cluster, 10_000, 0..0, |_| 125).retries(0..10_000), 0);
+    }
+}
