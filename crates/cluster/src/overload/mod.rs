@@ -153,8 +153,9 @@ impl Shedder {
         let epoch = size.last_epoch.max(size.tuning.min_work);
         let rate =
             (taken as f64 / time.as_secs_f64()).max(size.quota(false) as f64 / epoch.as_secs_f64());
-        // With an epoch's margin, since calls come unevenly.
-        let grows = arrived as f64 > rate * (window + epoch).as_secs_f64();
+        // With a margin, since calls come unevenly.
+        let grows =
+            arrived as f64 > rate * (window + epoch.min(2 * size.tuning.min_work)).as_secs_f64();
         age > size.tuning.hopeless_wait || grows && 3 * time > 2 * age
     }
 }

@@ -15,6 +15,7 @@ pub struct Size {
     /// Metered calls finished for each second of work: in the last epoch that had any, and expected.
     last_rate: f64,
     rate: f64,
+    has_experience: bool,
     deferred: u64,
     pub(super) epochs: u64,
     /// The time of all epochs, less pauses, and that of the last.
@@ -46,6 +47,7 @@ impl Size {
             shards: shards.into(),
             last_rate: tuning.first_rate,
             rate: tuning.first_rate,
+            has_experience: false,
             runs: 1.0,
             finished: 1.0,
             deferred,
@@ -71,6 +73,14 @@ impl Size {
         self.working_time += took.min(usual);
         (self.last_epoch, self.deferred) = (took, deferred);
 
+        if let Some((rate, wait)) = usage.expected.filter(|_| !self.has_experience) {
+            (self.rate, self.last_rate, self.wait) = (rate as f64, rate as f64, wait.as_secs_f64());
+            self.has_experience = true;
+        }
+        if usage.took.is_zero() {
+            // The view's first epoch had none before it.
+            return;
+        }
         let (mut spent, mut longest_run) = (0.0, Duration::ZERO);
         for (function, cost) in &usage.costs {
             let [time, calls, deferrals] = self.costs.entry(*function).or_default();
@@ -90,6 +100,7 @@ impl Size {
             };
             // One epoch may be slow by chance, and is forgiven up to half its rate.
             (self.rate, self.last_rate) = (self.last_rate.clamp(rate, 2.0 * rate), rate);
+            self.has_experience = true;
         }
         average(&mut self.runs, usage.costs.values().map(|cost| f64::from(cost.runs)).sum());
         average(&mut self.finished, usage.costs.values().map(|it| f64::from(it.finished)).sum());
@@ -105,6 +116,12 @@ impl Size {
         if usage.bystanders > 0 {
             self.bystanders_until = now + self.hold();
         }
+    }
+
+    /// Completes this worker's part of the last epoch's usage.
+    pub fn report(&self, usage: &mut Usage, work: Duration) {
+        let expected = (self.rate as u64, Duration::from_secs_f64(self.wait));
+        (usage.work, usage.expected) = (work, self.has_experience.then_some(expected));
     }
 
     /// How many metered calls one shard may add to those in progress.

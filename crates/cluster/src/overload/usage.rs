@@ -24,6 +24,8 @@ pub struct Usage {
     pub(super) refused: u64,
     /// The most flows of which one reader has lately shed calls.
     pub(super) shed_flows: usize,
+    /// The calls a second and the wait that workers with experience expect, for those with none.
+    pub(super) expected: Option<(u64, Duration)>,
     pub(super) costs: BTreeMap<Flow, Cost>,
 }
 
@@ -47,6 +49,7 @@ impl Usage {
         self.work = self.work.max(other.work);
         self.took = self.took.max(other.took);
         self.deferred = self.deferred.max(other.deferred);
+        self.expected = self.expected.max(other.expected);
         self.metered += other.metered;
         self.bystanders += other.bystanders;
         self.refused += other.refused;

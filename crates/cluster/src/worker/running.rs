@@ -241,7 +241,7 @@ impl Running {
         let first = self.scribe.is_some();
         let running_for = now.saturating_sub(self.began);
         let mut usage = std::mem::take(&mut self.membership.intake.usage);
-        usage.work = std::mem::take(&mut cx.meter.epoch_work);
+        cx.size.report(&mut usage, std::mem::take(&mut cx.meter.epoch_work));
         let (shards, refusals) = if self.takes_input(cx) {
             self.screening.take(cx, &mut self.membership, running_for).begin_reads(cx)
         } else {
