@@ -9,6 +9,8 @@ whatever the size.
 All times here are from a 32-core machine whose load, from other work, was 90 to 170. They show
 which design is faster, and little more. Counts of bytes and requests are exact.
 
+The background load described here [has since been removed](larger-than-memory.md): values now come only when they are read.
+
 ## Eager or not
 
 **Eager** loading reads everything, and then runs. Its last commit is c9a26e5. The figures below are

@@ -116,6 +116,8 @@ from checkpoints and merges. We did not trace that last part further.
 
 ## A load that does not fit
 
+Large values [no longer count here](larger-than-memory.md), since a worker can now drop them.
+
 A survivor used to load whatever it was given, be killed, and pass more on to the others. Now it stops
 fetching large values at 85% of its limit, and gives up its loads at 92%. It then reports that it is
 *cramped*. Coordinators do not evict it for that, and admit any spare at once. No epoch runs to carry
