@@ -10,6 +10,9 @@ use crate::fetch::Extent;
 use crate::segment::{IndexedBlock, Segment, block_bytes};
 use crate::{Error, Snapshots};
 
+/// The small segments that are held while a stack is merged take at most as much as so many slices.
+const HELD_SLICES: u64 = 8;
+
 #[derive(Clone)]
 pub(crate) struct Slice {
     /// Which of the stacks given to [`Snapshots::batches`] it is from.
@@ -93,7 +96,13 @@ impl Snapshots {
             }]);
         }
         // A small segment is read once, along with its index, instead of a sliver for each slice.
-        let extent = |s: &Segment| if s.bytes() < limit / 8 { s.whole() } else { s.index() };
+        // A stack whose compaction has fallen behind can have more of those than fit in memory.
+        let mut room = HELD_SLICES * limit;
+        let extent = |s: &Segment| {
+            let is_held = s.bytes() < (limit / 8).min(room);
+            room -= if is_held { s.bytes() } else { 0 };
+            if is_held { s.whole() } else { s.index() }
+        };
         let extents: Vec<_> = segments.iter().map(extent).collect();
         let fetched = self.fetch(&extents).await?;
         let held = extents.into_iter().zip(fetched).map(|(extent, bytes)| Piece { extent, bytes });
