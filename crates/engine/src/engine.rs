@@ -101,9 +101,13 @@ impl Engine {
         self.repeat_room = Reservation::with_limit(retention.repeat_bytes);
     }
 
-    /// While any worker says that it is, every worker refuses new calls.
+    /// While any worker says that it is, every worker refuses new calls. That worker also keeps no reply
+    /// that is in the store, since a few old blocks can pin many of the allocator's pages.
     pub fn set_short_of_memory(&mut self, short: bool) {
         self.short_of_memory = short;
+        if short {
+            self.evict_replies();
+        }
     }
 
     /// Takes a place in a view, between epochs. Returns the partitions that it no longer owns.
@@ -353,7 +357,8 @@ impl Engine {
         let held = self.state.reply_bytes();
         let excess = held.saturating_sub(self.retention.reply_bytes);
         let allowance = 2 * held.saturating_sub(self.reply_bytes) + CATCH_UP_BYTES;
-        self.reply_bytes = held - self.state.evict_replies(excess.min(allowance));
+        let bytes = if self.short_of_memory { held } else { excess.min(allowance) };
+        self.reply_bytes = held - self.state.evict_replies(bytes);
     }
 
     /// The IDs that the store must be asked about. Each is handed out once, and is to come back

@@ -7,10 +7,12 @@
 //!   holds what an idle process needs when it suddenly becomes busy, as it does when a sale opens.
 //! - Freed memory is kept, unless a burst has left far more than the state explains.
 //!
-//! Both cost memory, so both stop well short of the process's limit.
+//! Both cost memory, so both stop well short of the process's limit. Nearer to it, free memory is given
+//! back at once. Each thread must help with that, since no other can free the pages that it owns.
 
 #![allow(unsafe_code, reason = "the allocator and the kernel have only C interfaces for this")]
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -43,6 +45,9 @@ static LIMIT: AtomicU64 = AtomicU64::new(u64::MAX);
 /// The memory that the process's state should take at most.
 static EXPECTED: AtomicUsize = AtomicUsize::new(usize::MAX);
 
+/// The process is near its limit.
+static IS_TIGHT: AtomicBool = AtomicBool::new(false);
+
 static IS_PAUSED: AtomicBool = AtomicBool::new(false);
 
 /// Stops the reserve from growing, for as long as the process's growth is charged to a slow call.
@@ -58,6 +63,19 @@ pub(crate) fn respect(limit: u64) {
     LIMIT.store(limit, Relaxed);
 }
 
+/// Frees this thread's empty pages, if the process is near its limit. A block that another thread has
+/// freed counts as used until then. Every thread that lives long calls this before it waits.
+pub(crate) fn release_own_pages() {
+    thread_local! {
+        static MAY_RELEASE_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+    }
+    if IS_TIGHT.load(Relaxed) && MAY_RELEASE_AT.get().is_none_or(|at| at <= Instant::now()) {
+        // SAFETY: Any thread may call it at any time.
+        unsafe { mi_collect(false) };
+        MAY_RELEASE_AT.set(Some(Instant::now() + TICK));
+    }
+}
+
 /// Looks after the heap for as long as the process lives.
 pub(crate) fn tend(reserve_bytes: u64) -> io::Result<()> {
     // SAFETY: It sets one integer, and no other thread has been started yet.
@@ -69,7 +87,9 @@ pub(crate) fn tend(reserve_bytes: u64) -> io::Result<()> {
             thread::sleep(if resident_bytes() as u64 > limit / 2 { CLOSE_TICK } else { TICK });
             let used = resident_bytes();
             let is_bloated = used.saturating_sub(EXPECTED.load(Relaxed)) > SLACK_BYTES;
-            if used as u64 > limit / 3 * 2 || is_bloated && may_trim_at <= Instant::now() {
+            let is_tight = used as u64 > limit / 3 * 2;
+            IS_TIGHT.store(is_tight, Relaxed);
+            if is_tight || is_bloated && may_trim_at <= Instant::now() {
                 give_back();
                 may_trim_at = Instant::now() + TRIM_GAP;
             } else if used as u64 <= limit / 2 {

@@ -49,6 +49,7 @@ impl Driver {
         let mut ready = Events::with_capacity(256);
         let mut wake = Some(Duration::ZERO);
         loop {
+            crate::heap::release_own_pages();
             match poll.poll(&mut ready, wake.map(|at| at.saturating_sub(origin.elapsed()))) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}

@@ -21,6 +21,8 @@ const CLOSE_PERIOD: Duration = Duration::from_millis(10);
 const NOTICE_PERIOD: Duration = Duration::from_millis(200);
 /// What a busy worker takes with no state: buffers, threads, decoded values, and the allocator's holes.
 const BASE_BYTES: usize = 384 << 20;
+/// With less, what is under way can leave a worker short of memory whatever its state.
+const ADVISED_LIMIT_BYTES: u64 = 512 << 20;
 const HIGH_PERCENT: u64 = 75;
 /// The rest of the limit is for what is under way, and for checkpoints and compaction.
 const SHORT_PERCENT: u64 = 85;
@@ -66,6 +68,11 @@ impl MemoryArgs {
 }
 
 pub(super) async fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
+    if limit.is_some_and(|limit| limit < ADVISED_LIMIT_BYTES) {
+        tracing::warn!(
+            "a worker with under 512 MiB of memory may refuse calls, or fail to recover"
+        );
+    }
     let mut pressure = Pressure::Low;
     while let (Some(limit), Some(used)) = (limit, figure("/proc/self/status", "VmRSS:")) {
         metrics.memory(used, limit);

@@ -53,6 +53,7 @@ use self::peers::Peers;
 use self::step_delay::StepDelay;
 use self::storage::{SpanCache, Storage};
 use self::timing::{EpochTimer, StepClosers};
+use crate::heap::release_own_pages;
 use crate::pulse::Pulse;
 
 const STORE_THREADS: usize = 2;
@@ -63,11 +64,13 @@ const IDLE_THREAD_LIFE: Duration = Duration::from_millis(100);
 
 /// Returns if the worker has to stop, or has handed its partitions over after a SIGTERM.
 pub(crate) fn run(args: WorkerArgs, application: Arc<dyn Application>) -> anyhow::Result<()> {
-    let quick = Builder::new_current_thread().enable_all().build()?;
+    let quick =
+        Builder::new_current_thread().on_thread_park(release_own_pages).enable_all().build()?;
     let store = Builder::new_multi_thread()
         .worker_threads(STORE_THREADS)
         .max_blocking_threads(BLOCKING_STORE_THREADS)
         .thread_keep_alive(IDLE_THREAD_LIFE)
+        .on_thread_park(release_own_pages)
         .thread_name("store")
         .enable_all()
         .build()?;
