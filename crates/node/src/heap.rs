@@ -34,6 +34,8 @@ const CLOSE_TICK: Duration = Duration::from_millis(10);
 pub(crate) const SLACK_BYTES: usize = 512 << 20;
 /// What is given back may have to be faulted in again, so that is done seldom.
 const TRIM_GAP: Duration = Duration::from_secs(30);
+/// Trimming the C library's heap holds up the threads that use it.
+const C_TRIM_GAP: Duration = Duration::from_secs(1);
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
@@ -81,7 +83,7 @@ pub(crate) fn tend(reserve_bytes: u64) -> io::Result<()> {
     // SAFETY: It sets one integer, and no other thread has been started yet.
     unsafe { mi_option_set_default(PURGE_DELAY, A_DAY_IN_MILLIS) };
     let work = move || {
-        let mut may_trim_at = Instant::now();
+        let (mut may_trim_at, mut may_trim_c_at) = (Instant::now(), Instant::now());
         loop {
             let limit = LIMIT.load(Relaxed);
             thread::sleep(if resident_bytes() as u64 > limit / 2 { CLOSE_TICK } else { TICK });
@@ -89,6 +91,10 @@ pub(crate) fn tend(reserve_bytes: u64) -> io::Result<()> {
             let is_bloated = used.saturating_sub(EXPECTED.load(Relaxed)) > SLACK_BYTES;
             let is_tight = used as u64 > limit / 3 * 2;
             IS_TIGHT.store(is_tight, Relaxed);
+            if is_tight && may_trim_c_at <= Instant::now() {
+                give_back_c_heap();
+                may_trim_c_at = Instant::now() + C_TRIM_GAP;
+            }
             if is_tight || is_bloated && may_trim_at <= Instant::now() {
                 give_back();
                 may_trim_at = Instant::now() + TRIM_GAP;
@@ -124,6 +130,15 @@ fn touch_ahead(bytes: usize) {
 fn give_back() {
     // SAFETY: Any thread may call it at any time.
     unsafe { mi_collect(true) };
+}
+
+/// The same for the C library's allocator, which Kafka's client uses for the records that it fetches.
+fn give_back_c_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: Any thread may call it at any time.
+    unsafe {
+        nix::libc::malloc_trim(0);
+    }
 }
 
 fn resident_bytes() -> usize {
