@@ -61,8 +61,7 @@ struct Timed {
     reports: Vec<EpochReport>,
     total: Duration,
     critical: Duration,
-    /// The busiest worker's time.
-    busiest: Duration,
+    by_worker: Vec<Duration>,
 }
 
 fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
@@ -81,7 +80,7 @@ fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
         }
         STEP.set((step, Instant::now()));
     });
-    Timed { reports, total, critical, busiest: each.into_iter().max().unwrap_or_default() }
+    Timed { reports, total, critical, by_worker: each }
 }
 
 fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: u16, size: u64) {
@@ -109,10 +108,11 @@ fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: 
         }
         epochs.push(run(&mut cluster, &input(&lines, ids)));
     }
-    let median = |time: fn(&Timed) -> Duration| {
+    let median = |time: &dyn Fn(&Timed) -> Duration| {
         let mut times = Vec::from_iter(epochs.iter().map(time));
         times.select_nth_unstable(epochs.len() / 2).1.as_secs_f64()
     };
+    let by_worker = || (0..workers.into()).map(|at: usize| median(&|epoch| epoch.by_worker[at]));
     let reports = Vec::from_iter(epochs.iter().map(|epoch| &epoch.reports));
     let tallies = || reports.iter().copied().flatten().map(|report| &report.tally);
     let finished = tallies().map(|tally| tally.committed + tally.aborted).sum::<u64>() as f64;
@@ -132,10 +132,10 @@ fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: 
             / finished,
         100.0 * epochs_to_finish[..4].iter().sum::<u64>() as f64 / finished,
         reports.iter().map(|epoch| epoch[0].most_epochs).max().unwrap_or(0),
-        median(|epoch| epoch.total) * 1e6 / size as f64,
-        median(|epoch| epoch.critical) * 1e6 / size as f64,
-        median(|epoch| epoch.busiest) / median(|epoch| epoch.total) * f64::from(workers),
-        median(|epoch| epoch.critical + EXCHANGE * epoch.reports[0].tally.steps) * 1e3,
+        median(&|epoch| epoch.total) * 1e6 / size as f64,
+        median(&|epoch| epoch.critical) * 1e6 / size as f64,
+        by_worker().fold(0.0, f64::max) / by_worker().sum::<f64>() * f64::from(workers),
+        median(&|epoch| epoch.critical + EXCHANGE * epoch.reports[0].tally.steps) * 1e3,
     );
 }
 
