@@ -43,7 +43,7 @@ machine busy with compilers, the wait was 2.6 appends before and 1.6 after.
 **Staying awake between steps.** We had [tried spinning and dropped it](peak.md#epochs), because the
 cuts then queued: that was the second queue. An engine now polls for 1 ms after it has sent a step, and
 only while most steps are quick. An epoch takes 4.2 ms instead of 6.0, for about one core in all. A spin
-of 3 ms gained no more.
+of 3 ms gained no more. Once epochs ran during their appends it gained nothing, and [was removed](cpu-per-call.md#spinning).
 
 ## What lost
 

@@ -107,6 +107,8 @@ In a later profile, of `sale`, finding an entity was about 3% of the engines' wo
 
 ## What is left
 
+This was so until [groups](groups.md) replaced the promoter's chain. [The CPU time of a call](cpu-per-call.md) goes on from here.
+
 The promoter's owner spends 0.6 to 0.8 µs on each credit in a real cluster, and twice that at moments when the
 machine is busy. About 2,200 instructions of it are the function, with its JSON and fields. That chain cannot be
 spread, since the runtime cannot know that opaque code commutes. And all the others wait for it: on 16 workers it
