@@ -37,7 +37,10 @@ made 22,902 fetches, of which 187 were cut short by a crash and 36 were overtake
 | an absent value differs from its own bytes | 200 |
 | a fetch that a write overtook is taken for damage | 337 |
 
-It missed an eighth, a fetch that gives up when its object is merged and deleted during the read, since its store never holds one request
+It also found a real one, at seeds 1792 and 1891. A call asks for all of an entity's values up to a length. One that it never read was dropped and fetched in turns, and kept the needed one from
+being asked for. Asking for a value now counts as reading it.
+
+It missed an eighth planted bug, a fetch that gives up when its object is merged and deleted during the read, since its store never holds one request
 that long. A test of the snapshots now does.
 
 ## Finding a value
@@ -79,10 +82,11 @@ The values were the easy part. Our first workers passed a limit of 320 MiB with 
   weaker than we had assumed: it stops growth, and gives little back.
 - **An independent check found a worker stuck** at 368 MiB of 420, idle and nearly empty, which stopped commits for over two minutes. `mi_collect` frees only the calling thread's pages. Now each thread frees its own when
   the limit is near, and a worker that is short of memory evicts its replies.
-  We could not reproduce that state, so **the cure is not confirmed**. With 2 GB of 100 KB profiles on three such workers, and one killed, the longest gap was 637 ms before and 416 after, and
-  2,202 and 1,051 calls got `retry` (one run of each, on a busy machine).
+  That cured it on the embedded log. **On Kafka it still stuck**, at 578 MiB of 640 for 90 s, after a long replay, until a new view freed 110 MiB. We suspect the C heap of Kafka's readers, which is
+  now trimmed too, but that cure is not confirmed.
 
-A limit under 512 MiB is therefore not safe with values of 100 KB, and a worker warns of it. Giving values an allocator of their own, or building mimalloc without its pages of 4 MB, is the next thing to try.
+The cluster test's heir has since peaked at 425 to 437 MiB in four runs, and once at 498 in a build with a further change that we did not keep. So small limits are not safe with
+large values: give a worker 1 GiB. It warns under 512 MiB. Giving values an allocator of their own, or building mimalloc without its pages of 4 MB, is the next thing to try.
 
 ## Measured
 

@@ -9,6 +9,8 @@ use crate::{Absent, Found};
 
 impl State {
     /// The values of one of this worker's entities that `need` covers, and that are not in memory.
+    /// The others count as read. Otherwise one that is covered but never read would be dropped and
+    /// fetched in turns, and could keep the one that is needed from ever being asked for.
     pub(crate) fn absent(&self, key: &EntityKey, need: Need) -> Vec<Absent> {
         if need == Need::Row {
             return Vec::new();
@@ -16,6 +18,7 @@ impl State {
         let (row, partition) = (self.read(key), self.partition_id(key.hash()));
         let needed = row.large_fields().iter().filter(|(_, large)| need.covers(large.bytes()));
         needed
+            .filter(|(_, large)| large.read().is_none())
             .filter_map(|(field, large)| large.absent(partition, || field_key(FIELD, key, *field)))
             .collect()
     }
