@@ -46,7 +46,7 @@ the cut's docket, and all lose the accusation alike. It is made again by the nex
 
 ## Measurements
 
-From sending the batch to its last final reply, in `crates/rogue`: debug build, embedded log, 8
+From sending the batch to its last final reply, in `testing/apps/rogue`: debug build, embedded log, 8
 partitions, the default 2 s limit. The machine was shared and overloaded (a load of up to 96 on 32
 cores), and a starved thread takes longer to use its 2 s. Ranges are over three or four runs.
 

@@ -52,7 +52,7 @@ stays down until it has those again, or a fixed program.
 
 ## Measurements
 
-In `crates/rogue`, one of 201 calls has its worker killed after the function has returned, and the batch is
+In `testing/apps/rogue`, one of 201 calls has its worker killed after the function has returned, and the batch is
 sent again without end. A debug build, the embedded log and a busy machine, one run each:
 
 | workers | until the quarantine | another client's longest wait |

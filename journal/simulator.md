@@ -1,7 +1,7 @@
 # The simulator
 
 A fault test on real processes takes seconds, and a failure seldom repeats. The protocol's worst
-moments, such as an append that lands after its view has ended, last milliseconds. So `crates/sim`
+moments, such as an append that lands after its view has ended, last milliseconds. So `testing/sim`
 runs whole clusters in one thread from a seed, and holds every reply against the contract.
 
     cargo run --release -p epochwright-sim -- run --seeds 10000

@@ -73,4 +73,4 @@ with one, and `upgrade` with the other.
 - The embedded log's folder was the one stored format without a number.
 - In the simulator all versions behave alike. The operator dies or dawdles at random, and a run fails if
   a worker must replay an epoch from before a resting cut. State that cannot be read is tested only on
-  real processes (`crates/editions`).
+  real processes (`testing/apps/editions`).

@@ -31,6 +31,7 @@ use std::ffi::OsString;
 use std::process::ExitCode;
 
 use epochwright_local::Program;
+use epochwright_node::NoSubcommands;
 use pyo3::prelude::*;
 
 #[global_allocator]
@@ -48,7 +49,8 @@ fn main(
 ) -> bool {
     Program { path: interpreter, arguments }.set_own();
     let application = application.0.clone();
-    py.detach(|| epochwright_node::main_with(application, command_line)) == ExitCode::SUCCESS
+    py.detach(|| epochwright_node::main_with::<NoSubcommands>(application, command_line))
+        == ExitCode::SUCCESS
 }
 
 /// Writes to the node's log.

@@ -15,11 +15,14 @@ from typing import Any
 
 COMMAND = str(Path(sys.executable).with_name("epochwright"))
 LARKSPUR = Path(__file__).parent.parent / "examples" / "larkspur.py"
+#: The Rust version, whose `bench` loads and checks the Python one. `cargo xtask python` builds it.
+TOOLS = Path(os.environ.get("CARGO_TARGET_DIR", LARKSPUR.parents[2] / "target"), "debug/larkspur")
 PATIENCE = 120
 
 
-def run(*words: object) -> subprocess.CompletedProcess[str]:
-    return subprocess.run([COMMAND, *map(str, words)], capture_output=True, text=True, timeout=300)
+def run(*words: object, program: object = COMMAND) -> subprocess.CompletedProcess[str]:
+    line = [str(word) for word in (program, *words)]
+    return subprocess.run(line, capture_output=True, text=True, timeout=300)
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -55,7 +58,7 @@ class Cluster:
 
 @contextlib.contextmanager
 def up(app: Path, folder: Path, *more: str) -> Iterator[Cluster]:
-    options = ["--dir", str(folder), "--port", str(_free_port()), "--workers", "3", "--no-restart"]
+    options = ["--dir", str(folder), "--port", str(free_port()), "--workers", "3", "--no-restart"]
     with subprocess.Popen([COMMAND, "up", str(app), *options, *more]) as supervisor:
         cluster = None
         try:
@@ -68,7 +71,7 @@ def up(app: Path, folder: Path, *more: str) -> Iterator[Cluster]:
                 node.wait(PATIENCE)
 
 
-def _free_port() -> int:
+def free_port() -> int:
     """One below those that the system hands out by itself. `up` finds free ones after it."""
     while True:
         port = random.randrange(11_000, 11_900)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from openapi_spec_validator import validate
 
-from cluster import COMMAND, LARKSPUR, Cluster, run, up, wait_until
+from cluster import COMMAND, LARKSPUR, TOOLS, Cluster, free_port, run, up, wait_until
 from epochwright import Aborted, Client
 
 SMALL_APP = '''
@@ -99,9 +99,23 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 @pytest.mark.parametrize("workload", ["mixed", "all-buy"])
 def test_larkspur_passes_the_checker(cluster: Cluster, workload: str) -> None:
-    bench = run("bench", workload, "--dir", cluster.folder, "--rate", 300, "--duration", "2s")
+    load = ["bench", workload, "--dir", cluster.folder, "--rate", 300, "--duration", "2s"]
+    bench = run(*load, program=TOOLS)
     assert bench.returncode == 0, bench.stderr
     assert json.loads(bench.stdout)["committed"]["count"] > 0
+
+
+def test_replicated_without_a_launcher_says_what_to_do(tmp_path: Path) -> None:
+    refusal = run("up", LARKSPUR, "--dir", tmp_path, "--port", free_port(), "--replicated")
+    assert refusal.returncode != 0 and "--launcher" in refusal.stderr
+
+
+@pytest.mark.slow
+def test_larkspur_passes_the_checker_on_kafka_and_ceph(tmp_path: Path) -> None:
+    launcher = TOOLS.with_name("epochwright-infra")
+    with up(LARKSPUR, tmp_path, "--replicated", "--launcher", str(launcher)) as cluster:
+        assert "kafka" in cluster.node("log-2")["command"]
+        test_larkspur_passes_the_checker(cluster, "mixed")
 
 
 @pytest.mark.slow
@@ -112,7 +126,7 @@ def test_larkspur_passes_the_checker_while_workers_fail(tmp_path: Path) -> None:
             return {worker["name"] for worker in client.status()["workers"]}
 
         load = ["bench", "mixed", "--dir", str(tmp_path), "--rate", "300", "--duration", "15s"]
-        with subprocess.Popen([COMMAND, *load], stdout=subprocess.PIPE) as bench:
+        with subprocess.Popen([TOOLS, *load], stdout=subprocess.PIPE) as bench:
             time.sleep(4)
             cluster.signal("worker-0", signal.SIGKILL)
             wait_until(lambda: "worker-0" not in workers())

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Page, expect, sync_playwright
 
-from cluster import COMMAND, LARKSPUR, PATIENCE, Cluster, up
+from cluster import LARKSPUR, PATIENCE, TOOLS, Cluster, up
 
 pytestmark = pytest.mark.slow
 expect.set_options(timeout=PATIENCE * 1000)
@@ -58,7 +58,7 @@ def test_a_function_can_be_called_and_its_request_looked_up(page: Page) -> None:
 
 def test_a_sale_shows_its_promoter_and_a_death_is_obvious(cluster: Cluster, page: Page) -> None:
     sale = ["sale", "--dir", str(cluster.folder), "--rate", "1k", "--duration", "60s"]
-    with subprocess.Popen([COMMAND, "bench", *sale]) as load:
+    with subprocess.Popen([TOOLS, "bench", *sale]) as load:
         try:
             expect(page.get_by_role("status").first).to_have_text("Running on 3 workers")
             expect(page.locator("#hottest td").first).to_contain_text("promoter/")

@@ -17,7 +17,7 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
-use epochwright_local::{ceph, kafka, tools};
+use epochwright_infra::{ceph, kafka, tools};
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -77,14 +77,18 @@ fn test(quick: bool) -> anyhow::Result<()> {
     require_component("clippy", "clippy")?;
     cargo("fmt --all --check")?;
     cargo("clippy --workspace --all-targets --locked -- -D warnings")?;
+    // The workspace turns every feature on, so this is the only build without them.
+    cargo("clippy --package epochwright --locked -- -D warnings")?;
     // Cargo runs one test program at a time, so only tests within a program compete.
     cargo("test --workspace --locked --no-fail-fast")?;
-    python::test(quick)?;
     if !quick {
-        tutorial::follow()?;
         let tools = tools::default_dir();
         kafka::install(&tools)?;
         ceph::install(&tools)?;
+    }
+    python::test(quick)?;
+    if !quick {
+        tutorial::follow()?;
         let at_once = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SLOW_TEST);
         cargo(&format!(
             "test --workspace --locked --no-fail-fast --tests -- --ignored --test-threads {at_once}"

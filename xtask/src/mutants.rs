@@ -486,7 +486,7 @@ type Finder = fn(&Path) -> anyhow::Result<Option<String>>;
 pub(crate) fn run() -> anyhow::Result<()> {
     let copy = Path::new("target/mutants/sources");
     fs::remove_dir_all(copy).ok();
-    for part in ["Cargo.toml", "Cargo.lock", "crates", "examples", "python", "xtask"] {
+    for part in ["Cargo.toml", "Cargo.lock", "crates", "examples", "python", "testing", "xtask"] {
         copy_tree(Path::new(part), &copy.join(part))?;
     }
     let survivors = survivors(copy, STORE_MUTANTS, failed_test)?

@@ -30,11 +30,13 @@ pub(crate) fn test(quick: bool) -> anyhow::Result<()> {
     tool(&["ruff", "format", "--check"])?;
     tool(&["ruff", "check"])?;
     tool(&["mypy"])?;
+    // Builds `larkspur` and `epochwright-infra` exactly as the Rust tests do, so only once.
+    crate::cargo("test --workspace --locked --no-run --test cluster --test ceph")?;
     if quick {
         return tool(&["pytest", "-m", "not slow"]);
     }
     if std::env::var_os("CHROMIUM").is_none() {
-        epochwright_local::tools::program("chromium", "chromium")?;
+        epochwright_infra::tools::program("chromium", "chromium")?;
     }
     tool(&["pytest"])?;
 

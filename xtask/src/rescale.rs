@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use epochwright_local::Cluster;
+use epochwright_infra::Cluster;
 use serde_json::Value;
 
 use crate::cargo;

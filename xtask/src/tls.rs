@@ -4,7 +4,8 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
-use epochwright_local::{Cluster, Role};
+use epochwright_infra::Cluster;
+use epochwright_local::Role;
 use serde_json::Value;
 
 use crate::{cargo, run};

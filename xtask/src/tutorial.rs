@@ -23,7 +23,7 @@ await_ready() { until [ -e data/cluster.json ]; do kill -0 $!; sleep 0.1; done; 
 pub(crate) fn follow() -> anyhow::Result<()> {
     let (clone, home) = (std::env::current_dir()?, tempfile::tempdir()?);
     std::os::unix::fs::symlink(&clone, home.path().join("epochwright"))?;
-    let ports = epochwright_local::Lease::acquire()?;
+    let ports = epochwright_infra::Lease::acquire()?;
     let text = fs::read_to_string("docs/tutorial.md")?.replace("7400", &ports.first.to_string());
     fs::write(home.path().join("tutorial.sh"), script(&text)?)?;
     run(Command::new("bash")

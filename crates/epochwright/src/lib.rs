@@ -34,6 +34,13 @@
 //!
 //! `docs/programming.md` describes the model, and the rules that keep a function deterministic.
 //!
+//! # Cargo features
+//!
+//! Without any, an application runs on the embedded log and keeps its snapshots in a folder.
+//!
+//! - `kafka`: a log at `kafka://`. It compiles librdkafka and OpenSSL, which need `make` and `perl`.
+//! - `s3`: a store at `s3://`.
+//!
 //! # How it works
 //!
 //! Functions are synchronous, yet their callees may be on other machines. A call whose answer is
@@ -68,6 +75,7 @@ pub mod testing;
 
 pub use application::Application;
 pub use entity::{Entity, Functions};
+pub use epochwright_node::Subcommands;
 pub use error::{Error, Result, abort, all};
 pub use integer::Integer;
 
@@ -108,7 +116,7 @@ struct ExamplesOfClients;
 pub mod glue {
     pub use epochwright_engine::{Claim, FieldId, FieldSchema, TypeSchema};
     pub use epochwright_macros::sources_fingerprint;
-    pub use epochwright_node::main;
+    pub use epochwright_node::{NoSubcommands, main};
     pub use mimalloc::MiMalloc;
     pub use serde_json::Value as JsonValue;
     pub use {schemars, serde};
@@ -138,12 +146,17 @@ macro_rules! application {
 ///
 /// Takes the entity types, as `main!(Wallet, Seat)`, or an [`Application`] made elsewhere, as
 /// `main!(application = shop::application())`. It also sets the global allocator.
+///
+/// `main!(application = shop::application(), subcommands = Tools)` adds your own [`Subcommands`].
 #[macro_export]
 macro_rules! main {
-    (application = $application:expr) => {{
+    (application = $application:expr) => {
+        $crate::main!(application = $application, subcommands = $crate::glue::NoSubcommands)
+    };
+    (application = $application:expr, subcommands = $subcommands:ty) => {{
         #[global_allocator]
         static ALLOCATOR: $crate::glue::MiMalloc = $crate::glue::MiMalloc;
-        $crate::glue::main(::std::sync::Arc::new($application))
+        $crate::glue::main::<$subcommands>(::std::sync::Arc::new($application))
     }};
     ($($entity:ty),+ $(,)?) => {
         $crate::main!(application = $crate::application!($($entity),+))

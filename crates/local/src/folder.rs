@@ -85,12 +85,12 @@ impl Folder {
 }
 
 /// The folder with one file of output for each node of the cluster in `dir`.
-pub(crate) fn logs(dir: &Path) -> PathBuf {
+pub fn logs(dir: &Path) -> PathBuf {
     dir.join("logs")
 }
 
 /// The last lines of a log file, under its name and indented, for an error message.
-pub(crate) fn tail(file: &Path) -> String {
+pub fn tail(file: &Path) -> String {
     const LINES: usize = 15;
     const BYTES: u64 = 8 << 10;
     let mut bytes = Vec::new();
@@ -107,7 +107,8 @@ pub(crate) fn tail(file: &Path) -> String {
     format!("{} ends with:\n    {}", file.display(), last.join("\n    "))
 }
 
-pub(crate) fn read_json<T: DeserializeOwned>(file: &Path) -> anyhow::Result<Option<T>> {
+/// The value in `file`, or `None` if there is no such file.
+pub fn read_json<T: DeserializeOwned>(file: &Path) -> anyhow::Result<Option<T>> {
     let bytes = match fs::read(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         read => read.with_context(|| format!("cannot read {}", file.display()))?,
@@ -116,7 +117,7 @@ pub(crate) fn read_json<T: DeserializeOwned>(file: &Path) -> anyhow::Result<Opti
 }
 
 /// Replaces `file` durably, and so that a reader sees all of the old or all of the new.
-pub(crate) fn write_json(file: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+pub fn write_json(file: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let write = || -> io::Result<()> {
         let draft = file.with_extension("draft");
         let mut out = File::create(&draft)?;

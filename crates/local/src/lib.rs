@@ -1,9 +1,11 @@
-//! A cluster on one machine, Kafka and Ceph included.
+//! A cluster on one machine.
 //!
 //! [`up`] turns a folder and a few options into a plan, which gives every node a name, an address
 //! and a command line. A supervisor runs those commands and restarts the ones that die. Once calls
 //! can commit, the [`Manifest`] is published as `cluster.json`. From then on [`scale`], or the load,
 //! may change the number of workers, and an upgrade may [`relaunch`] them.
+//!
+//! The log is the embedded one and the store is a folder, unless a [`launcher`] runs Kafka and Ceph.
 //!
 //! Invariants:
 //! - A node is nothing but its command line. Whoever runs it, from anywhere, gets the same node,
@@ -14,34 +16,25 @@
 //! Left out: this is no part of the protocol. Workers are replaced and readmitted by the
 //! coordinators, which do not know that a supervisor exists.
 
-pub mod ceph;
-mod cluster;
-mod daemon;
-mod disk;
-mod folder;
+pub mod folder;
 mod interrupt;
-pub mod kafka;
+pub mod launcher;
 mod manifest;
 mod plan;
-mod ports;
-mod processes;
+pub mod ports;
+pub mod processes;
 mod program;
 mod readiness;
 pub mod relaunch;
-mod replicas;
 mod requests;
 pub mod scale;
 mod security;
 mod size;
 mod supervisor;
-pub mod tools;
 pub mod up;
 mod workforce;
 
-pub use cluster::Cluster;
-pub use daemon::{Daemon, Spawned};
 pub use interrupt::Interrupt;
 pub use manifest::{Manifest, Process, Role};
-pub use ports::Lease;
-pub use processes::redirect_output;
 pub use program::Program;
+pub use readiness::{http_client, wait_until};

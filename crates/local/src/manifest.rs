@@ -75,7 +75,8 @@ impl Manifest {
         write_json(&dir.join(FILE_NAME), self)
     }
 
-    pub(crate) fn withdraw(dir: &Path) -> io::Result<()> {
+    /// Removes the manifest from `dir`, if there is one.
+    pub fn withdraw(dir: &Path) -> io::Result<()> {
         match std::fs::remove_file(dir.join(FILE_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome,
@@ -90,7 +91,8 @@ impl Process {
         value.map(String::as_str).with_context(|| format!("{} has no {name}", self.name))
     }
 
-    pub(crate) fn spawn(&self) -> anyhow::Result<std::process::Child> {
+    /// Runs the node's command, with its output in its log file.
+    pub fn spawn(&self) -> anyhow::Result<std::process::Child> {
         // `ip netns exec` execs its argument, so the child is still the node itself.
         let prefix = self.namespace.iter().flat_map(|name| ["ip", "netns", "exec", name]);
         let mut words = prefix.chain(self.command.iter().map(String::as_str));

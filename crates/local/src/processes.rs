@@ -27,7 +27,7 @@ pub fn redirect_output(file: &Path) -> std::io::Result<()> {
 }
 
 /// The live processes whose output goes to `logs`, which is a log file or a folder of them.
-pub(crate) fn writers(logs: &Path) -> Vec<u32> {
+pub fn writers(logs: &Path) -> Vec<u32> {
     // Our own output may have been sent to the same folder, along with that of a shell around us.
     let own = output_of(std::process::id());
     let Ok(entries) = fs::read_dir("/proc") else { return Vec::new() };
@@ -45,13 +45,13 @@ pub(crate) fn writes_to(pid: u32, log_file: &Path) -> bool {
 }
 
 /// The process of the node with this log file, as opposed to a tool that it is running.
-pub(crate) fn node_process(log_file: &Path) -> Option<u32> {
+pub fn node_process(log_file: &Path) -> Option<u32> {
     let all = writers(log_file);
     all.iter().copied().find(|&pid| parent_of(pid).is_some_and(|parent| !all.contains(&parent)))
 }
 
 /// Sends a signal to a process that may have exited already.
-pub(crate) fn signal(pid: u32, signal: Signal) {
+pub fn signal(pid: u32, signal: Signal) {
     let _ = kill(Pid::from_raw(pid.cast_signed()), signal);
 }
 
@@ -66,7 +66,7 @@ pub(crate) fn terminate(logs: &Path, grace: Duration) -> anyhow::Result<()> {
 }
 
 /// Kills the [`writers`] of `logs`, and waits until they are gone.
-pub(crate) fn kill_all(logs: &Path) -> anyhow::Result<()> {
+pub fn kill_all(logs: &Path) -> anyhow::Result<()> {
     let mut killed = Vec::new();
     let gone = wait_until(EXIT_PATIENCE, || {
         killed.extend(writers(logs).into_iter().inspect(|&pid| signal(pid, Signal::SIGKILL)));

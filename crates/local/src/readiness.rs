@@ -3,9 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use rdkafka::config::{ClientConfig, RDKafkaLogLevel};
-use rdkafka::producer::{BaseProducer, Producer};
-use reqwest::blocking::RequestBuilder;
+use reqwest::blocking::{Client, ClientBuilder, RequestBuilder};
 use serde::Deserialize;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,15 +33,13 @@ pub(crate) struct Owner {
 /// Asks gateways, with whatever they want to see.
 #[derive(Clone)]
 pub(crate) struct Inquirer {
-    http: reqwest::blocking::Client,
+    http: Client,
     token: Option<String>,
 }
 
 impl Inquirer {
     pub(crate) fn new(ca: Option<&Path>, token: Option<&str>) -> anyhow::Result<Self> {
-        let http = reqwest::blocking::Client::builder().no_proxy().timeout(TIMEOUT);
-        let http = http.tls_backend_preconfigured(epochwright_link::trusting(ca)?);
-        Ok(Self { http: http.build()?, token: token.map(str::to_owned) })
+        Ok(Self { http: client_trusting(ca, TIMEOUT)?, token: token.map(str::to_owned) })
     }
 
     pub(crate) fn status(&self, gateway: &str) -> Option<Status> {
@@ -67,11 +63,10 @@ impl Check {
         Self { subject: subject.into(), probe: Box::new(probe) }
     }
 
-    /// A GET of `url` succeeds.
+    /// A GET of `url` succeeds, without a token.
     pub(crate) fn answers(node: &str, url: String) -> Self {
-        Self::new(format!("{node} to be ready"), move || {
-            http_client(TIMEOUT).get(&url).call().is_ok()
-        })
+        let inquirer = Inquirer { http: http_client(TIMEOUT), token: None };
+        Self::new(format!("{node} to be ready"), move || inquirer.get(&url).is_some())
     }
 
     /// Calls to the gateway at `url` can commit.
@@ -88,32 +83,25 @@ impl Check {
         })
     }
 
-    /// Kafka has topics, and each of their partitions is complete on three brokers.
-    pub(crate) fn kafka_in_sync(brokers: &str) -> Self {
-        let mut config = ClientConfig::new();
-        config.set("bootstrap.servers", brokers).set_log_level(RDKafkaLogLevel::Emerg);
-        Self::new("all three log replicas", move || {
-            let client = config.create::<BaseProducer>();
-            let metadata = client.and_then(|kafka| kafka.client().fetch_metadata(None, TIMEOUT));
-            metadata.is_ok_and(|metadata| {
-                let mut partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
-                !metadata.topics().is_empty() && partitions.all(|part| part.isr().len() == 3)
-            })
-        })
-    }
-
     pub(crate) fn holds(&self) -> bool {
         (self.probe)()
     }
 }
 
-/// An HTTP client for nodes on this machine, which no proxy could reach.
-pub(crate) fn http_client(timeout: Duration) -> ureq::Agent {
-    ureq::Agent::config_builder().proxy(None).timeout_global(Some(timeout)).build().into()
+/// A plain HTTP client for nodes on this machine, which no proxy could reach. The timeout covers a
+/// whole request, with the response's body.
+pub fn http_client(timeout: Duration) -> Client {
+    client_trusting(None, timeout).expect("a client without certificates reads no file")
+}
+
+fn client_trusting(ca: Option<&Path>, timeout: Duration) -> anyhow::Result<Client> {
+    // The blocking builder's own timeout would start again for the body.
+    let http = ClientBuilder::from(reqwest::Client::builder().timeout(timeout)).timeout(None);
+    Ok(http.no_proxy().tls_backend_preconfigured(epochwright_link::trusting(ca)?).build()?)
 }
 
 /// Polls `condition` until it holds or `patience` runs out, and says whether it held.
-pub(crate) fn wait_until(patience: Duration, mut condition: impl FnMut() -> bool) -> bool {
+pub fn wait_until(patience: Duration, mut condition: impl FnMut() -> bool) -> bool {
     let start = Instant::now();
     while !condition() {
         if start.elapsed() >= patience {

@@ -130,8 +130,10 @@ impl Supervisor {
 
     /// Takes effect on each node when it next starts.
     pub(crate) fn change_program(&mut self, from: &Program, to: &Program) {
-        for node in &mut self.nodes {
-            node.process.command.splice(..from.words().len(), to.words());
+        let from = from.words();
+        // The nodes of a separate launcher stay with it.
+        for node in self.nodes.iter_mut().filter(|node| node.process.command.starts_with(&from)) {
+            node.process.command.splice(..from.len(), to.words());
         }
     }
 

@@ -12,13 +12,13 @@ use tracing::{info, warn};
 
 use crate::folder::{self, Folder};
 use crate::interrupt::Interrupt;
+use crate::launcher::{Build, DEFAULT_STORE_GIB};
 use crate::manifest::{Manifest, Process};
 use crate::plan::{Host, Plan};
 use crate::readiness::Check;
 use crate::requests::Requests;
 use crate::size::{Autoscaler, Size};
 use crate::supervisor::Supervisor;
-use crate::tools::Tools;
 use crate::workforce::Workforce;
 
 const TICK: Duration = Duration::from_millis(50);
@@ -45,11 +45,17 @@ pub struct UpArgs {
     /// The first gateway's port; the other nodes get the free ports after it
     #[arg(long, default_value_t = 7400, value_parser = value_parser!(u16).range(1..))]
     pub(crate) port: u16,
-    /// Use Kafka and Ceph, three replicas each, installing them if needed; fixed by the first run
+    /// For tests: have a launcher run Kafka and Ceph, three replicas each; fixed by the first run
     #[arg(long)]
     pub(crate) replicated: bool,
+    /// With --replicated, the program that installs and runs Kafka and Ceph [default: this one, if it can]
+    #[arg(long, value_name = "PROGRAM", env = "EPOCHWRIGHT_LAUNCHER")]
+    pub(crate) launcher: Option<PathBuf>,
+    /// With --replicated, where to install Kafka and Ceph [default: .tools in the launcher's checkout]
+    #[arg(long, value_name = "DIR", env = "EPOCHWRIGHT_TOOLS")]
+    pub(crate) tools: Option<String>,
     /// With --replicated, the size of each store replica's sparse file; keep it twice the live data
-    #[arg(long, default_value_t = crate::ceph::DEFAULT_GIB)]
+    #[arg(long, default_value_t = DEFAULT_STORE_GIB)]
     pub(crate) store_gib: u32,
     /// With --replicated, leave failures to Kafka's own timeouts, as in a Kafka that you bring
     #[arg(long)]
@@ -63,8 +69,6 @@ pub struct UpArgs {
     #[arg(from_global)]
     pub(crate) memory_reserve: u32,
     #[command(flatten)]
-    pub(crate) tools: Tools,
-    #[command(flatten)]
     pub(crate) security: SecurityArgs,
     #[command(flatten)]
     pub(crate) tokens: TokenArgs,
@@ -75,12 +79,12 @@ pub struct UpArgs {
 
 /// Runs a cluster until SIGTERM or SIGINT. Then `settle`, which is shown a live worker, gets a
 /// chance to end it on a checkpoint.
-pub fn run(args: &UpArgs, settle: impl FnOnce(&Process)) -> anyhow::Result<()> {
+pub fn run(args: &UpArgs, build: Build, settle: impl FnOnce(&Process)) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let dir = folder.path();
     Manifest::withdraw(dir)?;
     let mut supervisor = Supervisor::new(folder::logs(dir))?;
-    let plan = Plan::new(args, dir, folder.recall(args.partitions, args.replicated)?)?;
+    let plan = Plan::new(args, build, dir, folder.recall(args.partitions, args.replicated)?)?;
     folder.remember(&plan.shape)?;
 
     let requests = Requests::open(dir)?;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use epochwright_link::Links;
 
-use crate::{Log, embedded, kafka};
+use crate::{Log, embedded};
 
 const DEFAULT_PREFIX: &str = "epochwright";
 
@@ -100,9 +100,15 @@ pub async fn connect_over(
     loop {
         let attempt = match address {
             LogAddress::Embedded(server) => embedded::connect(links, server).await,
+            #[cfg(feature = "kafka")]
             LogAddress::Kafka { brokers, prefix, security } => {
-                kafka::connect(brokers, prefix, security.as_deref()).await
+                crate::kafka::connect(brokers, prefix, security.as_deref()).await
             }
+            #[cfg(not(feature = "kafka"))]
+            LogAddress::Kafka { .. } => Err(Setback::Never(format!(
+                "cannot use the log {address}: this program was built without the feature \
+                 `kafka`; add it to the features of `epochwright` in Cargo.toml"
+            ))),
         };
         match attempt {
             Ok(log) => return Ok(log),

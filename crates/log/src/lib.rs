@@ -1,11 +1,12 @@
 //! The input and control logs: Kafka, or embedded.
 //!
 //! Both are behind [`Log`], whose comments are the promises; one conformance suite holds both to
-//! them. [`connect`] picks one by its address.
+//! them. [`connect`] picks one by its address. Kafka needs the Cargo feature `kafka`.
 
 mod address;
 pub mod embedded;
 mod feed;
+#[cfg(feature = "kafka")]
 mod kafka;
 
 use std::fmt;

@@ -8,13 +8,16 @@ use std::sync::Arc;
 
 use clap::{Parser, Subcommand};
 use epochwright_engine::Application;
+use epochwright_local::launcher::{self, Build};
 use tracing_subscriber::EnvFilter;
+
+use crate::Subcommands;
 
 #[derive(Parser)]
 #[command(about = "An Epochwright application, with its runtime")]
-struct Arguments {
+struct Arguments<S: Subcommands> {
     #[command(subcommand)]
-    command: Command,
+    command: Command<S>,
     /// Append all output to this file
     #[arg(long, global = true, value_name = "FILE")]
     log_file: Option<PathBuf>,
@@ -33,9 +36,7 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Command {
-    /// Run a short, checked ticket sale on a throwaway cluster
-    Demo(crate::demo::Args),
+enum Command<S: Subcommands> {
     /// Run a whole cluster on this machine
     Up(epochwright_local::up::UpArgs),
     /// Change the number of workers of a cluster that `up` is running
@@ -48,43 +49,33 @@ enum Command {
     Log(epochwright_log::embedded::ServerArgs),
     /// Serve the HTTP API
     Gateway(epochwright_gateway::Args),
-    /// Run one node of a Ceph store for tests and benchmarks, installing Ceph if needed
-    #[command(subcommand)]
-    Ceph(epochwright_local::ceph::CephNode),
     /// Run a worker, which holds partitions and runs their functions
     Worker(crate::worker::WorkerArgs),
     /// Watch the workers and decide who owns which partitions
     Coordinator(crate::coordinator::Args),
-    /// Run one node of a three-node Kafka cluster
-    Kafka(epochwright_local::kafka::KafkaArgs),
-    /// Send load to a Larkspur cluster, time it and check every reply
-    Bench(Box<epochwright_bench::BenchArgs>),
-    /// Harm a throwaway Larkspur cluster under load, and check each promise
-    ///
-    /// Network faults need root, iproute2 and nftables, and are skipped without them. The other
-    /// faults need nothing. One line of JSON goes to stdout.
-    Chaos(epochwright_chaos::ChaosArgs),
     #[command(flatten)]
     Ask(crate::ask::Question),
     /// Print the application's HTTP API as an OpenAPI document
     Openapi,
     /// Print the application's version
     Version,
+    #[command(flatten)]
+    Own(S),
 }
 
-/// Runs the subcommand that the command line names.
-pub fn main(application: Arc<dyn Application>) -> ExitCode {
-    main_with(application, std::env::args_os())
+/// Runs the subcommand that the command line names, which may be one of the application's own, `S`.
+pub fn main<S: Subcommands>(application: Arc<dyn Application>) -> ExitCode {
+    main_with::<S>(application, std::env::args_os())
 }
 
 /// For a process whose own command line is an interpreter's. The first word is the program's name.
-pub fn main_with(
+pub fn main_with<S: Subcommands>(
     application: Arc<dyn Application>,
     command_line: impl IntoIterator<Item = OsString>,
 ) -> ExitCode {
-    let arguments = Arguments::parse_from(command_line);
+    let arguments = Arguments::<S>::parse_from(command_line);
     if let Some(file) = &arguments.log_file
-        && let Err(error) = epochwright_local::redirect_output(file)
+        && let Err(error) = epochwright_local::processes::redirect_output(file)
     {
         eprintln!("error: cannot write to {}: {error}", file.display());
         return ExitCode::FAILURE;
@@ -109,7 +100,10 @@ pub fn main_with(
     }
 }
 
-fn run(arguments: Arguments, application: Arc<dyn Application>) -> anyhow::Result<()> {
+fn run<S: Subcommands>(
+    arguments: Arguments<S>,
+    application: Arc<dyn Application>,
+) -> anyhow::Result<()> {
     let command = arguments.command;
     match &command {
         Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::respect),
@@ -117,13 +111,20 @@ fn run(arguments: Arguments, application: Arc<dyn Application>) -> anyhow::Resul
         Command::Gateway(_) => crate::heap::expect(crate::heap::SLACK_BYTES),
         _ => {}
     }
-    if matches!(command, Command::Worker(_) | Command::Gateway(_) | Command::Bench(_)) {
+    if matches!(command, Command::Worker(_) | Command::Gateway(_))
+        || matches!(&command, Command::Own(own) if own.keeps_memory_reserve())
+    {
         crate::heap::tend(u64::from(arguments.memory_reserve) << 20)?;
     }
     match command {
-        Command::Demo(args) => crate::demo::run(&args, &*application),
-        Command::Ceph(node) => epochwright_local::ceph::run(&node),
-        Command::Up(args) => epochwright_local::up::run(&args, crate::upgrade::settle),
+        Command::Up(args) => {
+            let build = Build {
+                is_launcher: S::has_subcommand(launcher::SUBCOMMAND),
+                kafka: cfg!(feature = "kafka"),
+                s3: cfg!(feature = "s3"),
+            };
+            epochwright_local::up::run(&args, build, crate::upgrade::settle)
+        }
         Command::Upgrade(args) => crate::upgrade::run(args, &*application),
         Command::Scale(args) => epochwright_local::scale::run(&args),
         Command::Credentials(args) => args.run(),
@@ -131,10 +132,8 @@ fn run(arguments: Arguments, application: Arc<dyn Application>) -> anyhow::Resul
         Command::Gateway(args) => args.run(application),
         Command::Worker(args) => crate::worker::run(args, application),
         Command::Coordinator(args) => crate::coordinator::run(args),
-        Command::Kafka(args) => match epochwright_local::kafka::run(args)? {},
-        Command::Bench(args) => args.run(),
-        Command::Chaos(args) => args.run(),
         Command::Ask(question) => question.run(),
+        Command::Own(own) => own.run(),
         Command::Openapi => {
             let document = epochwright_gateway::openapi(&*application);
             Ok(std::io::stdout().write_all(document.as_bytes())?)

@@ -3,10 +3,11 @@
 mod ask;
 mod cli;
 mod coordinator;
-mod demo;
+mod extension;
 mod heap;
 mod pulse;
 mod upgrade;
 mod worker;
 
 pub use cli::{main, main_with};
+pub use extension::{NoSubcommands, Subcommands};

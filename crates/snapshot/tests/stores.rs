@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochwright_local::ceph::TestStore;
+use epochwright_infra::ceph::TestStore;
 use epochwright_snapshot::{Error, Listed, MemoryStore, ObjectStore, Part, open};
 use futures::{StreamExt, TryStreamExt, stream};
 

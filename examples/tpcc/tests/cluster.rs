@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochwright::client::{Client, Entities};
-use epochwright_local::Cluster;
+use epochwright_infra::Cluster;
 use tpcc::bench::{Load, Mix, Population, Report, Wave, check, populate, run};
 use tpcc::district::Counters;
 use tpcc::{District, Warehouse};

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use epochwright_bench::Workload;
-use epochwright_local::tools::Tools;
-use epochwright_local::{Cluster, Interrupt, Program, ceph, kafka};
+use epochwright_infra::tools::Tools;
+use epochwright_infra::{Cluster, ceph, kafka};
+use epochwright_local::{Interrupt, Program};
+use larkspur_bench::Workload;
 use serde_json::{Value, json};
 
 use crate::catalogue::{CATALOGUE, Fault, LONG_FAULTS};
@@ -41,13 +42,13 @@ pub struct ChaosArgs {
     #[arg(long = "workload", value_name = "WORKLOAD", value_delimiter = ',')]
     workloads: Vec<Workload>,
     /// Calls a second, over all workloads
-    #[arg(long, default_value = "4k", value_parser = epochwright_bench::count::<u64>)]
+    #[arg(long, default_value = "4k", value_parser = larkspur_bench::count::<u64>)]
     rate: u64,
     /// Reads a second beside them
     #[arg(long, default_value = "0", value_parser = epochwright_bench::count::<u64>)]
     read_rate: u64,
     /// Wallets in each workload; fewer make each --fault's set-up shorter [default: by the workload]
-    #[arg(long, value_parser = epochwright_bench::count::<u32>)]
+    #[arg(long, value_parser = larkspur_bench::count::<u32>)]
     fans: Option<u32>,
     /// How many workers to run
     #[arg(long, default_value_t = 4)]
@@ -58,6 +59,9 @@ pub struct ChaosArgs {
     /// Use Kafka and Ceph, and harm their replicas too
     #[arg(long)]
     replicated: bool,
+    /// Another version of Larkspur to run, such as python/examples/larkspur.py [default: this one]
+    #[arg(long)]
+    program: Option<String>,
     /// Keep the cluster's data and logs in this new folder [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -103,12 +107,13 @@ impl ChaosArgs {
     fn start(&self, dir: &Path, interrupt: Interrupt) -> anyhow::Result<Testbed> {
         let (workers, gateways) = (self.workers.to_string(), self.gateways.to_string());
         let tools = self.tools.dir.to_str().context("--tools must be UTF-8")?;
+        let own = Program::own()?;
         let mut options = vec!["--no-restart", "--workers", &workers, "--gateways", &gateways];
         if self.replicated {
             // Now, because the cluster's own network does not reach the package registries.
             kafka::install(&self.tools.dir)?;
             ceph::install(&self.tools.dir)?;
-            options.extend(["--replicated", "--tools", tools]);
+            options.extend(["--replicated", "--launcher", &own.path, "--tools", tools]);
         }
         let mut network = None;
         if self.faults.is_empty() || self.faults.iter().any(|fault| fault.needs_network()) {
@@ -118,7 +123,8 @@ impl ChaosArgs {
         }
         let hosts = network.as_mut().map(|network| network.build(self.node_names())).transpose()?;
         options.extend(hosts.iter().flatten().chain(&self.up).map(String::as_str));
-        let cluster = Cluster::start(Program::own()?, dir, &options)?;
+        let program = self.program.as_ref().map_or_else(|| own.clone(), Program::from);
+        let cluster = Cluster::start(program, dir, &options)?;
         Ok(Testbed::new(cluster, network, interrupt))
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use epochwright_bench::{Options, Phase, Progress, Report, Workload};
+use larkspur_bench::{Options, Phase, Progress, Report, Workload};
 use parking_lot::Mutex;
 
 use crate::testbed::Testbed;
@@ -96,7 +96,7 @@ impl Client {
             }
             ControlFlow::Continue(())
         };
-        let thread = thread::spawn(move || epochwright_bench::run(workload, &options, watch));
+        let thread = thread::spawn(move || larkspur_bench::run(workload, &options, watch));
         Self { thread, state }
     }
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use epochwright_local::{Manifest, Role};
+use epochwright_local::{Manifest, Role, http_client};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
@@ -101,9 +101,8 @@ fn poll(
     seen: &Weak<Mutex<Seen>>,
     note: fn(&str, &mut Seen) -> Option<()>,
 ) {
-    let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT));
-    let client: ureq::Agent = config.build().into();
-    let ask = || client.get(url).call().ok()?.body_mut().read_to_string().ok();
+    let client = http_client(TIMEOUT);
+    let ask = || client.get(url).send().ok()?.error_for_status().ok()?.text().ok();
     while let (body, Some(seen)) = (ask(), seen.upgrade()) {
         body.and_then(|body| note(&body, &mut seen.lock()));
         drop(seen);

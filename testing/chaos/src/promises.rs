@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use epochwright_bench::{Report, Violation};
+use larkspur_bench::{Report, Violation};
 use serde::Serialize;
 
 use crate::round::{Comeback, PROMISED, Round};

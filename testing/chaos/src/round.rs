@@ -3,8 +3,8 @@
 use std::fmt;
 use std::time::{Duration, Instant, SystemTime};
 
-use epochwright_bench::Report;
 use epochwright_local::Role;
+use larkspur_bench::Report;
 
 use crate::harm::{Damage, Harm};
 use crate::load::Load;

@@ -6,7 +6,8 @@ use std::process::Command;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use epochwright_local::{Cluster, Interrupt, Manifest};
+use epochwright_infra::Cluster;
+use epochwright_local::{Interrupt, Manifest};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 

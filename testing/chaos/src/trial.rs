@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use epochwright_bench::Report;
+use larkspur_bench::Report;
 use serde::Serialize;
 
 use crate::catalogue::{Fault, Target};

@@ -6,13 +6,11 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use epochwright_local::{Manifest, Process, Program, folder, processes, wait_until};
 use nix::sys::signal::Signal;
 
-use crate::manifest::{Manifest, Process};
-use crate::ports::Lease;
-use crate::program::Program;
-use crate::readiness::wait_until;
-use crate::{folder, processes, replicas};
+use crate::Lease;
+use crate::replicas;
 
 /// Enough for a first replicated start, which installs Kafka and Ceph, on a small machine.
 const START_PATIENCE: Duration = Duration::from_secs(600);

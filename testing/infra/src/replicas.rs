@@ -2,11 +2,16 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::Duration;
+
+use epochwright_local::{Manifest, Role};
+use rdkafka::config::{ClientConfig, RDKafkaLogLevel};
+use rdkafka::producer::{BaseProducer, Producer};
 
 use crate::ceph::{Toolbox, all_caught_up};
 use crate::kafka::all_vote;
-use crate::manifest::{Manifest, Role};
-use crate::readiness::Check;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// True of the embedded log and store, which have no replicas.
 pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
@@ -25,5 +30,17 @@ pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
 /// A broker that has lost its majority goes on listing its dead peers as in sync.
 pub(crate) fn kafka_caught_up(peers: &str) -> bool {
     peers.split(',').all(|peer| peer.parse().is_ok_and(|peer| all_vote(&peer)))
-        && Check::kafka_in_sync(peers).holds()
+        && kafka_in_sync(peers)
+}
+
+/// Kafka has topics, and each of their partitions is complete on three brokers.
+fn kafka_in_sync(brokers: &str) -> bool {
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", brokers).set_log_level(RDKafkaLogLevel::Emerg);
+    let client = config.create::<BaseProducer>();
+    let metadata = client.and_then(|kafka| kafka.client().fetch_metadata(None, TIMEOUT));
+    metadata.is_ok_and(|metadata| {
+        let mut partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
+        !metadata.topics().is_empty() && partitions.all(|part| part.isr().len() == 3)
+    })
 }

@@ -4,7 +4,10 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use epochwright_local::ceph::TestStore;
+use epochwright_infra::ceph::TestStore;
+use epochwright_infra::get;
+use epochwright_local::http_client;
+use reqwest::blocking::Response;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -13,7 +16,6 @@ const PATIENCE: Duration = Duration::from_secs(120);
 struct Client {
     bucket: Bucket,
     credentials: Credentials,
-    http: ureq::Agent,
     saved: usize,
     started: Instant,
 }
@@ -32,12 +34,6 @@ impl Client {
                 key("aws_access_key_id = ")?,
                 key("aws_secret_access_key = ")?,
             ),
-            http: ureq::Agent::config_builder()
-                .proxy(None)
-                .timeout_global(Some(PATIENCE))
-                .max_idle_connections(0)
-                .build()
-                .into(),
             saved: 0,
             started: Instant::now(),
         })
@@ -49,15 +45,17 @@ impl Client {
         let (credentials, began) = (Some(&self.credentials), Instant::now());
         for index in self.saved..self.saved + 24 {
             let url = self.bucket.put_object(credentials, &index.to_string()).sign(PATIENCE);
-            self.http.put(url.as_str()).send(contents(index)).context(when.to_owned())?;
+            // A new connection each time, as `get` makes.
+            let response = http_client(PATIENCE).put(url).body(contents(index)).send();
+            response.and_then(Response::error_for_status).context(when.to_owned())?;
             self.saved += 1;
         }
         println!("{:5.1?}: {when}, writes took {:.1?}", self.started.elapsed(), began.elapsed());
         for index in 0..self.saved {
             let url = self.bucket.get_object(credentials, &index.to_string()).sign(PATIENCE);
-            let response = self.http.get(url.as_str()).call();
-            let mut response = response.with_context(|| format!("object {index}, {when}"))?;
-            ensure!(response.body_mut().read_to_string()? == contents(index), "{index}, {when}");
+            let response = get(url.as_str(), PATIENCE);
+            let body = response.with_context(|| format!("object {index}, {when}"))?;
+            ensure!(body == contents(index), "{index}, {when}");
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use epochwright_local::Cluster;
+use epochwright_infra::Cluster;
 use serde_json::Value;
 
 use super::{Comparison, Score, output};

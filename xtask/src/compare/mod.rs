@@ -10,8 +10,8 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use epochwright_bench::count;
 use larkspur::Larkspur;
+use larkspur_bench::count;
 use postgres::{Isolation, Postgres};
 
 /// Each with about the highest rates of the baseline, commit 5f1856b, and of this checkout.

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::{Args, ValueEnum};
-use epochwright_bench::count;
+use larkspur_bench::count;
 use rig::{Fault, Rig, Run};
 
 use crate::cargo_in;

@@ -10,7 +10,8 @@ use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use epochwright_local::{Cluster, Role};
+use epochwright_infra::Cluster;
+use epochwright_local::Role;
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
 
@@ -146,7 +147,7 @@ impl Rig {
             add(&format!("{role:?} bytes"), fields[21] * PAGE_BYTES);
 
             let Some(url) = &process.metrics else { continue };
-            let page = ureq::get(url).call()?.body_mut().read_to_string()?;
+            let page = epochwright_infra::get(url, Duration::from_secs(60))?;
             for (name, value) in page.lines().filter_map(|line| line.rsplit_once(' ')) {
                 if let (Some(name), Ok(value)) = (name.strip_prefix("epochwright_"), value.parse())
                 {

@@ -10,7 +10,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use epochwright_local::{Cluster, Role};
+use epochwright_infra::Cluster;
+use epochwright_local::Role;
 use serde_json::Value;
 
 use super::run::{keep_report, start_cluster};

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use epochwright_local::Cluster;
+use epochwright_infra::Cluster;
 use serde_json::Value;
 use tempfile::TempDir;
 

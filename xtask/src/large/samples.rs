@@ -80,8 +80,7 @@ impl Samples {
 }
 
 pub(super) fn get(url: &str) -> Option<String> {
-    let config = ureq::get(url).config().proxy(None).timeout_global(Some(Duration::from_secs(2)));
-    config.build().call().ok()?.body_mut().read_to_string().ok()
+    epochwright_infra::get(url, Duration::from_secs(2)).ok()
 }
 
 pub(super) fn read(worker: &Process) -> Option<Figures> {

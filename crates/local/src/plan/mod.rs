@@ -10,6 +10,7 @@ use std::str::FromStr;
 use anyhow::{Context, ensure};
 
 use crate::folder::{self, Shape};
+use crate::launcher::{Build, Launcher};
 use crate::manifest::{Process, Role};
 use crate::ports::Ports;
 use crate::program::Program;
@@ -68,6 +69,7 @@ impl<'a> Plan<'a> {
     /// Plans a run in `dir`, whose data has the `known` shape unless this is the first.
     pub(crate) fn new(
         args: &'a UpArgs,
+        build: Build,
         dir: &'a Path,
         known: Option<Shape>,
     ) -> anyhow::Result<Self> {
@@ -101,7 +103,9 @@ impl<'a> Plan<'a> {
             },
         };
         let storage = match shape.replicated {
-            Some(ports) => planner.replicated(ports)?,
+            Some(ports) => {
+                planner.replicated(&Launcher::find(args.launcher.as_deref(), build)?, ports)?
+            }
             None => planner.embedded()?,
         };
         let coordinators = planner.coordinators(&shape, &storage)?;
@@ -205,7 +209,7 @@ impl Planner<'_> {
         format!("--memory-reserve={}", if is_crowded { 0 } else { self.args.memory_reserve })
     }
 
-    /// Adds a node. One that keeps data is told its folder with the option `dir_option`.
+    /// Adds a node of the application.
     fn add(
         &mut self,
         name: &str,
@@ -213,8 +217,20 @@ impl Planner<'_> {
         words: &[&str],
         dir_option: Option<&str>,
     ) -> &mut Process {
+        self.add_running(&self.program.clone(), name, role, words, dir_option)
+    }
+
+    /// Adds a node. One that keeps data is told its folder with the option `dir_option`.
+    fn add_running(
+        &mut self,
+        program: &Program,
+        name: &str,
+        role: Role,
+        words: &[&str],
+        dir_option: Option<&str>,
+    ) -> &mut Process {
         let log_file = folder::logs(self.dir).join(format!("{name}.log"));
-        let mut command = self.program.words();
+        let mut command = program.words();
         command.extend(words.iter().map(|&word| word.to_owned()));
         command.extend(self.security.options(words[0]));
         let data_dir = dir_option.map(|option| {

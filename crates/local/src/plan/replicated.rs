@@ -7,21 +7,20 @@ use tracing::info;
 
 use super::{Planner, Storage};
 use crate::folder::QuorumPorts;
+use crate::launcher::{KAFKA_PORTS, Launcher, OSD_PORTS, Question};
 use crate::manifest::Role;
 use crate::readiness::Check;
-use crate::replicas::kafka_caught_up;
-use crate::{ceph, kafka};
 
 impl Planner<'_> {
     pub(super) fn choose_quorum_ports(&mut self) -> anyhow::Result<QuorumPorts> {
         let mut three = |width| -> anyhow::Result<_> {
             Ok([self.ports.take(width)?, self.ports.take(width)?, self.ports.take(width)?])
         };
-        Ok(QuorumPorts { kafka: three(kafka::PORTS)?, monitors: three(1)? })
+        Ok(QuorumPorts { kafka: three(KAFKA_PORTS)?, monitors: three(1)? })
     }
 
     pub(super) fn reserve_quorum_ports(&mut self, ports: QuorumPorts) -> anyhow::Result<()> {
-        let kafka = ports.kafka.into_iter().flat_map(|first| first..first + kafka::PORTS);
+        let kafka = ports.kafka.into_iter().flat_map(|first| first..first + KAFKA_PORTS);
         let (first, last) = (ports.kafka[0], ports.monitors[2]);
         for port in kafka.chain(ports.monitors) {
             ensure!(
@@ -38,60 +37,69 @@ impl Planner<'_> {
         Ok(())
     }
 
-    pub(super) fn replicated(&mut self, ports: QuorumPorts) -> anyhow::Result<Storage> {
-        let tools = std::path::absolute(&self.args.tools.dir)?;
-        std::thread::scope(|scope| {
-            let ceph = scope.spawn(|| ceph::install(&tools));
-            kafka::install(&tools)?;
-            ceph.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })?;
-        let tools = tools.display().to_string();
-        Ok(Storage {
-            log: self.kafka(ports.kafka, &tools),
-            store: self.ceph(ports.monitors, &tools)?,
-        })
+    pub(super) fn replicated(
+        &mut self,
+        launcher: &Launcher,
+        ports: QuorumPorts,
+    ) -> anyhow::Result<Storage> {
+        let (mut osds, mut gateways) = (Vec::new(), Vec::new());
+        for index in 0..ports.monitors.len() {
+            osds.push(self.free_address(&format!("store-{index}"), OSD_PORTS)?);
+            gateways.push(self.free_address(&format!("store-gateway-{index}"), 1)?);
+        }
+        let prepared = launcher.prepare(self.args.tools.clone(), self.dir, &gateways)?;
+        let log = self.kafka(launcher, ports.kafka, &prepared.tools);
+        let monitors = self.addresses("store-monitor", ports.monitors);
+        self.ceph(launcher, [&monitors, &osds, &gateways], &prepared.tools);
+        Ok(Storage { log, store: prepared.store })
     }
 
-    fn kafka(&mut self, ports: [u16; 3], tools: &str) -> String {
+    fn kafka(&mut self, launcher: &Launcher, ports: [u16; 3], tools: &str) -> String {
         let peers = list(&self.addresses("log", ports));
         for index in 0..ports.len() {
             let id = index.to_string();
             let mut words = vec!["kafka", "--node-id", &id, "--peers", &peers, "--tools", tools];
             words.extend(self.args.no_kafka_watchdog.then_some("--no-watchdog"));
-            self.add(&format!("log-{index}"), Role::Log, &words, Some("--dir"));
+            self.add_running(
+                &launcher.0,
+                &format!("log-{index}"),
+                Role::Log,
+                &words,
+                Some("--dir"),
+            );
         }
-        let nodes = peers.clone();
-        self.replica_checks
-            .push(Check::new("all three log replicas", move || kafka_caught_up(&nodes)));
-        format!("kafka://{peers}")
+        let address = format!("kafka://{peers}");
+        let question = Question::IsLogWhole { peers };
+        self.replica_checks.push(launcher.check("all three log replicas", question));
+        address
     }
 
-    fn ceph(&mut self, monitor_ports: [u16; 3], tools: &str) -> anyhow::Result<String> {
-        let monitors = self.addresses("store-monitor", monitor_ports);
-        let mut gateways = Vec::new();
+    fn ceph(
+        &mut self,
+        launcher: &Launcher,
+        [monitors, osds, gateways]: [&[SocketAddr]; 3],
+        tools: &str,
+    ) {
         let add = |planner: &mut Self, name: &str, role, listen: SocketAddr, words: &[&str]| {
-            let (listen, monitors) = (listen.to_string(), list(&monitors));
+            let (listen, monitors) = (listen.to_string(), list(monitors));
             let site = ["--listen", &listen, "--monitors", &monitors, "--tools", tools];
-            planner.add(name, role, &[&["ceph"], words, &site].concat(), Some("--dir"));
+            let words = [&["ceph"], words, &site].concat();
+            planner.add_running(&launcher.0, name, role, &words, Some("--dir"));
         };
         for (index, &monitor) in monitors.iter().enumerate() {
             add(self, &format!("store-monitor-{index}"), Role::Support, monitor, &["mon"]);
 
             let (name, gib) = (format!("store-{index}"), self.args.store_gib.to_string());
-            let listen = self.free_address(&name, ceph::OSD_PORTS)?;
-            add(self, &name, Role::Store, listen, &["osd", "--name", &name, "--gib", &gib]);
+            add(self, &name, Role::Store, osds[index], &["osd", "--name", &name, "--gib", &gib]);
 
-            let name = format!("store-gateway-{index}");
-            let listen = self.free_address(&name, 1)?;
+            let (name, listen) = (format!("store-gateway-{index}"), gateways[index]);
             let words: &[&str] = if index == 0 { &["gateway", "--first"] } else { &["gateway"] };
             add(self, &name, Role::Support, listen, words);
             self.replica_checks.push(Check::answers(&name, format!("http://{listen}")));
-            gateways.push(listen);
         }
-        let toolbox = ceph::Toolbox::open(tools.as_ref(), self.dir, &monitors)?;
-        self.replica_checks
-            .push(Check::new("all three store replicas", move || toolbox.has_all_replicas()));
-        ceph::store_address(&gateways, self.dir)
+        let (tools, dir, monitors) = (tools.into(), self.dir.into(), monitors.into());
+        let question = Question::IsStoreWhole { tools, dir, monitors };
+        self.replica_checks.push(launcher.check("all three store replicas", question));
     }
 
     fn addresses(&self, kind: &str, ports: [u16; 3]) -> [SocketAddr; 3] {

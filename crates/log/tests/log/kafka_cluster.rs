@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use epochwright_local::Spawned;
-use epochwright_local::kafka::{self, KafkaArgs};
-use epochwright_local::tools::{self, Tools};
+use epochwright_infra::Spawned;
+use epochwright_infra::kafka::{self, KafkaArgs};
+use epochwright_infra::tools::{self, Tools};
 use epochwright_log::{LogAddress, connect};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;

@@ -1,10 +1,13 @@
-//! The real stores: a folder, and any S3 service. Only this module has clocks and threads.
+//! The real stores: a folder, and with the Cargo feature `s3` any S3 service.
+//! Only this module has clocks and threads.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod adapter;
 mod address;
+#[cfg(feature = "s3")]
 mod failover;
 mod folder;
+#[cfg(feature = "s3")]
 mod s3;
 
 use std::sync::Arc;
@@ -26,7 +29,12 @@ pub struct OpenError {
 pub fn open(address: &StoreAddress) -> Result<Arc<dyn ObjectStore>, OpenError> {
     let opened = match &address.0 {
         address::Place::Folder(path) => folder::open(path).map_err(|error| error.to_string()),
+        #[cfg(feature = "s3")]
         address::Place::Bucket(bucket) => s3::open(bucket),
+        #[cfg(not(feature = "s3"))]
+        address::Place::Bucket(_) => Err("this program was built without the feature `s3`; \
+            add it to the features of `epochwright` in Cargo.toml"
+            .to_owned()),
     };
     opened.map_err(|reason| OpenError { address: address.clone(), reason })
 }

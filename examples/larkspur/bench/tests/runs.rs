@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use epochwright_bench::{
+use larkspur_bench::{
     Options, Part, Phase, Report, Transport, Violation, Workload, check_files, run,
 };
 use stand_in::{Bug, StandIn};

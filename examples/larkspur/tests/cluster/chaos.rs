@@ -4,11 +4,13 @@ use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use crate::LARKSPUR;
+use crate::{LARKSPUR, TOOLS};
 
 fn chaos(options: &str) -> Value {
-    let mut command = Command::new(LARKSPUR);
-    command.args(["chaos", "--rate", "500", "--workers", "3"]).args(options.split(' '));
+    let mut command = Command::new(TOOLS);
+    command
+        .args(["chaos", "--program", LARKSPUR, "--rate", "500", "--workers", "3"])
+        .args(options.split(' '));
     let output = command.stderr(Stdio::inherit()).output().unwrap();
     assert!(output.status.success(), "chaos {options} failed");
     serde_json::from_slice(&output.stdout).unwrap()

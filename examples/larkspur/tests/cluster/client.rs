@@ -2,14 +2,16 @@
 
 use std::time::{Duration, Instant};
 
-use epochwright_local::Cluster;
+use epochwright_infra::Cluster;
+use epochwright_local::http_client;
+use reqwest::blocking::Response;
 use serde_json::Value;
 
 const PATIENCE: Duration = Duration::from_secs(90);
 
 pub(crate) struct Client {
     url: String,
-    http: ureq::Agent,
+    http: reqwest::blocking::Client,
 }
 
 #[derive(Debug, PartialEq)]
@@ -20,8 +22,7 @@ pub(crate) struct Reply {
 
 impl Client {
     pub(crate) fn of(cluster: &Cluster, gateway: usize) -> Self {
-        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-        let http = config.timeout_global(Some(Duration::from_secs(10))).build().into();
+        let http = http_client(Duration::from_secs(10));
         Self { url: cluster.manifest().gateways[gateway].clone(), http }
     }
 
@@ -34,13 +35,17 @@ impl Client {
 
     pub(crate) fn call_once(&self, id: &str, path: &str, arguments: &str) -> Option<Reply> {
         let request = self.http.post(format!("{}/v1/call/{path}", self.url));
-        Reply::read(request.header("Idempotency-Key", id).send(arguments).ok()?)
+        Reply::read(request.header("Idempotency-Key", id).body(arguments.to_owned()).send().ok()?)
     }
 
     /// Reads `entity/key/function` until the reply is not `retry`.
     pub(crate) fn read(&self, path: &str, arguments: &str) -> Reply {
         eventually(&format!("a final reply to {path}"), || {
-            let response = self.http.post(format!("{}/v1/read/{path}", self.url)).send(arguments);
+            let response = self
+                .http
+                .post(format!("{}/v1/read/{path}", self.url))
+                .body(arguments.to_owned())
+                .send();
             Reply::read(response.ok()?).filter(|reply| reply.status != 503)
         })
     }
@@ -55,18 +60,23 @@ impl Client {
     /// Sends a batch until no line's reply is `retry`.
     pub(crate) fn batch(&self, lines: &str) -> Vec<Value> {
         eventually("final replies to a batch", || {
-            let mut response = self.http.post(format!("{}/v1/batch", self.url)).send(lines).ok()?;
-            let body = response.body_mut().read_to_string().ok()?;
+            let response = self
+                .http
+                .post(format!("{}/v1/batch", self.url))
+                .body(lines.to_owned())
+                .send()
+                .ok()?;
+            let (status, body) = (response.status(), response.text().ok()?);
             let replies: Vec<Value> = body.lines().map(|line| line.parse().unwrap()).collect();
             let settled = replies.iter().all(|reply| reply["outcome"] != "retry");
-            (response.status() == 200 && settled).then_some(replies)
+            (status == 200 && settled).then_some(replies)
         })
     }
 
     /// GETs until the status is not 503. A body that is not JSON becomes a string.
     pub(crate) fn get(&self, path: &str) -> Reply {
         eventually(&format!("an answer from {path}"), || {
-            let response = self.http.get(format!("{}{path}", self.url)).call().ok()?;
+            let response = self.http.get(format!("{}{path}", self.url)).send().ok()?;
             Reply::read(response).filter(|reply| reply.status != 503)
         })
     }
@@ -80,10 +90,10 @@ impl Client {
 }
 
 impl Reply {
-    fn read(mut response: ureq::http::Response<ureq::Body>) -> Option<Self> {
-        let text = response.body_mut().read_to_string().ok()?;
+    fn read(response: Response) -> Option<Self> {
+        let (status, text) = (response.status().as_u16(), response.text().ok()?);
         let body = text.parse().unwrap_or(Value::String(text));
-        Some(Self { status: response.status().as_u16(), body })
+        Some(Self { status, body })
     }
 
     pub(crate) fn error(&self) -> (u16, &str) {

@@ -1,9 +1,10 @@
 //! The Rust client, the subcommands for people and the OpenAPI document, on a real cluster.
 
 use std::process::Command;
+use std::time::Duration;
 
 use epochwright::client::{Client, Entities, Error};
-use epochwright_local::Cluster;
+use epochwright_infra::Cluster;
 use larkspur::Wallet;
 use serde_json::{Value, json};
 
@@ -39,8 +40,8 @@ fn people_and_programs_can_call_a_cluster() -> Result<(), Box<dyn std::error::Er
     assert!(run("status", &cluster).1.contains("worker-1"));
     assert_eq!(parse(&run("status --json", &cluster).1)["partitions"], 1024);
 
-    let served = ureq::get(format!("{}/v1/openapi.json", cluster.manifest().gateways[0])).call()?;
-    assert_eq!(served.into_body().read_to_string()?, run("openapi", &cluster).1);
+    let url = format!("{}/v1/openapi.json", cluster.manifest().gateways[0]);
+    assert_eq!(epochwright_infra::get(&url, Duration::from_secs(60))?, run("openapi", &cluster).1);
 
     cluster.kill("gateway-0")?;
     tokio::runtime::Runtime::new()?.block_on(async {

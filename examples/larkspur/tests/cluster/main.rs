@@ -14,14 +14,17 @@ mod slow_disk;
 mod up;
 mod workers;
 
-use epochwright_local::Cluster;
+use epochwright_infra::Cluster;
 use tempfile::TempDir;
 
 /// `cargo xtask python` puts the Python version to the same tests.
 const LARKSPUR: &str = match option_env!("LARKSPUR_PROGRAM") {
     Some(program) => program,
-    None => env!("CARGO_BIN_EXE_larkspur"),
+    None => TOOLS,
 };
+
+/// The program that has `chaos` and `demo`, whichever version they run.
+const TOOLS: &str = env!("CARGO_BIN_EXE_larkspur");
 
 /// A cluster in a fresh folder. Bound in this order, the cluster is dropped first.
 fn start(options: &[&str]) -> (TempDir, Cluster) {

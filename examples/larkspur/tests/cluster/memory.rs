@@ -6,8 +6,8 @@ use std::process::Command;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use epochwright_bench::{Options, Phase, Workload};
-use epochwright_local::Cluster;
+use epochwright_infra::Cluster;
+use larkspur_bench::{Options, Phase, Workload};
 use serde_json::{Value, json};
 
 use crate::client::{Client, eventually};
@@ -70,10 +70,10 @@ fn identical_lines_each_get_a_large_reply_that_is_held_once() {
     client.commit("set", "wallet/ada/set_profile", &profile.to_string());
     let line = json!({"id": "p", "entity": "wallet", "key": "ada", "function": "profile"});
 
-    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
-    let request = agent.post(format!("{}/v1/batch", manifest.gateways[0]));
-    let body = request.send(format!("{line}\n").repeat(LINES)).unwrap().into_body();
-    let mut replies = BufReader::new(body.into_reader()).lines().map(Result::unwrap);
+    let http = epochwright_local::http_client(std::time::Duration::from_secs(600));
+    let request = http.post(format!("{}/v1/batch", manifest.gateways[0]));
+    let body = request.body(format!("{line}\n").repeat(LINES)).send().unwrap();
+    let mut replies = BufReader::new(body).lines().map(Result::unwrap);
     let first = replies.next().unwrap();
     assert_eq!(first.parse::<Value>().unwrap()["result"], profile);
     assert_eq!(1 + replies.filter(|reply| *reply == first).count(), LINES);
@@ -140,7 +140,7 @@ fn values_three_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kil
     let runs = [options.clone(), options].map(|options| {
         let (under_way, reached) = mpsc::sync_channel(1);
         let run = std::thread::spawn(move || {
-            epochwright_bench::run(Workload::Profiles, &options, move |progress| {
+            larkspur_bench::run(Workload::Profiles, &options, move |progress| {
                 if progress.phase == Phase::Load && progress.committed >= 100 {
                     let _ = under_way.try_send(());
                 }

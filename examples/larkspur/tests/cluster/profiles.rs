@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use epochwright_engine::testing::Dice;
-use epochwright_local::Cluster;
+use epochwright_infra::Cluster;
 use serde_json::json;
 
 use crate::client::{Client, eventually};

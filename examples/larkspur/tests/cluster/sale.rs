@@ -4,8 +4,9 @@ use std::ops::ControlFlow;
 use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
-use epochwright_bench::{Options, Phase, Report, Workload};
-use epochwright_local::{Cluster, Role};
+use epochwright_infra::Cluster;
+use epochwright_local::Role;
+use larkspur_bench::{Options, Phase, Report, Workload};
 
 use crate::client::Client;
 use crate::start;
@@ -23,7 +24,7 @@ fn sell(cluster: &mut Cluster, disturb: impl FnOnce(&mut Cluster)) -> Report {
 
     let (under_way, reached) = mpsc::sync_channel(1);
     let sale = std::thread::spawn(move || {
-        epochwright_bench::run(Workload::Sale, &options, move |progress| {
+        larkspur_bench::run(Workload::Sale, &options, move |progress| {
             if progress.phase == Phase::Load && progress.committed >= RATE * SECONDS / 6 {
                 let _ = under_way.try_send(());
             }
@@ -78,7 +79,7 @@ fn a_delay_on_each_step_shows_in_the_breakdown() {
     let (_dir, cluster) = start(&["--workers", "3", "--step-delay", "10ms"]);
     let mut options = Options::new(cluster.manifest().gateways.clone());
     (options.rate, options.duration) = (RATE, Duration::from_secs(2));
-    let report = epochwright_bench::run(Workload::AllBuy, &options, |_| ControlFlow::Continue(()));
+    let report = larkspur_bench::run(Workload::AllBuy, &options, |_| ControlFlow::Continue(()));
     let report = report.unwrap();
     assert!(report.passed(), "{report}");
 

@@ -4,8 +4,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_bench::{Options, Phase, Workload};
-use epochwright_local::{Cluster, Role};
+use epochwright_infra::Cluster;
+use epochwright_local::Role;
+use larkspur_bench::{Options, Phase, Workload};
 
 use crate::client::{Client, eventually};
 use crate::{LARKSPUR, start};
@@ -35,7 +36,7 @@ fn during_a_sale(cluster: &mut Cluster, work: impl FnOnce(&mut Cluster)) {
     let began = Arc::new(std::sync::OnceLock::new());
     let watched = Arc::downgrade(&began);
     let sale = std::thread::spawn(move || {
-        epochwright_bench::run(Workload::Sale, &options, move |progress| {
+        larkspur_bench::run(Workload::Sale, &options, move |progress| {
             match (progress.phase, watched.upgrade()) {
                 (Phase::Load, Some(began)) => drop(began.set(())),
                 (Phase::Load, None) => return ControlFlow::Break(()),

@@ -7,9 +7,10 @@ use std::path::Path;
 use std::process::{Command, Output};
 use std::time::Duration;
 
-use epochwright_bench::{Options, Transport, Workload};
 use epochwright_cluster::Greeting;
-use epochwright_local::{Cluster, Program, Role};
+use epochwright_infra::Cluster;
+use epochwright_local::{Program, Role};
+use larkspur_bench::{Options, Transport, Workload};
 
 use crate::{LARKSPUR, start};
 
@@ -118,7 +119,7 @@ fn sell(cluster: &Cluster, credentials: &Path, transport: Transport) {
     options.token_file = Some(credentials.join("call.token"));
     (options.rate, options.duration, options.transport) = (300, Duration::from_secs(1), transport);
     let watch = |_: &_| std::ops::ControlFlow::Continue(());
-    let report = epochwright_bench::run(Workload::Sale, &options, watch).unwrap();
+    let report = larkspur_bench::run(Workload::Sale, &options, watch).unwrap();
     assert!(report.passed() && report.committed.count > 0, "{report}");
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use epochwright_local::Cluster;
+use epochwright_infra::Cluster;
 
 use crate::LARKSPUR;
 

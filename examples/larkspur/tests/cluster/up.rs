@@ -8,7 +8,7 @@ use std::process::Command;
 use epochwright_local::{Manifest, Process, Role};
 
 use crate::client::{Client, eventually};
-use crate::{LARKSPUR, start};
+use crate::{LARKSPUR, TOOLS, start};
 
 const DEPOSIT: &str = "wallet/ada/deposit";
 const FIVE: &str = r#"{"amount": 5}"#;
@@ -92,7 +92,7 @@ fn a_later_run_carries_on_with_any_workers_and_ports() {
     // Its nodes are left running, and its ports are not given out again while it exists.
     cluster.kill_supervisor().unwrap();
     let moved =
-        epochwright_local::Cluster::start(LARKSPUR, dir.path(), &["--workers", "4"]).unwrap();
+        epochwright_infra::Cluster::start(LARKSPUR, dir.path(), &["--workers", "4"]).unwrap();
     assert_ne!(moved.manifest().gateways, cluster.manifest().gateways);
     assert!(!cluster.manifest().processes.iter().any(is_running));
     let client = Client::of(&moved, 1);
@@ -127,7 +127,8 @@ fn a_run_that_cannot_work_says_why() {
 
 #[test]
 fn the_demo_runs_a_checked_sale() {
-    let output = Command::new(LARKSPUR).args(["demo", "--duration", "1s"]).output().unwrap();
+    let demo = ["demo", "--program", LARKSPUR, "--duration", "1s"];
+    let output = Command::new(TOOLS).args(demo).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert!(String::from_utf8_lossy(&output.stdout).contains("committed"));
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use epochwright_bench::{Options, Phase, Workload};
+use larkspur_bench::{Options, Phase, Workload};
 
 use crate::client::{Client, eventually};
 use crate::start;
@@ -22,7 +22,7 @@ fn a_sale_stays_right_while_workers_die_freeze_and_return() {
     let committed = Arc::new(AtomicU64::new(0));
     let watched = Arc::downgrade(&committed);
     let sale = std::thread::spawn(move || {
-        epochwright_bench::run(Workload::Sale, &options, move |progress| {
+        larkspur_bench::run(Workload::Sale, &options, move |progress| {
             match (progress.phase, watched.upgrade()) {
                 (Phase::Load, Some(count)) => count.store(progress.committed, Ordering::Relaxed),
                 (Phase::Load, None) => return ControlFlow::Break(()),

@@ -6,10 +6,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Context;
+use epochwright_local::{http_client, wait_until};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
 use super::toolbox::{Toolbox, output};
-use crate::readiness::{http_client, wait_until};
 
 const BUCKET: &str = "epochwright";
 /// Ceph's own ports ask for no key, so a secret one would protect nothing.
@@ -70,10 +70,13 @@ fn create_bucket(toolbox: &Toolbox, listen: SocketAddr) -> anyhow::Result<()> {
     wait_until(BUCKET_PATIENCE, || {
         TcpStream::connect(listen).is_ok() || !matches!(gateway.try_wait(), Ok(None))
     });
-    let outcome = http_client(BUCKET_PATIENCE).put(url.as_str()).send_empty();
+    let outcome = http_client(BUCKET_PATIENCE).put(url.as_str()).body("").send();
     gateway.kill()?;
     gateway.wait()?;
-    outcome.map(drop).context("cannot create the bucket")
+    outcome
+        .and_then(|response| response.error_for_status())
+        .map(drop)
+        .context("cannot create the bucket")
 }
 
 fn daemon(toolbox: &Toolbox, listen: SocketAddr) -> Command {

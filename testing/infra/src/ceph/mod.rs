@@ -29,11 +29,11 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use epochwright_link::Insecure;
+use epochwright_local::launcher::DEFAULT_STORE_GIB;
 
 pub(crate) use gateway::store_address;
 pub(crate) use health::all_caught_up;
 pub use install::install;
-pub(crate) use osd::PORTS as OSD_PORTS;
 pub use test_store::TestStore;
 pub(crate) use toolbox::Toolbox;
 
@@ -43,9 +43,6 @@ use crate::tools::Tools;
 
 /// The copies of each object, and so the fewest OSDs.
 const REPLICAS: usize = 3;
-
-/// Room for 12 GB of live data, twice over while it is compacted.
-pub(crate) const DEFAULT_GIB: u32 = 32;
 
 #[derive(Clone, clap::Subcommand)]
 pub enum CephNode {
@@ -59,7 +56,7 @@ pub enum CephNode {
         #[arg(long)]
         name: String,
         /// The size of a new replica's sparse data file
-        #[arg(long, default_value_t = DEFAULT_GIB)]
+        #[arg(long, default_value_t = DEFAULT_STORE_GIB)]
         gib: u32,
     },
     /// Run an S3 gateway

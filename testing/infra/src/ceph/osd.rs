@@ -9,6 +9,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
+use epochwright_local::launcher::OSD_PORTS;
 use serde_json::Value;
 use tracing::warn;
 use uuid::Uuid;
@@ -18,9 +19,6 @@ use super::roster::{Entry, Stage};
 use super::toolbox::{Toolbox, output};
 use crate::daemon::Daemon;
 use crate::disk::{Home, Trust};
-
-/// An OSD listens on four ports, and moves to others when it was wrongly declared dead.
-pub(crate) const PORTS: u16 = 10;
 
 pub(super) fn prepare(
     toolbox: Toolbox,
@@ -73,7 +71,7 @@ pub(super) fn prepare(
     let mut daemon = osd(&toolbox, id, &data);
     daemon.args(["--foreground", "--public-addr", &ip, "--cluster-addr", &ip]);
     daemon.args(["--ms-bind-port-min", &port.to_string()]);
-    daemon.args(["--ms-bind-port-max", &port.saturating_add(PORTS - 1).to_string()]);
+    daemon.args(["--ms-bind-port-max", &port.saturating_add(OSD_PORTS - 1).to_string()]);
     daemon.arg("--admin-socket").arg(socket);
     let mut daemon = Daemon::new(daemon);
     if stage == Stage::Comparing {

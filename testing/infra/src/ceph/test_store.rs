@@ -9,16 +9,17 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use epochwright_local::launcher::{DEFAULT_STORE_GIB, OSD_PORTS};
+use epochwright_local::ports::Ports;
+use epochwright_local::{folder, processes, wait_until};
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
 use super::toolbox::output;
-use super::{CephNode, DEFAULT_GIB, REPLICAS, Site, Toolbox, health, osd};
+use super::{CephNode, REPLICAS, Site, Toolbox, health};
+use crate::Lease;
 use crate::daemon::Spawned;
-use crate::ports::{Lease, Ports};
-use crate::readiness::{Check, wait_until};
 use crate::tools::{self, Tools};
-use crate::{folder, processes};
 
 const PATIENCE: Duration = Duration::from_secs(180);
 
@@ -61,7 +62,7 @@ impl TestStore {
             (0..count).map(|_| Ok((Ipv4Addr::LOCALHOST, ports.take(width)?).into())).collect()
         };
         let (monitors, gateways) = (addresses(REPLICAS, 1)?, addresses(REPLICAS, 1)?);
-        let osds = addresses(count, osd::PORTS)?;
+        let osds = addresses(count, OSD_PORTS)?;
 
         let mut nodes = Vec::new();
         for index in 0..count {
@@ -79,7 +80,7 @@ impl TestStore {
             add("osd", osds[index], &|site| CephNode::Osd {
                 site,
                 name: index.to_string(),
-                gib: DEFAULT_GIB,
+                gib: DEFAULT_STORE_GIB,
             });
             if index < REPLICAS {
                 add("mon", monitors[index], &CephNode::Mon);
@@ -91,12 +92,9 @@ impl TestStore {
         let mut store = Self { nodes, gateways, address, toolbox, dir, _ports: lease };
         store.revive()?;
         for gateway in &store.gateways {
-            let check = Check::answers("s3", format!("http://{gateway}"));
-            ensure!(
-                wait_until(PATIENCE, || check.holds()),
-                "{gateway} is silent\n{}",
-                store.logs()
-            );
+            let answers =
+                || crate::get(&format!("http://{gateway}"), Duration::from_secs(1)).is_ok();
+            ensure!(wait_until(PATIENCE, answers), "{gateway} is silent\n{}", store.logs());
         }
         Ok(store)
     }

@@ -13,11 +13,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use epochwright_local::folder::{read_json, write_json};
 use nix::sys::stat::{major, minor};
 use serde::{Deserialize, Serialize};
 
 use super::Trust;
-use crate::folder::{read_json, write_json};
 
 const SEAL: &str = "seal.json";
 const STAMP: &str = "stamp";

@@ -16,6 +16,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
+use epochwright_local::folder::read_json;
+use epochwright_local::wait_until;
 use serde::{Deserialize, Serialize};
 
 use super::Peer;
@@ -23,8 +25,6 @@ use super::leadership::Leadership;
 use super::log::{CONTROLLERS, Log, Part, is_part};
 use super::lookout::{self, Report};
 use crate::daemon::Lifetime;
-use crate::folder::read_json;
-use crate::readiness::wait_until;
 
 /// How long either side may be silent.
 const TIMEOUT: Duration = Duration::from_secs(5);

@@ -34,16 +34,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use epochwright_link::Insecure;
+use epochwright_local::folder::{read_json, write_json};
 use tracing::{info, warn};
 
 use crate::daemon::{Daemon, Lifetime};
 use crate::disk::{Home, Trust};
-use crate::folder::{read_json, write_json};
 use crate::tools::Tools;
 use admission::Admission;
 pub use install::{Installation, install};
 use lender::Lender;
-pub(crate) use peer::PORTS;
 pub use peer::Peer;
 
 /// Sixteen bytes in base64. It is fixed because a node that lost its disk must still know it.

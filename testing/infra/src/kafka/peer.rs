@@ -7,9 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-
-/// For clients, for the controller, and for the lender.
-pub(crate) const PORTS: u16 = 3;
+use epochwright_local::launcher::KAFKA_PORTS;
 
 /// Where a node serves clients. Its other ports follow.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +42,10 @@ impl FromStr for Peer {
     fn from_str(text: &str) -> anyhow::Result<Peer> {
         let (host, port) = text.rsplit_once(':').context("write HOST:PORT")?;
         let port = port.parse()?;
-        ensure!(u16::checked_add(port, PORTS - 1).is_some(), "a node needs two ports after {port}");
+        ensure!(
+            u16::checked_add(port, KAFKA_PORTS - 1).is_some(),
+            "a node needs two ports after {port}"
+        );
         Ok(Peer { host: host.to_owned(), port })
     }
 }

@@ -5,9 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use epochwright_bench::{Display, Options, Phase, Report, Workload};
-use epochwright_engine::Application;
-use epochwright_local::{Cluster, Interrupt, Program};
+use epochwright_infra::Cluster;
+use epochwright_local::{Interrupt, Program};
+use larkspur_bench::{Display, Options, Phase, Report, Workload};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -17,6 +17,9 @@ pub(crate) struct Args {
     /// How long the sale lasts
     #[arg(long, default_value = "24s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Another version of Larkspur to run, such as python/examples/larkspur.py [default: this one]
+    #[arg(long)]
+    program: Option<String>,
 }
 
 /// Low enough to leave the sale's latency flat while the load generator shares the cores.
@@ -24,21 +27,16 @@ const CALLS_PER_CORE: u64 = 2_500;
 
 const VICTIM: &str = "worker-1";
 
-pub(crate) fn run(args: &Args, application: &dyn Application) -> anyhow::Result<()> {
-    let mut functions = application.functions().iter();
-    ensure!(
-        functions.any(|function| function.entity == "seat" && function.name == "purchase"),
-        "the demo sells tickets through the example application, Larkspur, and this application \
-         has no `seat.purchase`; start it with `up --dir DIR` instead"
-    );
+pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let interrupt = Interrupt::catch()?;
     let cores = std::thread::available_parallelism()?.get() as u64;
     let workers = (cores / 2).clamp(3, 8).to_string();
 
     eprintln!("Starting {workers} workers, with gateways, coordinators and a log...");
     let (dir, started) = (tempfile::tempdir()?, Instant::now());
+    let program = args.program.as_ref().map_or_else(Program::own, |path| Ok(path.into()))?;
     let mut cluster =
-        Cluster::start(Program::own()?, dir.path(), &["--workers", &workers, "--no-restart"])?;
+        Cluster::start(program, dir.path(), &["--workers", &workers, "--no-restart"])?;
     let processes = cluster.manifest().processes.len();
     eprintln!("{processes} processes were ready after {:.1?}.", started.elapsed());
 
@@ -70,7 +68,7 @@ fn sell(options: Options, cluster: &mut Cluster, interrupt: &Interrupt) -> anyho
     let sale = std::thread::spawn({
         let (opened, mut display) = (opened.clone(), Display::new());
         move || {
-            epochwright_bench::run(Workload::Sale, &options, move |progress| {
+            larkspur_bench::run(Workload::Sale, &options, move |progress| {
                 if matches!(progress.phase, Phase::Load) {
                     opened.get_or_init(Instant::now);
                 }

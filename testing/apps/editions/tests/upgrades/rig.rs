@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use epochwright_local::{Cluster, Process};
+use epochwright_infra::Cluster;
+use epochwright_local::{Process, http_client};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -115,10 +116,9 @@ impl Client {
     ) -> Option<Value> {
         let call =
             json!({"id": id, "entity": "counter", "key": key, "function": function, "args": args});
-        let config = ureq::Agent::config_builder().proxy(None);
-        let http: ureq::Agent = config.timeout_global(Some(Duration::from_secs(1))).build().into();
-        let mut response = http.post(format!("{}/v1/batch", self.0)).send(call.to_string()).ok()?;
-        let reply: Value = response.body_mut().read_to_string().ok()?.parse().ok()?;
+        let request = http_client(Duration::from_secs(1)).post(format!("{}/v1/batch", self.0));
+        let response = request.body(call.to_string()).send().ok()?.error_for_status().ok()?;
+        let reply: Value = response.text().ok()?.parse().ok()?;
         (reply["outcome"] != "retry").then_some(reply)
     }
 

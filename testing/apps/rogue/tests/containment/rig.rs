@@ -5,11 +5,13 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use epochwright_local::{Cluster, Process};
+use epochwright_infra::Cluster;
+use epochwright_local::{Process, http_client};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Rig {
     pub cluster: Cluster,
@@ -87,8 +89,8 @@ impl Client {
     /// Sends the lines once, and returns their replies if all are final.
     pub(crate) fn attempt(&self, lines: &[Value]) -> Option<Vec<Value>> {
         let body = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
-        let mut response = http().post(format!("{}/v1/batch", self.0)).send(body).ok()?;
-        let text = response.body_mut().read_to_string().ok()?;
+        let request = http_client(TIMEOUT).post(format!("{}/v1/batch", self.0));
+        let text = request.body(body).send().ok()?.error_for_status().ok()?.text().ok()?;
         let replies: Vec<Value> = text.lines().map(|reply| reply.parse().unwrap()).collect();
         let to = |line: &Value| replies.iter().find(|reply| reply["id"] == line["id"]).cloned();
         lines.iter().map(|line| to(line).filter(|reply| reply["outcome"] != "retry")).collect()
@@ -113,13 +115,8 @@ impl Client {
     }
 }
 
-fn http() -> ureq::Agent {
-    let config = ureq::Agent::config_builder().proxy(None);
-    config.timeout_global(Some(Duration::from_secs(2))).build().into()
-}
-
 pub(crate) fn get(url: &str) -> Option<String> {
-    http().get(url).call().ok()?.body_mut().read_to_string().ok()
+    epochwright_infra::get(url, TIMEOUT).ok()
 }
 
 pub(crate) fn signal(pid: impl ToString, name: &str) {

@@ -1,0 +1,166 @@
+//! The program that runs Kafka and Ceph for `up --replicated`.
+//!
+//! A replicated cluster on one machine is for tests and benchmarks, so an application does not
+//! carry the code that installs and starts those two. A separate program does, which this
+//! repository has in `testing/infra`. `up` chooses the addresses, supervises the launcher's `kafka`
+//! and `ceph` subcommands like any other node, and asks it the [`Question`]s below.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::Program;
+use crate::readiness::Check;
+
+/// A Kafka node uses this many ports in a row: for clients, for its controller, and for its peers.
+pub const KAFKA_PORTS: u16 = 3;
+
+/// An OSD listens on four ports, and moves to others when it was wrongly declared dead.
+pub const OSD_PORTS: u16 = 10;
+
+/// The size of a store replica: room for 12 GB of live data, twice over while it is compacted.
+pub const DEFAULT_STORE_GIB: u32 = 32;
+
+/// The subcommand that takes a [`Question`] as JSON. A program that has it is its own launcher.
+pub const SUBCOMMAND: &str = "replicas";
+
+const ADVICE: &str = "\
+--replicated starts a Kafka and a Ceph for tests, and this program has no launcher for them. Either
+  - leave out --replicated, to use the embedded log and a folder as the store; or
+  - run `cargo build --release -p epochwright-infra` in a clone of Epochwright, and add
+    `--launcher CLONE/target/release/epochwright-infra`; or
+  - start the roles yourself, with your own Kafka and S3, as docs/deploying.md describes.
+For the last two, a Rust application needs the features `kafka` and `s3` of `epochwright`";
+
+/// What `up` asks of a launcher. An exit status of zero means yes, or done.
+#[derive(Serialize, Deserialize)]
+pub enum Question {
+    /// Install Kafka and Ceph if they are missing, and print a [`Prepared`] as JSON.
+    Prepare {
+        /// Where to install them, if not in the launcher's default folder.
+        tools: Option<String>,
+        /// The cluster's folder.
+        dir: PathBuf,
+        /// Where the S3 gateways will listen.
+        gateways: Vec<SocketAddr>,
+    },
+    /// Do all the Kafka nodes vote, and has each of them every record?
+    IsLogWhole {
+        /// The nodes' addresses, with commas between them.
+        peers: String,
+    },
+    /// Are all the store's replicas up?
+    IsStoreWhole {
+        /// Where Ceph is installed.
+        tools: PathBuf,
+        /// The cluster's folder.
+        dir: PathBuf,
+        /// Where Ceph's monitors listen.
+        monitors: Vec<SocketAddr>,
+    },
+}
+
+/// The answer to [`Question::Prepare`].
+#[derive(Serialize, Deserialize)]
+pub struct Prepared {
+    /// The absolute path of the folder that Kafka and Ceph are installed in.
+    pub tools: String,
+    /// The store's address, for a worker's `--store`.
+    pub store: String,
+}
+
+/// What the application's program was built with.
+#[derive(Clone, Copy)]
+pub struct Build {
+    /// Whether it has the launcher's subcommands.
+    pub is_launcher: bool,
+    /// Whether it has the feature `kafka`.
+    pub kafka: bool,
+    /// Whether it has the feature `s3`.
+    pub s3: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Launcher(pub Program);
+
+impl Launcher {
+    /// The launcher that was `named`, or else this program, provided that the nodes can use it.
+    pub(crate) fn find(named: Option<&Path>, build: Build) -> anyhow::Result<Self> {
+        let program = match named {
+            Some(path) => Program::from(&path.canonicalize().with_context(|| {
+                format!("cannot find the launcher {}; give its path", path.display())
+            })?),
+            None if build.is_launcher => Program::own()?,
+            None => bail!(ADVICE),
+        };
+        let missing = match (build.kafka, build.s3) {
+            (true, true) => return Ok(Self(program)),
+            (false, true) => "the feature `kafka`",
+            (true, false) => "the feature `s3`",
+            (false, false) => "the features `kafka` and `s3`",
+        };
+        bail!(
+            "this program was built without {missing}; for --replicated, give `epochwright` \
+             `features = [\"kafka\", \"s3\"]` in Cargo.toml"
+        )
+    }
+
+    pub(crate) fn prepare(
+        &self,
+        tools: Option<String>,
+        dir: &Path,
+        gateways: &[SocketAddr],
+    ) -> anyhow::Result<Prepared> {
+        let question = Question::Prepare { tools, dir: dir.into(), gateways: gateways.into() };
+        let launcher = &self.0.path;
+        let output = self.command(&question).stderr(Stdio::inherit()).output();
+        let output = output.with_context(|| format!("cannot run the launcher {launcher}"))?;
+        ensure!(
+            output.status.success(),
+            "the launcher {launcher} could not prepare Kafka and Ceph"
+        );
+        serde_json::from_slice(&output.stdout)
+            .with_context(|| format!("{launcher} does not answer as a launcher does"))
+    }
+
+    /// Holds once the launcher answers `question` with yes.
+    pub(crate) fn check(&self, subject: &str, question: Question) -> Check {
+        let launcher = self.clone();
+        Check::new(subject, move || {
+            launcher.command(&question).output().is_ok_and(|output| output.status.success())
+        })
+    }
+
+    fn command(&self, question: &Question) -> Command {
+        let mut command = self.0.command();
+        let question = serde_json::to_string(question).expect("its paths are UTF-8");
+        command.args([SUBCOMMAND, &question]).stdin(Stdio::null());
+        command
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_names_what_is_missing() {
+        let refusal = |named: Option<&str>, is_launcher, kafka, s3| {
+            let found = Launcher::find(named.map(Path::new), Build { is_launcher, kafka, s3 });
+            found.err().map(|error| error.to_string())
+        };
+        assert_eq!(refusal(None, true, true, true), None);
+        assert_eq!(refusal(Some("/bin/sh"), false, true, true), None);
+        for (refusal, reason) in [
+            (refusal(None, false, true, true), "--launcher"),
+            (refusal(Some("/no/such"), true, true, true), "cannot find the launcher /no/such"),
+            (refusal(Some("/bin/sh"), false, false, true), "without the feature `kafka`"),
+            (refusal(None, true, true, false), "without the feature `s3`"),
+        ] {
+            assert!(refusal.as_ref().is_some_and(|text| text.contains(reason)), "{refusal:?}");
+        }
+    }
+}

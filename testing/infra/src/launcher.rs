@@ -1,0 +1,57 @@
+//! The subcommands that make a program a launcher for `up --replicated`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use epochwright_local::launcher::{Prepared, Question, SUBCOMMAND};
+
+use crate::{ceph, kafka, replicas, tools};
+
+#[derive(clap::Subcommand)]
+pub enum Launcher {
+    /// Run one node of a three-node Kafka cluster for tests and benchmarks, installing Kafka if needed
+    Kafka(kafka::KafkaArgs),
+    /// Run one node of a Ceph store for tests and benchmarks, installing Ceph if needed
+    #[command(subcommand)]
+    Ceph(ceph::CephNode),
+    /// Answer a question from `up`
+    #[command(name = SUBCOMMAND, hide = true)]
+    Answer { question: String },
+}
+
+impl Launcher {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Kafka(args) => match kafka::run(args)? {},
+            Self::Ceph(node) => ceph::run(&node),
+            Self::Answer { question } => answer(
+                serde_json::from_str(&question)
+                    .context("`up` and its launcher must be of the same version")?,
+            ),
+        }
+    }
+}
+
+fn answer(question: Question) -> anyhow::Result<()> {
+    match question {
+        Question::Prepare { tools, dir, gateways } => {
+            let tools = std::path::absolute(tools.map_or_else(tools::default_dir, PathBuf::from))?;
+            std::thread::scope(|scope| {
+                let ceph = scope.spawn(|| ceph::install(&tools));
+                kafka::install(&tools)?;
+                ceph.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })?;
+            let (tools, store) =
+                (tools.display().to_string(), ceph::store_address(&gateways, &dir)?);
+            println!("{}", serde_json::to_string(&Prepared { tools, store })?);
+        }
+        Question::IsLogWhole { peers } => {
+            ensure!(replicas::kafka_caught_up(&peers), "a log replica is missing or behind");
+        }
+        Question::IsStoreWhole { tools, dir, monitors } => {
+            let toolbox = ceph::Toolbox::open(&tools, &dir, &monitors)?;
+            ensure!(toolbox.has_all_replicas(), "a store replica is missing");
+        }
+    }
+    Ok(())
+}
