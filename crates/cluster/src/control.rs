@@ -123,13 +123,13 @@ pub enum ControlRecord {
 impl ControlRecord {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, vec![FORMAT]).expect("a vector takes any write");
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes.extend(crc_fast::crc32_iso_hdlc(&bytes).to_le_bytes());
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let (body, checksum) = bytes.split_last_chunk().ok_or(Malformed("control record"))?;
-        if crc32fast::hash(body) != u32::from_le_bytes(*checksum) {
+        if crc_fast::crc32_iso_hdlc(body) != u32::from_le_bytes(*checksum) {
             return Err(Malformed("control record: wrong checksum"));
         }
         let [FORMAT, body @ ..] = body else {

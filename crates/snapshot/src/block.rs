@@ -7,7 +7,7 @@
 //! The checksum also covers the object's name and the block's offset, so a sound block that comes
 //! from the wrong place fails it.
 
-use crc32fast::Hasher;
+use crc_fast::{CrcAlgorithm, Digest};
 
 use crate::Error;
 use crate::name::ObjectName;
@@ -23,7 +23,7 @@ pub(crate) struct Framing {
 
 impl Framing {
     pub(crate) fn new(object: ObjectName) -> Self {
-        Self { object, seed: crc32fast::hash(object.to_string().as_bytes()) }
+        Self { object, seed: crc_fast::crc32_iso_hdlc(object.to_string().as_bytes()) }
     }
 
     /// Leaves room for a header. The body follows, and then [`close`](Self::close).
@@ -54,9 +54,11 @@ impl Framing {
     }
 
     fn checksum(&self, body: &[u8], offset: u64) -> [u8; 4] {
-        let mut hasher = Hasher::new_with_initial(self.seed);
+        // Carries on from the name, whose checksum is the inverse of the state that it left.
+        let mut hasher =
+            Digest::new_with_init_state(CrcAlgorithm::Crc32IsoHdlc, (!self.seed).into());
         hasher.update(&offset.to_le_bytes());
         hasher.update(body);
-        hasher.finalize().to_le_bytes()
+        (hasher.finalize() as u32).to_le_bytes()
     }
 }

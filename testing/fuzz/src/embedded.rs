@@ -23,7 +23,7 @@ pub(crate) fn run(mut input: &[u8]) -> bool {
     while let Some(piece) = piece() {
         let length = piece.len().saturating_sub(OFFSET_BYTES) as u32;
         let sealed = [&length.to_be_bytes(), piece].concat();
-        file.extend([&crc32fast::hash(&sealed).to_be_bytes()[..], &sealed].concat());
+        file.extend([&crc_fast::crc32_iso_hdlc(&sealed).to_be_bytes()[..], &sealed].concat());
     }
     file.extend(input);
 

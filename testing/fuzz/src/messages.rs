@@ -50,7 +50,7 @@ pub(crate) fn log(input: &[u8]) -> bool {
             Ok(again.finish())
         });
     }
-    let sealed = [&input[1..], &crc32fast::hash(&input[1..]).to_le_bytes()].concat();
+    let sealed = [&input[1..], &crc_fast::crc32_iso_hdlc(&input[1..]).to_le_bytes()].concat();
     is_stable(&sealed, |bytes| {
         let (record, mut log) = (ControlRecord::decode(bytes)?, ControlLog::default());
         for offset in 0..3 {

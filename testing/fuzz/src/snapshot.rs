@@ -95,10 +95,8 @@ fn seal(name: &str, mut object: Vec<u8>) -> Vec<u8> {
     {
         let end = start + BLOCK_HEADER_BYTES + body.len();
         let offset = if end + FOOTER_BYTES == size { u64::MAX } else { start as u64 };
-        let mut checksum = crc32fast::Hasher::new_with_initial(crc32fast::hash(name.as_bytes()));
-        checksum.update(&offset.to_le_bytes());
-        checksum.update(body);
-        header[4..].copy_from_slice(&checksum.finalize().to_le_bytes());
+        let covered = [name.as_bytes(), &offset.to_le_bytes(), body].concat();
+        header[4..].copy_from_slice(&crc_fast::crc32_iso_hdlc(&covered).to_le_bytes());
         start = end;
     }
     object

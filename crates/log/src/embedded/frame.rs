@@ -12,7 +12,7 @@ pub(super) fn encode(offset: Offset, record: &[u8], frames: &mut Vec<u8>) {
     frames.put_u32(record.len() as u32);
     frames.put_u64(offset);
     frames.put_slice(record);
-    let checksum = crc32fast::hash(&frames[start + 4..]);
+    let checksum = crc_fast::crc32_iso_hdlc(&frames[start + 4..]);
     frames[start..start + 4].copy_from_slice(&checksum.to_be_bytes());
 }
 
@@ -21,6 +21,6 @@ pub(super) fn decode(frames: &mut Bytes) -> Option<Record> {
     let mut header = frames.get(..HEADER_BYTES)?;
     let (checksum, length, offset) = (header.get_u32(), header.get_u32(), header.get_u64());
     let end = HEADER_BYTES + length as usize;
-    (crc32fast::hash(frames.get(4..end)?) == checksum)
+    (crc_fast::crc32_iso_hdlc(frames.get(4..end)?) == checksum)
         .then(|| Record { offset, bytes: frames.split_to(end).split_off(HEADER_BYTES) })
 }

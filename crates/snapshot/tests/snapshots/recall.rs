@@ -13,7 +13,7 @@ const EACH_ROUND: usize = 100;
 
 /// In no useful order.
 fn id(number: usize) -> Vec<u8> {
-    crc32fast::hash(&number.to_le_bytes()).to_string().into_bytes()
+    crc_fast::crc32_iso_hdlc(&number.to_le_bytes()).to_string().into_bytes()
 }
 
 /// Random, so that compression cannot hide a read of it.

@@ -74,7 +74,7 @@ impl Unreliable {
 #[async_trait]
 impl ObjectStore for Unreliable {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        let checksum = crc32fast::hash(&bytes);
+        let checksum = crc_fast::crc32_iso_hdlc(&bytes);
         let first = *self.checksums.lock().entry(name.to_owned()).or_insert(checksum);
         assert_eq!(checksum, first, "{name} was given to two different objects");
         {
