@@ -6,6 +6,7 @@ mod compare;
 mod figures;
 mod large;
 mod mutants;
+mod product;
 mod python;
 mod rescale;
 mod tls;
@@ -38,6 +39,8 @@ enum Task {
     Tls(tls::Tls),
     /// Draw an SVG from the JSON that `bench` prints
     Chart(chart::Chart),
+    /// Check what an application gets with no features: its lints, rustdoc and dependencies
+    Product,
     /// Install the Python package into .venv, and run only its checks
     Python,
     /// Follow docs/tutorial.md in an empty folder
@@ -58,6 +61,7 @@ fn main() -> anyhow::Result<()> {
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
     match task {
         Task::Test { quick } => test(quick),
+        Task::Product => product::check(),
         Task::Python => python::test(false),
         Task::Tutorial => python::install().and_then(|_| tutorial::follow()),
         Task::Mutants => mutants::run(),
@@ -77,8 +81,7 @@ fn test(quick: bool) -> anyhow::Result<()> {
     require_component("clippy", "clippy")?;
     cargo("fmt --all --check")?;
     cargo("clippy --workspace --all-targets --locked -- -D warnings")?;
-    // The workspace turns every feature on, so this is the only build without them.
-    cargo("clippy --package epochwright --locked -- -D warnings")?;
+    product::check()?;
     // Cargo runs one test program at a time, so only tests within a program compete.
     cargo("test --workspace --locked --no-fail-fast")?;
     if !quick {

@@ -68,6 +68,7 @@ impl Call {
         Self { is_read: true, ..self }
     }
 
+    /// The request ID that the call is sent with, however often that is.
     pub fn id(&self) -> &str {
         &self.id
     }

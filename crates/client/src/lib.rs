@@ -14,6 +14,8 @@
 //!
 //! Left out: calls that are in flight together have no order. Await one to have it before another.
 
+#![warn(missing_docs)]
+
 mod batch;
 mod call;
 mod gateways;
@@ -76,6 +78,7 @@ impl Client {
         Self::with_options(gateways, Options::default())
     }
 
+    /// Like [`new`](Self::new), with a token, a certificate to trust or other time limits.
     pub fn with_options(
         gateways: impl IntoIterator<Item: AsRef<str>>,
         Options { token, ca, timeout, id_lifetime }: Options,

@@ -36,10 +36,12 @@ struct Gateway {
 }
 
 impl Liveness {
+    /// For this many gateways, numbered from 0. None is silent at first.
     pub fn new(gateways: usize) -> Self {
         Self((0..gateways).map(|_| Gateway::default()).collect())
     }
 
+    /// Whether the gateway has stopped answering, so that requests should go elsewhere.
     pub fn is_silent(&self, gateway: usize) -> bool {
         *self.0[gateway].is_silent.borrow()
     }

@@ -10,10 +10,14 @@ use serde_json::value::RawValue;
 /// [`Call::unless_overloaded`](crate::Call::unless_overloaded).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply {
+    /// The request ID, unless the gateway could not read one.
     pub id: Option<String>,
+    /// Whether the call took effect.
     pub outcome: Outcome,
+    /// What the function returned, as JSON, if the call committed.
     #[serde(default, deserialize_with = "even_null", skip_serializing_if = "Option::is_none")]
     pub result: Option<Box<RawValue>>,
+    /// The reason, if the call did not commit.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
     /// Its place in the serial order, unless it was rejected.
@@ -25,19 +29,26 @@ fn even_null<'a, D: Deserializer<'a>>(field: D) -> Result<Option<Box<RawValue>>,
     Box::deserialize(field).map(Some)
 }
 
+/// What became of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Outcome {
+    /// Final. The effects are durable.
     Committed,
+    /// Final. The application refused, and the call had no effect.
     Aborted,
+    /// Not known yet. Send the call again with the same ID.
     Retry,
+    /// This attempt had no effect, because it was malformed or not allowed.
     Rejected,
 }
 
 /// A code for programs and a message for people.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Problem {
+    /// A stable name, such as `insufficient_funds`.
     pub code: String,
+    /// An explanation, which may be empty.
     pub message: String,
 }
 
@@ -59,10 +70,16 @@ pub enum Error {
     Rejected(Problem),
     /// The call may have taken effect, or may yet. See also [`is_id_expired`](Self::is_id_expired).
     #[error("the outcome of request {id} is unknown ({cause}); {}", advice(cause))]
-    Unknown { id: String, cause: String },
+    Unknown {
+        /// The request ID, with which the call can safely be sent again.
+        id: String,
+        /// What went wrong with the last attempt.
+        cause: String,
+    },
     /// A read or a question, which has no effects, got no answer in time.
     #[error("no gateway answered in time ({0})")]
     Unreachable(String),
+    /// The call committed, but its result does not fit the type asked for.
     #[error("the call committed, but its result does not fit the type asked for: {0}")]
     UnreadableResult(String),
     /// Nothing was sent.

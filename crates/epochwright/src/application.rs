@@ -16,6 +16,7 @@ use crate::scratch::Scratch;
 use crate::{Entity, Error, Functions, Result, abort, arguments, hash_order, stack};
 
 /// One function, as `#[functions]` describes it.
+#[doc(hidden)]
 pub struct Declaration {
     pub name: &'static str,
     pub internal: bool,

@@ -55,19 +55,28 @@
 //!
 //! Ordering, conflicts, retries and durability are all the engine's business.
 
+#![warn(missing_docs)]
+
+// The hidden modules are public only through `glue`.
+#[doc(hidden)]
 mod addition;
 mod application;
+#[doc(hidden)]
 mod arguments;
 pub mod client;
 mod entity;
 mod error;
+#[doc(hidden)]
 mod field;
+#[doc(hidden)]
 mod frame;
 mod hash_order;
 mod integer;
 mod item_counts;
+#[doc(hidden)]
 mod layout;
 mod route;
+#[doc(hidden)]
 mod schema;
 mod scratch;
 mod stack;

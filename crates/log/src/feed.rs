@@ -44,11 +44,13 @@ impl Feed {
     }
 
     /// Whether the reader was given a record at or after `offset`.
+    #[cfg_attr(not(feature = "kafka"), expect(dead_code))]
     pub(crate) fn has_passed(&self, offset: Offset) -> bool {
         self.next > self.from.max(offset)
     }
 
     /// Checks a record that is fetched again, if it is the last one that the reader was given.
+    #[cfg_attr(not(feature = "kafka"), expect(dead_code))]
     pub(crate) fn recognise(&self, offset: Offset, bytes: &[u8]) -> Result<(), LogError> {
         if self.last.as_ref().is_some_and(|last| last.offset == offset && last.bytes != bytes) {
             let stream = self.stream;

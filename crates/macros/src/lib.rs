@@ -3,6 +3,8 @@
 //! They are documented where applications find them, in the `epochwright` crate. Everything that
 //! can be ordinary code lives there too; these only write the glue that needs names and types.
 
+#![warn(missing_docs)]
+
 mod body;
 mod entity;
 mod fingerprint;
@@ -14,17 +16,20 @@ mod value;
 
 use proc_macro::TokenStream;
 
+/// Use it as `epochwright::entity`.
 #[proc_macro_attribute]
 pub fn entity(options: TokenStream, item: TokenStream) -> TokenStream {
     entity::expand(options.into(), item.into()).unwrap_or_else(|e| e.into_compile_error()).into()
 }
 
+/// Use it as `epochwright::functions`.
 #[proc_macro_attribute]
 pub fn functions(options: TokenStream, item: TokenStream) -> TokenStream {
     syn::parse_macro_input!(options as syn::parse::Nothing);
     functions::expand(item.into()).unwrap_or_else(|e| e.into_compile_error()).into()
 }
 
+/// Use it as `epochwright::value`.
 #[proc_macro_attribute]
 pub fn value(options: TokenStream, item: TokenStream) -> TokenStream {
     syn::parse_macro_input!(options as syn::parse::Nothing);

@@ -1,5 +1,7 @@
 //! The processes and their command line: sockets, threads and clocks.
 
+#![warn(missing_docs)]
+
 mod ask;
 mod cli;
 mod coordinator;

@@ -29,6 +29,7 @@
 //! assert_eq!(race.iter().filter(|call| call.outcome().is_ok()).count(), 1);
 //! ```
 
+#[doc(hidden)]
 pub(crate) mod cluster;
 mod routes;
 
@@ -53,7 +54,9 @@ pub type Outcome<T> = Result<T, Refusal>;
 /// The `error` that a client would get for an aborted or a rejected call.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Refusal {
+    /// A stable name, such as `insufficient_funds`.
     pub code: String,
+    /// An explanation, which may be empty.
     pub message: String,
 }
 
@@ -68,6 +71,7 @@ impl Kit {
         Self::with_workers(application, 3)
     }
 
+    /// With this many workers, of which there must be at least one.
     pub fn with_workers(application: Application, workers: u16) -> Self {
         assert!(workers > 0, "a cluster needs at least one worker");
         Self { cluster: RefCell::new(Cluster::new(Arc::new(application), workers)) }
@@ -101,6 +105,7 @@ impl Kit {
         self.cluster.borrow().time
     }
 
+    /// Moves the cluster's time forward.
     pub fn advance(&self, by: Duration) {
         self.cluster.borrow_mut().time += by.as_micros() as u64;
     }
