@@ -45,7 +45,7 @@ pub struct ChaosArgs {
     #[arg(long, default_value = "4k", value_parser = larkspur_bench::count::<u64>)]
     rate: u64,
     /// Reads a second beside them
-    #[arg(long, default_value = "0", value_parser = epochwright_bench::count::<u64>)]
+    #[arg(long, default_value = "0", value_parser = larkspur_bench::count::<u64>)]
     read_rate: u64,
     /// Wallets in each workload; fewer make each --fault's set-up shorter [default: by the workload]
     #[arg(long, value_parser = larkspur_bench::count::<u32>)]
