@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from openapi_spec_validator import validate
 
-from cluster import COMMAND, LARKSPUR, TOOLS, Cluster, free_port, run, up, wait_until
+from cluster import LARKSPUR, TOOLS, Cluster, free_port, run, up, wait_until
 from epochwright import Aborted, Client
 
 SMALL_APP = '''
