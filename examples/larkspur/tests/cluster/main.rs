@@ -23,7 +23,7 @@ const LARKSPUR: &str = match option_env!("LARKSPUR_PROGRAM") {
     None => TOOLS,
 };
 
-/// The program that has `chaos` and `demo`, whichever version they run.
+/// The program that has `chaos`, `demo`, `kafka` and `ceph`, whichever version is tested.
 const TOOLS: &str = env!("CARGO_BIN_EXE_larkspur");
 
 /// A cluster in a fresh folder. Bound in this order, the cluster is dropped first.

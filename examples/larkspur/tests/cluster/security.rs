@@ -12,10 +12,11 @@ use epochwright_infra::Cluster;
 use epochwright_local::{Program, Role};
 use larkspur_bench::{Options, Transport, Workload};
 
-use crate::{LARKSPUR, start};
+use crate::{LARKSPUR, TOOLS, start};
 
 fn run(words: &str) -> Output {
-    let mut command = Command::new(LARKSPUR);
+    let is_launcher = words.starts_with("kafka ") || words.starts_with("ceph ");
+    let mut command = Command::new(if is_launcher { TOOLS } else { LARKSPUR });
     command.args(words.split(' ')).env_remove("EPOCHWRIGHT_INSECURE").output().unwrap()
 }
 
