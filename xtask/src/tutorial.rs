@@ -35,8 +35,7 @@ pub(crate) fn follow() -> anyhow::Result<()> {
         .env(
             "CARGO_TARGET_DIR",
             std::env::var_os("CARGO_TARGET_DIR").unwrap_or(clone.join("target").into()),
-        )
-        .env("CARGO_PROFILE_DEV_DEBUG", "line-tables-only"))
+        ))
 }
 
 fn script(tutorial: &str) -> anyhow::Result<String> {
