@@ -37,7 +37,8 @@ pub(super) fn measure(
         let waves = format!("{calm}:1s,{rate}:{seconds}s,{calm}:{CALM_SECONDS}s");
         runs.push((rate, run(&waves, 1 + seconds + CALM_SECONDS)?));
     }
-    let best = runs.iter().map(|(_, run)| goodput(run, 1, seconds)).fold(0.0, f64::max);
+    // Beyond that, cheap functions are favoured, so that goodput may be higher still.
+    let best = runs[..2].iter().map(|(_, run)| goodput(run, 1, seconds)).fold(0.0, f64::max);
     for (rate, run) in runs {
         let p99 = Vec::from_iter(run.each_second("p99_ms"));
         let (goodput, end) = (goodput(&run, 1, seconds), 1 + seconds as usize);

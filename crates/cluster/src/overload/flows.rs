@@ -66,8 +66,13 @@ impl Demand {
             _ => None,
         }));
         let hot = self.count(&calls, waited, size);
-        let heavy = self.heavy(size.spent / size.shards * size.tuning.light_share);
+        let mut heavy = self.heavy(size.spent / size.shards * size.tuning.light_share);
         self.last_shed.retain(|_, at| now - *at < size.hold());
+        // A throttled flood may look smaller than the other flows, which are safe while epochs are short.
+        let is_calm = size.last_epoch < size.tuning.overload_wait;
+        if size.has_flood(now) && is_calm && !self.last_shed.is_empty() {
+            heavy = self.last_shed.keys().copied().collect();
+        }
 
         let mut shed = Vec::new();
         for (index, flows) in calls {

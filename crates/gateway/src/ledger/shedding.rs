@@ -34,9 +34,9 @@ impl Ledger {
         bytes.push(self.queue.bytes);
         let sweeps = (waited.div_duration_f64(limits::SWEEP) * 2.0 / 3.0) as usize;
         bytes.drain(..bytes.len().saturating_sub(sweeps + 1));
-        if waited > TUNING.overload_wait
-            && bytes.len() > sweeps
-            && self.queue.bytes > bytes[sweeps / 2] * 5 / 4
+        // Once a flow is throttled, it is the likely cause of whatever else waits.
+        let timeout = if self.rates.is_empty() { 2 * TUNING.overload_wait } else { TUNING.hold };
+        if waited > timeout && bytes.len() > sweeps && self.queue.bytes > bytes[sweeps / 2] * 5 / 4
         {
             let calls = queued.clone().flat_map(|(_, it)| it.submission.calls.flows());
             let flows = calls.take(SAMPLES).map(|(_, flows)| flows);
