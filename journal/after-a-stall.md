@@ -1,5 +1,7 @@
 # After a stall: a bound that held itself down
 
+This describes the code up to 4f644d1. See [one controller for overload](overload.md) for what replaced it.
+
 `mixed` at 20,000 calls a second had a p99 of 14 s in 2 runs of 14, and always on two cores, though
 the engine shed nothing. Timings here are single runs on the embedded log, beside compilers and
 other clusters (load average 50 to 100).

@@ -1,5 +1,7 @@
 # A flood at one entity
 
+This describes the code up to 4f644d1. See [one controller for overload](overload.md) for what replaced it.
+
 Calls to an entity that is offered ten times what it can do must at most double the p99 of other calls.
 [Windows at the gateway](peak.md#a-crowd-at-one-entity) once achieved that. After the sale had been tuned they
 did not: beside 2,000,000 calls a second to one floor, 20,000 transfers a second went from about 27 ms to 148, 155

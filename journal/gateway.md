@@ -49,6 +49,8 @@ only 2 ms to the tail. Against Kafka it became [2 to 6 ms](peak.md).
 
 ## Admission
 
+This was [replaced](overload.md) after 4f644d1.
+
 These figures come from the real ledger in simulated time (`crates/gateway/src/ledger/tests`), so
 they are exact. The flood is twice the capacity for 20 s, then half of it. The model's cluster can
 commit 94% of its nominal capacity. The pause is 1 s at 125,000 calls a second, with room for 200,000.

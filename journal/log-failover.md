@@ -10,6 +10,8 @@ Three things had to change. The first two are in the runtime, and so help with a
 
 ## A pause is not overload
 
+Workers now [decide this](overload.md), by a similar rule.
+
 A gateway took a wait of 1.5 s for congestion, and then held half a second of the cluster's recent work. In a pause that
 is nothing, so it refused everything. Now the time in which no call is answered is added to the 1.5 s, up to 3.5 s in
 all. The allowance shrinks with the wait, and in any case within eight times the pause.
