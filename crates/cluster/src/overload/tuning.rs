@@ -47,7 +47,7 @@ impl Tuning {
         max_work: Duration::from_millis(40),
         work_per_wait: 16.0,
         first_rate: 20_000.0,
-        min_calls: 64.0,
+        min_calls: 128.0,
         flood_work: Duration::from_millis(4),
         overload_wait: Duration::from_millis(100),
         hopeless_wait: Duration::from_millis(3500),
