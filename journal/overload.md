@@ -57,15 +57,16 @@ At 250,000 `sale` calls a second on 8 workers, none was refused by a new cluster
   lane: a p99 of 870 ms. A flow whose calls keep being deferred is now metered too.
 - **We forgot the gateway's own queue.** With Kafka, a flood of 2,000,000 a second filled it before any reply came, and other calls waited 5 s.
 - **Overload outlasted its queue.** In the simulator, a client that sent a burst every second got 80 ms of service each time.
+- **We tried to tell a burst by its arriving all at once.** That delayed the verdict by an epoch, and spared no burst that mattered.
 - **A new worker began with a guess**, and 624 calls were refused when 64 workers grew to 96. It now takes the others' estimate.
 
 ## What it leaves
 
 - **The code is not shorter.** The mechanisms had 691 lines at cb628a7, beside 253 for rations and the crowd pass, and 755 just before
-  this change. They now have about 930. Their named constants went from 36 and 38 to 21, of which 15 are in one struct.
-- **A flood's start hurts others.** On a saturated machine with Kafka, their p99 was 0.7 to 1.3 s for a second or two. After that it was
-  36 to 54 ms against 30 alone in the quietest run. Three of four such runs refused some of their calls, up to 4%. We fixed two causes, and
-  the second fix has not been run there.
+  this change. They now have about 935. Their named constants went from 36 and 38 to 22, of which 16 are in one struct.
+- **A flood's start hurts others.** On a saturated machine with Kafka, beside 2,000,000 a second, their p99 was 0.7 to 1.3 s for a second or
+  two. Three of four runs before the last fix also refused some of their calls, up to 6%. The one run after it refused none, and from the
+  flood's third second their p99 was 85 to 106 ms, against 80 to 108 alone. In the quietest run it was 36 to 54 ms against 30.
 - Where an epoch takes 90 ms, an overload's first second is over 250 ms. A quicker verdict would refuse calls in a mere surge.
 - A cluster that is slower than its load for 0.2 s refuses calls, where it used to be late. That includes a noisy host.
 - Cheap functions are favoured, so overload changes the mix of calls.

@@ -8,9 +8,9 @@
 //! (Cardwell et al., 2016). Where larger epochs conflict more, the rate falls and so does the size,
 //! so a backlog cannot make epochs less efficient.
 //!
-//! **Overload**, for each shard's [`Shedder`]. A long queue alone is not overload: after a burst or a pause it drains. It is
-//! overload if calls still arrive faster than they are taken, and the cluster has been working at
-//! full size for most of the time that the oldest call has waited.
+//! **Overload**, for each shard's [`Shedder`]. A long queue alone is not overload: after a burst or
+//! a pause it drains. It is overload if calls still arrive faster than they are taken, and the
+//! cluster has been working at full size for most of the time that the oldest call has waited.
 //!
 //! **Shedding.** An epoch then also takes every record that has waited too long, and refuses the
 //! calls beyond its size. They come from the largest [flows](flows). Each reply names its flow, and
