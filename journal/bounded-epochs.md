@@ -92,7 +92,7 @@ The first row's `best-available` had 8 workers and 2,000 calls an epoch, and the
   so the control log now remembers the last 1,024 of those for good.
 - A replay scouts for deferred calls as the first run did, so that it has the same copies. Under another placement
   it may still have to hand the rest of an epoch to one worker.
-- Transactions that really conflict run on one worker, whether or not they conflict with each other.
+- Transactions that really conflict run on one worker, whether or not they conflict with each other. [TPC-C](tpcc.md) changed that.
 
 ## End to end
 
