@@ -63,7 +63,7 @@ At 250,000 `sale` calls a second on 8 workers, none was refused by a new cluster
 ## What it leaves
 
 - **The code is not shorter.** The mechanisms had 691 lines at cb628a7, beside 253 for rations and the crowd pass, and 755 just before
-  this change. They now have about 935. Their named constants went from 36 and 38 to 22, of which 16 are in one struct.
+  this change. They now have 930. Their named constants went from 36 and 38 to 24, of which 17 are in one struct.
 - **A flood's start hurts others.** On a saturated machine with Kafka, beside 2,000,000 a second, their p99 was 0.7 to 1.3 s for a second or
   two. Three of four runs before the last fix also refused some of their calls, up to 6%. The one run after it refused none, and from the
   flood's third second their p99 was 85 to 106 ms, against 80 to 108 alone. In the quietest run it was 36 to 54 ms against 30.
