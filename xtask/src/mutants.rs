@@ -166,15 +166,15 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the plan does not say which calls were dropped",
-        edits: &[("engine/src/admission.rs", "{ directions.drops(order) }", "{ maybe_old }")],
+        edits: &[("engine/src/epoch/admission.rs", "{ directions.drops(order) }", "{ maybe_old }")],
     },
     Mutant {
         bug: "an ID stays cleared after its call has run",
-        edits: &[("engine/src/admission.rs", "door.recalls.end_clearance(id);", "")],
+        edits: &[("engine/src/epoch/admission.rs", "door.recalls.end_clearance(id);", "")],
     },
     Mutant {
         bug: "a write that repeats a value still in the store counts in the digest",
-        edits: &[("engine/src/large/mod.rs", "self.summary() == other.summary()", "false")],
+        edits: &[("engine/src/model/large/mod.rs", "self.summary() == other.summary()", "false")],
     },
     Mutant {
         bug: "a load that did not fit in memory is never tried again",
@@ -192,7 +192,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a value from the store fills a cell whatever its hash",
-        edits: &[("engine/src/large/cache.rs", " && large.summary() == found.summary", "")],
+        edits: &[("engine/src/model/large/cache.rs", " && large.summary() == found.summary", "")],
     },
     Mutant {
         bug: "a value is sought in the oldest segment first",
@@ -224,7 +224,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "an epoch's time follows a clock that jumps back",
-        edits: &[("engine/src/step.rs", "stamp.time.max(time)", "time")],
+        edits: &[("engine/src/step/mod.rs", "stamp.time.max(time)", "time")],
     },
 ];
 
@@ -269,7 +269,7 @@ const ADDITION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a deferred call outlives its ID",
-        edits: &[("engine/src/admission.rs", "Fate::Shed | Fate::Deferred(..) if", "Fate::Shed if")],
+        edits: &[("engine/src/epoch/admission.rs", "Fate::Shed | Fate::Deferred(..) if", "Fate::Shed if")],
     },
     Mutant {
         bug: "a reply is forgotten by the time of a checkpoint that may not count",

@@ -4,17 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::admission::{Door, Requests};
-use crate::closing::{self, Closing};
-use crate::commit::{self, Borrower, Commit, Lent, Loans, Policy, Said, Shares};
-use crate::dispatch::{self, Dispatched};
-use crate::plan::Directions;
-use crate::post::Post;
+use crate::commit::{self, Borrower, Commit, Context, Lent, Loans, Policy, Said};
+use crate::epoch::admission::{Door, Requests};
+use crate::epoch::closing::{self, Closing};
+use crate::epoch::dispatch::{self, Dispatched};
+use crate::epoch::recall::Recalls;
+use crate::model::transaction::Order;
 use crate::reads::{self, Reads};
-use crate::recall::Recalls;
 use crate::run::Runner;
 use crate::state::State;
-use crate::transaction::Order;
+use crate::step::directions::Directions;
+use crate::step::post::Post;
+use crate::step::shares::Shares;
 use crate::{
     Absent, Application, Batch, Call, Changes, Epoch, EpochReport, Facts, Found, Inbox, Monitor,
     Opening, Outbox, Partition, PartitionId, Placement, Progress, Recall, Refusal, RequestHash,
@@ -59,17 +60,6 @@ struct RunningEpoch {
 enum Phase {
     Dispatching { skips_repeats: bool },
     Committing(Box<Commit>),
-}
-
-/// What a phase works with during one step.
-pub(crate) struct Context<'a> {
-    pub(crate) state: &'a mut State,
-    pub(crate) runner: &'a mut Runner,
-    pub(crate) post: &'a mut Post,
-    pub(crate) policy: &'a mut Policy,
-    pub(crate) lent: &'a mut Lent,
-    pub(crate) directions: &'a Directions,
-    pub(crate) tally: &'a mut Tally,
 }
 
 impl Engine {

@@ -10,6 +10,9 @@
 //!
 //! Reads run beside the epochs, on the state between two of them (`reads`).
 //!
+//! The modules are layers, and each imports only from those before it: `model`, `state`, `run`, `step`,
+//! `commit`, `epoch` and `reads`, `engine`.
+//!
 //! Invariants:
 //!
 //! - Given its input, its [`Stamp`] and its [`Plan`], an epoch has the same outcome and digest on
@@ -19,74 +22,53 @@
 //!
 //! Left out: delivering parcels, storing anything, and deciding when a reply may leave.
 
-mod admission;
-mod application;
-mod changes;
-mod closing;
 mod commit;
-mod description;
-mod dispatch;
 mod engine;
-pub mod expiry;
-mod integer;
-mod key;
-pub mod kind;
-mod large;
+mod epoch;
 mod lockstep;
-mod monitor;
-mod placement;
-mod plan;
-mod post;
-mod prefetch;
+mod model;
 mod reads;
-mod recall;
-mod reply;
-mod request;
-mod reservation;
-mod row;
 mod run;
-mod sample;
-mod schema;
-mod secret;
 mod state;
 mod step;
 #[cfg(feature = "testing")]
 pub mod testing;
-mod text;
-mod transaction;
 #[cfg(test)]
 mod transcripts;
-mod vet;
-mod waiter;
-mod writes;
 
-pub use application::{
-    Abort, Application, FieldId, Function, FunctionId, Invocation, Json, Scope, Stop, Stored,
-};
-pub use changes::Changes;
-pub use description::{Description, Signature};
 pub use engine::Engine;
-pub use integer::IntegerField;
-pub use large::{Absent, Found};
+pub use epoch::recall::{Recall, Retention};
 pub use lockstep::{Input, Lockstep};
-pub use monitor::{Caution, Monitor, Refusal, Refusals, RequestHash, Ruling, Running, Unmonitored};
-pub use placement::{PartitionId, Placement, WorkerIndex};
-pub use plan::Plan;
-pub use post::append;
+pub use model::application::{
+    Abort, Application, Function, FunctionId, Invocation, Json, Scope, Stop, Stored,
+};
+pub use model::description::{Description, Signature};
+pub use model::encoding::append;
+pub use model::field::FieldId;
+pub use model::integer::IntegerField;
+pub use model::large::{Absent, Found};
+pub use model::monitor::{
+    Caution, Monitor, Refusal, Refusals, RequestHash, Ruling, Running, Unmonitored,
+};
+pub use model::placement::{PartitionId, Placement, WorkerIndex};
+pub use model::reply::{Answer, Position, Reply};
+pub use model::request::{Action, Backlog, Batch, BatchWriter, Call, GatewayId, Request};
+pub use model::reservation::Reservation;
+pub use model::schema::{Claim, FieldSchema, Named, TypeSchema};
+pub use model::schema_history::SchemaHistory;
+pub use model::secret::Secret;
+pub use model::stamp::{Epoch, Stamp};
+pub use model::text::text;
+pub use model::{expiry, kind};
 pub use reads::Router;
-pub use recall::{Recall, Retention};
-pub use reply::{Answer, Position, Reply};
-pub use request::{Action, Backlog, Batch, BatchWriter, Call, GatewayId, Request};
-pub use reservation::Reservation;
 pub use run::limits;
-pub use sample::Sample;
-pub use schema::{Claim, FieldSchema, Named, SchemaHistory, TypeSchema};
-pub use secret::Secret;
+pub use run::sample::Sample;
+pub use run::vet::{Unreadable, vet, vet_values};
+pub use state::changes::Changes;
+pub use state::writes::Writes;
 pub use state::{ExpiringHash, IdHash, Partition, expiring_hash, id_hash};
-pub use step::{Cost, Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Stamp, Tally};
-pub use text::text;
-pub use vet::{Unreadable, vet, vet_values};
-pub use writes::Writes;
+pub use step::plan::Plan;
+pub use step::{Cost, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Tally};
 
 /// Bytes that are not what their format says they should be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

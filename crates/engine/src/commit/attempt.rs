@@ -10,13 +10,14 @@ use std::collections::BTreeSet;
 use super::budget::{Budget, Payer};
 use super::policy::{self, Setback};
 use crate::FunctionId;
-use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap};
-use crate::plan::Direction;
-use crate::row::Row;
-use crate::run::{Footprint, Manner, Need, Outcome, Run, Want};
+use crate::commit::Context;
+use crate::model::key::{EntityKey, KeyMap};
+use crate::model::need::Need;
+use crate::model::row::Row;
+use crate::model::transaction::{Lane, PackedTransaction, Transaction};
+use crate::run::{Footprint, Manner, Outcome, Run, Want};
 use crate::state::{State, Work};
-use crate::transaction::{Lane, PackedTransaction, Transaction};
+use crate::step::directions::Direction;
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Status {

@@ -12,9 +12,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::failures::Cause;
 use crate::FunctionId;
-use crate::transaction::{Lane, Order};
+use crate::model::transaction::{Lane, Order};
+use crate::step::failure::Cause;
 
 /// So much of each run or check is free, because the size of an epoch bounds their number.
 const FREE_TIME: Duration = Duration::from_micros(30);

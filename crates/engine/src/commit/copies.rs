@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use super::loans::Right;
 use super::policy::POPULAR_READERS;
-use crate::key::{EntityKey, KeyMap, KeyRef};
-use crate::row::{PackedRow, Row};
-use crate::run::{Need, Want};
-use crate::transaction::Lane;
+use crate::model::key::{EntityKey, KeyMap, KeyRef};
+use crate::model::need::Need;
+use crate::model::row::{PackedRow, Row};
+use crate::model::transaction::Lane;
+use crate::run::Want;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Copy<'a> {

@@ -3,10 +3,10 @@
 //! States are numbered, and never change. So a visit that finds the number on which it last stood
 //! still stands, and a later pass runs only what a failure has disturbed.
 
-use super::failures::Chain;
-use crate::key::{EntityKey, KeyMap, KeyRef};
-use crate::row::{PackedRow, Row};
+use crate::model::key::{EntityKey, KeyMap, KeyRef};
+use crate::model::row::{PackedRow, Row};
 use crate::state::State;
+use crate::step::failure::Chain;
 
 /// How many entities a transaction touches, as a guess at how much room to reserve.
 const USUAL_VISITS: usize = 5;

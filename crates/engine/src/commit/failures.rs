@@ -4,38 +4,9 @@
 //! the one before wrote, so when one fails all behind it are left out, and no step is needed to say so.
 
 use hashbrown::HashTable;
-use serde::{Deserialize, Serialize};
 
-use crate::transaction::Order;
-
-/// Part of a hash. Chains that share one only leave out more than they must.
-pub(super) type Chain = [u8; 4];
-
-/// Of several, the last in this order counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Cause {
-    /// A visit aborts. That is the transaction's outcome, as long as its other visits stand.
-    Aborts,
-    /// An earlier transaction of its chain has aborted.
-    Behind,
-    /// An entity would have said something else.
-    Conflict,
-    /// A time budget is spent.
-    Busy,
-    /// The transaction's own visits have spent a time budget.
-    TooLong,
-    /// A strict function came after an unsettled write.
-    Exposed,
-    /// A time budget is spent, and too much is waiting for it.
-    Overloaded,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Failure {
-    pub(crate) order: Order,
-    pub(super) chain: Chain,
-    pub(crate) cause: Cause,
-}
+use crate::model::transaction::Order;
+use crate::step::failure::{Cause, Chain, Failure};
 
 pub(super) struct Failures {
     by_order: HashTable<(Order, Cause)>,

@@ -23,14 +23,15 @@ use smallvec::SmallVec;
 
 use super::Message;
 use super::entities::{Entities, EntityId, RowId, Writers};
-use super::failures::{Chain, Failures};
+use super::failures::Failures;
 use super::optimistic::Visitor;
-use crate::engine::Context;
-use crate::key::KeyRef;
-use crate::post::{append, read_all};
-use crate::row::Row;
+use crate::commit::Context;
+use crate::model::encoding::{append, read_all};
+use crate::model::key::KeyRef;
+use crate::model::row::Row;
+use crate::model::transaction::Order;
 use crate::run::Access;
-use crate::transaction::Order;
+use crate::step::failure::Chain;
 use crate::{FieldId, IntegerField, WorkerIndex};
 
 /// What one visit's order and chain take in [`PackedGroup::amounts`].

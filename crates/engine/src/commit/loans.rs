@@ -8,14 +8,15 @@ use std::collections::BTreeMap;
 use super::Message;
 use super::copies::Copy;
 use super::entities::Entities;
-use super::shares::{Share, Shares};
 use crate::WorkerIndex;
-use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap};
-use crate::row::Row;
-use crate::run::{Need, Want};
+use crate::commit::Context;
+use crate::model::key::{EntityKey, KeyMap};
+use crate::model::need::Need;
+use crate::model::row::Row;
+use crate::model::transaction::{Lane, Transaction};
+use crate::run::Want;
 use crate::state::{State, WARMED_AT_ONCE};
-use crate::transaction::{Lane, Transaction};
+use crate::step::shares::{Share, Shares};
 
 /// The large values that a worker lends in one step, shared equally by the borrowers. So none
 /// receives more either. A transaction that goes without ends up in the serial lane's rounds, which

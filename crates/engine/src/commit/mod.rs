@@ -21,7 +21,7 @@
 //! touched, much as after a reconnaissance query in Calvin (Thomson et al., 2012). At first it runs
 //! at its root again. If it keeps conflicting it moves to the [serial lane](serial), which runs
 //! ahead of everything else, and in the same steps. Transactions that might conflict there go to the
-//! same worker, and others to different ones: see [shares].
+//! same worker, and others to different ones: see [shares](crate::step::shares).
 //!
 //! ```text
 //! step  new: Ada buys seat 1, Bob too       deferred: Cy's transfer, in the serial lane
@@ -40,7 +40,9 @@
 
 mod attempt;
 mod budget;
+mod context;
 mod copies;
+mod demands;
 mod entities;
 mod failures;
 mod groups;
@@ -49,16 +51,16 @@ mod optimistic;
 mod pass;
 mod policy;
 mod serial;
-mod shares;
 
 use attempt::Look;
 pub(crate) use attempt::{Attempt, Status};
 pub(crate) use budget::{Budget, Payer};
 use bytes::Bytes;
+pub(crate) use context::Context;
 use copies::Copies;
 pub(crate) use copies::Copy;
+pub(crate) use demands::Demands;
 use entities::Entities;
-pub(crate) use failures::{Cause, Failure};
 use groups::PackedGroup;
 pub(crate) use loans::{Borrower, Lent, Loans};
 use loans::{Right, Room};
@@ -67,14 +69,14 @@ use pass::Rules;
 pub(crate) use policy::Policy;
 use serde::{Deserialize, Serialize};
 use serial::Serial;
-pub(crate) use shares::{Demands, Share, Shares};
 
-use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap, KeyRef};
-use crate::post::{Post, likely_messages, messages};
-use crate::row::{PackedRow, Row};
-use crate::run::{Need, Want};
-use crate::transaction::{Lane, Order, PackedTransaction};
+use crate::model::key::{EntityKey, KeyMap, KeyRef};
+use crate::model::need::Need;
+use crate::model::row::{PackedRow, Row};
+use crate::model::transaction::{Lane, Order, PackedTransaction};
+use crate::run::Want;
+use crate::step::post::{Post, likely_messages, messages};
+use crate::step::shares::Share;
 use crate::{Abort, Facts, Sample, WorkerIndex};
 
 /// With the step that dispatches, the step that runs and a last pass, an epoch has at most seven.
@@ -96,7 +98,7 @@ pub(crate) enum Message<'a> {
     Return(KeyRef<'a>, PackedRow<'a>),
     /// To the serial worker, in a replay: a transaction that has yet to finish.
     Unfinished(PackedTransaction<'a>),
-    /// A parcel for [`closing`](crate::closing), which counts if every worker sends its own.
+    /// A parcel for [`closing`](crate::epoch::closing), which counts if every worker sends its own.
     Offer(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 

@@ -10,17 +10,19 @@ use super::attempt::{Scratch, View, look_again};
 use super::budget::Budget;
 use super::copies::{Copies, Version};
 use super::entities::{Entities, Entity, EntityId, RowId};
-use super::failures::{Cause, Chain, Failures};
+use super::failures::Failures;
 use super::groups::{Groups, Outgoing, PackedGroup};
 use super::pass::{Pass, Rules};
 use super::policy::{HOT_VISITS, Setback};
 use super::{Attempt, Message, Status};
-use crate::engine::Context;
-use crate::key::{EntityKey, KeyRef};
-use crate::post::{append, read_all};
-use crate::run::{Access, Manner, Need, Run, Touch, Want, first_function, limits};
+use crate::commit::Context;
+use crate::model::encoding::{append, read_all};
+use crate::model::key::{EntityKey, KeyRef};
+use crate::model::need::Need;
+use crate::model::transaction::{Lane, Order, PackedTransaction};
+use crate::run::{Access, Manner, Run, Touch, Want, first_function, limits};
 use crate::state::{State, WARMED_AT_ONCE, Work};
-use crate::transaction::{Lane, Order, PackedTransaction};
+use crate::step::failure::{Cause, Chain};
 use crate::{Abort, Facts, FunctionId, RequestHash, Sample, WorkerIndex};
 
 /// What every owner must know of a transaction.

@@ -10,17 +10,18 @@ use super::attempt::Lack;
 use super::budget::{Budget, Payer};
 use super::copies::Copies;
 use super::entities::{Entities, EntityId, Writers};
-use super::failures::{Cause, Failure, Failures};
+use super::failures::Failures;
 use super::groups::{Groups, Unpacked};
 use super::optimistic::{Arena, Guest, Own, Visit, Visitor, allowance};
 use super::policy::{HOT_VISITS, Setback};
 use super::{Message, Status};
-use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap};
-use crate::row::Row;
+use crate::commit::Context;
+use crate::model::key::{EntityKey, KeyMap};
+use crate::model::row::Row;
+use crate::model::transaction::{Lane, Order};
 use crate::run::{Checked, Manner, Run, Verdict, add_all};
 use crate::state::{State, Work};
-use crate::transaction::{Lane, Order};
+use crate::step::failure::{Cause, Failure};
 use crate::{Abort, FunctionId};
 
 #[derive(Clone, Copy)]

@@ -9,10 +9,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Status;
-use super::failures::Cause;
 use super::loans::Lent;
-use crate::key::EntityKey;
-use crate::transaction::{Lane, Order, Transaction};
+use crate::model::key::EntityKey;
+use crate::model::transaction::{Lane, Order, Transaction};
+use crate::step::failure::Cause;
 use crate::{Epoch, FunctionId, RequestHash};
 
 /// A function that fails late again within this many epochs is strict for twice as long as before.

@@ -1,4 +1,4 @@
-//! One worker's [share](super::shares) of the serial lane: it runs its transactions one after
+//! One worker's [share](crate::step::shares) of the serial lane: it runs its transactions one after
 //! another, on copies, and sends the entities back. The lane comes first in the order, so what
 //! finishes here is final.
 //!
@@ -11,11 +11,12 @@ use super::budget::Budget;
 use super::copies::Copies;
 use super::policy::{self, Setback};
 use super::{Attempt, Message, Status};
-use crate::engine::Context;
-use crate::key::{EntityKey, KeyMap};
-use crate::run::{Manner, Need, Want};
+use crate::commit::Context;
+use crate::model::key::{EntityKey, KeyMap};
+use crate::model::need::Need;
+use crate::model::transaction::{Order, PackedTransaction};
+use crate::run::{Manner, Want};
 use crate::state::State;
-use crate::transaction::{Order, PackedTransaction};
 
 #[derive(Default)]
 pub(super) struct Serial {

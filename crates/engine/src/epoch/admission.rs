@@ -4,57 +4,27 @@
 //! *cancelled*: it is already running at its root, so all workers are told to leave it out. These
 //! later attempts, and lookups, wait for the epoch to
 //! close, and are answered from the reply that was recorded for the ID. If that reply may have
-//! been evicted, they wait for the store instead: see [`recall`](crate::recall). A request whose
-//! ID has [expired](crate::expiry) is only told so.
+//! been evicted, they wait for the store instead: see [`recall`](crate::epoch::recall). A request whose
+//! ID has [expired](crate::model::expiry) is only told so.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use crate::engine::Context;
-use crate::recall::Recalls;
-use crate::request::{ActionKind, split};
+use crate::commit::Context;
+use crate::epoch::dispatch;
+use crate::epoch::dispatch::Arrival;
+use crate::epoch::recall::Recalls;
+use crate::model::expiry;
+use crate::model::request::{ActionKind, split};
+use crate::model::transaction::{Lane, Order, Record};
+use crate::model::waiter::{Answers, MOST_WAITERS, Waiter};
 use crate::run::Runner;
+use crate::state::admitted::{Admitted, Claim};
 use crate::state::{State, WARMED_AT_ONCE, Work};
-use crate::transaction::{Lane, Order, Record, Slot};
-use crate::waiter::{Answers, Fingerprint, MOST_WAITERS, Waiter};
-use crate::{Answer, GatewayId, Refusal, RequestHash, Reservation, dispatch, expiry};
-
-/// A request on its way to the owner of its ID.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Arrival<'a> {
-    pub(crate) slot: Slot,
-    #[serde(with = "serde_bytes")]
-    pub(crate) gateway: [u8; 8],
-    pub(crate) hash: RequestHash,
-    pub(crate) refusal: Option<Refusal>,
-    #[serde(with = "serde_bytes")]
-    pub(crate) request: &'a [u8],
-}
-
-/// A call that has claimed its ID and has no final reply yet.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Admitted {
-    claim: Claim,
-    /// The ID, and then the encoded [`Call`](crate::Call).
-    #[serde(with = "serde_bytes")]
-    bytes: Vec<u8>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Claim {
-    order: Order,
-    id_length: u32,
-    fingerprint: Fingerprint,
-    /// Not part of the state: a gateway that gets no answer asks again.
-    #[serde(skip)]
-    waiters: SmallVec<[Waiter; 1]>,
-    #[serde(skip)]
-    record: Record,
-}
+use crate::{Answer, GatewayId, Refusal, RequestHash, Reservation};
 
 /// An [`Admitted`] during an epoch, whose bytes are in [`Requests::bytes`].
 struct Running {

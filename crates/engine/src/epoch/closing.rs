@@ -8,15 +8,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::admission::Fate;
-use crate::application::OUT_OF_STACK;
-use crate::commit::{self, Attempt, Borrower, Commit, Demands, Loans, Policy, Shares, Status};
-use crate::engine::Context;
-use crate::key::KeyRef;
-use crate::plan::{Exception, Hints};
-use crate::post::{Post, append, likely_messages, messages};
-use crate::run::{Footprint, Need, Want};
-use crate::transaction::{Lane, Order, Transaction};
+use crate::commit::Context;
+use crate::commit::{self, Attempt, Borrower, Commit, Demands, Loans, Policy, Status};
+use crate::epoch::admission::Fate;
+use crate::model::application::OUT_OF_STACK;
+use crate::model::encoding::append;
+use crate::model::key::KeyRef;
+use crate::model::need::Need;
+use crate::model::transaction::{Lane, Order, Transaction};
+use crate::run::{Footprint, Want};
+use crate::step::plan::{Exception, Hints};
+use crate::step::post::{Post, likely_messages, messages};
+use crate::step::shares::Shares;
 use crate::{Answer, Epoch, Facts, Outbox, Plan, Position, Tally};
 
 #[derive(Serialize, Deserialize)]

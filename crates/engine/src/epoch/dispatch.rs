@@ -2,19 +2,30 @@
 //!
 //! A shard's reader sends each call to the owner of its ID and to the owner of its root at once. So
 //! a call runs before it is known to be new, and is cancelled if it was not: see
-//! [`admission`](crate::admission). Deferred calls come from the owners of their IDs, and the copies
+//! [`admission`](crate::epoch::admission). Deferred calls come from the owners of their IDs, and the copies
 //! that they need from the owners of those entities.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::Arrival;
+use crate::commit::Context;
 use crate::commit::{Copy, Loans};
-use crate::engine::Context;
-use crate::post::{likely_messages, messages};
-use crate::request::CheckedCall;
-use crate::transaction::{Lane, Order, PackedTransaction, Record, Slot};
-use crate::{Action, Batch, Refusals, Request, RequestHash};
+use crate::model::request::CheckedCall;
+use crate::model::transaction::{Lane, Order, PackedTransaction, Record, Slot};
+use crate::step::post::{likely_messages, messages};
+use crate::{Action, Batch, Refusal, Refusals, Request, RequestHash};
+
+/// A request on its way to the owner of its ID.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Arrival<'a> {
+    pub(crate) slot: Slot,
+    #[serde(with = "serde_bytes")]
+    pub(crate) gateway: [u8; 8],
+    pub(crate) hash: RequestHash,
+    pub(crate) refusal: Option<Refusal>,
+    #[serde(with = "serde_bytes")]
+    pub(crate) request: &'a [u8],
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<'a> {

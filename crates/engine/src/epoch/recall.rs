@@ -13,8 +13,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::waiter::{Answers, Waiter};
-use crate::{Answer, PartitionId, Reservation, expiry};
+use crate::model::expiry;
+use crate::model::waiter::{Answers, Waiter};
+use crate::{Answer, PartitionId, Reservation};
 
 /// How many requests wait for the store on one worker, and how many clearances it keeps.
 const MOST_IDS: usize = 1 << 16;

@@ -8,7 +8,7 @@
 //! - A reply is forgotten only by the time of a checkpoint whose cut has counted. An epoch that does
 //!   not count may have had a later time than the one that replaces it.
 
-use crate::kind;
+use crate::model::kind;
 
 /// Unix seconds. An ID that outlasts their range is stored like one that never expires.
 pub type Second = u32;

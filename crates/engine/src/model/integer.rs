@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::FieldId;
-use crate::row::{Row, Value};
+use crate::model::row::{Row, Value};
 
 /// A field that holds an integer of at most 64 bits, in the shortest form that MessagePack has for
 /// it. It is zero if it was never written.

@@ -12,5 +12,5 @@ pub const CARRIED: u8 = b'p';
 /// Followed by a request ID. The value is its call's fingerprint and its answer.
 /// It is written once, and never deleted.
 pub const REPLY: u8 = b'r';
-/// The same for an ID that [expires](crate::expiry). It is dropped then, with no mark of deletion.
+/// The same for an ID that [expires](crate::model::expiry). It is dropped then, with no mark of deletion.
 pub const EXPIRING: u8 = b'u';

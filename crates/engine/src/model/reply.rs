@@ -28,9 +28,9 @@ pub enum Answer<'a> {
     },
     Aborted {
         position: Position,
-        #[serde(deserialize_with = "crate::text::deserialize")]
+        #[serde(deserialize_with = "crate::model::text::deserialize")]
         code: &'a str,
-        #[serde(deserialize_with = "crate::text::deserialize")]
+        #[serde(deserialize_with = "crate::model::text::deserialize")]
         message: &'a str,
     },
     /// The ID belongs to a different call.

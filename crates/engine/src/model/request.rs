@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Malformed;
-use crate::post::append;
+use crate::model::encoding::append;
 
 const FORMAT: u8 = 2;
 /// The format, a checksum of all that follows it, the gateway, and its [`Backlog`].
@@ -32,11 +32,11 @@ pub struct Backlog {
 /// What a client asks to run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call<'a> {
-    #[serde(deserialize_with = "crate::text::deserialize")]
+    #[serde(deserialize_with = "crate::model::text::deserialize")]
     pub entity: &'a str,
-    #[serde(deserialize_with = "crate::text::deserialize")]
+    #[serde(deserialize_with = "crate::model::text::deserialize")]
     pub key: &'a str,
-    #[serde(deserialize_with = "crate::text::deserialize")]
+    #[serde(deserialize_with = "crate::model::text::deserialize")]
     pub function: &'a str,
     /// A JSON object in canonical form: equal values are equal bytes.
     #[serde(with = "serde_bytes")]
@@ -63,7 +63,7 @@ impl<'a> From<Call<'a>> for CheckedCall<'a> {
 pub struct Request<'a> {
     /// The gateway's own number for this attempt, which comes back with the reply.
     pub ticket: u64,
-    #[serde(deserialize_with = "crate::text::deserialize")]
+    #[serde(deserialize_with = "crate::model::text::deserialize")]
     pub id: &'a str,
     #[serde(borrow)]
     pub action: Action<'a>,

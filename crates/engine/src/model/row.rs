@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::FieldId;
-use crate::large::{Large, Summary};
+use crate::model::large::{Large, Summary};
 
 /// A longer value is kept beside the row and shared between its copies.
 const SMALL_BYTES: usize = u8::MAX as usize;

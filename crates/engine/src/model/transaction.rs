@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::key::{EntityKey, KeyRef};
+use crate::model::key::{EntityKey, KeyRef};
 use crate::{FunctionId, Invocation, Json, RequestHash};
 
 /// A request's place in its epoch's input: its number within its shard, then the shard.

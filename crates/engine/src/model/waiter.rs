@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use crate::post::append;
-use crate::reply::SAME_ANSWER;
+use crate::model::encoding::append;
+use crate::model::reply::SAME_ANSWER;
 use crate::{Answer, GatewayId, Reservation};
 
 /// Attempts with one ID beyond this many do not wait past their epoch. Their gateways ask again.

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::key::KeyRef;
-use crate::post::append;
-use crate::row::PackedRow;
-use crate::run::Need;
-use crate::transaction::PackedTransaction;
+use crate::model::encoding::append;
+use crate::model::key::KeyRef;
+use crate::model::need::Need;
+use crate::model::row::PackedRow;
+use crate::model::transaction::PackedTransaction;
 use crate::{Epoch, GatewayId};
 
 /// Among one worker's reads in one view.
@@ -30,20 +30,6 @@ pub(super) enum Message<'a> {
     Copy { read: ReadId, key: KeyRef<'a>, need: Need, row: Option<PackedRow<'a>> },
     /// A read that has been accused, to the worker that is to try it.
     Trial { gateway: GatewayId, ticket: u64, transaction: PackedTransaction<'a> },
-}
-
-/// The oldest and the newest epoch to which any read is pinned.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Pins(pub(super) Option<(Epoch, Epoch)>);
-
-impl Pins {
-    pub(super) fn of(epoch: Option<Epoch>) -> Self {
-        Self(epoch.zip(epoch))
-    }
-
-    pub(crate) fn merge(&mut self, other: Self) {
-        self.0 = self.0.into_iter().chain(other.0).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
-    }
 }
 
 /// Puts messages in front of a parcel, which stays as it is if there are none.

@@ -34,21 +34,24 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) use self::messages::Pins;
 use self::messages::{Message, ReadId};
 use self::read::{Read, Snapshot, Step};
 pub use self::router::Router;
 use self::versions::Versions;
-use crate::commit::{Budget, Cause, Payer};
-use crate::key::{EntityKey, KeyMap};
-use crate::plan::{Directions, ReadDirection};
-use crate::post::{Post, read_all};
-use crate::request::{CheckedCall, split};
-use crate::row::Row;
-use crate::run::{Guesses, Manner, Need, Runner};
+use crate::commit::{Budget, Payer};
+use crate::model::encoding::read_all;
+use crate::model::key::{EntityKey, KeyMap};
+use crate::model::need::Need;
+use crate::model::request::{CheckedCall, split};
+use crate::model::row::Row;
+use crate::model::transaction::{Order, PackedTransaction, Record};
+use crate::model::waiter::{Answers, Waiter};
+use crate::run::{Guesses, Manner, Runner};
 use crate::state::{State, WARMED_AT_ONCE, Work};
-use crate::transaction::{Order, PackedTransaction, Record};
-use crate::waiter::{Answers, Waiter};
+use crate::step::directions::{Directions, ReadDirection};
+use crate::step::failure::Cause;
+pub(crate) use crate::step::pins::Pins;
+use crate::step::post::Post;
 use crate::{
     Answer, Batch, Epoch, GatewayId, Inbox, Outbox, Position, Refusal, RequestHash, Reservation,
     Secret, Stamp, WorkerIndex,

@@ -1,12 +1,13 @@
 //! One read, and the copies that it has gathered.
 
 use super::messages::{Message, ReadId};
-use crate::key::{EntityKey, KeyMap, KeyRef};
-use crate::row::Row;
-use crate::run::{Manner, Need, Run, Runner};
+use crate::model::key::{EntityKey, KeyMap, KeyRef};
+use crate::model::need::Need;
+use crate::model::row::Row;
+use crate::model::transaction::Transaction;
+use crate::model::waiter::Waiter;
+use crate::run::{Manner, Run, Runner};
 use crate::state::State;
-use crate::transaction::Transaction;
-use crate::waiter::Waiter;
 use crate::{Epoch, Stamp, limits};
 
 /// How often a read waits for a time budget, a trial or the store, or starts over, before it is shed.

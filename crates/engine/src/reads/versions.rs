@@ -7,11 +7,11 @@
 
 use std::collections::VecDeque;
 
-use super::messages::Pins;
 use crate::Epoch;
-use crate::key::{EntityKey, KeyMap};
-use crate::row::Row;
+use crate::model::key::{EntityKey, KeyMap};
+use crate::model::row::Row;
 use crate::state::State;
+use crate::step::pins::Pins;
 
 /// Beyond this the oldest generation is dropped, and its reads start over.
 const MAX_BYTES: usize = 64 << 20;

@@ -8,7 +8,7 @@
 //! could not run blind is tried less and less often.
 
 use super::decoded::Decoded;
-use crate::row::Row;
+use crate::model::row::Row;
 use crate::{
     Application, FieldId, IntegerField, Invocation, Json, RequestHash, Scope, Stamp, Stop, Stored,
 };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::key::{EntityKey, TypeTag};
+use crate::model::key::{EntityKey, TypeTag};
 use crate::{Application, FieldId, Function, FunctionId, Secret};
 
 pub(crate) struct Catalog {

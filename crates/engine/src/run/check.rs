@@ -4,8 +4,8 @@ use super::Runner;
 use super::decoded::{Decoded, DecodedFields};
 use super::entity::WorkingCopy;
 use super::trace::Event;
-use crate::key::EntityKey;
-use crate::row::{Row, Value};
+use crate::model::key::EntityKey;
+use crate::model::row::{Row, Value};
 use crate::{
     Abort, Application, FieldId, Invocation, Json, RequestHash, Scope, Stamp, Stop, Stored,
 };

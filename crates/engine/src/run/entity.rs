@@ -2,7 +2,7 @@
 
 use super::decoded::{Decoded, DecodedFields};
 use super::{limits, too_large};
-use crate::row::{Row, Value};
+use crate::model::row::{Row, Value};
 use crate::{FieldId, Stop, Stored};
 
 /// One transaction's working copy of one entity.

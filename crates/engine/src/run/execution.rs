@@ -5,10 +5,11 @@ use super::decoded::Decoded;
 use super::entity::WorkingCopy;
 use super::trace::Event;
 use super::{Outcome, Runner, limits, too_large};
-use crate::key::{EntityKey, KeyMap};
-use crate::large::Large;
-use crate::row::{Row, Value};
-use crate::transaction::Transaction;
+use crate::model::key::{EntityKey, KeyMap};
+use crate::model::large::Large;
+use crate::model::need::Need;
+use crate::model::row::{Row, Value};
+use crate::model::transaction::Transaction;
 use crate::{
     Application, FieldId, FunctionId, IntegerField, Invocation, Json, RequestHash, Scope, Stop,
     Stored,
@@ -28,30 +29,6 @@ pub(crate) enum Manner {
     Exact,
     /// Stops, so that no code ever sees a state that a serial run would not show it.
     Careful,
-}
-
-/// How much of an entity a run needs.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
-)]
-pub(crate) enum Need {
-    Row,
-    /// Also each large value whose length fits in so many bits. So a copy is in proportion to what
-    /// the run read, and that to its size, whatever else the entity holds.
-    LargeFields(u8),
-}
-
-impl Need {
-    pub(crate) const ALL: Self = Self::LargeFields(u8::MAX);
-
-    fn for_value(bytes: usize) -> Self {
-        Self::LargeFields(bytes.ilog2() as u8 + 1)
-    }
-
-    /// Whether a copy includes a large value of this length.
-    pub(crate) fn covers(self, bytes: usize) -> bool {
-        self >= Self::for_value(bytes)
-    }
 }
 
 /// What a run did to one entity.

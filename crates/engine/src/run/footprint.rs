@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Need, Run};
-use crate::key::KeyRef;
-use crate::post::{append, read_all};
+use super::Run;
+use crate::model::encoding::{append, read_all};
+use crate::model::key::KeyRef;
+use crate::model::need::Need;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Want<'a> {

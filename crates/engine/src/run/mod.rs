@@ -13,7 +13,9 @@ mod entity;
 mod execution;
 mod footprint;
 mod guesses;
+pub(crate) mod sample;
 mod trace;
+pub(crate) mod vet;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -24,14 +26,14 @@ pub(crate) use catalog::Catalog;
 pub(crate) use check::{Checked, Verdict};
 use decoded::DecodedFields;
 use execution::Buffers;
-pub(crate) use execution::{Manner, Need, Run, Touch};
+pub(crate) use execution::{Manner, Run, Touch};
 pub(crate) use footprint::{Footprint, Want};
 pub(crate) use guesses::Guesses;
 pub(crate) use trace::first_function;
 
-use crate::key::{EntityKey, KeyMap};
-use crate::row::Row;
-use crate::transaction::Transaction;
+use crate::model::key::{EntityKey, KeyMap};
+use crate::model::row::Row;
+use crate::model::transaction::Transaction;
 use crate::{
     Abort, Application, FunctionId, Invocation, Json, Monitor, RequestHash, Running, Scope, Secret,
     Stamp, Stop,

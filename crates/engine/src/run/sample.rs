@@ -1,7 +1,7 @@
 //! A sample of an epoch's visits, from which an operator can see which entities are hot.
 
 use crate::Application;
-use crate::key::EntityKey;
+use crate::model::key::EntityKey;
 use crate::run::Catalog;
 
 /// The entity of one visit.

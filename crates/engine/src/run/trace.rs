@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::post::append;
+use crate::model::encoding::append;
 use crate::{FunctionId, Json, Stop};
 
 /// The function with which a trace begins.

@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::key::EntityKey;
-use crate::kind::FIELD;
+use crate::model::key::EntityKey;
+use crate::model::kind::FIELD;
 use crate::run::Catalog;
 use crate::state::{field_key, split_field_key};
 use crate::{

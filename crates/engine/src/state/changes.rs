@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde_bytes::Bytes;
 
-use crate::post::{append, read_all};
-use crate::prefetch::prefetch_end;
+use crate::model::encoding::{append, read_all};
+use crate::model::prefetch::prefetch_end;
 
 /// The writes to one partition since its last checkpoint.
 ///

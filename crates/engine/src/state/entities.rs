@@ -17,9 +17,9 @@ use super::loose::{LargeTotal, Loose};
 use super::records::{Record, Records};
 use super::shelf::Shelf;
 use crate::Secret;
-use crate::key::EntityKey;
-use crate::prefetch::{prefetch, prefetch_entry};
-use crate::row::Row;
+use crate::model::key::EntityKey;
+use crate::model::prefetch::{prefetch, prefetch_entry};
+use crate::model::row::Row;
 
 /// The mean. A shelf that is about to be split has up to twice as much.
 const SHELF_BYTES: usize = 128 << 10;

@@ -1,4 +1,4 @@
-//! The request IDs that one partition has answered and that have yet to [expire](crate::expiry).
+//! The request IDs that one partition has answered and that have yet to [expire](crate::model::expiry).
 //!
 //! Each is kept as its second and 32 bits of its hash, in that order. So those that have expired are
 //! always the start of one ordered set, and are cut off without being read. A new ID can be mistaken
@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::expiry::{self, Second};
+use crate::model::expiry::{self, Second};
 use crate::{RequestHash, Secret};
 
 /// An ID's hash and then its second, each with its low byte first.

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::WARMED_AT_ONCE;
 use super::remainders::{Remainder, Remainders, sort, value};
-use crate::prefetch::prefetch;
+use crate::model::prefetch::prefetch;
 use crate::{RequestHash, Secret};
 
 const CLUSTER_PAGES: usize = 1 << 20;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use super::table::{Hashed, Table};
 use crate::Secret;
-use crate::key::EntityKey;
-use crate::row::{LargeFields, Row};
+use crate::model::key::EntityKey;
+use crate::model::row::{LargeFields, Row};
 
 /// Half a cache line.
 struct Entity {

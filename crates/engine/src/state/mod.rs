@@ -8,6 +8,8 @@
 //! every ID's hash stay, enough to know that a call is new, or when to ask the store. Of an ID that
 //! has expired nothing stays.
 
+pub(crate) mod admitted;
+pub(crate) mod changes;
 mod entities;
 mod expiring;
 mod ids;
@@ -20,6 +22,7 @@ mod shelf;
 mod table;
 mod values;
 mod work;
+pub(crate) mod writes;
 
 pub use expiring::{ExpiringHash, expiring_hash};
 pub use ids::{IdHash, id_hash};
@@ -27,9 +30,9 @@ pub use partition::Partition;
 pub(crate) use partition::{field_key, split_field_key};
 pub(crate) use work::Work;
 
-use crate::key::EntityKey;
-use crate::large::ValueCache;
-use crate::row::Row;
+use crate::model::key::EntityKey;
+use crate::model::large::ValueCache;
+use crate::model::row::Row;
 use crate::{Epoch, PartitionId, Placement, Secret, WorkerIndex};
 
 /// How many entities or IDs to warm before using them. The cache would hold far more, but each lies

@@ -4,7 +4,7 @@
 //! is copied to make room. A record is its length, its key's length, the key and the small fields.
 //! A record that was removed has a key of no length, and the unused end of a chunk is zeros.
 
-use crate::prefetch::{prefetch_end, prefetch_entry};
+use crate::model::prefetch::{prefetch_end, prefetch_entry};
 
 pub(super) const CHUNK_BYTES: usize = 8 << 10;
 pub(super) const HEADER_BYTES: usize = 2;

@@ -25,7 +25,7 @@ impl Remainders {
 
     /// Prefetches the address of the chunk that has this place.
     pub(super) fn prefetch_chunk(&self, at: usize) {
-        crate::prefetch::prefetch(self.chunks.as_ptr().wrapping_add(at / CHUNK));
+        crate::model::prefetch::prefetch(self.chunks.as_ptr().wrapping_add(at / CHUNK));
     }
 
     pub(super) fn extend(&mut self, mut more: &[Remainder]) {

@@ -11,9 +11,9 @@ use serde_bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::table::{Hashed, Table};
-use crate::expiry::{self, Second};
-use crate::post::{append, read_all};
-use crate::prefetch::prefetch_end;
+use crate::model::encoding::{append, read_all};
+use crate::model::expiry::{self, Second};
+use crate::model::prefetch::prefetch_end;
 
 const CHUNK_BYTES: usize = 16 << 10;
 /// More than the two lengths in an entry take.

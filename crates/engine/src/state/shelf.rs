@@ -5,7 +5,7 @@
 
 use super::records::{CHUNK_BYTES, MIN_RECORD_BYTES, Place, Record, Records};
 use crate::Secret;
-use crate::prefetch::prefetch;
+use crate::model::prefetch::prefetch;
 
 /// Only keys that were chosen to collide can fill a shelf so far.
 const MOST_BYTES: usize = 4 << 20;

@@ -5,7 +5,7 @@
 //! wait for one cache miss after another. The size need not be a power of two, so tables that fill
 //! at the same rate can be made to grow at different times.
 
-use crate::prefetch::prefetch;
+use crate::model::prefetch::prefetch;
 
 pub(super) trait Hashed {
     fn hash(&self) -> u32;

@@ -1,10 +1,10 @@
 //! Finds the large values that are only in the store, and puts them back when they have been fetched.
 
 use super::{State, field_key, split_field_key};
-use crate::key::EntityKey;
-use crate::kind::FIELD;
-use crate::large::Large;
-use crate::run::Need;
+use crate::model::key::EntityKey;
+use crate::model::kind::FIELD;
+use crate::model::large::Large;
+use crate::model::need::Need;
 use crate::{Absent, Found};
 
 impl State {

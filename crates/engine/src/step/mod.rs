@@ -1,25 +1,22 @@
 //! What goes into an epoch, what passes between its steps, and what comes out.
 
+pub(crate) mod directions;
+pub(crate) mod failure;
+pub(crate) mod pins;
+pub(crate) mod plan;
+pub(crate) mod post;
+pub(crate) mod shares;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::commit::Failure;
-use crate::reads::Pins;
-use crate::transaction::Order;
+use crate::model::stamp::{Epoch, Stamp};
+use crate::model::transaction::Order;
+use crate::step::failure::Failure;
+use crate::step::pins::Pins;
 use crate::{Batch, Caution, FunctionId, GatewayId, Plan, Refusals, RequestHash, Ruling, Sample};
-
-/// Epochs count from 1. Epoch 0 is the empty state before the first.
-pub type Epoch = u64;
-
-/// The time and the randomness that an epoch's functions see.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
-    /// Microseconds since 1970. Never lower than the epoch before.
-    pub time: u64,
-    pub seed: u64,
-}
 
 /// One worker's share of an epoch's input.
 #[derive(Debug, Default)]

@@ -7,7 +7,7 @@
 //!
 //! Footprints go to everyone in an epoch's last step, as hashes, and each worker finds the same
 //! components. So this costs no step. Footprints are only guesses, and the outcome does not rest on
-//! them: see [`Lent`](super::Lent).
+//! them: see [`Lent`](crate::commit::Lent).
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -16,23 +16,22 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-use super::{Attempt, policy};
-use crate::post::{append, read_all};
-use crate::transaction::{Lane, Order};
+use crate::model::encoding::read_all;
+use crate::model::transaction::Order;
 
 /// Shares are numbered from the largest component on.
 pub(crate) type Share = u16;
 
 /// What a transaction will need of the next epoch's serial lane.
 #[derive(Serialize, Deserialize)]
-struct Demand<'a> {
+pub(crate) struct Demand<'a> {
     /// Its place there.
-    order: Order,
+    pub(crate) order: Order,
     /// It may have to fetch any entity, so no other share may hold one.
-    needs_whole_lane: bool,
+    pub(crate) needs_whole_lane: bool,
     /// For each entity, four bytes of its hash. The lowest bit is set if it may be written.
     #[serde(with = "serde_bytes")]
-    marks: &'a [u8],
+    pub(crate) marks: &'a [u8],
 }
 
 impl Demand<'_> {
@@ -40,30 +39,6 @@ impl Demand<'_> {
     fn entities(&self) -> impl Iterator<Item = (u32, bool)> {
         let marks = self.marks.as_chunks().0.iter().map(|mark| u32::from_le_bytes(*mark));
         marks.map(|mark| (mark >> 1, mark & 1 == 1))
-    }
-}
-
-/// One worker's demands, encoded.
-#[derive(Default)]
-pub(crate) struct Demands {
-    encoded: Vec<u8>,
-    marks: Vec<u8>,
-}
-
-impl Demands {
-    pub(crate) fn push(&mut self, attempt: &Attempt) {
-        self.marks.clear();
-        for want in attempt.wants() {
-            let mark = (want.key.hash() as u32) << 1 | u32::from(want.may_write);
-            self.marks.extend(mark.to_le_bytes());
-        }
-        let order = attempt.transaction.order.deferred(Lane::Serial);
-        let needs_whole_lane = policy::needs_whole_lane(&attempt.transaction);
-        append(&mut self.encoded, &Demand { order, needs_whole_lane, marks: &self.marks });
-    }
-
-    pub(crate) fn finish(self) -> Option<Bytes> {
-        (!self.encoded.is_empty()).then(|| self.encoded.into())
     }
 }
 

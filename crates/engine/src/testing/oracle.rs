@@ -102,7 +102,7 @@ struct Serial<'a> {
     request: RequestHash,
     written: Fields,
     draws: BTreeMap<u64, u64>,
-    stack: Vec<crate::key::EntityKey>,
+    stack: Vec<crate::model::key::EntityKey>,
     revision: u32,
     stop: Option<Stop>,
 }

@@ -23,11 +23,12 @@ use goldenscript::Command;
 use itertools::Itertools;
 use market::Market;
 
-use crate::key::KeyRef;
-use crate::post::read_all;
+use crate::epoch::{admission, closing, dispatch};
+use crate::model::encoding::read_all;
+use crate::model::key::KeyRef;
+use crate::model::transaction::{Lane, Order};
 use crate::run::Catalog;
 use crate::state::State;
-use crate::transaction::{Lane, Order};
 use crate::*;
 
 const PARTITIONS: u16 = 4096;

@@ -3,10 +3,10 @@
 use smallvec::SmallVec;
 
 use super::Partition;
-use crate::key::EntityKey;
-use crate::kind::{CARRIED, ENTITY, EXPIRING, FIELD, REPLY, SUMMARY};
-use crate::large::{Large, Summary};
-use crate::row::Row;
+use crate::model::key::EntityKey;
+use crate::model::kind::{CARRIED, ENTITY, EXPIRING, FIELD, REPLY, SUMMARY};
+use crate::model::large::{Large, Summary};
+use crate::model::row::Row;
 use crate::{Absent, FieldId, Malformed, Secret};
 
 impl Partition {

@@ -15,14 +15,15 @@ use super::entities::{self, Entities};
 use super::expiring::{self, ExpiringHash, ExpiringIds};
 use super::ids::{self, IdHash, Ids, shorten};
 use super::replies::{Mark, Replies};
-use crate::admission::Admitted;
-use crate::key::EntityKey;
-use crate::kind::CARRIED;
-use crate::large::{Cell, Meter, ValueCache};
-use crate::post::{append, read_all};
-use crate::prefetch::prefetch_end;
-use crate::row::{LargeFields, Row};
-use crate::{Changes, Epoch, PartitionId, RequestHash, Secret, expiry};
+use crate::model::encoding::{append, read_all};
+use crate::model::expiry;
+use crate::model::key::EntityKey;
+use crate::model::kind::CARRIED;
+use crate::model::large::{Cell, Meter, ValueCache};
+use crate::model::prefetch::prefetch_end;
+use crate::model::row::{LargeFields, Row};
+use crate::state::admitted::Admitted;
+use crate::{Changes, Epoch, PartitionId, RequestHash, Secret};
 
 /// The memory that a large value takes even while it is absent: its cell, its entity's slot and
 /// lists, and its place in the directory of the store.

@@ -8,11 +8,11 @@ use smallvec::SmallVec;
 use super::Partition;
 use super::entries::split_field_key;
 use crate::FieldId;
-use crate::admission::Admitted;
-use crate::key::EntityKey;
-use crate::kind::{CARRIED, ENTITY, EXPIRING, FIELD, REPLY, SUMMARY};
-use crate::large::Large;
-use crate::post::{append, read_all};
+use crate::model::encoding::{append, read_all};
+use crate::model::key::EntityKey;
+use crate::model::kind::{CARRIED, ENTITY, EXPIRING, FIELD, REPLY, SUMMARY};
+use crate::model::large::Large;
+use crate::state::admitted::Admitted;
 use crate::state::ids::{self, shorten};
 use crate::state::{WARMED_AT_ONCE, entities};
 

@@ -1,0 +1,25 @@
+//! How much of an entity to copy.
+
+/// How much of an entity a run needs.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub(crate) enum Need {
+    Row,
+    /// Also each large value whose length fits in so many bits. So a copy is in proportion to what
+    /// the run read, and that to its size, whatever else the entity holds.
+    LargeFields(u8),
+}
+
+impl Need {
+    pub(crate) const ALL: Self = Self::LargeFields(u8::MAX);
+
+    pub(crate) fn for_value(bytes: usize) -> Self {
+        Self::LargeFields(bytes.ilog2() as u8 + 1)
+    }
+
+    /// Whether a copy includes a large value of this length.
+    pub(crate) fn covers(self, bytes: usize) -> bool {
+        self >= Self::for_value(bytes)
+    }
+}

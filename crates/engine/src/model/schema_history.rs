@@ -1,0 +1,48 @@
+//! The [schemas](super::schema) of the versions that have run, which each checkpoint records.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::application::Application;
+use super::schema::{Claim, Named, TypeSchema};
+
+/// How many versions are remembered. Going back to an older one may need `stored_as`.
+const MAX_VERSIONS: usize = 32;
+
+/// Every type and field that may have data in a checkpoint, as the last version to have it named it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaHistory {
+    pub(crate) types: Vec<TypeSchema>,
+    /// Hashes of the versions that have run on this state, oldest first.
+    versions: Vec<u64>,
+}
+
+impl SchemaHistory {
+    /// The history once `application` has taken over. It must have vetted the whole state, so what
+    /// it neither has nor drops has no data, and is forgotten.
+    #[must_use]
+    pub fn with(&self, application: &dyn Application) -> Self {
+        let mut types = merge(&self.types, application.schema());
+        for new in types.iter_mut().filter(|new| new.is_live()) {
+            let old = self.types.iter().find(|old| old.stored == new.stored);
+            new.parts = merge(old.map_or(&[], |old| &old.parts), &new.parts);
+        }
+        let version = xxh3_64(application.version().as_bytes());
+        let mut versions = self.versions.clone();
+        versions.retain(|other| *other != version);
+        versions.push(version);
+        versions.drain(..versions.len().saturating_sub(MAX_VERSIONS));
+        Self { types, versions }
+    }
+
+    pub(crate) fn has_run(&self, application: &dyn Application) -> bool {
+        self.versions.contains(&xxh3_64(application.version().as_bytes()))
+    }
+}
+
+fn merge<T: Clone>(recorded: &[Named<T>], declared: &[Named<T>]) -> Vec<Named<T>> {
+    let dropped = recorded.iter().filter(|old| old.heir(declared).is_none());
+    let dropped = dropped.filter(|old| old.is_dropped(declared));
+    let live = declared.iter().filter(|new| new.is_live()).cloned();
+    live.chain(dropped.map(|old| Named { claim: Claim::Dropped, ..old.clone() })).collect()
+}
