@@ -121,6 +121,24 @@ fn a_reader_that_cannot_read_its_shard_does_not_stop_cuts_for_long() {
 }
 
 #[test]
+fn nor_does_a_reader_whose_reads_are_stuck_although_its_probes_are_answered() {
+    under_load(1, 20, async |world| {
+        let reader =
+            members(world)[usize::from(shard_reader(0, world.shape.shards.into(), WORKERS))];
+        let has_run_a_preview = || world.live_worker(reader).unwrap().awaits_record.get();
+        within(world, 5000, "a preview", has_run_a_preview).await;
+        world.network.borrow_mut().troubles.push(Trouble::StuckInput(Node::Worker(reader)));
+        let last_cut = || world.log.borrow().control.last_cut().map(|cut| cut.epoch);
+        for _ in 0..20 {
+            world.linger(500..501).await;
+            let before = last_cut();
+            within(world, 2500, "the next cut", || last_cut() > before).await;
+        }
+        world.network.borrow_mut().troubles.clear();
+    });
+}
+
+#[test]
 fn a_spare_that_has_loaded_joins_within_five_seconds_however_slow_checkpoints_are() {
     for checkpoint_delay in [300, 10_000].map(Duration::from_millis) {
         under_load(1, 8, async move |world| {

@@ -28,6 +28,8 @@ pub(crate) enum Trouble {
     Loss(Node, usize),
     /// It can read no shard, as if it could not reach their leaders, but still reaches the control log.
     NoInput(Node),
+    /// The same, but the leaders still answer its probes, so no coordinator learns of it.
+    StuckInput(Node),
 }
 
 #[derive(Default)]

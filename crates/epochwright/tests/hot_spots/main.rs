@@ -15,13 +15,15 @@ const MAX_STEPS: u32 = 7;
 
 #[test]
 fn any_number_of_credits_to_one_account_take_three_steps() {
-    let mut cluster = Cluster::new();
-    for payer in 0..5_000 {
-        cluster.send(payer, "pay", r#"{"to":"promoter"}"#);
+    for pay in ["pay", "pay_if_room"] {
+        let mut cluster = Cluster::new();
+        for payer in 0..5_000 {
+            cluster.send(payer, pay, r#"{"to":"promoter"}"#);
+        }
+        let total = cluster.send("promoter", "get", "{}");
+        assert_eq!((cluster.epoch(), cluster.checks == 0), (3, pay == "pay"));
+        cluster.committed(total, 5_000, 1);
     }
-    let total = cluster.send("promoter", "get", "{}");
-    assert_eq!((cluster.epoch(), cluster.checks), (3, 0));
-    cluster.committed(total, 5_000, 1);
 }
 
 #[test]
@@ -44,21 +46,23 @@ fn the_owner_of_what_every_call_reads_runs_visits_only_at_first_and_after_a_writ
 
 #[test]
 fn credits_are_checked_once_although_others_are_taken_back() {
-    let mut cluster = Cluster::new();
-    for _ in 0..3 {
-        for payer in 0..1_000 {
-            cluster.send(
-                payer,
-                if payer % 50 == 0 { "pay_in_vain" } else { "pay_if_room" },
-                r#"{"to":"promoter"}"#,
-            );
+    for pay in ["pay", "pay_if_room"] {
+        let mut cluster = Cluster::new();
+        for _ in 0..3 {
+            for payer in 0..1_000 {
+                cluster.send(
+                    payer,
+                    if payer % 50 == 0 { "pay_in_vain" } else { pay },
+                    r#"{"to":"promoter"}"#,
+                );
+            }
+            assert_eq!(cluster.epoch(), 4);
         }
-        assert_eq!(cluster.epoch(), 4);
+        assert!(cluster.checks < 1_100, "{}", cluster.checks);
+        let total = cluster.send("promoter", "get", "{}");
+        cluster.finish();
+        cluster.committed(total, 3 * 980, 4);
     }
-    assert!(cluster.checks < 1_100, "{}", cluster.checks);
-    let total = cluster.send("promoter", "get", "{}");
-    cluster.finish();
-    cluster.committed(total, 3 * 980, 4);
 }
 
 #[test]

@@ -289,7 +289,8 @@ async fn read_shard(host: Host, view: ViewNumber, shard: u16, from: u64, paused:
             world.linger(5..20).await;
         }
         let read = world.read(host.process.node, Stream::Shard(shard), offset).await;
-        while world.network.borrow().troubles.contains(&Trouble::NoInput(host.process.node)) {
+        let stops = [Trouble::NoInput, Trouble::StuckInput].map(|it| it(host.process.node));
+        while stops.iter().any(|it| world.network.borrow().troubles.contains(it)) {
             world.linger(5..20).await;
         }
         match read {

@@ -6,6 +6,20 @@ use epochwright_engine::{Action, Backlog, BatchWriter, Call, Request};
 use super::*;
 use crate::validate::{Catalog, Unchecked, Validator};
 
+/// Workers shed the crowd's calls in the first cluster. In the second, they also queue for the log.
+#[test]
+fn a_crowd_at_one_entity_is_refused_while_others_pass_and_every_call_is_answered_once() {
+    for cluster in [Cluster::new(200), Cluster { append: 100, ..Cluster::new(4000) }] {
+        let load = |time| if time < 1000 { [1998, 1] } else { [0, 0] };
+        let run = Run::through([|| 0, rand::random], cluster, 3000, 0..0, load);
+        let refused = run.total(0..3000, |seen| seen.refused_at[0]);
+        assert!(refused > 0);
+        assert_eq!(run.total(0..3000, |seen| seen.refused_at[1] + seen.timed_out), 0);
+        assert_eq!(run.total(0..3000, |seen| seen.committed) + refused, 1999 * 1000);
+        assert_eq!(run.most(2999..3000, |seen| seen.backlog), 0);
+    }
+}
+
 #[test]
 fn one_entity_gets_most_of_the_capacity_also_after_a_pause() {
     for pause in [0..0, 1000..1150, 1000..2000] {
