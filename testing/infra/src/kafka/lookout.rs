@@ -155,8 +155,11 @@ fn fence(peers: &[Peer], node: usize, registration: u64, hold: Duration) {
     let reach = |id: usize| Some((id, Controller::reach(&peers[id]).ok()?));
     let (start, controllers) = (Instant::now(), || all_but(node).filter_map(reach));
     controllers().for_each(|(_, it)| _ = it.term_of(node).map(|term| it.resign(node, term)));
+    // The others may go on following an active controller that still answers them.
+    let live = (!hold.is_zero()).then_some(node);
     while start.elapsed() < FENCING_PATIENCE {
-        if let Some((_, active)) = controllers().find(|(id, it)| it.term_of(*id).is_some())
+        let mut candidates = controllers().chain(live.into_iter().filter_map(reach));
+        if let Some((_, active)) = candidates.find(|(id, it)| it.term_of(*id).is_some())
             && active.fence(node, registration).is_ok()
         {
             info!(node, took = ?start.elapsed(), "Kafka has fenced the node");
