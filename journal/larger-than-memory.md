@@ -67,6 +67,13 @@ a second. The others get `retry`.
 On three workers with Kafka and Ceph, all three OSDs were frozen for 8 s. Beside 100 reads and rewrites of profiles a second, 3,000 transfers a second had a p99 of 45 to 58 ms in each
 2 s of the outage, 46 to 105 outside it, and no refusal. 236 calls on profiles got `retry`, about half of those made, as expected of the reads. All finished once the store was back. The machine was busy.
 
+**One slow request held up all others.** Seeds 835, 937 and 1792 never finished their audits. We guessed that values were dropped before their readers ran, or that 512 quick epochs
+were shorter than a fetch. A trace showed something else: values did arrive and calls did finish, but only about 3 to 9 values a second. These seeds allow one request at a time, as a real worker does
+when its values are longer than its window of 8 MiB or less. Nearly a quarter of the simulator's requests are slow, by up to two seconds, and hundreds of values waited behind each.
+Now a request that has been out for 50 ms gives up its place in the window, and an epoch's share leaves out what has already been asked for. The three runs end after 14 to 18 s, where they had been stopped at 66 or more.
+
+We did not set a least number of requests instead, since eight of the longest values are 128 MiB. For the same reason slow requests give up 16 MiB at most.
+
 ## How much to keep
 
 We did not steer by the process's size, because it follows a drop late or never, so the cache would shrink to nothing. The budget is arithmetic: half of the limit beyond a base, less

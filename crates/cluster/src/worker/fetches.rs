@@ -1,9 +1,11 @@
 //! Fetches the large values that transactions are waiting for.
 //!
 //! Nothing is fetched in the background, so an heir's network and the store carry only what is read.
-//! Each value is a request of its own, so a slow one delays no other. A transaction that waits is
-//! deferred, and asks again at the end of every epoch. The queue is replaced each time, so it never
-//! holds values whose callers have gone.
+//! A transaction that waits is deferred, and asks again at the end of every epoch. The queue is
+//! replaced each time, so it never holds values whose callers have gone.
+//!
+//! Each value is a request of its own, and only so many bytes are asked for at a time. A few long values
+//! fill that window, so a slow request gives up its place in it, or all others would wait behind it.
 //!
 //! What is absent is known to the partitions alone, so a new view just starts again.
 
@@ -11,19 +13,22 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_engine::{Absent, Found};
+use epochwright_engine::{Absent, Found, limits};
 
-use super::{Context, Effect, Pressure, room};
+use super::{Context, Effect, Pressure, Wake, room};
 
 /// The most requests that are out at once.
 const MAX_REQUESTS: usize = 128;
+/// A request is slow once it has been out for this long.
+const SLOW: Duration = Duration::from_millis(50);
+/// Slow requests give up only so much of the window, since a stalled store may answer them all at once.
+const MAX_SLOW_BYTES: usize = limits::FIELD_BYTES;
 
 #[derive(Default)]
 pub(super) struct Fetches {
     queue: VecDeque<Absent>,
-    /// By key.
-    asked: BTreeMap<Arc<[u8]>, Absent>,
-    asked_bytes: usize,
+    /// By key, each with the time at which it becomes slow.
+    asked: BTreeMap<Arc<[u8]>, (Absent, Duration)>,
     /// When the store last answered, or was asked after a time with nothing to answer.
     last_heard: Duration,
 }
@@ -44,7 +49,8 @@ impl Fetches {
             bytes += wanted.bytes();
             had_room
         };
-        self.queue = cx.engine.wanted_values().take_while(fits).collect();
+        let new = cx.engine.wanted_values().filter(|wanted| !self.asked.contains_key(&wanted.key));
+        self.queue = new.take_while(fits).collect();
     }
 
     /// Whether requests are out, and none has been answered for a long time.
@@ -54,8 +60,8 @@ impl Fetches {
 
     /// Ends a request, and returns what it was for.
     pub(super) fn answered(&mut self, cx: &Context, key: &[u8]) -> Absent {
-        let wanted = self.asked.remove(key).expect("each request is answered once");
-        (self.asked_bytes, self.last_heard) = (self.asked_bytes - wanted.bytes(), cx.now.elapsed);
+        let (wanted, _) = self.asked.remove(key).expect("each request is answered once");
+        self.last_heard = cx.now.elapsed;
         wanted
     }
 
@@ -68,9 +74,16 @@ impl Fetches {
     }
 
     /// `unchecked` is there while the schema is checked, and has the values that are still needed.
-    pub(super) fn advance(&mut self, cx: &mut Context, unchecked: &BTreeMap<Arc<[u8]>, Absent>) {
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        unchecked: &BTreeMap<Arc<[u8]>, Absent>,
+    ) -> Wake {
+        self.queue.front()?;
+        let now = cx.now.elapsed;
+        let mut bytes = self.bytes_in_window(now);
         while self.asked.len() < MAX_REQUESTS
-            && self.asked_bytes < cx.settings.fetch_bytes
+            && bytes < cx.settings.fetch_bytes
             && let Some(wanted) = self.queue.pop_front()
         {
             let is_unchecked = unchecked.contains_key(&wanted.key);
@@ -80,12 +93,20 @@ impl Fetches {
                 continue;
             }
             if self.asked.is_empty() {
-                self.last_heard = cx.now.elapsed;
+                self.last_heard = now;
             }
-            self.asked_bytes += wanted.bytes();
-            self.asked.insert(wanted.key.clone(), wanted.clone());
+            bytes += wanted.bytes();
+            self.asked.insert(wanted.key.clone(), (wanted.clone(), now + SLOW));
             let with_neighbours = is_unchecked || room::has_room_for_values(cx);
             cx.effects.push_back(Effect::Fetch { wanted, with_neighbours });
         }
+        self.queue.front()?;
+        self.asked.values().map(|(_, slow_at)| *slow_at).filter(|slow_at| *slow_at > now).min()
+    }
+
+    fn bytes_in_window(&self, now: Duration) -> usize {
+        let bytes = |(wanted, _): &(Absent, _)| wanted.bytes();
+        let slow = self.asked.values().filter(|(_, slow_at)| *slow_at <= now);
+        self.asked.values().map(bytes).sum::<usize>() - MAX_SLOW_BYTES.min(slow.map(bytes).sum())
     }
 }

@@ -286,8 +286,8 @@ impl Worker {
     fn manage_values(&mut self) -> Wake {
         let is_loading = matches!(self.phase, Phase::Loading(_));
         let fetches = &mut self.phase.membership()?.fetches;
-        fetches.advance(&mut self.context, self.holdings.unchecked());
-        room::drop_values(&mut self.context, is_loading)
+        let fetching = fetches.advance(&mut self.context, self.holdings.unchecked());
+        room::drop_values(&mut self.context, is_loading).or(fetching)
     }
 }
 
