@@ -35,7 +35,7 @@ use epochwright_node::NoSubcommands;
 use pyo3::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: epochwright_node::Allocator = epochwright_node::Allocator;
 
 /// Runs a subcommand, and says whether it succeeded. `interpreter`, given `arguments`, must start
 /// this application again.

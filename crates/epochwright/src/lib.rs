@@ -125,8 +125,7 @@ struct ExamplesOfClients;
 pub mod glue {
     pub use epochwright_engine::{Claim, FieldId, FieldSchema, TypeSchema};
     pub use epochwright_macros::sources_fingerprint;
-    pub use epochwright_node::{NoSubcommands, main};
-    pub use mimalloc::MiMalloc;
+    pub use epochwright_node::{Allocator, NoSubcommands, main};
     pub use serde_json::Value as JsonValue;
     pub use {schemars, serde};
 
@@ -164,7 +163,7 @@ macro_rules! main {
     };
     (application = $application:expr, subcommands = $subcommands:ty) => {{
         #[global_allocator]
-        static ALLOCATOR: $crate::glue::MiMalloc = $crate::glue::MiMalloc;
+        static ALLOCATOR: $crate::glue::Allocator = $crate::glue::Allocator;
         $crate::glue::main::<$subcommands>(::std::sync::Arc::new($application))
     }};
     ($($entity:ty),+ $(,)?) => {

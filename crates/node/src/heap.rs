@@ -8,17 +8,21 @@
 //! - Freed memory is kept, unless a burst has left far more than the state explains.
 //!
 //! Both cost memory, so both stop well short of the process's limit. Nearer to it, free memory is given
-//! back at once. Each thread must help with that, since no other can free the pages that it owns.
+//! back at once. Each thread must help with that, since no other can free the pages that it owns,
+//! and so must the [`Allocator`], since most of the free memory lies between blocks that are in use.
 
 #![allow(unsafe_code, reason = "the allocator and the kernel have only C interfaces for this")]
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_option_set_default, mi_option_t};
-use nix::libc::{MADV_POPULATE_WRITE, madvise};
+use mimalloc::MiMalloc;
+use nix::libc::{MADV_DONTNEED, MADV_POPULATE_WRITE, PR_SET_THP_DISABLE, c_ulong, madvise, prctl};
 
 const PAGE_BYTES: usize = 4 << 10;
 /// Nearly one of the chunks that mimalloc gives over to blocks of one size, so only a chunk that is
@@ -51,6 +55,61 @@ static EXPECTED: AtomicUsize = AtomicUsize::new(usize::MAX);
 static IS_TIGHT: AtomicBool = AtomicBool::new(false);
 
 static IS_PAUSED: AtomicBool = AtomicBool::new(false);
+
+/// Blocks of these sizes span several of the kernel's pages, and share one of mimalloc's, of up to 4 MB.
+const HOLE_BYTES: RangeInclusive<usize> = 16 << 10..=512 << 10;
+
+/// mimalloc, except that near the limit a large block goes back to the system when it is freed.
+/// mimalloc gives back only whole pages of its own, and one surviving block keeps such a page.
+pub struct Allocator;
+
+fn should_give_back(layout: Layout) -> bool {
+    HOLE_BYTES.contains(&layout.size()) && IS_TIGHT.load(Relaxed)
+}
+
+// SAFETY: mimalloc makes and frees every block. Only bytes of a block that is being freed are discarded.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: The caller's promises are passed on.
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: The caller's promises are passed on.
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: The range lies within the block, which is still ours and will not be read again.
+        unsafe {
+            if should_give_back(layout) {
+                let skipped = block.addr().next_multiple_of(PAGE_BYTES) - block.addr();
+                let length = (layout.size() - skipped) / PAGE_BYTES * PAGE_BYTES;
+                madvise(block.add(skipped).cast(), length, MADV_DONTNEED);
+            }
+            MiMalloc.dealloc(block, layout);
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: The caller promises that the block has this layout, and that the new size is valid.
+        unsafe {
+            if !should_give_back(layout) {
+                return MiMalloc.realloc(block, layout, size);
+            }
+            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, size.min(layout.size()));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
+    }
+}
 
 /// Stops the reserve from growing, for as long as the process's growth is charged to a slow call.
 pub(crate) fn pause_reserve(is_paused: bool) {
@@ -90,7 +149,9 @@ pub(crate) fn tend(reserve_bytes: u64) -> io::Result<()> {
             let used = resident_bytes();
             let is_bloated = used.saturating_sub(EXPECTED.load(Relaxed)) > SLACK_BYTES;
             let is_tight = used as u64 > limit / 3 * 2;
-            IS_TIGHT.store(is_tight, Relaxed);
+            if !IS_TIGHT.swap(is_tight, Relaxed) && is_tight {
+                forgo_huge_pages();
+            }
             if is_tight && may_trim_c_at <= Instant::now() {
                 give_back_c_heap();
                 may_trim_c_at = Instant::now() + C_TRIM_GAP;
@@ -124,6 +185,13 @@ fn touch_ahead(bytes: usize) {
             }
         }
     }
+}
+
+/// With huge pages one touch takes 2 MB, and the kernel fills in the gaps that were given back.
+/// This is for good, since a process that was near its limit once is likely to return there.
+fn forgo_huge_pages() {
+    // SAFETY: It sets one flag of this process.
+    unsafe { prctl(PR_SET_THP_DISABLE, 1 as c_ulong, 0 as c_ulong, 0 as c_ulong, 0 as c_ulong) };
 }
 
 /// Returns all free memory to the system.

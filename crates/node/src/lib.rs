@@ -13,3 +13,4 @@ mod worker;
 
 pub use cli::{main, main_with};
 pub use extension::{NoSubcommands, Subcommands};
+pub use heap::Allocator;

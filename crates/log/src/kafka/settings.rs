@@ -79,8 +79,10 @@ pub(super) fn consumer(brokers: &Brokers) -> ClientConfig {
         .set("fetch.wait.max.ms", "500")
         .set("fetch.error.backoff.ms", millis(RETRY_PAUSE))
         .set("fetch.queue.backoff.ms", "10")
-        .set("max.partition.fetch.bytes", (4 << 20).to_string())
-        .set("queued.max.messages.kbytes", "16384");
+        // A reader that is behind holds a full queue and one fetch, which is measured compressed.
+        // A longer record still comes, by itself.
+        .set("max.partition.fetch.bytes", (1 << 20).to_string())
+        .set("queued.max.messages.kbytes", "4096");
     config
 }
 

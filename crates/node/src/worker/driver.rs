@@ -12,9 +12,10 @@ use tokio::sync::mpsc::Receiver;
 
 use super::bulletin::Noticeboard;
 use super::gateways::Gateways;
-use super::guard::Guard;
+use super::guard::{self, Guard};
 use super::inbox::{self, Arrival};
 use super::logs::Logs;
+use super::memory::Shortage;
 use super::metrics::Metrics;
 use super::peers::Peers;
 use super::step_delay::StepDelay;
@@ -35,6 +36,7 @@ pub(super) struct Driver {
     pub(super) guard: Arc<Guard>,
     pub(super) timer: EpochTimer,
     pub(super) closers: StepClosers,
+    pub(super) shortage: Shortage,
 }
 
 impl Driver {
@@ -91,11 +93,14 @@ impl Driver {
     fn receive(&mut self, now: Now, arrival: Arrival) -> anyhow::Result<()> {
         match arrival {
             Arrival::Event(event) => {
-                if let Event::Frame(delayed) = &event {
-                    self.closers.received(delayed, now.elapsed);
+                match &event {
+                    Event::Frame(delayed) => self.closers.received(delayed, now.elapsed),
+                    Event::Memory(pressure) => self.shortage.note(*pressure),
+                    _ => {}
                 }
                 self.worker.handle(now, event);
             }
+            Arrival::Record(event, _room) => self.worker.handle(now, event),
             Arrival::Link(peer, socket) => {
                 self.peers.adopt(&peer, socket)?;
                 self.worker.handle(now, Event::Connected(peer));
@@ -187,6 +192,13 @@ impl Driver {
             }
             Observation::Holding { fixed_bytes, cached_bytes, .. } => {
                 crate::heap::expect(fixed_bytes + cached_bytes * 5 / 4);
+                if self.shortage.needs_restart(*fixed_bytes, ORIGIN.elapsed()) {
+                    tracing::error!(
+                        state_mib = fixed_bytes >> 20,
+                        "still short of memory although the state fits, so this worker restarts"
+                    );
+                    guard::replace_process();
+                }
             }
             Observation::Load(load) => self.pulse.set_load(load.clone()),
             Observation::Recovered(times) => tracing::info!(

@@ -10,17 +10,21 @@ use epochwright_link::PolledLink;
 use futures::FutureExt;
 use mio::{Registry, Token, Waker};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
 /// Tells the poll that something is in the inbox. Every other token is a link.
 pub(super) const WAKER: Token = Token(usize::MAX);
 pub(super) const CAPACITY: usize = 256;
+/// The worker pauses a reader only once it has seen the records, so this bounds what it has not seen.
+const MAX_RECORDS_BYTES: usize = 8 << 20;
 
 #[allow(clippy::large_enum_variant, reason = "nearly every arrival is an event")]
 pub(super) enum Arrival {
     Event(Event),
+    /// An event with a record from the log, and its part of the room for those.
+    Record(Event, OwnedSemaphorePermit),
     /// A connection to a peer, with the greeting behind it.
     Link(Member, PolledLink),
     /// An event that the worker waits for may now never come.
@@ -35,13 +39,15 @@ pub(super) type Task = AbortOnDropHandle<()>;
 pub(super) struct Inbox {
     sender: mpsc::Sender<Arrival>,
     waker: Arc<Waker>,
+    room_for_records: Arc<Semaphore>,
     runtime: Handle,
 }
 
 pub(super) fn open(registry: &Registry) -> io::Result<(Inbox, mpsc::Receiver<Arrival>)> {
     let (sender, receiver) = mpsc::channel(CAPACITY);
     let waker = Arc::new(Waker::new(registry, WAKER)?);
-    Ok((Inbox { sender, waker, runtime: Handle::current() }, receiver))
+    let room_for_records = Arc::new(Semaphore::new(MAX_RECORDS_BYTES));
+    Ok((Inbox { sender, waker, room_for_records, runtime: Handle::current() }, receiver))
 }
 
 impl Inbox {
@@ -56,6 +62,13 @@ impl Inbox {
 
     pub(super) async fn tell(&self, event: Event) {
         self.send(Arrival::Event(event)).await;
+    }
+
+    /// Waits until the inbox has room for a record of so many bytes.
+    pub(super) async fn tell_record(&self, bytes: usize, event: Event) {
+        let room = Arc::clone(&self.room_for_records);
+        let room = room.acquire_many_owned(bytes.min(MAX_RECORDS_BYTES) as u32).await;
+        self.send(Arrival::Record(event, room.expect("it is never closed"))).await;
     }
 
     pub(super) async fn send(&self, arrival: Arrival) {

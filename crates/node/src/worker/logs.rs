@@ -120,7 +120,9 @@ impl Logs {
             let end = bounds(&*log, Stream::Shard(shard), retry_pause).await.map_or(0, |it| it.end);
             let mut records = records.take((from..end).count());
             while let Some(Ok(Record { bytes, .. })) = records.next().await {
-                inbox.tell(Event::SpillRead { view, shard, record: Some(bytes) }).await;
+                inbox
+                    .tell_record(bytes.len(), Event::SpillRead { view, shard, record: Some(bytes) })
+                    .await;
             }
             inbox.tell(Event::SpillRead { view, shard, record: None }).await;
         }));
@@ -141,8 +143,9 @@ impl Logs {
             while paused.wait_for(|paused| !paused).await.is_ok() {
                 match records.next().await.expect("a reader ends only after an error") {
                     Ok(Record { offset, bytes }) => {
-                        let read_at = ORIGIN.elapsed();
-                        inbox.tell(Event::Input { view, shard, offset, bytes, read_at }).await;
+                        let (length, read_at) = (bytes.len(), ORIGIN.elapsed());
+                        let input = Event::Input { view, shard, offset, bytes, read_at };
+                        inbox.tell_record(length, input).await;
                     }
                     Err(error) => {
                         let detail = error.to_string();

@@ -32,6 +32,8 @@ const FULL_PERCENT: u64 = 92;
 const OVERSHOOT_BYTES: u64 = 64 << 20;
 /// A worker can need this much with hardly any state, so giving up a load would not help.
 const LEAST_FULL_BYTES: u64 = 256 << 20;
+/// Well within the 30 seconds in which commits must resume.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub(super) struct MemoryArgs {
@@ -99,15 +101,48 @@ pub(super) async fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
 
 fn judge(used: u64, limit: u64, before: Pressure) -> Pressure {
     let short_percent = if before < Pressure::Short { SHORT_PERCENT } else { RELIEVED_PERCENT };
-    let full = (limit / 100 * FULL_PERCENT).min(limit.saturating_sub(OVERSHOOT_BYTES));
-    if used > full.max(LEAST_FULL_BYTES) {
+    // A small limit lowers all the levels together, so that they stay in order and apart.
+    let percent = (limit / 100).min(limit.saturating_sub(OVERSHOOT_BYTES) / FULL_PERCENT);
+    if used > (percent * FULL_PERCENT).max(LEAST_FULL_BYTES) {
         Pressure::Full
-    } else if used > limit / 100 * short_percent {
+    } else if used > percent * short_percent {
         Pressure::Short
-    } else if used > limit / 100 * HIGH_PERCENT {
+    } else if used > percent * HIGH_PERCENT {
         Pressure::High
     } else {
         Pressure::Low
+    }
+}
+
+/// Notices a shortage of memory that the state does not explain, and that refusing calls does not end.
+/// A leak or a fragmented heap would otherwise stop the cluster for good, and a new process has neither.
+pub(super) struct Shortage {
+    /// With less state than this, a new process would be far from its limit.
+    fitting_bytes: u64,
+    is_short: bool,
+    /// The first checkpoint of this shortage. Until then it may be due to an outage of the store.
+    since: Option<Duration>,
+}
+
+impl Shortage {
+    /// For a process that has no state yet.
+    pub(super) fn new(limit: Option<u64>) -> Self {
+        let used = figure("/proc/self/status", "VmRSS:");
+        let fitting_bytes =
+            limit.zip(used).map_or(0, |(limit, used)| (limit / 2).saturating_sub(used));
+        Self { fitting_bytes, is_short: false, since: None }
+    }
+
+    pub(super) fn note(&mut self, pressure: Pressure) {
+        self.is_short = pressure >= Pressure::Short;
+        self.since = self.since.filter(|_| self.is_short);
+    }
+
+    /// Asked at each announced checkpoint, when a restart has the least to replay.
+    pub(super) fn needs_restart(&mut self, state_bytes: usize, now: Duration) -> bool {
+        self.is_short
+            && now - *self.since.get_or_insert(now) >= SHORTAGE_TIMEOUT
+            && (state_bytes as u64) < self.fitting_bytes
     }
 }
 
@@ -143,4 +178,34 @@ fn cgroup_limit() -> Option<u64> {
         Path::new(group).ancestors().map(move |group| Path::new(root).join(group).join(file))
     });
     files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_are_refused_well_before_loads_are_given_up_at_any_limit() {
+        for limit in (128..4096).map(|mib: u64| mib << 20) {
+            let first = |level| (0..).find(|mib| judge(mib << 20, limit, Pressure::Low) >= level);
+            let [high, short, full] =
+                [Pressure::High, Pressure::Short, Pressure::Full].map(|it| first(it).unwrap());
+            assert!(high < short && short + 16 < full, "{limit}: {high}, {short}, {full}");
+        }
+    }
+
+    #[test]
+    fn only_a_lasting_shortage_with_state_that_fits_needs_a_restart() {
+        let mut shortage = Shortage { fitting_bytes: 100, is_short: false, since: None };
+        let at = Duration::from_secs;
+        assert!(!shortage.needs_restart(1, at(0)) && !shortage.needs_restart(1, at(20)));
+        shortage.note(Pressure::Short);
+        assert!(!shortage.needs_restart(1, at(60)), "the store has only just come back");
+        shortage.note(Pressure::High);
+        shortage.note(Pressure::Short);
+        assert!(!shortage.needs_restart(1, at(70)), "this is another shortage");
+        shortage.note(Pressure::Full);
+        assert!(!shortage.needs_restart(100, at(80)), "a new process would be as short");
+        assert!(shortage.needs_restart(1, at(80)));
+    }
 }

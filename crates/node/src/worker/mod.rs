@@ -118,6 +118,7 @@ async fn serve(
 
     let log = epochwright_log::connect_over(&links, &args.log).await?;
     let guard = Guard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
+    let shortage = memory::Shortage::new(args.memory.limit());
     store_threads.spawn(memory::watch(args.memory.limit(), inbox.clone(), metrics.clone()));
     tokio::spawn(memory::tell_gateways(pulse.clone(), gateways.clone()));
     let storage = Storage::new(
@@ -176,6 +177,7 @@ async fn serve(
         guard,
         timer: EpochTimer::default(),
         closers: StepClosers::default(),
+        shortage,
     };
     let (stop, stopped) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("engine".into()).stack_size(Engine::STACK_BYTES).spawn(

@@ -24,6 +24,7 @@ use epochwright_cluster::{Accusation, ControlRecord, Offence};
 use epochwright_engine::{FunctionId, Monitor, RequestHash, Running};
 use epochwright_log::{Log, Stream};
 use tokio::runtime::Handle;
+pub(super) use watchdog::replace_process;
 
 use self::breadcrumb::Breadcrumb;
 use self::monitor::Watch;

@@ -106,7 +106,11 @@ fn start_afresh(guard: Arc<Guard>, running: Running, offence: Offence) {
     });
     let _ = accused.recv_timeout(ACCUSATION_PATIENCE);
     guard.breadcrumb.leave();
+    replace_process()
+}
 
+/// Starts the program again with the same arguments. To the cluster that is a crash.
+pub(in crate::worker) fn replace_process() -> ! {
     // The link works even if the file has been replaced, but it renames the process.
     let program = std::env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
