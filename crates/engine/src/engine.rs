@@ -11,7 +11,7 @@ use crate::epoch::dispatch::{self, Dispatched};
 use crate::epoch::recall::Recalls;
 use crate::model::transaction::Order;
 use crate::reads::{self, Reads};
-use crate::run::Runner;
+use crate::run::{DecodedFields, Runner};
 use crate::state::State;
 use crate::step::directions::Directions;
 use crate::step::post::Post;
@@ -89,14 +89,16 @@ impl Engine {
     pub fn retain(&mut self, retention: Retention) {
         self.retention = retention;
         self.repeat_room = Reservation::with_limit(retention.repeat_bytes);
+        self.runner.decoded = DecodedFields::new(&retention);
     }
 
     /// While any worker says that it is, every worker refuses new calls. That worker also keeps no reply
-    /// that is in the store, since a few old blocks can pin many of the allocator's pages.
+    /// that is in the store, and forgets its decoded values.
     pub fn set_short_of_memory(&mut self, short: bool) {
         self.short_of_memory = short;
         if short {
             self.evict_replies();
+            self.runner.decoded = DecodedFields::new(&self.retention);
         }
     }
 

@@ -20,7 +20,7 @@ use crate::{Answer, PartitionId, Reservation};
 /// How many requests wait for the store on one worker, and how many clearances it keeps.
 const MOST_IDS: usize = 1 << 16;
 
-/// How much of what was answered a worker keeps in memory.
+/// How much of what was answered or decoded a worker keeps in memory.
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
     /// The budget for recent replies. Those that are in no announced checkpoint stay regardless.
@@ -28,6 +28,8 @@ pub struct Retention {
     /// The limit for copies of large stored replies on their way to gateways, and again for those on
     /// their way from the store.
     pub repeat_bytes: usize,
+    /// The budget for decoded large values, and for the values that they keep in memory.
+    pub decoded_bytes: usize,
     /// One ID in this many is taken for an old one without cause, so that a small simulation meets
     /// what takes a real cluster millions of calls. Zero for none.
     pub mistake_one_in: u64,
@@ -35,7 +37,12 @@ pub struct Retention {
 
 impl Default for Retention {
     fn default() -> Self {
-        Self { reply_bytes: 128 << 20, repeat_bytes: 32 << 20, mistake_one_in: 0 }
+        Self {
+            reply_bytes: 128 << 20,
+            repeat_bytes: 32 << 20,
+            decoded_bytes: 128 << 20,
+            mistake_one_in: 0,
+        }
     }
 }
 

@@ -4,18 +4,16 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::Stored;
-
-/// How many bytes of fields one generation of the cache may stand for.
-const GENERATION_BYTES: usize = 32 << 20;
+use crate::{Retention, Stored};
 
 pub(crate) type Decoded = Arc<dyn Any + Send + Sync>;
 
 /// By the value's address, which stays its own for as long as the entry holds the value.
 type Generation = BTreeMap<usize, (Arc<[u8]>, Decoded)>;
 
-#[derive(Default)]
 pub(crate) struct DecodedFields {
+    /// How many bytes of fields one generation may stand for.
+    generation_bytes: usize,
     young: Generation,
     young_bytes: usize,
     old: Generation,
@@ -23,7 +21,20 @@ pub(crate) struct DecodedFields {
     lent: Option<Arc<[u8]>>,
 }
 
+impl Default for DecodedFields {
+    fn default() -> Self {
+        Self::new(&Retention::default())
+    }
+}
+
 impl DecodedFields {
+    pub(crate) fn new(retention: &Retention) -> Self {
+        // There are two generations, and each keeps a value and its decoded form.
+        let generation_bytes = retention.decoded_bytes / 4;
+        let (young, young_bytes, old, lent) = Default::default();
+        Self { generation_bytes, young, young_bytes, old, lent }
+    }
+
     pub(crate) fn lend(&mut self, value: Arc<[u8]>) -> Stored<'_> {
         let decoded = self.get(&value);
         Stored::Large { bytes: self.lent.insert(value), decoded }
@@ -47,7 +58,7 @@ impl DecodedFields {
     }
 
     pub(crate) fn insert(&mut self, value: &Arc<[u8]>, decoded: Decoded) {
-        if self.young_bytes > GENERATION_BYTES {
+        if self.young_bytes > self.generation_bytes {
             self.old = std::mem::take(&mut self.young);
             self.young_bytes = 0;
         }

@@ -24,7 +24,7 @@ use access::Backoff;
 pub(crate) use access::{Access, add_all};
 pub(crate) use catalog::Catalog;
 pub(crate) use check::{Checked, Verdict};
-use decoded::DecodedFields;
+pub(crate) use decoded::DecodedFields;
 use execution::Buffers;
 pub(crate) use execution::{Manner, Run, Touch};
 pub(crate) use footprint::{Footprint, Want};

@@ -55,6 +55,7 @@ impl MemoryArgs {
         settings.state_bytes = (limit - BASE_BYTES) / 2;
         settings.retention.reply_bytes = ((self.reply_memory as usize) << 20).min(limit / 16);
         settings.retention.repeat_bytes = settings.retention.repeat_bytes.min(limit / 32);
+        settings.retention.decoded_bytes = settings.retention.decoded_bytes.min(limit / 16);
         settings.unsaved_bytes = settings.unsaved_bytes.min(limit / 12);
         settings.unconfirmed_bytes = settings.unconfirmed_bytes.min(limit / 32);
         settings.read_ahead_bytes = settings.read_ahead_bytes.min(limit / 128);
