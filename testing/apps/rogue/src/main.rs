@@ -72,6 +72,7 @@ fn indulge(vice: &str) {
             black_box(vec![1u8; 1 << 20].leak());
             std::thread::sleep(Duration::from_micros(100));
         },
+        "leak" => _ = std::thread::spawn(|| _ = black_box(vec![1u8; 420 << 20].leak())),
         "abort" => std::process::abort(),
         "exit" => std::process::exit(0),
         "overflow" => _ = descend(0),

@@ -2,6 +2,7 @@
 
 mod bad_calls;
 mod damage;
+mod leaks;
 mod poison;
 mod reads;
 mod replays;
