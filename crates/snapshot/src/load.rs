@@ -17,8 +17,7 @@ use crate::segment::{Segment, block_bytes};
 use crate::slice::{Slice, pack};
 use crate::{Error, Snapshots};
 
-/// Together these bound a load's buffers, to about 32 slices.
-const PARALLEL_GROUPS: usize = 8;
+/// This bounds a load's buffers, to about four slices for each of its parallel groups.
 const BATCHES_AHEAD: usize = 3;
 
 /// What a partition is loaded into.
@@ -92,7 +91,7 @@ impl Snapshots {
         });
         let loads = stream::iter(groups).map(|group| self.load_group(group, &checkpoint.view));
         let mut loaded: BTreeMap<_, S> =
-            loads.buffer_unordered(PARALLEL_GROUPS).try_concat().await?;
+            loads.buffer_unordered(self.settings.parallel_groups).try_concat().await?;
         Ok(partitions
             .iter()
             .map(|id| loaded.remove(id).expect("no partition is named twice"))

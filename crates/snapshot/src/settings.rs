@@ -7,6 +7,8 @@ pub struct Settings {
     pub block_bytes: u64,
     /// How much a load reads and merges at a time.
     pub slice_bytes: u64,
+    /// How many groups of partitions a load works on at a time. At least 1.
+    pub parallel_groups: usize,
     /// The small segments of this many checkpoints are merged at once.
     pub sweep_checkpoints: usize,
     /// About this many runs of one size are merged into one of the next. At least 2.
@@ -15,14 +17,25 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { block_bytes: 16 << 10, slice_bytes: 16 << 20, sweep_checkpoints: 8, fan_in: 8 }
+        Self {
+            block_bytes: 16 << 10,
+            slice_bytes: 16 << 20,
+            parallel_groups: 8,
+            sweep_checkpoints: 8,
+            fan_in: 8,
+        }
     }
 }
 
 impl Settings {
     /// For tests and simulation: a few hundred bytes of state reach every path.
-    pub const TINY: Self =
-        Self { block_bytes: 48, slice_bytes: 2048, sweep_checkpoints: 2, fan_in: 2 };
+    pub const TINY: Self = Self {
+        block_bytes: 48,
+        slice_bytes: 2048,
+        parallel_groups: 8,
+        sweep_checkpoints: 2,
+        fan_in: 2,
+    };
 
     /// The size of a compaction's objects. Appends wait while one is written to a disk they share.
     pub(crate) fn merged_bytes(&self) -> u64 {

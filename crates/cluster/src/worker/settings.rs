@@ -62,6 +62,8 @@ pub struct Settings {
     pub fetch_timeout: Duration,
     /// The bytes a second at which a preload begins.
     pub preload_rate: f64,
+    /// How much of a checkpoint is loaded at a time. That much may still arrive after a load is given up.
+    pub load_bytes: usize,
     /// The wait before loading again what did not fit in memory.
     pub load_pause: Duration,
     /// The wait before trying the log or the store again.
@@ -98,6 +100,7 @@ impl Default for Settings {
             fetch_bytes: 8 << 20,
             fetch_timeout: Duration::from_secs(1),
             preload_rate: 64e6,
+            load_bytes: 256 << 20,
             load_pause: Duration::from_secs(5),
             retry_pause: Duration::from_millis(50),
             accept_replay_through: None,

@@ -1,13 +1,14 @@
 //! Watches the process's memory, so that it drops large values, and then the cluster refuses new
 //! calls, before the kernel kills it.
 
-use std::fs;
 use std::path::Path;
 use std::time::Duration;
+use std::{fs, thread};
 
 use epochwright_cluster::Activity;
 use epochwright_cluster::worker::{Event, Pressure, Settings};
 use epochwright_engine::Reply;
+use futures::executor::block_on;
 use tokio::time::sleep;
 
 use super::gateways::Gateways;
@@ -15,9 +16,10 @@ use super::inbox::Inbox;
 use super::metrics::Metrics;
 use crate::pulse::Pulse;
 
-const PERIOD: Duration = Duration::from_millis(50);
-/// A load can take gigabytes a second.
-const CLOSE_PERIOD: Duration = Duration::from_millis(10);
+/// A load can take this many bytes a second. The process is measured before that could reach its limit.
+const MAX_GROWTH: f64 = 32e9;
+const MIN_PERIOD: Duration = Duration::from_millis(4);
+const MAX_PERIOD: Duration = Duration::from_millis(50);
 const NOTICE_PERIOD: Duration = Duration::from_millis(200);
 /// What a busy worker takes with no state: buffers, threads, decoded values, and the allocator's holes.
 const BASE_BYTES: usize = 384 << 20;
@@ -60,6 +62,7 @@ impl MemoryArgs {
         settings.unconfirmed_bytes = settings.unconfirmed_bytes.min(limit / 32);
         settings.read_ahead_bytes = settings.read_ahead_bytes.min(limit / 128);
         settings.fetch_bytes = settings.fetch_bytes.min(limit / 256);
+        settings.load_bytes = settings.load_bytes.min(limit / 8);
         settings.trail_bytes = settings.trail_bytes.min(limit / 16);
     }
 
@@ -71,7 +74,8 @@ impl MemoryArgs {
     }
 }
 
-pub(super) async fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
+/// Needs a thread of its own, since those of the store are busiest when memory grows fastest.
+pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
     if limit.is_some_and(|limit| limit < ADVISED_LIMIT_BYTES) {
         tracing::warn!(
             "a worker with under 512 MiB of memory may refuse calls, or fail to recover"
@@ -93,9 +97,10 @@ pub(super) async fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
             } else if before >= Pressure::Short && pressure < Pressure::Short {
                 tracing::info!(used_mib, limit_mib, "no longer short of memory");
             }
-            inbox.tell(Event::Memory(pressure)).await;
+            block_on(inbox.tell(Event::Memory(pressure)));
         }
-        sleep(if used > limit / 2 { CLOSE_PERIOD } else { PERIOD }).await;
+        let safe_for = Duration::from_secs_f64(limit.saturating_sub(used) as f64 / MAX_GROWTH);
+        thread::sleep(safe_for.clamp(MIN_PERIOD, MAX_PERIOD));
     }
     tracing::warn!("this system does not tell a process its memory, so no limit is kept");
 }

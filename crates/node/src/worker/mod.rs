@@ -119,7 +119,10 @@ async fn serve(
     let log = epochwright_log::connect_over(&links, &args.log).await?;
     let guard = Guard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
     let shortage = memory::Shortage::new(args.memory.limit());
-    store_threads.spawn(memory::watch(args.memory.limit(), inbox.clone(), metrics.clone()));
+    let (limit, told, measured) = (args.memory.limit(), inbox.clone(), metrics.clone());
+    std::thread::Builder::new()
+        .name("memory".into())
+        .spawn(move || memory::watch(limit, told, measured))?;
     tokio::spawn(memory::tell_gateways(pulse.clone(), gateways.clone()));
     let storage = Storage::new(
         store,

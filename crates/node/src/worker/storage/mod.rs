@@ -64,8 +64,10 @@ impl Storage {
         metrics: Metrics,
         progress: ProgressCounter,
     ) -> Self {
-        let snapshots =
-            Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), Default::default());
+        let mut sizes = epochwright_snapshot::Settings::default();
+        let slices = settings.load_bytes / sizes.slice_bytes as usize;
+        sizes.parallel_groups = (slices / PARTS_AT_ONCE).max(1);
+        let snapshots = Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), sizes);
         let snapshots = Checked { snapshots, checked: Arc::default() };
         let patience = Patience(settings.retry_pause);
         let (saver, recalls, fetches, loads, preload, clean) = Default::default();
