@@ -8,7 +8,7 @@ use std::time::Instant;
 use epochwright_engine::{Application, FieldId, FunctionId, Invocation, Json, Scope, Stop, Stored};
 
 #[global_allocator]
-static ALLOCATOR: epochwright::glue::MiMalloc = epochwright::glue::MiMalloc;
+static ALLOCATOR: epochwright::glue::Allocator = epochwright::glue::Allocator;
 
 /// One entity. Its calls are answered at once, and its writes are dropped after the set-up.
 #[derive(Default)]
