@@ -17,7 +17,7 @@ the store, or stuck loading. Its *suspicion* is that time divided by a timeout, 
     timeout = max(the check's base, 3 × noise) × its factor ^ alarms, up to its maximum
 
 *Noise* is the longest recent silence that ended by itself. An *alarm* is another worker's suspicion that reached ½ and
-ended, [within limits](#which-alarms-count). All the numbers are in `crates/cluster/src/tuning.rs`.
+ended, [within limits](#which-alarms-count). All the numbers are in `crates/cluster/src/health/tuning.rs`.
 
 - **A stalled step starts the pings.** After 10 ms in one step a worker pings every 20 ms, and after 30 ms it sends a
   heartbeat every 10. Pinging that often all the time would send more packets between machines than the steps do.

@@ -18,10 +18,10 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "replies leave before their cut counts",
         edits: &[
-            ("cluster/src/worker/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
-            ("cluster/src/worker/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
+            ("cluster/src/worker/epoch/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
+            ("cluster/src/worker/epoch/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
             (
-                "cluster/src/worker/running.rs",
+                "cluster/src/worker/epoch/running.rs",
                 "let outcome = Unconfirmed::new(",
                 "cx.effects.push_back(Effect::Reply(super::Replies(report.replies.clone(), epoch)));
                  let outcome = Unconfirmed::new(",
@@ -34,20 +34,20 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "an evicted worker's cut counts",
-        edits: &[("cluster/src/control.rs", "cut.view == self.view_number() && ", "")],
+        edits: &[("cluster/src/control/mod.rs", "cut.view == self.view_number() && ", "")],
     },
     Mutant {
         bug: "a cut counts without naming the one before",
-        edits: &[("cluster/src/control.rs", " && cut.previous == self.last_hash()", "")],
+        edits: &[("cluster/src/control/mod.rs", " && cut.previous == self.last_hash()", "")],
     },
     Mutant {
         bug: "a reader believes the first announcement that it finds",
-        edits: &[("cluster/src/control.rs", ".into_iter().skip(place)", ".into_iter()")],
+        edits: &[("cluster/src/control/mod.rs", ".into_iter().skip(place)", ".into_iter()")],
     },
     Mutant {
         bug: "a record from a hub is taken though the one before it is missing",
         edits: &[(
-            "cluster/src/worker/history.rs",
+            "cluster/src/worker/checkpoint/history.rs",
             "if offset != self.next_offset {",
             "self.next_offset = self.next_offset.max(offset); if offset != self.next_offset {",
         )],
@@ -62,35 +62,35 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a cut does not wait for its input to be in the log",
-        edits: &[("cluster/src/worker/scribe.rs", ".all(|shard| self.reports", ".take(1).all(|shard| self.reports")],
+        edits: &[("cluster/src/worker/epoch/scribe.rs", ".all(|shard| self.reports", ".take(1).all(|shard| self.reports")],
     },
     Mutant {
         bug: "any record from the log is taken for the one that was previewed",
-        edits: &[("cluster/src/worker/shard.rs", "it.bytes == bytes", "!it.bytes.is_empty()")],
+        edits: &[("cluster/src/worker/epoch/shard.rs", "it.bytes == bytes", "!it.bytes.is_empty()")],
     },
     Mutant {
         bug: "a cut's end passes a record that a later epoch took",
-        edits: &[("cluster/src/worker/shard.rs", "later.chain(first_waiting)", "later.take(0).chain(first_waiting)")],
+        edits: &[("cluster/src/worker/epoch/shard.rs", "later.chain(first_waiting)", "later.take(0).chain(first_waiting)")],
     },
     Mutant {
         bug: "a previewed record that is late never goes into its cut",
-        edits: &[("cluster/src/worker/shard.rs", "(it.late_at <= now)", "false")],
+        edits: &[("cluster/src/worker/epoch/shard.rs", "(it.late_at <= now)", "false")],
     },
     Mutant {
         bug: "a replay leaves out the records that a cut holds",
-        edits: &[("cluster/src/worker/shard.rs", "records.iter().map(|record| match", "records.iter().filter(|it| it.offset().is_some()).map(|record| match")],
+        edits: &[("cluster/src/worker/epoch/shard.rs", "records.iter().map(|record| match", "records.iter().filter(|it| it.offset().is_some()).map(|record| match")],
     },
     Mutant {
         bug: "a replay takes all of a record of which its epoch took a part",
-        edits: &[("cluster/src/worker/shard.rs", "part.clone().map(", "part.clone().filter(|_| false).map(")],
+        edits: &[("cluster/src/worker/epoch/shard.rs", "part.clone().map(", "part.clone().filter(|_| false).map(")],
     },
     Mutant {
         bug: "a reader's lost report is never sent again",
-        edits: &[("cluster/src/worker/intake.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
+        edits: &[("cluster/src/worker/epoch/intake.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
     },
     Mutant {
         bug: "a call is set aside without a trial",
-        edits: &[("cluster/src/docket.rs", "if *on_trial && earlier.is_some() && ", "if ")],
+        edits: &[("cluster/src/health/docket.rs", "if *on_trial && earlier.is_some() && ", "if ")],
     },
     Mutant {
         bug: "a preload that lags skips a checkpoint",
@@ -102,35 +102,35 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a late proposal counts as a view",
-        edits: &[("cluster/src/control.rs", "= view.number == self.view_number() + 1", "= true")],
+        edits: &[("cluster/src/control/mod.rs", "= view.number == self.view_number() + 1", "= true")],
     },
     Mutant {
         bug: "a restarted worker carries on in its predecessor's view",
-        edits: &[("cluster/src/view.rs", "m == member", "m.name == member.name")],
+        edits: &[("cluster/src/control/view.rs", "m == member", "m.name == member.name")],
     },
     Mutant {
         bug: "a checkpoint is announced before every part is stored",
-        edits: &[("cluster/src/worker/cadence.rs", "saved == workers", "saved > workers / 2")],
+        edits: &[("cluster/src/worker/checkpoint/cadence.rs", "saved == workers", "saved > workers / 2")],
     },
     Mutant {
         bug: "a view rests before its last checkpoint is announced",
-        edits: &[("cluster/src/worker/cadence.rs", " && self.flight.is_none()", "")],
+        edits: &[("cluster/src/worker/checkpoint/cadence.rs", " && self.flight.is_none()", "")],
     },
     Mutant {
         bug: "the input is trimmed past the checkpoint",
         edits: &[(
-            "cluster/src/worker/history.rs",
+            "cluster/src/worker/checkpoint/history.rs",
             "self.counted(checkpoint.epoch)?",
             "self.cuts.back()?",
         )],
     },
     Mutant {
         bug: "survivors do not roll back",
-        edits: &[("cluster/src/worker/holdings.rs", "cx.engine.roll_back(base);", "")],
+        edits: &[("cluster/src/worker/checkpoint/holdings.rs", "cx.engine.roll_back(base);", "")],
     },
     Mutant {
         bug: "a leg is redone though another view's attempt at its epoch counted",
-        edits: &[("cluster/src/worker/trail.rs", "it.cut().view == author.0", "true")],
+        edits: &[("cluster/src/worker/checkpoint/trail.rs", "it.cut().view == author.0", "true")],
     },
     Mutant {
         bug: "a redo forgets the deferred calls",
@@ -138,19 +138,19 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a redo goes past the shortest trail",
-        edits: &[("cluster/src/worker/redo.rs", "digests.get(&epoch)", "digests.get(&epoch.min(reach))")],
+        edits: &[("cluster/src/worker/recovery/redo.rs", "digests.get(&epoch)", "digests.get(&epoch.min(reach))")],
     },
     Mutant {
         bug: "a spilled redo log is taken for input",
-        edits: &[("cluster/src/worker/shard.rs", "spill::body(&bytes).is_some()", "false")],
+        edits: &[("cluster/src/worker/epoch/shard.rs", "spill::body(&bytes).is_some()", "false")],
     },
     Mutant {
         bug: "spilled writes are redone as another worker's",
-        edits: &[("cluster/src/worker/redo.rs", "cx.trails.extend(author, leg)", "cx.trails.extend((author.0, authors[0].1), leg)")],
+        edits: &[("cluster/src/worker/recovery/redo.rs", "cx.trails.extend(author, leg)", "cx.trails.extend((author.0, authors[0].1), leg)")],
     },
     Mutant {
         bug: "damaged writes are redone",
-        edits: &[("cluster/src/worker/redo.rs", "if difference != 0", "if false")],
+        edits: &[("cluster/src/worker/recovery/redo.rs", "if difference != 0", "if false")],
     },
     Mutant {
         bug: "clean-up deletes the output of a running compaction",
@@ -204,7 +204,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a replay does not fetch the values that it lacks",
-        edits: &[("cluster/src/worker/membership.rs", "self.fetches.want(lacking);", "")],
+        edits: &[("cluster/src/worker/epoch/membership.rs", "self.fetches.want(lacking);", "")],
     },
     Mutant {
         bug: "a preload keeps a value that a later checkpoint has replaced",
@@ -216,7 +216,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a failed append is never repeated",
-        edits: &[("cluster/src/worker/scribe.rs", "if attempt == self.attempt", "if false")],
+        edits: &[("cluster/src/worker/epoch/scribe.rs", "if attempt == self.attempt", "if false")],
     },
     Mutant {
         bug: "only the last step is sent again on a new link",
@@ -234,10 +234,10 @@ const ADDITION_MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "an epoch that has only reads does not wait for its cut, so an evicted worker answers",
         edits: &[
-            ("cluster/src/worker/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
-            ("cluster/src/worker/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
+            ("cluster/src/worker/epoch/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
+            ("cluster/src/worker/epoch/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
             (
-                "cluster/src/worker/running.rs",
+                "cluster/src/worker/epoch/running.rs",
                 "let outcome = Unconfirmed::new(",
                 "let mut report = report;
                  if agenda.shards.is_empty() && report.finished == 0 && self.unconfirmed.is_empty() && cx.history.last_cut().is_some_and(|it| it.epoch + 1 == epoch) {
@@ -249,7 +249,7 @@ const ADDITION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a read begins though the step that was sent before it arrived may be the last",
-        edits: &[("cluster/src/worker/read_queue.rs", "queue.sealed > 0 ||", "true ||")],
+        edits: &[("cluster/src/worker/epoch/read_queue.rs", "queue.sealed > 0 ||", "true ||")],
     },
     Mutant {
         bug: "a read gets copies of the present state, not of the one that it is pinned to",
@@ -265,7 +265,7 @@ const ADDITION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the time follows the fastest machine's clock",
-        edits: &[("cluster/src/worker/clock.rs", "median(machines.into_values().filter_map(median).collect())", "machines.into_values().filter_map(median).max()")],
+        edits: &[("cluster/src/worker/epoch/clock.rs", "median(machines.into_values().filter_map(median).collect())", "machines.into_values().filter_map(median).max()")],
     },
     Mutant {
         bug: "a deferred call outlives its ID",
@@ -308,7 +308,7 @@ const STORE_MUTANTS: &[Mutant] = &[
 const DETECTION_MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a stalled step does not hasten pings and heartbeats",
-        edits: &[("cluster/src/liveness.rs", "(condition.step > 0)", "false")],
+        edits: &[("cluster/src/health/liveness.rs", "(condition.step > 0)", "false")],
     },
     Mutant {
         bug: "one prober is enough for a quick eviction",
@@ -352,23 +352,23 @@ const DETECTION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a slow sprint is not compared with new sprints of the others",
-        edits: &[("cluster/src/liveness.rs", " || self.is_sprint_wanted", "")],
+        edits: &[("cluster/src/health/liveness.rs", " || self.is_sprint_wanted", "")],
     },
     Mutant {
         bug: "a starved engine does not start a sprint",
-        edits: &[("cluster/src/liveness.rs", "self.starved > self.sprint_began ||", "")],
+        edits: &[("cluster/src/health/liveness.rs", "self.starved > self.sprint_began ||", "")],
     },
     Mutant {
         bug: "a worker that wakes from a pause waits for its next heartbeat",
-        edits: &[("cluster/src/liveness.rs", " || has_woken", "")],
+        edits: &[("cluster/src/health/liveness.rs", " || has_woken", "")],
     },
     Mutant {
         bug: "a spare is let back on the strength of an old sprint",
-        edits: &[("cluster/src/liveness.rs", "condition.activity == Activity::Spare", "false")],
+        edits: &[("cluster/src/health/liveness.rs", "condition.activity == Activity::Spare", "false")],
     },
     Mutant {
         bug: "a spare waits for a young checkpoint",
-        edits: &[("cluster/src/worker/prospect.rs", "is_growth && ", "false && ")],
+        edits: &[("cluster/src/worker/recovery/prospect.rs", "is_growth && ", "false && ")],
     },
     Mutant {
         bug: "a spare waits for any checkpoint",

@@ -9,41 +9,27 @@
 //!
 //! Left out: sockets, clocks and threads, which `node` supplies and the simulator makes up.
 
-mod awake;
-mod bulletin;
 mod control;
 pub mod coordinator;
-mod docket;
 mod exchange;
-mod greeting;
-mod heartbeat;
-mod hold;
-mod intent;
-mod liveness;
+mod health;
+mod messages;
 pub mod overload;
-mod placement;
-mod preview;
-mod read_batch;
-mod strikes;
-mod timing;
-mod tuning;
-mod view;
-mod watchlist;
 pub mod worker;
 
-pub use bulletin::{Bulletin, ClosedSteps, HotEntity, Recovery};
+pub use control::hold::{Hold, version_hash};
+pub use control::intent::Intent;
+pub use control::placement::next_view;
+pub use control::view::{Member, View, ViewNumber};
 pub use control::{Checkpoint, ControlLog, ControlRecord, Cut, InputRecord, Legacy};
-pub use docket::{Accusation, Docket, Offence, Rulings};
 pub use exchange::{Frame, Hop, Parcel, Routes, StepId};
-pub use greeting::Greeting;
-pub use heartbeat::{Activity, Condition, Heartbeat, Load, ProbeReport, Vitals};
-pub use hold::{Hold, version_hash};
-pub use intent::Intent;
-pub use liveness::{Liveness, ProgressCounter, Tick};
-pub use placement::next_view;
-pub use preview::{Preview, shard_reader};
-pub use read_batch::ReadBatch;
-pub use strikes::Attempt;
-pub use timing::{EpochTimes, Timing, TimingFrame};
-pub use tuning::{Service, TUNING, Tuning};
-pub use view::{Member, View, ViewNumber};
+pub use health::docket::{Accusation, Docket, Offence, Rulings};
+pub use health::heartbeat::{Activity, Condition, Heartbeat, Load, ProbeReport, Vitals};
+pub use health::liveness::{Liveness, ProgressCounter, Tick};
+pub use health::strikes::Attempt;
+pub use health::tuning::{Service, TUNING, Tuning};
+pub use messages::bulletin::{Bulletin, ClosedSteps, HotEntity, Recovery};
+pub use messages::greeting::Greeting;
+pub use messages::preview::{Preview, shard_reader};
+pub use messages::read_batch::ReadBatch;
+pub use messages::timing::{EpochTimes, Timing, TimingFrame};

@@ -20,13 +20,18 @@
 //! decides nothing until some record names an anchor that it has seen, and then goes on from that
 //! anchor. The log is trimmed only up to an anchor that has been named.
 
+pub(crate) mod hold;
+pub(crate) mod intent;
+pub(crate) mod placement;
+pub(crate) mod view;
+
 use std::ops::Range;
 
 use bytes::Bytes;
 use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::strikes::{Attempts, Strikes};
+use crate::health::strikes::{Attempts, Strikes};
 use crate::{Accusation, Attempt, Docket, Hold, Intent, Rulings, View, ViewNumber};
 
 const FORMAT: u8 = 1;

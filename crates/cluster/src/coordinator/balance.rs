@@ -9,7 +9,7 @@ use std::time::Duration;
 use epochwright_engine::Placement;
 
 use super::roll::Standing;
-use crate::placement::{Takers, next_view_by_load};
+use crate::control::placement::{Takers, next_view_by_load};
 use crate::{Member, View, next_view};
 
 const SAMPLE_GAP: Duration = Duration::from_secs(1);

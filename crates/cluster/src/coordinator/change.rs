@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::roll::Standing;
 use super::{Coordinator, Fault, Imbalance, Reason};
-use crate::tuning::Backoff;
+use crate::health::tuning::Backoff;
 use crate::{Activity, Member};
 
 /// Lets failures with one cause arrive together.

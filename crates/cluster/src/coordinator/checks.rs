@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Fault;
 use super::roll::Standing;
 use super::slowness::Pace;
-use crate::tuning::TUNING;
+use crate::health::tuning::TUNING;
 use crate::{Activity, Heartbeat, Member};
 
 /// Returns since when each member, by its incarnation, has failed each check.

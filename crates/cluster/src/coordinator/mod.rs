@@ -41,8 +41,8 @@ use self::probation::Probation;
 pub use self::proposal::{Fault, Proposal, Reason};
 use self::roll::Roll;
 use self::suspicion::Suspicions;
-use crate::awake::AwakeClock;
-use crate::tuning::TUNING;
+use crate::health::awake::AwakeClock;
+use crate::health::tuning::TUNING;
 use crate::{ControlLog, ControlRecord, Heartbeat, View, next_view};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

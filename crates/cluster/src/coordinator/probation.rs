@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use super::roll::Standing;
 use super::slowness::Pace;
-use crate::tuning::TUNING;
-use crate::watchlist::sample;
+use crate::health::tuning::TUNING;
+use crate::health::watchlist::sample;
 use crate::{Heartbeat, Member, View};
 
 #[derive(Debug, Default)]

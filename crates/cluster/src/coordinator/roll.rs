@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::tuning::TUNING;
+use crate::health::tuning::TUNING;
 use crate::{Activity, Heartbeat, Member, ProbeReport, View, ViewNumber};
 
 #[derive(Debug)]

@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use super::roll::Standing;
-use crate::tuning::TUNING;
+use crate::health::tuning::TUNING;
 use crate::{Heartbeat, Member};
 
 /// The median member's measures.

@@ -21,7 +21,7 @@ use std::time::Duration;
 use super::roll::Standing;
 use super::{Fault, checks};
 use crate::Member;
-use crate::tuning::{TUNING, timeout};
+use crate::health::tuning::{TUNING, timeout};
 
 /// Twice as many as take every timeout to its maximum, since some may not count.
 const MAX_ALARMS: usize = 8;

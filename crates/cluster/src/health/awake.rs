@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::tuning::TUNING;
+use crate::health::tuning::TUNING;
 
 /// Whoever wakes from a pause finds that everyone has been silent. Timing silence by this clock
 /// keeps them from blaming the others.

@@ -24,7 +24,7 @@ use std::time::Duration;
 use epochwright_engine::{Caution, Epoch, FunctionId, RequestHash, Ruling, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::strikes::{Attempts, Strikes};
+use crate::health::strikes::{Attempts, Strikes};
 use crate::{View, ViewNumber};
 
 /// How long a case stays open after its last accusation. Few epochs pass while a call holds the

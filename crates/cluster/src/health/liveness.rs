@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::awake::AwakeClock;
-use crate::tuning::{Service, TUNING};
-use crate::watchlist::to_watch;
+use crate::health::awake::AwakeClock;
+use crate::health::tuning::{Service, TUNING};
+use crate::health::watchlist::to_watch;
 use crate::{Activity, Condition, Heartbeat, Load, Member, ProbeReport, View, Vitals};
 
 /// Rises whenever a recovery gets further. Clones share it, so that it reaches the heartbeats from

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use epochwright_engine::{Engine, Epoch};
 
-use super::history::History;
-use super::meter::Meter;
-use super::prospect::Prospect;
-use super::read_queue::ReadQueue;
+use super::checkpoint::history::History;
+use super::checkpoint::trail::Trails;
+use super::epoch::meter::Meter;
+use super::epoch::read_queue::ReadQueue;
+use super::recovery::prospect::Prospect;
 use super::relay::Relay;
-use super::trail::Trails;
 use super::{Effect, Identity, Now, Pressure, Settings, StepFacts};
 use crate::exchange::Mailbox;
 use crate::overload::Size;

@@ -26,45 +26,26 @@
 //!
 //! Left out: finding failures and choosing views, which the coordinators do.
 
-mod agenda;
-mod cadence;
-mod clock;
-mod confirm;
+mod checkpoint;
 mod context;
-mod departure;
 mod effect;
+mod epoch;
 mod event;
-mod fetches;
 mod halt;
-mod history;
-mod holdings;
-mod intake;
-mod membership;
-mod meter;
 mod note;
-mod preload;
-mod prospect;
 mod reactions;
-mod read_queue;
 mod recovery;
-mod redo;
 mod relay;
 mod room;
-mod running;
-mod screening;
-mod scribe;
 mod settings;
-mod shard;
-mod spill;
-mod trail;
 
 use std::time::Duration;
 
 use epochwright_engine::{Engine, Epoch, Secret};
 
-pub use agenda::{PeerFrame, StepFacts};
-pub use confirm::{Replies, Snapshot};
 pub use effect::{Effect, Horizon, Observation, RecoveryTimes};
+pub use epoch::agenda::{PeerFrame, StepFacts};
+pub use epoch::confirm::{Replies, Snapshot};
 pub use event::{Event, Now};
 pub use halt::Halt;
 pub use note::Note;
@@ -72,14 +53,14 @@ pub use room::Pressure;
 pub use settings::Settings;
 
 use crate::{Activity, Condition, Member, ProgressCounter, ViewNumber};
+use checkpoint::holdings::Holdings;
 use context::Context;
-use departure::Departure;
-use holdings::Holdings;
-use membership::Membership;
-use preload::Preloads;
+use epoch::membership::Membership;
+use epoch::running::Running;
+use recovery::departure::Departure;
+use recovery::preload::Preloads;
 use recovery::{Loading, Replaying};
 use room::Room;
-use running::Running;
 
 /// What stays the same for the life of a worker's process.
 #[derive(Clone, Debug)]

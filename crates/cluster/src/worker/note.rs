@@ -4,7 +4,7 @@ use bytes::Bytes;
 use epochwright_engine::{Malformed, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use super::intake::Logged;
+use super::epoch::intake::Logged;
 use crate::ViewNumber;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

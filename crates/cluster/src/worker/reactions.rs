@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 
-use super::departure::Departure;
-use super::fetches::Fetches;
-use super::history::{Entry, History};
+use super::checkpoint::history::{Entry, History};
+use super::epoch::fetches::Fetches;
+use super::epoch::read_queue::ReadQueue;
 use super::note::News;
-use super::prospect::Prospect;
-use super::read_queue::ReadQueue;
+use super::recovery::departure::Departure;
+use super::recovery::prospect::Prospect;
 use super::relay::Relay;
 use super::{Effect, Event, Halt, Observation, Phase, Pressure, StoreClaim, Worker};
 use crate::Hold;

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use epochwright_engine::Partition;
 
-use super::holdings::Holdings;
-use super::preload::Preloads;
+use super::checkpoint::holdings::Holdings;
+use super::recovery::preload::Preloads;
 use super::{Context, Effect, Observation, Phase, Wake};
 
 /// However large its rows are, a worker's values get one part in this many of its memory for state.

@@ -28,7 +28,7 @@ struct Share {
     partitions: Vec<(f64, usize)>,
 }
 
-pub(super) fn deal(
+pub(crate) fn deal(
     holders: &[Option<usize>],
     workers: usize,
     weights: &[f64],

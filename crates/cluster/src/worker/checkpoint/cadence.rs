@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use epochwright_engine::Epoch;
 
-use super::Settings;
-use super::agenda::Agenda;
+use crate::worker::Settings;
+use crate::worker::epoch::agenda::Agenda;
 
 /// More than an idle cluster runs between two checkpoints.
 const MAX_IDLE_EPOCHS: u32 = 200;
 
 #[derive(Default)]
-pub(super) struct Cadence {
+pub(crate) struct Cadence {
     flight: Option<(Epoch, Part)>,
     /// When the last one of this view was taken. The first is due at once, so that a second failure
     /// need not replay the same epochs.
@@ -27,9 +27,9 @@ pub(super) struct Cadence {
     time_in_flight: Duration,
     time_since: Duration,
     /// A planned change of view, or a hold, is waiting for a young checkpoint.
-    pub(super) hurried: bool,
+    pub(crate) hurried: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
-    pub(super) pressed: bool,
+    pub(crate) pressed: bool,
 }
 
 /// This worker's part of the checkpoint in flight.
@@ -42,7 +42,7 @@ enum Part {
 
 impl Cadence {
     /// When to take the next, unless one is in flight.
-    pub(super) fn due(&self, settings: &Settings) -> Option<Duration> {
+    pub(crate) fn due(&self, settings: &Settings) -> Option<Duration> {
         // Reads change nothing, but a recovery would still have to go through their epochs.
         let is_active = self.changed || self.epochs_since > MAX_IDLE_EPOCHS;
         let gap = if is_active { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
@@ -51,29 +51,29 @@ impl Cadence {
     }
 
     /// Whether everything that has run is in an announced checkpoint.
-    pub(super) fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         self.last_taken.is_some() && !self.changed && self.flight.is_none()
     }
 
-    pub(super) fn has_taken_any(&self) -> bool {
+    pub(crate) fn has_taken_any(&self) -> bool {
         self.last_taken.is_some()
     }
 
-    pub(super) fn note_changes(&mut self) {
+    pub(crate) fn note_changes(&mut self) {
         self.changed = true;
     }
 
-    pub(super) fn note_time(&mut self, took: Duration) {
+    pub(crate) fn note_time(&mut self, took: Duration) {
         self.time_since += took;
         self.epochs_since += 1;
     }
 
     /// About how long a replay from the last announced checkpoint would take.
-    pub(super) fn unsaved_time(&self) -> Duration {
+    pub(crate) fn unsaved_time(&self) -> Duration {
         self.time_in_flight + self.time_since
     }
 
-    pub(super) fn taken(&mut self, epoch: Epoch, now: Duration) {
+    pub(crate) fn taken(&mut self, epoch: Epoch, now: Duration) {
         assert!(self.flight.is_none(), "two checkpoints in flight");
         (self.flight, self.changed) = (Some((epoch, Part::Saving)), false);
         self.epochs_since = 0;
@@ -82,29 +82,29 @@ impl Cadence {
     }
 
     /// The time since the last checkpoint but one was taken.
-    pub(super) fn span(&self, now: Duration) -> Duration {
+    pub(crate) fn span(&self, now: Duration) -> Duration {
         self.taken_before.map_or(Duration::MAX, |taken| now - taken)
     }
 
-    pub(super) fn saved(&mut self, epoch: Epoch) {
+    pub(crate) fn saved(&mut self, epoch: Epoch) {
         if self.flight == Some((epoch, Part::Saving)) {
             self.flight = Some((epoch, Part::Saved));
         }
     }
 
-    pub(super) fn has_news(&self) -> bool {
+    pub(crate) fn has_news(&self) -> bool {
         matches!(self.flight, Some((_, Part::Saved)))
     }
 
     /// Whether this worker's part is stored, for an agenda.
-    pub(super) fn tell(&mut self) -> bool {
+    pub(crate) fn tell(&mut self) -> bool {
         let Some((_, part @ (Part::Saved | Part::Told))) = &mut self.flight else { return false };
         *part = Part::Told;
         true
     }
 
     /// The checkpoint that an epoch with this agenda announces.
-    pub(super) fn completed(&mut self, agenda: &Agenda, workers: u16) -> Option<Epoch> {
+    pub(crate) fn completed(&mut self, agenda: &Agenda, workers: u16) -> Option<Epoch> {
         let (epoch, _) = self.flight.take_if(|_| agenda.saved == workers)?;
         self.time_in_flight = Duration::ZERO;
         Some(epoch)

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 
 use epochwright_engine::Epoch;
 
-use super::{Halt, Horizon};
+use crate::worker::{Halt, Horizon};
 use crate::{Checkpoint, ControlLog, ControlRecord, Cut, Hold, Intent, View, ViewNumber};
 
 #[derive(Default)]
-pub(super) struct History {
+pub(crate) struct History {
     log: ControlLog,
     next_offset: u64,
     /// Consecutive.
@@ -17,16 +17,16 @@ pub(super) struct History {
 }
 
 /// A cut that was read from the control log and counted. Nothing else can make one.
-pub(super) struct Counted(Cut);
+pub(crate) struct Counted(Cut);
 
 impl Counted {
-    pub(super) fn cut(&self) -> &Cut {
+    pub(crate) fn cut(&self) -> &Cut {
         &self.0
     }
 }
 
 /// What a record turned out to be.
-pub(super) enum Entry {
+pub(crate) enum Entry {
     View,
     Intent(Intent),
     Hold(Hold),
@@ -35,11 +35,11 @@ pub(super) enum Entry {
 }
 
 impl History {
-    pub(super) fn starting_at(offset: u64) -> Self {
+    pub(crate) fn starting_at(offset: u64) -> Self {
         Self { next_offset: offset, ..Self::default() }
     }
 
-    pub(super) fn read(&mut self, offset: u64, bytes: &[u8]) -> Result<Entry, Halt> {
+    pub(crate) fn read(&mut self, offset: u64, bytes: &[u8]) -> Result<Entry, Halt> {
         if offset != self.next_offset {
             // From a reader that has been replaced or overtaken, or from a hub that is ahead.
             return Ok(Entry::Other);
@@ -69,53 +69,53 @@ impl History {
         Entry::Announcement(checkpoint.epoch)
     }
 
-    pub(super) fn next_offset(&self) -> u64 {
+    pub(crate) fn next_offset(&self) -> u64 {
         self.next_offset
     }
 
-    pub(super) fn has_read(&self, end: u64) -> bool {
+    pub(crate) fn has_read(&self, end: u64) -> bool {
         if self.next_offset == end && self.log.seeks_anchor() {
             tracing::warn!("the control log has lost its start; check that nothing else trims it");
         }
         self.next_offset >= end && !self.log.seeks_anchor()
     }
 
-    pub(super) fn log(&self) -> &ControlLog {
+    pub(crate) fn log(&self) -> &ControlLog {
         &self.log
     }
 
-    pub(super) fn view(&self) -> Option<&View> {
+    pub(crate) fn view(&self) -> Option<&View> {
         self.log.view()
     }
 
-    pub(super) fn view_number(&self) -> ViewNumber {
+    pub(crate) fn view_number(&self) -> ViewNumber {
         self.log.view_number()
     }
 
-    pub(super) fn checkpoint(&self) -> Option<&Checkpoint> {
+    pub(crate) fn checkpoint(&self) -> Option<&Checkpoint> {
         self.log.checkpoint()
     }
 
     /// The newest checkpoint's epoch, or 0 for the empty state.
-    pub(super) fn base(&self) -> Epoch {
+    pub(crate) fn base(&self) -> Epoch {
         self.checkpoint().map_or(0, |checkpoint| checkpoint.epoch)
     }
 
-    pub(super) fn last_cut(&self) -> Option<&Cut> {
+    pub(crate) fn last_cut(&self) -> Option<&Cut> {
         self.log.last_cut()
     }
 
-    pub(super) fn last_hash(&self) -> u128 {
+    pub(crate) fn last_hash(&self) -> u128 {
         self.log.last_hash()
     }
 
-    pub(super) fn counted(&self, epoch: Epoch) -> Option<&Counted> {
+    pub(crate) fn counted(&self, epoch: Epoch) -> Option<&Counted> {
         self.cuts.get(epoch.checked_sub(self.cuts.front()?.0.epoch)? as usize)
     }
 
     /// The control log keeps the checkpoint's own cut, for its offsets. A view has one checkpoint
     /// in flight at most, so the anchor that the announcement names is not after that cut.
-    pub(super) fn horizon(&self) -> Option<Horizon> {
+    pub(crate) fn horizon(&self) -> Option<Horizon> {
         let checkpoint = self.checkpoint()?.clone();
         let shards = self.counted(checkpoint.epoch)?.0.ends.clone();
         Some(Horizon { checkpoint, control: self.log.trim_offset(), shards })

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use epochwright_engine::{Absent, Epoch, Found, Partition, PartitionId, vet, vet_values};
 
-use super::fetches::Fetches;
-use super::membership::Membership;
-use super::preload::Preloads;
-use super::{Context, Effect, Halt, Observation};
+use crate::worker::epoch::fetches::Fetches;
+use crate::worker::epoch::membership::Membership;
+use crate::worker::recovery::preload::Preloads;
+use crate::worker::{Context, Effect, Halt, Observation};
 
 #[derive(Default)]
-pub(super) struct Holdings {
+pub(crate) struct Holdings {
     /// Every partition in the engine or in `loading` is, or can roll back to, this checkpoint.
     base: Option<Epoch>,
     loading: BTreeSet<PartitionId>,
@@ -24,21 +24,21 @@ pub(super) struct Holdings {
 }
 
 impl Holdings {
-    pub(super) fn is_at(&self, checkpoint: Epoch) -> bool {
+    pub(crate) fn is_at(&self, checkpoint: Epoch) -> bool {
         self.base == Some(checkpoint)
     }
 
-    pub(super) fn lacking(&self) -> usize {
+    pub(crate) fn lacking(&self) -> usize {
         self.lacking.len()
     }
 
     /// Whether partitions are lacking, and none is on its way.
-    pub(super) fn has_given_up(&self) -> bool {
+    pub(crate) fn has_given_up(&self) -> bool {
         !self.lacking.is_empty() && self.loading.is_empty()
     }
 
     /// Keeps what can return to the newest checkpoint, and asks for the rest of this worker's partitions.
-    pub(super) fn join(
+    pub(crate) fn join(
         &mut self,
         cx: &mut Context,
         membership: &Membership,
@@ -69,7 +69,7 @@ impl Holdings {
         self.ask_for_lacking(cx);
     }
 
-    pub(super) fn ask_for_lacking(&mut self, cx: &mut Context) {
+    pub(crate) fn ask_for_lacking(&mut self, cx: &mut Context) {
         let partitions = Vec::from_iter(self.lacking.difference(&self.loading).copied());
         if !partitions.is_empty() {
             self.loading.extend(&partitions);
@@ -79,14 +79,14 @@ impl Holdings {
     }
 
     /// Follows `join`, once its loads are under way.
-    pub(super) fn roll_back(&self, cx: &mut Context) {
+    pub(crate) fn roll_back(&self, cx: &mut Context) {
         let base = self.base.expect("a view has been joined");
         cx.engine.roll_back(base);
     }
 
     /// Keeps what the last view that was entered lacks. If another has come since, joining
     /// that one sorts it out.
-    pub(super) fn install(&mut self, cx: &mut Context, from: Epoch, partitions: Vec<Partition>) {
+    pub(crate) fn install(&mut self, cx: &mut Context, from: Epoch, partitions: Vec<Partition>) {
         let mut unwanted = Vec::new();
         for partition in partitions {
             let id = partition.id();
@@ -102,7 +102,7 @@ impl Holdings {
 
     /// Vets one partition, once none is lacking. Returns false if none was left. No cut is made
     /// without every member, so a version that fails here has written nothing.
-    pub(super) fn vet_next(&mut self, cx: &Context, fetches: &mut Fetches) -> Result<bool, Halt> {
+    pub(crate) fn vet_next(&mut self, cx: &Context, fetches: &mut Fetches) -> Result<bool, Halt> {
         let Some(id) = self.unvetted.pop() else { return Ok(false) };
         let partition = cx.engine.partitions().find(|partition| partition.id() == id);
         let schema = cx.history.log().schema();
@@ -114,12 +114,12 @@ impl Holdings {
         Ok(true)
     }
 
-    pub(super) fn unchecked(&self) -> &BTreeMap<Arc<[u8]>, Absent> {
+    pub(crate) fn unchecked(&self) -> &BTreeMap<Arc<[u8]>, Absent> {
         &self.unchecked
     }
 
     /// Vets those of these values that were waiting for it.
-    pub(super) fn vet_fetched(&mut self, cx: &Context, found: &[Found]) -> Result<(), Halt> {
+    pub(crate) fn vet_fetched(&mut self, cx: &Context, found: &[Found]) -> Result<(), Halt> {
         if self.unchecked.is_empty() {
             return Ok(());
         }
@@ -131,7 +131,7 @@ impl Holdings {
     }
 
     /// A checkpoint that this worker took has been announced.
-    pub(super) fn release(&mut self, cx: &mut Context, checkpoint: Epoch) {
+    pub(crate) fn release(&mut self, cx: &mut Context, checkpoint: Epoch) {
         cx.engine.release(checkpoint);
         self.base = Some(checkpoint);
         self.cancel_loads(cx);
@@ -147,7 +147,7 @@ impl Holdings {
         }));
     }
 
-    pub(super) fn clear(&mut self, cx: &mut Context) {
+    pub(crate) fn clear(&mut self, cx: &mut Context) {
         self.base = None;
         self.lacking.clear();
         self.unchecked.clear();
@@ -157,7 +157,7 @@ impl Holdings {
     }
 
     /// Returns whether there were any.
-    pub(super) fn cancel_loads(&mut self, cx: &mut Context) -> bool {
+    pub(crate) fn cancel_loads(&mut self, cx: &mut Context) -> bool {
         let any = !std::mem::take(&mut self.loading).is_empty();
         cx.effects.extend(any.then_some(Effect::CancelLoads));
         any

@@ -19,7 +19,7 @@ use epochwright_engine::WorkerIndex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::trail::{Author, Leg};
-use super::{Context, Effect};
+use crate::worker::{Context, Effect};
 
 /// The first byte, where a record of calls has its format. A checksum of the rest follows.
 const TAG: u8 = 0x80;
@@ -32,14 +32,14 @@ const PAUSE: Duration = Duration::from_millis(10);
 
 /// The writing end, in one view.
 #[derive(Default)]
-pub(super) struct Spiller {
+pub(crate) struct Spiller {
     is_appending: bool,
     next_at: Duration,
 }
 
 impl Spiller {
     /// Needs no timer of its own, since even an idle cluster has epochs.
-    pub(super) fn advance(&mut self, cx: &mut Context, author: Author) {
+    pub(crate) fn advance(&mut self, cx: &mut Context, author: Author) {
         if self.is_appending || cx.now.elapsed < self.next_at {
             return;
         }
@@ -58,12 +58,12 @@ impl Spiller {
         }
     }
 
-    pub(super) fn appended(&mut self, now: Duration) {
+    pub(crate) fn appended(&mut self, now: Duration) {
         (self.is_appending, self.next_at) = (false, now + PAUSE);
     }
 }
 
-pub(super) fn shard_of(cx: &Context, author: WorkerIndex) -> u16 {
+pub(crate) fn shard_of(cx: &Context, author: WorkerIndex) -> u16 {
     author % cx.identity.shards
 }
 
@@ -76,13 +76,13 @@ fn encode(author: Author, legs: &[&Leg]) -> Bytes {
 }
 
 /// `None` for a record of calls, and for a damaged record of either kind.
-pub(super) fn body(record: &[u8]) -> Option<&[u8]> {
+pub(crate) fn body(record: &[u8]) -> Option<&[u8]> {
     let ([TAG, checksum @ ..], body) = record.split_first_chunk::<HEADER_BYTES>()? else {
         return None;
     };
     (*checksum == xxh3_64(body).to_le_bytes()).then_some(body)
 }
 
-pub(super) fn decode(record: &[u8]) -> Option<(Author, Vec<Leg>)> {
+pub(crate) fn decode(record: &[u8]) -> Option<(Author, Vec<Leg>)> {
     postcard::from_bytes(body(record)?).ok()
 }

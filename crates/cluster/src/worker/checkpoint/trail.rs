@@ -22,13 +22,13 @@ use super::history::History;
 use crate::{Checkpoint, View, ViewNumber};
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Leg {
-    pub(super) epoch: Epoch,
-    pub(super) writes: Writes,
+pub(crate) struct Leg {
+    pub(crate) epoch: Epoch,
+    pub(crate) writes: Writes,
     /// From [`Digest::of_leg`], when they were made.
-    pub(super) digest: u64,
+    pub(crate) digest: u64,
     /// About how long a replay of it would take.
-    pub(super) took: Duration,
+    pub(crate) took: Duration,
 }
 
 impl Leg {
@@ -37,14 +37,14 @@ impl Leg {
     }
 
     /// Puts a leg, or none, in front of an engine's parcel.
-    pub(super) fn enclose(leg: Option<&Self>, parcel: &mut Bytes) {
+    pub(crate) fn enclose(leg: Option<&Self>, parcel: &mut Bytes) {
         let mut both = Vec::with_capacity(1 + leg.map_or(0, Self::bytes) + parcel.len());
         postcard::to_io(&leg, &mut both).expect("a vector takes any write");
         both.extend_from_slice(parcel);
         *parcel = both.into();
     }
 
-    pub(super) fn extract(parcel: &mut Bytes) -> Option<Self> {
+    pub(crate) fn extract(parcel: &mut Bytes) -> Option<Self> {
         let (leg, rest) = postcard::take_from_bytes(parcel).expect("bytes from another worker");
         *parcel = parcel.slice_ref(rest);
         leg
@@ -55,36 +55,36 @@ impl Leg {
 /// whoever redoes them with the cut that counted. Hashes are added up, so that writes can be dealt
 /// out to other workers and still be checked.
 #[derive(Clone, Copy)]
-pub(super) struct Digest(u64);
+pub(crate) struct Digest(u64);
 
 impl Digest {
-    pub(super) fn new(view: ViewNumber, epoch: Epoch, epoch_digest: u64) -> Self {
+    pub(crate) fn new(view: ViewNumber, epoch: Epoch, epoch_digest: u64) -> Self {
         Self(xxh3_64([view, epoch, epoch_digest].map(u64::to_le_bytes).as_flattened()))
     }
 
-    pub(super) fn of_leg(self, author: WorkerIndex, writes: &Writes) -> u64 {
+    pub(crate) fn of_leg(self, author: WorkerIndex, writes: &Writes) -> u64 {
         let parts = writes.by_partition().map(|(id, part)| self.of_part(id, part));
         parts.fold(self.of_author(author), u64::wrapping_add)
     }
 
     /// So that a leg is missed, and a wrong one noticed, even if it has no writes.
-    pub(super) fn of_author(self, author: WorkerIndex) -> u64 {
+    pub(crate) fn of_author(self, author: WorkerIndex) -> u64 {
         xxh3_64_with_seed(&author.to_le_bytes(), !self.0)
     }
 
-    pub(super) fn of_part(self, id: PartitionId, part: &[u8]) -> u64 {
+    pub(crate) fn of_part(self, id: PartitionId, part: &[u8]) -> u64 {
         xxh3_64_with_seed(part, self.0 ^ u64::from(id))
     }
 }
 
 /// Half way round the view, which is on another machine if there are several. A view of one has none.
-pub(super) fn keeper(view: &View, author: WorkerIndex) -> Option<WorkerIndex> {
+pub(crate) fn keeper(view: &View, author: WorkerIndex) -> Option<WorkerIndex> {
     let workers = view.placement.workers;
     (workers > 1).then(|| (author + workers / 2) % workers)
 }
 
 /// The worker whose trail `keeper` keeps.
-pub(super) fn ward(view: &View, keeper: WorkerIndex) -> Option<WorkerIndex> {
+pub(crate) fn ward(view: &View, keeper: WorkerIndex) -> Option<WorkerIndex> {
     let workers = view.placement.workers;
     (workers > 1).then(|| (keeper + workers - workers / 2) % workers)
 }
@@ -93,10 +93,10 @@ pub(super) fn ward(view: &View, keeper: WorkerIndex) -> Option<WorkerIndex> {
 const SHORT_OF_MEMORY: usize = 8;
 
 /// A trail's author, by its place in a view.
-pub(super) type Author = (ViewNumber, WorkerIndex);
+pub(crate) type Author = (ViewNumber, WorkerIndex);
 
 /// This worker's own trail and its ward's, from the checkpoint's view and from the present one.
-pub(super) struct Trails {
+pub(crate) struct Trails {
     by_author: BTreeMap<Author, Trail>,
     most_bytes: usize,
 }
@@ -119,12 +119,12 @@ impl Trail {
 }
 
 impl Trails {
-    pub(super) fn new(most_bytes: usize) -> Self {
+    pub(crate) fn new(most_bytes: usize) -> Self {
         Self { by_author: BTreeMap::new(), most_bytes }
     }
 
     /// A leg that does not fit leaves a gap, until a checkpoint has passed it. A repeat is ignored.
-    pub(super) fn extend(&mut self, author: Author, leg: Leg) {
+    pub(crate) fn extend(&mut self, author: Author, leg: Leg) {
         let trail = self.by_author.entry(author).or_default();
         let is_new = trail.legs.back().is_none_or(|last| last.epoch < leg.epoch);
         if is_new && trail.bytes + leg.bytes() <= self.most_bytes {
@@ -135,13 +135,13 @@ impl Trails {
     }
 
     /// What to send to the keeper after `epoch`.
-    pub(super) fn news(&self, author: Author, epoch: Epoch) -> Option<&Leg> {
+    pub(crate) fn news(&self, author: Author, epoch: Epoch) -> Option<&Leg> {
         self.by_author.get(&author)?.legs.back().filter(|leg| leg.epoch == epoch)
     }
 
     /// The next legs to spill, if the trail's epochs took over `long`. They reach no further than
     /// `confirmed`, and fit in `room` bytes unless there is only one.
-    pub(super) fn take_unspilled(
+    pub(crate) fn take_unspilled(
         &mut self,
         author: Author,
         confirmed: Epoch,
@@ -163,7 +163,7 @@ impl Trails {
     }
 
     /// Gives up the ends of long trails, since a replay needs no memory.
-    pub(super) fn make_room(&mut self) {
+    pub(crate) fn make_room(&mut self) {
         for trail in self.by_author.values_mut() {
             while trail.bytes > self.most_bytes / SHORT_OF_MEMORY
                 && let Some(leg) = trail.legs.pop_back()
@@ -174,7 +174,7 @@ impl Trails {
     }
 
     /// Forgets all that cannot lead on from this checkpoint, or from a later one of its view.
-    pub(super) fn release(&mut self, checkpoint: Option<&Checkpoint>) {
+    pub(crate) fn release(&mut self, checkpoint: Option<&Checkpoint>) {
         let Some(checkpoint) = checkpoint else { return self.by_author.clear() };
         self.by_author.retain(|(view, _), _| *view == checkpoint.view.number);
         for trail in self.by_author.values_mut() {
@@ -185,7 +185,7 @@ impl Trails {
     }
 
     /// The legs that lead from the newest checkpoint through epochs that counted.
-    pub(super) fn usable(&self, author: Author, history: &History) -> Vec<&Leg> {
+    pub(crate) fn usable(&self, author: Author, history: &History) -> Vec<&Leg> {
         let counts = |epoch| history.counted(epoch).is_some_and(|it| it.cut().view == author.0);
         let all = self.by_author.get(&author).into_iter().flat_map(|trail| &trail.legs);
         let unbroken = all.zip(history.base() + 1..).take_while(|(leg, epoch)| leg.epoch == *epoch);

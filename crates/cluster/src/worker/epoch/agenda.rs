@@ -12,35 +12,35 @@ pub type PeerFrame = Frame<StepFacts>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StepFacts {
-    pub(super) engine: Facts,
+    pub(crate) engine: Facts,
     /// Empty after the first step, and in a replay.
-    pub(super) agenda: Agenda,
+    pub(crate) agenda: Agenda,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Agenda {
+pub(crate) struct Agenda {
     /// The shards that give this epoch input.
-    pub(super) shards: Vec<u16>,
+    pub(crate) shards: Vec<u16>,
     /// Each worker's wall clock, from which [the epoch's time](super::clock) follows.
-    pub(super) clocks: Vec<(WorkerIndex, u64)>,
+    pub(crate) clocks: Vec<(WorkerIndex, u64)>,
     /// From worker 0: take a checkpoint after this epoch.
-    pub(super) checkpoint: bool,
+    pub(crate) checkpoint: bool,
     /// The hashes of the application's versions that the workers run. There should be one.
-    pub(super) applications: BTreeSet<u64>,
+    pub(crate) applications: BTreeSet<u64>,
     /// How many workers have stored their part of the checkpoint in flight.
-    pub(super) saved: u16,
+    pub(crate) saved: u16,
     /// The most earlier epochs whose replies any one worker still holds.
-    pub(super) unconfirmed: u64,
+    pub(crate) unconfirmed: u64,
     /// How many workers are under a hold, and so give no input.
-    pub(super) held: u16,
+    pub(crate) held: u16,
     /// The sum of the workers' meters.
-    pub(super) busy_permille: u32,
+    pub(crate) busy_permille: u32,
     /// Some worker holds too much unsaved state, so the next epoch takes no input.
-    pub(super) full: bool,
+    pub(crate) full: bool,
     /// Some worker has requests that wait for the store.
-    pub(super) recalling: bool,
+    pub(crate) recalling: bool,
     /// Of the epoch before.
-    pub(super) usage: Option<Box<Usage>>,
+    pub(crate) usage: Option<Box<Usage>>,
 }
 
 impl Merge for StepFacts {

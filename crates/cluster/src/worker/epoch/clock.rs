@@ -14,7 +14,7 @@ use epochwright_engine::WorkerIndex;
 use crate::Member;
 
 /// `clocks` are in microseconds since 1970. A replay has none.
-pub(super) fn agreed_time(members: &[Member], clocks: &[(WorkerIndex, u64)]) -> Option<u64> {
+pub(crate) fn agreed_time(members: &[Member], clocks: &[(WorkerIndex, u64)]) -> Option<u64> {
     let mut machines: BTreeMap<&str, Vec<u64>> = BTreeMap::new();
     for &(worker, clock) in clocks {
         machines.entry(members[usize::from(worker)].host()).or_default().push(clock);

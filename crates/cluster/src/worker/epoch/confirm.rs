@@ -5,11 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Changes, Epoch, GatewayId, PartitionId};
 
-use super::history::Counted;
-use super::{Effect, Halt};
+use crate::worker::checkpoint::history::Counted;
+use crate::worker::{Effect, Halt};
 
 /// What an epoch produced. Until its cut counts, the epoch may yet turn out never to have happened.
-pub(super) struct Unconfirmed {
+pub(crate) struct Unconfirmed {
     epoch: Epoch,
     digest: u64,
     replies: Vec<(GatewayId, Bytes)>,
@@ -17,9 +17,9 @@ pub(super) struct Unconfirmed {
 }
 
 /// This worker's part of a checkpoint.
-pub(super) struct Taken {
-    pub(super) changes: Vec<(PartitionId, Changes)>,
-    pub(super) leeway: Duration,
+pub(crate) struct Taken {
+    pub(crate) changes: Vec<(PartitionId, Changes)>,
+    pub(crate) leeway: Duration,
 }
 
 /// The replies of a confirmed epoch.
@@ -32,7 +32,7 @@ pub struct Snapshot {
 }
 
 impl Unconfirmed {
-    pub(super) fn new(
+    pub(crate) fn new(
         epoch: Epoch,
         digest: u64,
         replies: Vec<(GatewayId, Bytes)>,
@@ -41,15 +41,15 @@ impl Unconfirmed {
         Self { epoch, digest, replies, checkpoint }
     }
 
-    pub(super) fn epoch(&self) -> Epoch {
+    pub(crate) fn epoch(&self) -> Epoch {
         self.epoch
     }
 
-    pub(super) fn reply_bytes(&self) -> usize {
+    pub(crate) fn reply_bytes(&self) -> usize {
         self.replies.iter().map(|(_, frame)| frame.len()).sum()
     }
 
-    pub(super) fn confirm(
+    pub(crate) fn confirm(
         self,
         counted: &Counted,
     ) -> Result<impl Iterator<Item = Effect> + use<>, Halt> {

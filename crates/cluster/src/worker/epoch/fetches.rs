@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use epochwright_engine::{Absent, Found, limits};
 
-use super::{Context, Effect, Pressure, Wake, room};
+use crate::worker::{Context, Effect, Pressure, Wake, room};
 
 /// The most requests that are out at once.
 const MAX_REQUESTS: usize = 128;
@@ -25,7 +25,7 @@ const SLOW: Duration = Duration::from_millis(50);
 const MAX_SLOW_BYTES: usize = limits::FIELD_BYTES;
 
 #[derive(Default)]
-pub(super) struct Fetches {
+pub(crate) struct Fetches {
     queue: VecDeque<Absent>,
     /// By key, each with the time at which it becomes slow.
     asked: BTreeMap<Arc<[u8]>, (Absent, Duration)>,
@@ -35,14 +35,14 @@ pub(super) struct Fetches {
 
 impl Fetches {
     /// Replaces the values that have yet to be asked for.
-    pub(super) fn want(&mut self, values: Vec<Absent>) {
+    pub(crate) fn want(&mut self, values: Vec<Absent>) {
         self.queue = values.into();
     }
 
     /// Takes one epoch's share of what deferred transactions wait for. A value that has come stays for
     /// some epochs, so fetching faster than those run would take memory without bound. So would
     /// the replies that values turn into, which is why a worker that is full fetches none.
-    pub(super) fn epoch_finished(&mut self, cx: &Context) {
+    pub(crate) fn epoch_finished(&mut self, cx: &Context) {
         let mut bytes = 0;
         let fits = |wanted: &Absent| {
             let had_room = bytes < cx.settings.fetch_bytes && cx.pressure < Pressure::Full;
@@ -54,19 +54,19 @@ impl Fetches {
     }
 
     /// Whether requests are out, and none has been answered for a long time.
-    pub(super) fn is_store_late(&self, cx: &Context) -> bool {
+    pub(crate) fn is_store_late(&self, cx: &Context) -> bool {
         !self.asked.is_empty() && cx.now.elapsed > self.last_heard + cx.settings.fetch_timeout
     }
 
     /// Ends a request, and returns what it was for.
-    pub(super) fn answered(&mut self, cx: &Context, key: &[u8]) -> Absent {
+    pub(crate) fn answered(&mut self, cx: &Context, key: &[u8]) -> Absent {
         let (wanted, _) = self.asked.remove(key).expect("each request is answered once");
         self.last_heard = cx.now.elapsed;
         wanted
     }
 
     /// Gives the engine the value that was wanted, and its neighbours if they displace nothing.
-    pub(super) fn deliver(cx: &mut Context, wanted: &Absent, found: &[Found]) {
+    pub(crate) fn deliver(cx: &mut Context, wanted: &Absent, found: &[Found]) {
         let has_room = room::has_room_for_values(cx);
         for found in found.iter().filter(|found| has_room || wanted.matches(found)) {
             cx.engine.fill(found);
@@ -74,7 +74,7 @@ impl Fetches {
     }
 
     /// `unchecked` is there while the schema is checked, and has the values that are still needed.
-    pub(super) fn advance(
+    pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
         unchecked: &BTreeMap<Arc<[u8]>, Absent>,

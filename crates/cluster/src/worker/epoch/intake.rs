@@ -22,28 +22,28 @@ use epochwright_engine::{Batch, Epoch, Refusal, Refusals, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use super::shard::Shard;
-use super::{Context, Effect, Halt, Wake};
 use crate::overload::Usage;
+use crate::worker::{Context, Effect, Halt, Wake};
 use crate::{Cut, InputRecord, Preview, View, shard_reader};
 
 /// An epoch's records, by shard.
-pub(super) type Input = Vec<(u16, Vec<Batch>)>;
+pub(crate) type Input = Vec<(u16, Vec<Batch>)>;
 
 /// What one shard gave one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Logged {
-    pub(super) epoch: Epoch,
-    pub(super) shard: u16,
-    pub(super) records: Vec<InputRecord>,
+pub(crate) struct Logged {
+    pub(crate) epoch: Epoch,
+    pub(crate) shard: u16,
+    pub(crate) records: Vec<InputRecord>,
     /// Every record before this offset has run, in that epoch or an earlier one.
-    pub(super) end: u64,
+    pub(crate) end: u64,
 }
 
 #[derive(Default)]
-pub(super) struct Intake {
+pub(crate) struct Intake {
     shards: Vec<Shard>,
     /// This worker's part of the running epoch, or of the last.
-    pub(super) usage: Usage,
+    pub(crate) usage: Usage,
     /// The reports for epochs whose cuts have not counted yet.
     reports: VecDeque<Logged>,
     /// When to send them again, since a note may be lost.
@@ -51,14 +51,14 @@ pub(super) struct Intake {
 }
 
 /// Those of the shards, with their offsets, that `me` reads in `view`.
-pub(super) fn shards_of(view: &View, me: WorkerIndex, offsets: &[u64]) -> Vec<(u16, u64)> {
+pub(crate) fn shards_of(view: &View, me: WorkerIndex, offsets: &[u64]) -> Vec<(u16, u64)> {
     let all = (0..).zip(offsets.iter().copied());
     all.filter(|(shard, _)| shard_reader(*shard, offsets.len(), view.members.len()) == me).collect()
 }
 
 impl Intake {
     /// Starts reading at `from`, which has an offset for every shard.
-    pub(super) fn open(cx: &mut Context, view: &View, me: WorkerIndex, from: &[u64]) -> Self {
+    pub(crate) fn open(cx: &mut Context, view: &View, me: WorkerIndex, from: &[u64]) -> Self {
         let mut shards = Vec::new();
         for (shard, from) in shards_of(view, me, from) {
             cx.effects.push_back(Effect::ReadShard { view: view.number, shard, from });
@@ -67,7 +67,7 @@ impl Intake {
         Self { shards, ..Self::default() }
     }
 
-    pub(super) fn accept(
+    pub(crate) fn accept(
         &mut self,
         cx: &mut Context,
         number: u16,
@@ -81,22 +81,22 @@ impl Intake {
         accepted.map_err(|detail| Halt::InputLog { shard: number, detail })
     }
 
-    pub(super) fn preview(&mut self, preview: Preview, read_at: Duration) {
+    pub(crate) fn preview(&mut self, preview: Preview, read_at: Duration) {
         if let Some(shard) = self.shard(preview.shard) {
             shard.preview(preview, read_at);
         }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.shards.iter().all(Shard::is_empty)
     }
 
-    pub(super) fn awaits_record(&self) -> bool {
+    pub(crate) fn awaits_record(&self) -> bool {
         self.shards.iter().any(Shard::awaits_record)
     }
 
     /// Takes a new epoch's share of each shard, and says which of its calls are shed.
-    pub(super) fn take_share(&mut self, cx: &mut Context) -> (Input, Refusals) {
+    pub(crate) fn take_share(&mut self, cx: &mut Context) -> (Input, Refusals) {
         let (mut input, mut refusals) = (Input::new(), Refusals::new());
         for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty()) {
             let (batches, shed) = shard.take_share(cx, &mut self.usage);
@@ -108,7 +108,7 @@ impl Intake {
     }
 
     /// Gives the newest share to `epoch`, and returns its shards. It may have waited to be screened.
-    pub(super) fn give(&mut self, epoch: Epoch, share: &Input) -> Vec<u16> {
+    pub(crate) fn give(&mut self, epoch: Epoch, share: &Input) -> Vec<u16> {
         let numbers = Vec::from_iter(share.iter().map(|(number, _)| *number));
         let giving = self.shards.iter_mut().filter(|shard| numbers.contains(&shard.number));
         giving.for_each(|shard| shard.give(epoch));
@@ -116,7 +116,7 @@ impl Intake {
     }
 
     /// Takes a logged epoch's input, once all of it is here.
-    pub(super) fn take_cut(&mut self, cx: &mut Context, cut: &Cut) -> Option<Input> {
+    pub(crate) fn take_cut(&mut self, cx: &mut Context, cut: &Cut) -> Option<Input> {
         let part = |shard: &Shard| {
             let listed = cut.inputs.iter().find(|(number, _)| *number == shard.number);
             listed.map(|(_, records)| (&records[..], cut.ends[usize::from(shard.number)]))
@@ -132,7 +132,7 @@ impl Intake {
     }
 
     /// What worker 0 should be told now, which is nothing or all that it may lack.
-    pub(super) fn report(&mut self, cx: &mut Context) -> Vec<Logged> {
+    pub(crate) fn report(&mut self, cx: &mut Context) -> Vec<Logged> {
         let (now, counted) = (cx.now.elapsed, cx.history.last_cut().map_or(0, |cut| cut.epoch));
         self.reports.retain(|logged| logged.epoch > counted);
         let known = self.reports.len();
@@ -147,7 +147,7 @@ impl Intake {
     }
 
     /// When there will next be something to report, unless a record comes first.
-    pub(super) fn next_report(&self, now: Duration) -> Wake {
+    pub(crate) fn next_report(&self, now: Duration) -> Wake {
         let late = self.shards.iter().filter_map(|shard| shard.next_late(now));
         late.chain((!self.reports.is_empty()).then_some(self.report_at)).min()
     }

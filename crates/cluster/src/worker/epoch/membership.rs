@@ -12,18 +12,18 @@ use super::agenda::{Agenda, StepFacts};
 use super::clock::agreed_time;
 use super::fetches::Fetches;
 use super::intake::Intake;
-use super::trail::{Digest, Leg, keeper, ward};
-use super::{Context, Effect, Halt, Observation};
 use crate::exchange::{Exchange, Routes, StepId};
+use crate::worker::checkpoint::trail::{Digest, Leg, keeper, ward};
+use crate::worker::{Context, Effect, Halt, Observation};
 use crate::{Member, View, ViewNumber};
 
-pub(super) struct Membership {
-    pub(super) view: View,
-    pub(super) me: WorkerIndex,
-    pub(super) intake: Intake,
-    pub(super) fetches: Fetches,
+pub(crate) struct Membership {
+    pub(crate) view: View,
+    pub(crate) me: WorkerIndex,
+    pub(crate) intake: Intake,
+    pub(crate) fetches: Fetches,
     /// The next peer on the way to worker 0, unless this is worker 0.
-    pub(super) toward_first: Option<WorkerIndex>,
+    pub(crate) toward_first: Option<WorkerIndex>,
     exchange: Exchange<StepFacts>,
     /// A delivered step of a replay, which waits for the store.
     held: Option<Inbox>,
@@ -35,7 +35,7 @@ pub(super) struct Membership {
     agenda: Agenda,
 }
 
-pub(super) enum Turn {
+pub(crate) enum Turn {
     /// For frames, or for the store.
     Waiting,
     Stepped,
@@ -43,7 +43,7 @@ pub(super) enum Turn {
 }
 
 impl Membership {
-    pub(super) fn join(cx: &mut Context, view: View) -> Self {
+    pub(crate) fn join(cx: &mut Context, view: View) -> Self {
         let me = view.index_of(&cx.identity.member).expect("only a member is called");
         let routes = Routes::of(&view, me);
         let peer = |index| (index, view.members[usize::from(index)].clone());
@@ -57,26 +57,26 @@ impl Membership {
     }
 
     /// Begins a step of the members' own, before any epoch. Those are the steps of epoch 0.
-    pub(super) fn confer(&mut self, cx: &mut Context, step: u32, parcels: Vec<Bytes>) {
+    pub(crate) fn confer(&mut self, cx: &mut Context, step: u32, parcels: Vec<Bytes>) {
         let step = StepId { view: self.view.number, epoch: 0, step };
         let facts = StepFacts { engine: Facts::default(), agenda: Agenda::default() };
         self.exchange.post(step, parcels, facts, |frame| cx.effects.push_back(Effect::Send(frame)));
     }
 
     /// That step's parcels, once they have all come.
-    pub(super) fn conferred(&mut self, cx: &mut Context) -> Option<Vec<Bytes>> {
+    pub(crate) fn conferred(&mut self, cx: &mut Context) -> Option<Vec<Bytes>> {
         self.exchange.relay(&mut cx.mailbox, |frame| cx.effects.push_back(Effect::Send(frame)));
         self.exchange.deliver(&mut cx.mailbox).map(|delivery| delivery.parcels)
     }
 
     /// Opens the shards where `epoch` left them, to begin with the next.
-    pub(super) fn start_after(&mut self, cx: &mut Context, epoch: Epoch) {
+    pub(crate) fn start_after(&mut self, cx: &mut Context, epoch: Epoch) {
         let ends = cx.ends_after(epoch).expect("cuts are kept from the checkpoint on");
         (self.epoch, self.intake) = (epoch, Intake::open(cx, &self.view, self.me, &ends));
     }
 
     /// Adds the epoch that has just finished to this worker's trail.
-    pub(super) fn leave_trail(&self, cx: &mut Context, report: &EpochReport, took: Duration) {
+    pub(crate) fn leave_trail(&self, cx: &mut Context, report: &EpochReport, took: Duration) {
         let writes = cx.engine.take_writes();
         let digest = Digest::new(self.view.number, self.epoch, report.digest);
         let digest = digest.of_leg(self.me, &writes);
@@ -84,23 +84,23 @@ impl Membership {
         cx.trails.extend((self.view.number, self.me), leg);
     }
 
-    pub(super) fn is_in(&self, view: ViewNumber) -> bool {
+    pub(crate) fn is_in(&self, view: ViewNumber) -> bool {
         self.view.number == view
     }
 
-    pub(super) fn epoch(&self) -> Epoch {
+    pub(crate) fn epoch(&self) -> Epoch {
         self.epoch
     }
 
-    pub(super) fn step(&self) -> u32 {
+    pub(crate) fn step(&self) -> u32 {
         self.step
     }
 
-    pub(super) fn is_between_epochs(&self) -> bool {
+    pub(crate) fn is_between_epochs(&self) -> bool {
         self.step == 0
     }
 
-    pub(super) fn begin(&mut self, cx: &mut Context, opening: Opening, agenda: Agenda) {
+    pub(crate) fn begin(&mut self, cx: &mut Context, opening: Opening, agenda: Agenda) {
         assert!(self.is_between_epochs() && opening.epoch == self.epoch + 1);
         cx.engine.set_store_is_late(self.fetches.is_store_late(cx));
         let mut outbox = cx.engine.begin(opening);
@@ -115,14 +115,14 @@ impl Membership {
 
     /// Says whether there were frames to pass on. Other workers wait for those, so they should leave
     /// before the engine runs.
-    pub(super) fn relay(&mut self, cx: &mut Context) -> bool {
+    pub(crate) fn relay(&mut self, cx: &mut Context) -> bool {
         let queued = cx.effects.len();
         self.exchange.relay(&mut cx.mailbox, |frame| cx.effects.push_back(Effect::Send(frame)));
         cx.effects.len() > queued
     }
 
     /// Takes the next step, if the last has been delivered.
-    pub(super) fn turn(&mut self, cx: &mut Context) -> Result<Turn, Halt> {
+    pub(crate) fn turn(&mut self, cx: &mut Context) -> Result<Turn, Halt> {
         if self.relay(cx) {
             return Ok(Turn::Stepped);
         }
@@ -146,7 +146,7 @@ impl Membership {
         })
     }
 
-    pub(super) fn resend(&self, cx: &mut Context, peer: &Member) {
+    pub(crate) fn resend(&self, cx: &mut Context, peer: &Member) {
         if let Some(peer) = self.view.index_of(peer) {
             cx.effects.extend(self.exchange.sent_to(peer).cloned().map(Effect::Send));
         }

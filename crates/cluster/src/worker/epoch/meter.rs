@@ -2,26 +2,26 @@
 
 use std::time::Duration;
 
-use super::{Context, Effect, Observation};
 use crate::Load;
+use crate::worker::{Context, Effect, Observation};
 
 const WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Meter {
+pub(crate) struct Meter {
     since: Duration,
     worked: Duration,
     /// Since the last epoch began. It leaves out reads, or a flood of them would make epochs take
     /// ever fewer calls. They count as a wait instead, which makes epochs larger.
-    pub(super) epoch_work: Duration,
+    pub(crate) epoch_work: Duration,
     /// The time that is added next was spent on reads.
-    pub(super) is_reading: bool,
+    pub(crate) is_reading: bool,
     /// In the last whole window, which may have been in an earlier view.
     busy_permille: u32,
 }
 
 impl Meter {
-    pub(super) fn add(&mut self, time: Duration) {
+    pub(crate) fn add(&mut self, time: Duration) {
         self.worked += time;
         if !std::mem::take(&mut self.is_reading) {
             self.epoch_work += time;
@@ -29,14 +29,14 @@ impl Meter {
     }
 
     /// A recovery's work says nothing about the load.
-    pub(super) fn restart(cx: &mut Context) {
+    pub(crate) fn restart(cx: &mut Context) {
         cx.engine.take_work();
         cx.meter.epoch_work = Duration::ZERO;
         (cx.meter.since, cx.meter.worked) = (cx.now.elapsed, Duration::ZERO);
     }
 
     /// Returns the thousandths of its time that this worker has lately been busy.
-    pub(super) fn read(cx: &mut Context) -> u32 {
+    pub(crate) fn read(cx: &mut Context) -> u32 {
         let (meter, now) = (&mut cx.meter, cx.now.elapsed);
         if now - meter.since >= WINDOW {
             let seconds = (now - std::mem::replace(&mut meter.since, now)).as_secs_f32();

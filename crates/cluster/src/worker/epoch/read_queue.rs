@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use epochwright_engine::Batch;
 
-use super::Context;
 use crate::ReadBatch;
+use crate::worker::Context;
 
 /// More reads than fit in this are shed.
 const MAX_BYTES: usize = 8 << 20;
@@ -27,7 +27,7 @@ const MAX_WAIT: Duration = Duration::from_secs(5);
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct ReadQueue {
+pub(crate) struct ReadQueue {
     /// Each with the time when it arrived.
     batches: VecDeque<(ReadBatch, Duration)>,
     bytes: usize,
@@ -40,7 +40,7 @@ pub(super) struct ReadQueue {
 }
 
 impl ReadQueue {
-    pub(super) fn arrive(cx: &mut Context, reads: ReadBatch) {
+    pub(crate) fn arrive(cx: &mut Context, reads: ReadBatch) {
         let (queue, now) = (&mut cx.reads, cx.now.elapsed);
         while queue.batches.front().is_some_and(|(_, arrived)| now - *arrived > MAX_WAIT) {
             queue.pop();
@@ -52,25 +52,25 @@ impl ReadQueue {
         queue.batches.push_back((reads, now));
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.batches.is_empty()
     }
 
     /// This worker is sending a step.
-    pub(super) fn seal(&mut self) {
+    pub(crate) fn seal(&mut self) {
         (self.sealed, self.running_since) = (self.batches.len(), None);
     }
 
-    pub(super) fn epoch_finished(&mut self, began: Duration) {
+    pub(crate) fn epoch_finished(&mut self, began: Duration) {
         self.state_time = Some(began);
     }
 
-    pub(super) fn leave_view(&mut self) {
+    pub(crate) fn leave_view(&mut self) {
         self.state_time = None;
     }
 
     /// Takes the next batch that may begin now.
-    pub(super) fn next(cx: &mut Context, is_between_epochs: bool) -> Option<Batch> {
+    pub(crate) fn next(cx: &mut Context, is_between_epochs: bool) -> Option<Batch> {
         let (is_held, queue, now) = (cx.is_held(), &mut cx.reads, cx.now.elapsed);
         let (reads, arrived) = queue.batches.front()?;
         let may_begin = (queue.sealed > 0 || is_between_epochs)

@@ -11,19 +11,19 @@ use std::time::Duration;
 use epochwright_engine::{Epoch, EpochReport, Opening};
 
 use super::agenda::Agenda;
-use super::cadence::Cadence;
 use super::confirm::{Taken, Unconfirmed};
 use super::intake::Logged;
 use super::membership::{Membership, Turn};
 use super::meter::Meter;
-use super::note::{News, Note};
-use super::prospect::Prospect;
 use super::read_queue::ReadQueue;
 use super::screening::Screening;
 use super::scribe::Scribe;
-use super::spill::Spiller;
-use super::{Context, Effect, Halt, Observation, Wake};
 use crate::Checkpoint;
+use crate::worker::checkpoint::cadence::Cadence;
+use crate::worker::checkpoint::spill::Spiller;
+use crate::worker::note::{News, Note};
+use crate::worker::recovery::prospect::Prospect;
+use crate::worker::{Context, Effect, Halt, Observation, Wake};
 
 /// No input is taken while more transactions are carried, since each adds to every cut.
 const MOST_CARRIED: u64 = 500_000;
@@ -34,13 +34,13 @@ const VERY_LONG_REPLAY: Duration = Duration::from_secs(5);
 /// An epoch that took longer was waiting for something, and its replay would not.
 const LONGEST_EPOCH: Duration = Duration::from_secs(1);
 
-pub(super) struct Running {
-    pub(super) membership: Membership,
+pub(crate) struct Running {
+    pub(crate) membership: Membership,
     /// On worker 0.
     scribe: Option<Scribe>,
     cadence: Cadence,
     screening: Screening,
-    pub(super) spiller: Spiller,
+    pub(crate) spiller: Spiller,
     /// Each with the time when it finished.
     unconfirmed: VecDeque<(Unconfirmed, Duration)>,
     /// The size of their replies.
@@ -65,7 +65,7 @@ pub(super) struct Running {
 }
 
 impl Running {
-    pub(super) fn new(
+    pub(crate) fn new(
         cx: &mut Context,
         membership: Membership,
         carried: u64,
@@ -97,22 +97,22 @@ impl Running {
         }
     }
 
-    pub(super) fn saved(&mut self, epoch: Epoch) {
+    pub(crate) fn saved(&mut self, epoch: Epoch) {
         self.cadence.saved(epoch);
     }
 
-    pub(super) fn append_failed(&mut self, cx: &Context, attempt: u32) {
+    pub(crate) fn append_failed(&mut self, cx: &Context, attempt: u32) {
         if let Some(scribe) = &mut self.scribe {
             scribe.append_failed(cx, attempt);
         }
     }
 
-    pub(super) fn has_given_up(&self) -> bool {
+    pub(crate) fn has_given_up(&self) -> bool {
         self.scribe.as_ref().is_some_and(|scribe| scribe.has_given_up)
     }
 
     /// Takes readers' reports one hop closer to the cuts that need them.
-    pub(super) fn report(&mut self, cx: &mut Context, inputs: Vec<Logged>) {
+    pub(crate) fn report(&mut self, cx: &mut Context, inputs: Vec<Logged>) {
         let view = &self.membership.view;
         if let Some(scribe) = &mut self.scribe {
             scribe.logged(cx, inputs);
@@ -123,7 +123,7 @@ impl Running {
         }
     }
 
-    pub(super) fn advance(&mut self, cx: &mut Context) -> Result<Wake, Halt> {
+    pub(crate) fn advance(&mut self, cx: &mut Context) -> Result<Wake, Halt> {
         if self.confirm(cx)? {
             // Replies do not wait behind a step.
             return Ok(Some(cx.now.elapsed));
@@ -150,7 +150,7 @@ impl Running {
     }
 
     /// Lets out the results of the epochs whose cuts have been read. Says whether there were any.
-    pub(super) fn confirm(&mut self, cx: &mut Context) -> Result<bool, Halt> {
+    pub(crate) fn confirm(&mut self, cx: &mut Context) -> Result<bool, Halt> {
         let before = self.unconfirmed.len();
         while let Some(counted) =
             self.unconfirmed.front().and_then(|(oldest, _)| cx.history.counted(oldest.epoch()))

@@ -1,4 +1,4 @@
-//! A reader's part in [`strikes`](crate::strikes): which requests it refuses, and which it lists in
+//! A reader's part in [`strikes`](crate::health::strikes): which requests it refuses, and which it lists in
 //! an attempt before they run. While no view has ended early, input passes through untouched.
 //!
 //! A read can kill a worker as well as a call can. Those that are in doubt join the next share, as if
@@ -12,8 +12,8 @@ use epochwright_engine::{Batch, Epoch, Refusal, Refusals, Request, RequestHash, 
 use super::agenda::Agenda;
 use super::intake::Input;
 use super::membership::Membership;
-use super::{Context, Effect, Wake};
-use crate::strikes::{MAX_GROUP, Struck};
+use crate::health::strikes::{MAX_GROUP, Struck};
+use crate::worker::{Context, Effect, Wake};
 use crate::{Attempt, ControlRecord, ViewNumber};
 
 /// An attempt stays open for this many epochs after its cut, in which its replies are sent. Epochs
@@ -33,15 +33,15 @@ const MAX_READ_BYTES: usize = 512 << 10;
 
 /// What this worker gives to one epoch.
 #[derive(Default)]
-pub(super) struct Share {
-    pub(super) input: Input,
-    pub(super) refusals: Refusals,
+pub(crate) struct Share {
+    pub(crate) input: Input,
+    pub(crate) refusals: Refusals,
     reads: Vec<Batch>,
 }
 
 impl Share {
     /// Begins its reads, and leaves the calls.
-    pub(super) fn begin_reads(mut self, cx: &mut Context) -> (Input, Refusals) {
+    pub(crate) fn begin_reads(mut self, cx: &mut Context) -> (Input, Refusals) {
         let (refusals, mut first) = (self.refusals.split_off(&(READS, 0)), 0);
         for batch in &self.reads {
             cx.engine.read(batch, |index| refusals.get(&(READS, first + index)).copied());
@@ -66,7 +66,7 @@ enum Stage {
     },
 }
 
-pub(super) struct Screening {
+pub(crate) struct Screening {
     stage: Stage,
     /// The epoch that the last attempt began in, and when.
     began: (Epoch, Duration),
@@ -79,7 +79,7 @@ pub(super) struct Screening {
 }
 
 impl Screening {
-    pub(super) fn new(cx: &mut Context, view: ViewNumber, worker: WorkerIndex) -> Self {
+    pub(crate) fn new(cx: &mut Context, view: ViewNumber, worker: WorkerIndex) -> Self {
         cx.running_since.retain(|earlier, _| view - earlier < REMEMBERED_VIEWS);
         cx.running_since.insert(view, cx.now.elapsed);
         let strikes = cx.history.log().strikes();
@@ -102,7 +102,7 @@ impl Screening {
     }
 
     /// Takes note of what `epoch` left unfinished, in the whole cluster.
-    pub(super) fn epoch_finished(
+    pub(crate) fn epoch_finished(
         &mut self,
         cx: &Context,
         epoch: Epoch,
@@ -123,7 +123,7 @@ impl Screening {
     }
 
     /// Moves the attempt on. `finished` is the last epoch.
-    pub(super) fn advance(&mut self, cx: &mut Context, finished: Epoch) -> Wake {
+    pub(crate) fn advance(&mut self, cx: &mut Context, finished: Epoch) -> Wake {
         let counted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         match self.stage {
             Stage::Running(epoch) if epoch <= counted => {
@@ -153,14 +153,14 @@ impl Screening {
     }
 
     /// Whether an epoch must run, even without input, before the attempt can be closed.
-    pub(super) fn needs_epoch(&self, finished: Epoch) -> bool {
+    pub(crate) fn needs_epoch(&self, finished: Epoch) -> bool {
         match self.stage {
             Stage::Running(epoch) | Stage::Watched { until: epoch, .. } => finished < epoch,
             Stage::Closed | Stage::Listed(..) => false,
         }
     }
 
-    pub(super) fn has_input(
+    pub(crate) fn has_input(
         &self,
         cx: &Context,
         membership: &Membership,
@@ -174,7 +174,7 @@ impl Screening {
     }
 
     /// Begins a batch of reads, or keeps it for the next share if any of them is in doubt.
-    pub(super) fn read(&mut self, cx: &mut Context, batch: Batch, running_for: Duration) {
+    pub(crate) fn read(&mut self, cx: &mut Context, batch: Batch, running_for: Duration) {
         let strikes = cx.history.log().strikes();
         let is_struck = |read: Request| strikes.of(&hash(cx, READS, &read)).is_some();
         if !(screens_all(cx, running_for) || strikes.len() > 0 && batch.requests().any(is_struck)) {
@@ -187,7 +187,7 @@ impl Screening {
     }
 
     /// The next epoch's share. It is empty if the input must be listed first.
-    pub(super) fn take(
+    pub(crate) fn take(
         &mut self,
         cx: &mut Context,
         membership: &mut Membership,
@@ -294,7 +294,7 @@ impl Screening {
 
 /// While input is suspected of killing workers, a replay does only what the state needs, and
 /// answers nobody. Gateways send again what they lack, and that can be screened.
-pub(super) fn silences_replay(cx: &Context) -> bool {
+pub(crate) fn silences_replay(cx: &Context) -> bool {
     screens_all(cx, Duration::ZERO) || cx.history.log().strikes().len() > 0
 }
 

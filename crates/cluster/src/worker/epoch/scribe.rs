@@ -15,11 +15,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::agenda::Agenda;
 use super::intake::Logged;
-use super::prospect::Handover;
-use super::{Context, Effect, Horizon, Wake};
+use crate::worker::recovery::prospect::Handover;
+use crate::worker::{Context, Effect, Horizon, Wake};
 use crate::{Checkpoint, ControlRecord, Cut, Intent, ViewNumber};
 
-pub(super) struct Scribe {
+pub(crate) struct Scribe {
     view: ViewNumber,
     previous: u128,
     ends: Vec<u64>,
@@ -39,7 +39,7 @@ pub(super) struct Scribe {
     /// is cleaned only up to this one, until then. They need nothing of the logs.
     spared: Option<(Checkpoint, Duration)>,
     /// A cut was too large for the log. Only a new view can run its epoch again, with less input.
-    pub(super) has_given_up: bool,
+    pub(crate) has_given_up: bool,
 }
 
 /// A cut that lacks its input and its place in the chain.
@@ -52,7 +52,7 @@ struct Draft {
 
 impl Scribe {
     /// Carries on from the end of the control log.
-    pub(super) fn new(cx: &Context) -> Self {
+    pub(crate) fn new(cx: &Context) -> Self {
         let last = cx.history.last_cut();
         Self {
             view: cx.history.view_number(),
@@ -73,12 +73,12 @@ impl Scribe {
     }
 
     /// It has the last epoch's time, which the workers' clocks then [advance](super::clock).
-    pub(super) fn stamp(&self, cx: &Context, epoch: Epoch) -> Stamp {
+    pub(crate) fn stamp(&self, cx: &Context, epoch: Epoch) -> Stamp {
         let name = [self.view.to_le_bytes(), epoch.to_le_bytes()];
         Stamp { time: self.time, seed: xxh3_64_with_seed(name.as_flattened(), cx.identity.seed) }
     }
 
-    pub(super) fn draft(
+    pub(crate) fn draft(
         &mut self,
         cx: &Context,
         epoch: Epoch,
@@ -110,18 +110,18 @@ impl Scribe {
     }
 
     /// Has a view go with the newest draft. If its append fails, the next announcement is the next chance.
-    pub(super) fn hand_over(&mut self, handover: Handover) {
+    pub(crate) fn hand_over(&mut self, handover: Handover) {
         self.drafts.back_mut().expect("a cut was just drafted").handover = Some(handover);
     }
 
-    pub(super) fn logged(&mut self, cx: &mut Context, inputs: Vec<Logged>) {
+    pub(crate) fn logged(&mut self, cx: &mut Context, inputs: Vec<Logged>) {
         let news = inputs.into_iter().filter(|logged| logged.epoch > self.completed);
         self.reports.extend(news.map(|logged| ((logged.epoch, logged.shard), logged)));
         self.append_complete(cx);
     }
 
     /// Appends the oldest drafts, as far as all their input has been reported.
-    pub(super) fn append_complete(&mut self, cx: &mut Context) {
+    pub(crate) fn append_complete(&mut self, cx: &mut Context) {
         while !self.has_given_up
             && let Some(Draft { mut cut, shards, handover }) = self.drafts.pop_front_if(|draft| {
                 draft
@@ -160,14 +160,14 @@ impl Scribe {
         }
     }
 
-    pub(super) fn append_failed(&mut self, cx: &Context, attempt: u32) {
+    pub(crate) fn append_failed(&mut self, cx: &Context, attempt: u32) {
         if attempt == self.attempt {
             self.attempt += 1;
             self.retry_at = Some(cx.now.elapsed + cx.settings.retry_pause);
         }
     }
 
-    pub(super) fn advance(&mut self, cx: &mut Context) -> Wake {
+    pub(crate) fn advance(&mut self, cx: &mut Context) -> Wake {
         let now = cx.now.elapsed;
         let counted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         while self.unconfirmed.pop_front_if(|(epoch, _)| *epoch <= counted).is_some() {}

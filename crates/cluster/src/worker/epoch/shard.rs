@@ -9,15 +9,16 @@ use epochwright_engine::{Batch, Epoch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::intake::Logged;
-use super::{Context, Effect, Observation, Wake, spill};
 use crate::overload::{Flow, Share, Shedder, Usage, Waiting};
+use crate::worker::checkpoint::spill;
+use crate::worker::{Context, Effect, Observation, Wake};
 use crate::{InputRecord, Preview};
 
 /// How many previews may await their records, and how many records a preview may be late by.
 const MAX_PREVIEWS: usize = 64;
 
-pub(super) struct Shard {
-    pub(super) number: u16,
+pub(crate) struct Shard {
+    pub(crate) number: u16,
     shedder: Shedder,
     /// The offset of the next record to come from the log.
     next: u64,
@@ -57,22 +58,22 @@ struct Awaited {
 }
 
 impl Shard {
-    pub(super) fn new(number: u16, next: u64) -> Self {
+    pub(crate) fn new(number: u16, next: u64) -> Self {
         let (shedder, waiting, waiting_bytes, paused, recent, previews, taken) = Default::default();
         Self { number, shedder, next, waiting, waiting_bytes, paused, recent, previews, taken }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.previews.is_empty()
     }
 
     /// Whether an epoch has taken a preview whose record has not come from the log.
-    pub(super) fn awaits_record(&self) -> bool {
+    pub(crate) fn awaits_record(&self) -> bool {
         self.awaited().next().is_some()
     }
 
     /// Takes the log's next record. An error describes damage.
-    pub(super) fn accept(
+    pub(crate) fn accept(
         &mut self,
         cx: &mut Context,
         offset: u64,
@@ -113,7 +114,7 @@ impl Shard {
     }
 
     /// Keeps a preview only if its record is still to come.
-    pub(super) fn preview(&mut self, preview: Preview, read_at: Duration) {
+    pub(crate) fn preview(&mut self, preview: Preview, read_at: Duration) {
         let Preview { earliest, record: bytes, .. } = preview;
         let Some(read_since) = self.next.checked_sub(earliest) else { return };
         let is_new = read_since <= self.recent.len() as u64
@@ -132,7 +133,7 @@ impl Shard {
 
     /// Takes as many requests as the shedder says. Previews come after all that is in the log.
     /// Those that do not fit are dropped, and their records come through the log.
-    pub(super) fn take_share(
+    pub(crate) fn take_share(
         &mut self,
         cx: &mut Context,
         usage: &mut Usage,
@@ -165,13 +166,13 @@ impl Shard {
         (batches, shed)
     }
 
-    pub(super) fn give(&mut self, epoch: Epoch) {
+    pub(crate) fn give(&mut self, epoch: Epoch) {
         let (given_to, _) = self.taken.back_mut().expect("a share was taken");
         assert!(given_to.replace(epoch).is_none(), "a share was given to two epochs");
     }
 
     /// Says whether a cut's records are here, and reads on if they are not.
-    pub(super) fn reach(&mut self, cx: &mut Context, records: &[InputRecord], end: u64) -> bool {
+    pub(crate) fn reach(&mut self, cx: &mut Context, records: &[InputRecord], end: u64) -> bool {
         let mut offsets = records.iter().filter_map(InputRecord::offset);
         let is_here = end <= self.next && offsets.all(|offset| offset < self.next);
         if !is_here {
@@ -181,7 +182,7 @@ impl Shard {
     }
 
     /// Takes a cut's records. Those from `end` on also stay, since a later view may have run them again.
-    pub(super) fn take_listed(
+    pub(crate) fn take_listed(
         &mut self,
         cx: &mut Context,
         records: &[InputRecord],
@@ -203,7 +204,7 @@ impl Shard {
     }
 
     /// The oldest epoch's input that has not been reported, once each record is in the log or late.
-    pub(super) fn next_logged(&mut self, cx: &mut Context) -> Option<Logged> {
+    pub(crate) fn next_logged(&mut self, cx: &mut Context) -> Option<Logged> {
         let (epoch, places) = self.taken.front()?;
         let (epoch, now) = ((*epoch)?, cx.now.elapsed);
         let records: Vec<_> =
@@ -218,7 +219,7 @@ impl Shard {
     }
 
     /// When the next awaited record becomes late.
-    pub(super) fn next_late(&self, now: Duration) -> Wake {
+    pub(crate) fn next_late(&self, now: Duration) -> Wake {
         self.awaited().map(|awaited| awaited.late_at).find(|late_at| *late_at > now)
     }
 

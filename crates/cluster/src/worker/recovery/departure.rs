@@ -10,19 +10,19 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// No such plan is made during a recovery.
 const PATIENCE_IN_RECOVERY: Duration = Duration::from_secs(30);
 
-pub(super) struct Departure {
+pub(crate) struct Departure {
     hoped: Duration,
     recovered: Duration,
 }
 
 impl Departure {
     /// Also for each intent that would release it.
-    pub(super) fn hoping(now: Duration) -> Self {
+    pub(crate) fn hoping(now: Duration) -> Self {
         Self { hoped: now, recovered: now }
     }
 
     /// When to stop.
-    pub(super) fn due(&mut self, now: Duration, activity: Activity) -> Duration {
+    pub(crate) fn due(&mut self, now: Duration, activity: Activity) -> Duration {
         match activity {
             Activity::Spare | Activity::Cramped | Activity::Stranded => return now,
             Activity::Loading | Activity::Replaying => self.recovered = now,

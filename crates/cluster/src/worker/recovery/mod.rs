@@ -1,19 +1,24 @@
 //! From a new view to the end of the log: roll back, load, redo, replay.
 
+pub(super) mod departure;
+pub(super) mod preload;
+pub(super) mod prospect;
+pub(super) mod redo;
+
 use std::time::Duration;
 
 use epochwright_engine::{Epoch, EpochReport, Opening};
 
-use super::agenda::Agenda;
-use super::confirm::Unconfirmed;
-use super::holdings::Holdings;
-use super::membership::{Membership, Turn};
-use super::preload::Preloads;
-use super::redo::Redo;
-use super::running::Running;
-use super::screening::silences_replay;
+use super::checkpoint::holdings::Holdings;
+use super::epoch::agenda::Agenda;
+use super::epoch::confirm::Unconfirmed;
+use super::epoch::membership::{Membership, Turn};
+use super::epoch::running::Running;
+use super::epoch::screening::silences_replay;
 use super::{Context, Effect, Halt, Observation, Phase, RecoveryTimes, Wake};
 use crate::Cut;
+use preload::Preloads;
+use redo::Redo;
 
 pub(super) struct Loading {
     pub(super) membership: Membership,

@@ -8,15 +8,15 @@ use std::collections::BTreeSet;
 
 use epochwright_engine::{Epoch, Partition, PartitionId};
 
-use super::holdings::Holdings;
-use super::{Context, Effect};
 use crate::Checkpoint;
+use crate::worker::checkpoint::holdings::Holdings;
+use crate::worker::{Context, Effect};
 
 /// Bounds the changes that are fetched at once.
 const CHECKPOINTS_AT_ONCE: usize = 32;
 
 #[derive(Default)]
-pub(super) struct Preloads {
+pub(crate) struct Preloads {
     current: Option<Preload>,
     /// Counts preloads, so that a late answer to an abandoned one is recognised.
     ticket: u64,
@@ -42,7 +42,7 @@ struct Preload {
 
 impl Preloads {
     /// The fingerprint of the standing intent, if this worker is ready for it.
-    pub(super) fn prepared(&self, cx: &Context) -> Option<u64> {
+    pub(crate) fn prepared(&self, cx: &Context) -> Option<u64> {
         let prospect = cx.prospect.as_ref()?;
         let is_close = |preload: &Preload| preload.is_close && preload.ids == prospect.gains;
         let is_ready = prospect.gains.is_empty() || self.current.as_ref().is_some_and(is_close);
@@ -50,7 +50,7 @@ impl Preloads {
     }
 
     /// Must be told of every announcement, or else be abandoned.
-    pub(super) fn announced(&mut self, cx: &Context) {
+    pub(crate) fn announced(&mut self, cx: &Context) {
         if let Some(preload) = self.current.as_mut().filter(|preload| !preload.is_claimed) {
             preload.behind.extend(cx.history.checkpoint().cloned());
         }
@@ -58,7 +58,7 @@ impl Preloads {
 
     /// Offers the preload to a new view. Returns the partitions that will now be installed without
     /// being asked for. One that is still far behind is slower than a new load, which is not paced.
-    pub(super) fn claim(&mut self, lacking: &BTreeSet<PartitionId>) -> &[PartitionId] {
+    pub(crate) fn claim(&mut self, lacking: &BTreeSet<PartitionId>) -> &[PartitionId] {
         match &mut self.current {
             Some(it)
                 if it.is_close
@@ -72,7 +72,7 @@ impl Preloads {
         }
     }
 
-    pub(super) fn answered(
+    pub(crate) fn answered(
         &mut self,
         cx: &mut Context,
         ticket: u64,
@@ -100,7 +100,7 @@ impl Preloads {
         }
     }
 
-    pub(super) fn advance(&mut self, cx: &mut Context, holdings: &mut Holdings) {
+    pub(crate) fn advance(&mut self, cx: &mut Context, holdings: &mut Holdings) {
         let gains = cx.prospect.as_ref().map_or(&[][..], |prospect| &prospect.gains);
         match &mut self.current {
             None if gains.is_empty() => {}
@@ -116,7 +116,7 @@ impl Preloads {
         }
     }
 
-    pub(super) fn abandon(&mut self, cx: &mut Context) {
+    pub(crate) fn abandon(&mut self, cx: &mut Context) {
         if let Some(preload) = self.current.take() {
             cx.effects.push_back(preload.partitions.map_or(Effect::CancelPreload, Effect::Discard));
         }

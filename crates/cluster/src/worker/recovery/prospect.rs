@@ -18,7 +18,8 @@ use std::time::Duration;
 
 use epochwright_engine::PartitionId;
 
-use super::{Context, Effect, intake};
+use crate::worker::epoch::intake;
+use crate::worker::{Context, Effect};
 use crate::{Intent, View};
 
 /// Preloads are dear, so they outlast a coordinator's hesitation.
@@ -26,24 +27,24 @@ const FORGOTTEN: Duration = Duration::from_secs(10);
 /// Each second of waiting for a young checkpoint makes one count as young for this much longer.
 const LENIENCE: f64 = 0.1;
 
-pub(super) struct Prospect {
+pub(crate) struct Prospect {
     view: View,
-    pub(super) fingerprint: u64,
+    pub(crate) fingerprint: u64,
     /// The partitions that this worker would gain.
-    pub(super) gains: Vec<PartitionId>,
+    pub(crate) gains: Vec<PartitionId>,
     last_read: Duration,
     ready_since: Option<Duration>,
 }
 
 /// A planned view, and where it goes in relation to the cut that announces a checkpoint.
-pub(super) enum Handover {
+pub(crate) enum Handover {
     /// That cut will not count, unless the view's append fails.
     Ahead(View),
     Behind(View),
 }
 
 impl Prospect {
-    pub(super) fn read(cx: &mut Context, intent: Intent) {
+    pub(crate) fn read(cx: &mut Context, intent: Intent) {
         let (now, me, fingerprint) = (cx.now.elapsed, &cx.identity.member, intent.fingerprint());
         let owned = |view: &View| {
             Vec::from_iter(view.index_of(me).into_iter().flat_map(|me| view.placement.owned_by(me)))
@@ -64,18 +65,18 @@ impl Prospect {
         cx.prospect = Some(Self { view, fingerprint, gains, last_read: now, ready_since });
     }
 
-    pub(super) fn is_forgotten(&self, now: Duration) -> bool {
+    pub(crate) fn is_forgotten(&self, now: Duration) -> bool {
         now - self.last_read >= FORGOTTEN
     }
 
     /// For how long only a young checkpoint has been missing.
-    pub(super) fn ready_for(&self, now: Duration) -> Option<Duration> {
+    pub(crate) fn ready_for(&self, now: Duration) -> Option<Duration> {
         self.ready_since.filter(|_| now - self.last_read < Intent::LAPSE).map(|since| now - since)
     }
 
     /// The view to append with an announcement, given the time since the checkpoint before it was
     /// taken: what changed in that time is either loaded or replayed in the pause.
-    pub(super) fn due(cx: &Context, span: Duration) -> Option<Handover> {
+    pub(crate) fn due(cx: &Context, span: Duration) -> Option<Handover> {
         let prospect = cx.prospect.as_ref()?;
         let waited = prospect.ready_for(cx.now.elapsed)?;
         let is_young = span <= cx.settings.handover_span + waited.mul_f64(LENIENCE);

@@ -1,8 +1,8 @@
 //! The short way from the checkpoint towards the end of the log: writes are repeated, and not calls.
 //!
-//! Each [trail](super::trail) of the checkpoint's view has one *supplier* in the new view: its
+//! Each [trail](crate::worker::checkpoint::trail) of the checkpoint's view has one *supplier* in the new view: its
 //! author, or else its keeper, or else the reader of the shard to which it may have been
-//! [spilled](super::spill). In one step every member sends every other a *supply*: the writes to
+//! [spilled](crate::worker::checkpoint::spill). In one step every member sends every other a *supply*: the writes to
 //! that member's partitions, and how far they reach. All redo up to the least reach, and replay from
 //! there.
 //!
@@ -21,21 +21,22 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Partition, PartitionId, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use super::membership::Membership;
-use super::trail::{Author, Digest, Leg, keeper};
-use super::{Context, Effect, spill};
+use crate::worker::checkpoint::spill;
+use crate::worker::checkpoint::trail::{Author, Digest, Leg, keeper};
+use crate::worker::epoch::membership::Membership;
+use crate::worker::{Context, Effect};
 use crate::{View, shard_reader};
 
 #[derive(Default)]
-pub(super) struct Redo {
+pub(crate) struct Redo {
     stage: Stage,
     /// For each partition that has yet to be redone, its writes in order.
     pending: BTreeMap<PartitionId, Vec<Bytes>>,
-    pub(super) epochs: u64,
+    pub(crate) epochs: u64,
     /// About how long a replay of them would have taken.
-    pub(super) spared: Duration,
+    pub(crate) spared: Duration,
     /// The writes failed their check.
-    pub(super) is_refused: bool,
+    pub(crate) is_refused: bool,
 }
 
 #[derive(Default)]
@@ -61,7 +62,7 @@ struct Supply<'a> {
 }
 
 impl Redo {
-    pub(super) fn begin(cx: &mut Context, membership: &mut Membership) -> Self {
+    pub(crate) fn begin(cx: &mut Context, membership: &mut Membership) -> Self {
         let Some(old) = cx.history.checkpoint().map(|checkpoint| checkpoint.view.clone()) else {
             membership.start_after(cx, cx.history.base());
             return Self::default();
@@ -90,7 +91,7 @@ impl Redo {
     }
 
     /// Takes the next record of a shard that is being read, or `None` at its end.
-    pub(super) fn read(&mut self, cx: &mut Context, shard: u16, record: Option<Bytes>) {
+    pub(crate) fn read(&mut self, cx: &mut Context, shard: u16, record: Option<Bytes>) {
         let Stage::Reading { shards, authors } = &mut self.stage else { return };
         cx.progress.advance();
         let Some(record) = record else {
@@ -118,7 +119,7 @@ impl Redo {
     }
 
     /// Takes each step once it is here, and says whether it is known where the replay starts.
-    pub(super) fn agree(&mut self, cx: &mut Context, membership: &mut Membership) -> bool {
+    pub(crate) fn agree(&mut self, cx: &mut Context, membership: &mut Membership) -> bool {
         self.supply(cx, membership);
         if matches!(self.stage, Stage::Reading { .. }) {
             return false;
@@ -194,7 +195,7 @@ impl Redo {
 
     /// Redoes the partitions that have come into the engine, which must have rolled back.
     /// Says whether any was pending.
-    pub(super) fn apply(&mut self, cx: &mut Context) -> bool {
+    pub(crate) fn apply(&mut self, cx: &mut Context) -> bool {
         if self.pending.is_empty() || !matches!(self.stage, Stage::Agreed) {
             return false;
         }

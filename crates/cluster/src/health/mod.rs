@@ -1,0 +1,10 @@
+//! Evidence of failures: what a worker reports about itself and its peers, and the calls that are
+//! suspected of killing workers. The [`coordinator`](crate::coordinator) acts on it.
+
+pub(crate) mod awake;
+pub(crate) mod docket;
+pub(crate) mod heartbeat;
+pub(crate) mod liveness;
+pub(crate) mod strikes;
+pub(crate) mod tuning;
+pub(crate) mod watchlist;
