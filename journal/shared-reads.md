@@ -53,7 +53,8 @@ Every member also read its own manifest at each view, in order to write the next
 In the right-hand column the fourth load took nearly three times as long as the first. Its readers fetched up to 120 objects, from six views.
 A sweep merges the last checkpoints' small segments, and was paced by its bytes. A new view abandons it, and starts a larger one, which
 is paced to take longer. With a view every 9 s, none ever reached the replies. A sweep is now paced to end within 3 s (2dc84af), which is about what it
-takes anyway when it is not behind.
+takes anyway when it is not behind. That did not end the growth. In three later runs, with 9M fans, the first load took 132 to 254 ms and the fourth 268 to 537.
+The state grows during a run too, and we did not separate the two.
 
 ## Growing
 
@@ -63,9 +64,22 @@ newcomers then had to fetch that checkpoint's changes in the pause, from 85 diff
 The view now goes just *ahead* of that announcement (b825f81). The newcomers have had a whole period to catch up with the checkpoint
 before, and the redo covers the rest. From the view until all workers ran took 91, 71, 151 and 119 ms before, and 60, 54, 67 and 56 after.
 
+## Found on the way
+
+- **A slow disk under Kafka's active controller.** The watchdog asks the other two controllers to depose that node, and then sends its fence to whichever of them is active. But they went on
+  following a controller that still answered, so nobody was sent the fence. In two trials of three, calls took over 9 s and 1.7 million got `retry`; in the third, 2.1 s and 195,000. The node now also sends the
+  fence to itself (48e5720). Three more trials gave 6.0, 5.7 and 4.5 s, and 650,000 to 820,000. So the worst case is better, the last trial was worse, and the target is still missed.
+  No test covers this change.
+- Under an overload of 400,000 calls a second, the watchdog once fenced a Kafka node that had no fault.
+- A new worker that read a shard had not learned an epoch's size, and refused 624 calls while the cluster grew (fixed in 2560c7d).
+
+[The final figures](../docs/benchmarks-many-machines.md#a-machine-of-workers-fails) miss the 400 ms in eight trials of nine. Without any load, the
+worst would be about 0.45 s. So standbys are the next thing to build, and on noisy hosts they would only just do.
+
 ## Not done
 
 - An evicted worker still drops its partitions, so a wrong eviction costs as much as a real one. To keep them it would have to fetch
   every checkpoint's changes from each new owner, which is as many requests as a new load.
-- A preload shares nothing, since each of its partitions comes from another worker. It takes 1 to 4 s, while calls go on.
+- A preload shares nothing, since each of its partitions comes from another worker. It took 1 to over 16 s while calls went on, and any
+  new view starts it again.
 - The simulator does not share reads. Tests of the snapshot crate refuse and damage them, and every test on real processes uses them.

@@ -155,5 +155,5 @@ after 1.5 s, and a coordinator appends it after 3 s. The price is a longer redo 
 ## Not done
 
 - An evicted worker still drops its partitions, so a wrong eviction costs as much as a real one.
-- The pause after the eviction is mostly the heirs' load, and is unchanged. Lean standbys would remove it.
+- The pause after the eviction is mostly the heirs' load. [Shared reads](shared-reads.md) shortened it, and lean standbys would remove it.
 - The changes to alarms, probes and sprints were made on one machine.
