@@ -89,11 +89,34 @@ The values were the easy part. Our first workers passed a limit of 320 MiB with 
   weaker than we had assumed: it stops growth, and gives little back.
 - **An independent check found a worker stuck** at 368 MiB of 420, idle and nearly empty, which stopped commits for over two minutes. `mi_collect` frees only the calling thread's pages. Now each thread frees its own when
   the limit is near, and a worker that is short of memory evicts its replies.
-  That cured it on the embedded log. **On Kafka it still stuck**, at 578 MiB of 640 for 90 s, after a long replay, until a new view freed 110 MiB. We suspect the C heap of Kafka's readers, which is
-  now trimmed too, but that cure is not confirmed.
+  That cured it on the embedded log. On Kafka it still stuck, at 578 MiB of 640 for 90 s, after a long replay.
 
-The cluster test's heir has since peaked at 425 to 437 MiB in four runs, and once at 498 in a build with a further change that we did not keep. So small limits are not safe with
-large values: give a worker 1 GiB. It warns under 512 MiB. Giving values an allocator of their own, or building mimalloc without its pages of 4 MB, is the next thing to try.
+## Why an empty worker stayed short
+
+We suspected free memory in the C heap, and trimmed it (793bd38). The worker still stuck, for the minute that the check waited. So we counted live blocks by size, and asked the C library for its own figures.
+There were three causes, and the arithmetic knew none of them:
+
+| cause | MiB of 640 | now |
+|---|--:|---|
+| Resident but not live, mostly holes in mimalloc's pages | 300 to 360 | Above two thirds of the limit, a freed block of 16 to 512 KiB goes back to the kernel at once, and huge pages are turned off. That left about 120 to 200. |
+| The cache of decoded values. It kept values that had been overwritten, until others displaced them, and none came while calls were refused. | up to 128, by arithmetic | A sixteenth of the limit, and emptied when memory is short. |
+| Four Kafka readers that were behind | 180 | Each queues 4 MiB and fetches 1, not 16 and 4. The worker's inbox takes 8 MiB of records, where it took 256 of any size. |
+
+The first change alone was enough for that reproduction: 2 workers, 200 calls a second on profiles of 100 KB, and three outages of the store. Without it there were 429,421 refusals for
+memory, and 6,391 calls never finished. With it there were none. With all three, the check's whole run of eleven steps passed with no such refusal, and its longest wait was 15.7 s. These are single runs on a busy machine.
+
+Giving blocks back has a price. A worker that sat at two thirds of its limit, under 2,500 rewrites and 2,500 reads a second in the cluster, took 120,000 page faults a second. We have no comparison of latency from a quiet machine.
+We did not build mimalloc without its large pages, since that takes a compiler flag that every application would have to set.
+
+**A last resort.** No list of causes is complete, and an application can leak. So a worker restarts its own process once it has been short through ten seconds of announced checkpoints,
+if a new process with its state would take under half of the limit. The checkpoints show that the store is not the cause, and leave little to replay. Judging pressure by live bytes would also have ended the refusals,
+but the kernel kills by resident size.
+
+**Slack.** `Full` is at least 64 MiB below the limit, which put it below `Short` at limits under 427 MiB. Now the lower levels move down with it. The cluster test's heir had peaked at 425 to 437 MiB of 448, and
+once at 498. It took 378 with the first change, and 362 with all three.
+
+The test of a worker with no room for its rows then failed, at 430 MiB of 400. Its load had grown that far within 64 ms, while the process was measured every 50 ms, on the load's own threads. Now that has a thread of its own, whose period follows the room
+that is left, and a load works on at most an eighth of the limit at a time. Five runs peaked at 337 to 359.
 
 ## Measured
 
@@ -113,7 +136,15 @@ The rows without profiles have no second load, and show the same stretch of the 
 **The aim of 10% is met only by the sale alone, on Kafka and Ceph.** Beside the rewrites that cluster fell behind, refused 4M calls, and had not caught up when the run ended. Its one disk had loaded at 80 MB/s, and this load
 asks for 30 MB/s in the log and 60 in the store, each three times over. So we blame the disk, but did not trace it. On the folder the median did not move, at 7 ms, and nothing was refused, so something stalls now and then.
 We have not found what. The suspects are the disk, where the log was deleting 33 GB and compaction was twice as busy, and giving memory back, which begins at two thirds of the limit.
-Running with `TMPDIR` in memory would tell them apart.
+
+We then traced a smaller case, on a machine too busy for exact times: 4 workers of 1 GiB, 2.4 GB of profiles, and the sale at 100,000.
+
+- **The bound on unsaved bytes was not the cause there.** On Kafka and Ceph, 1,000 calls a second on profiles did no harm. At 5,000 the sale's p99 went from 43 ms to 18 s, as above. But the worker that we sampled had at most
+  40 MB unsaved of the 89 allowed, and none of its checkpoints was late in that stretch. So we did not build refusals for large writes.
+- **The seconds are retries after shedding.** A call that was admitted took 137 ms on average, with a p99 of 534, and the client saw a mean of 4.7 s. The three main steps took 33 ms together, on a machine with no idle CPU.
+  The sale had 955,000 refusals for its million calls in that stretch, and the profiles 22,000 for 50,000. Shedding compares flows by engine time, and a gateway by their number of calls. Neither counts bytes in the log or the store,
+  so the sale is always a heavy flow. Charging a flow for its bytes is the next thing to try.
+- **The stalls on a folder did not appear.** With the folder in memory, the sale alone had a p99 of 7 to 21 ms in each 2 s, at limits of 704 and 1,024 MiB. That points to the disk, but does not prove it.
 
 ## Left as it is
 
