@@ -130,11 +130,9 @@ impl Size {
         // Larger epochs spread the wait over more calls, but lengthen every chain of conflicts.
         let efficiency = (self.finished / self.runs).min(1.0).powi(2);
         let best = (self.wait * work_per_wait).min(max_work.as_secs_f64() + self.wait) * efficiency;
-        // A call that takes several epochs is in progress for all of them, and each needs enough work.
-        let least = (min_work.as_secs_f64() * self.epochs_a_call()).min(max_work.as_secs_f64());
         let work = match is_flooded {
             true => flood_work.as_secs_f64().max(self.wait / 2.0),
-            false => least.max(self.wait).max(best),
+            false => min_work.as_secs_f64().max(self.wait).max(best),
         };
         // No size would make an epoch shorter than one run.
         let work = work.max(2.0 * self.longest_run);
@@ -143,12 +141,6 @@ impl Size {
         // Deferred calls may be waiting for the store, so they do not keep all others out.
         let new = (in_progress - self.deferred as f64).max(in_progress / 4.0);
         (new / self.shards).ceil().min(1e9) as usize
-    }
-
-    fn epochs_a_call(&self) -> f64 {
-        let deferrals: f64 = self.costs.values().map(|[_, _, deferrals]| deferrals).sum();
-        let calls: f64 = self.costs.values().map(|[_, calls, _]| calls).sum();
-        1.0 + deferrals / calls.max(1.0)
     }
 
     /// For how long a verdict stands. It must outlast the epochs, however slow they are.
