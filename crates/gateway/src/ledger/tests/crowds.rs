@@ -163,5 +163,7 @@ fn a_flood_is_noticed_though_its_own_epochs_are_as_long_as_pauses() {
     let cluster = Cluster { empty_epoch: 600, ..Cluster::new(20) };
     let run = Run::at(with_bystanders, cluster, 12_000, 0..0, |_| 200);
     assert_eq!(run.total(0..12_000, |seen| seen.timed_out), 0);
-    assert!(run.p99(0..1, 6000..9000) < 2 * 2 * 600);
+    // Narrowed, it gets at most about 44,300 calls. If it is not noticed, it gets 49,600.
+    let served = run.total(6000..12_000, |seen| seen.committed);
+    assert!(served < 45_000, "{served}");
 }
