@@ -61,8 +61,8 @@ and with plain loops 3.87 and 2.29. Python's runs use the same code, but we have
 
 ## On a real cluster, both targets are missed
 
-[The figures](../examples/tpcc/README.md#measured) are at most 16,600 a second with 100 warehouses and 6,200 with one. With NewOrder and Payment alone they are
-32,500 and 8,400. An earlier TPC-C on cb628a7 did about 20,000 and 9,000 of those two, but it was another program, so we cannot claim a gain with one warehouse.
+[The figures](../examples/tpcc/README.md#measured) are at most 16,800 a second with 100 warehouses and 6,100 with one. With NewOrder and Payment alone they are
+39,000 and 9,800. An earlier TPC-C on cb628a7 did about 20,000 and 9,000 of those two, but it was another program, so we cannot claim a gain with one warehouse.
 
 The counts above improved, and the engine's times promised several times more. What we know of the gap:
 
@@ -71,8 +71,24 @@ The counts above improved, and the engine's times promised several times more. W
 - **Overload control keeps them tiny.** It takes many runs a call as a sign that larger epochs would conflict more, and allows its minimum of work for all calls in progress. TPC-C has four
   runs and 2.3 epochs a call at any size. On a busy machine, with one warehouse, four times that allowance gave 4,500 and 4,000 a second against 3,000 and 3,000, at a p99 of 260 ms against 170.
   With ten warehouses one pair of runs gave 9,200 against 3,700, at 363 ms against 192. We did not keep it, since the allowance also sets every other workload's latency in overload.
-  The next thing to try is to size epochs by how the rate changes with them.
+  On a quiet machine the gain is much smaller, as the next section shows.
 - **A call is expensive.** It takes 150 to 350 µs in the engine on a busy machine. The profile is flat: allocation is 13% and copying 8%, since every copy of a row over 80 bytes allocates, and JSON comes next.
+
+## A larger allowance
+
+A call that takes several epochs is in progress for all of them, so we multiplied the least allowance by the epochs that a call takes, up to 2.5 times.
+It is the commit "Allow more calls in progress where each takes several epochs". These are three runs in turns on a quiet 32-core VM, in thousands of commits
+a second, with the p99 in ms.
+
+| | as kept | the larger allowance |
+|---|---|---|
+| 100 warehouses, 25,000 offered | 11.3, 16.8, 15.1 at 168 to 178 | 18.4, 18.1, 18.9 at 205 to 239 |
+| the same, NewOrder and Payment, 80,000 | 39.0, 38.2, 34.9 at 136 to 162 | 44.1, 42.7, 42.4 at 184 to 209 |
+| one warehouse, 16,000 | 6.1, 6.1, 5.8 at 147 to 166 | 6.2, 6.3, 5.8 at 235 to **268** |
+| skewed transfers with tight funds, 800,000 | 244, 266, 231 | 243, 222, 225 |
+
+It gains 10 to 25% with many warehouses and nothing with one. It also takes overload to the limit of 250 ms, and costs skewed transfers about 7%, so we removed it.
+We had expected twice the rate. The epoch's size is therefore not the main bottleneck; the cost of a call is.
 
 ## Wrong guesses
 
