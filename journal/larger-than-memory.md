@@ -103,7 +103,7 @@ There were three causes, and the arithmetic knew none of them:
 | Four Kafka readers that were behind | 180 | Each queues 4 MiB and fetches 1, not 16 and 4. The worker's inbox takes 8 MiB of records, where it took 256 of any size. |
 
 The first change alone was enough for that reproduction: 2 workers, 200 calls a second on profiles of 100 KB, and three outages of the store. Without it there were 429,421 refusals for
-memory, and 6,391 calls never finished. With it there were none. With all three, the check's whole run of eleven steps passed with no such refusal, and its longest wait was 15.7 s. These are single runs on a busy machine.
+memory, and 6,391 calls never finished. With it there were none. With all three, the check's whole run of eleven steps passed twice with no such refusal, and its longest waits were 15.7 and 17.0 s. The machine was busy.
 
 Giving blocks back has a price. A worker that sat at two thirds of its limit, under 2,500 rewrites and 2,500 reads a second in the cluster, took 120,000 page faults a second. We have no comparison of latency from a quiet machine.
 We did not build mimalloc without its large pages, since that takes a compiler flag that every application would have to set.
@@ -113,10 +113,10 @@ if a new process with its state would take under half of the limit. The checkpoi
 but the kernel kills by resident size.
 
 **Slack.** `Full` is at least 64 MiB below the limit, which put it below `Short` at limits under 427 MiB. Now the lower levels move down with it. The cluster test's heir had peaked at 425 to 437 MiB of 448, and
-once at 498. It took 378 with the first change, and 362 with all three.
+once at 498. It took 378 with the first change, and 362 and 364 with all three.
 
 The test of a worker with no room for its rows then failed, at 430 MiB of 400. Its load had grown that far within 64 ms, while the process was measured every 50 ms, on the load's own threads. Now that has a thread of its own, whose period follows the room
-that is left, and a load works on at most an eighth of the limit at a time. Five runs peaked at 337 to 359.
+that is left, and a load works on at most an eighth of the limit at a time. Six runs peaked at 337 to 359.
 
 ## Measured
 
