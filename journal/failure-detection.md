@@ -87,6 +87,13 @@ Probes now have their own client and go twice a second, and it took 2.9 s. That 
 at 250,000 calls a second, on a machine so busy that the cluster was behind before the fault. Storing
 through a peer would avoid the replay, and was not built. [Trails](trails.md) later did.
 
+## How long spares wait for silent members
+
+When no member is heard, spares take over after 3 s. The two sides of a split could do so in turns for ever, so the wait doubles, up to 24 s. It used to
+double with every view that led to no cut. In seed 3261 with `--additions`, a first view and three evictions were followed by the loss of the last two members, and nothing
+ran for 24 s. Now only views that keep no member of the one before count, which leaves a split's turns as they were. Our first try was only to let the
+wait go on when another spare arrives, and it saved 0.7 s.
+
 ## Evictions that do not help
 
 On a machine with a load average near 250, [a long run of chaos](chaos.md) went from six workers to one in

@@ -71,7 +71,8 @@ impl Coordinator {
         let has_outlived = |spare: &Member| self.roll.was_heard_before(spare, self.progressed);
         let delay = match self.settings.expected_workers {
             _ if !is_fresh_start && is_over => FOUNDING_PATIENCE,
-            _ if !is_fresh_start => self.backed_off(FOUNDING_PATIENCE),
+            // The sides of a split may take over from each other in turns. Evictions are no sign of that.
+            _ if !is_fresh_start => backed_off(FOUNDING_PATIENCE, self.takeovers_since_cut),
             _ if is_over && self.has_seen_news => START_DELAY,
             Some(expected) if members.len() >= expected => START_DELAY,
             Some(_) if standing.members.is_empty() || !members.iter().any(has_outlived) => {
@@ -111,7 +112,7 @@ impl Coordinator {
         now: Duration,
         standing: &Standing<'a>,
     ) -> Vec<(&'a Member, Fault)> {
-        let is_stalled = now - self.progressed >= self.backed_off(STALL)
+        let is_stalled = now - self.progressed >= backed_off(STALL, self.views_since_cut)
             && !standing.any_is(Activity::Loading)
             && standing.heard.iter().all(|member| member.vitals.reaches_log);
         let unheard = standing.members.iter().filter(|m| is_stalled && !standing.is_heard(m));
@@ -122,7 +123,7 @@ impl Coordinator {
         (standing.any_is(Activity::Stranded) && !self.suspicions.doubts_a_link()).then(|| Change {
             members: standing.members.to_vec(),
             reason: Reason::Renewal,
-            delay: self.backed_off(RENEWAL_DELAY),
+            delay: backed_off(RENEWAL_DELAY, self.views_since_cut),
         })
     }
 
@@ -157,10 +158,9 @@ impl Coordinator {
     fn is_settled(&self) -> bool {
         self.views_since_cut == 0 && !self.suspicions.doubts_a_link()
     }
+}
 
-    /// Views that lead to no cut come ever more slowly, so that one of them gets time to recover.
-    fn backed_off(&self, delay: Duration) -> Duration {
-        Backoff { base: delay, factor: 2, max: 8 * delay }
-            .after(self.views_since_cut.saturating_sub(1) as usize)
-    }
+/// Views that lead to no cut come ever more slowly, so that one of them gets time to recover.
+fn backed_off(delay: Duration, views: u32) -> Duration {
+    Backoff { base: delay, factor: 2, max: 8 * delay }.after(views.saturating_sub(1) as usize)
 }

@@ -69,6 +69,8 @@ pub struct Coordinator {
     /// When the last view or cut counted.
     progressed: Duration,
     views_since_cut: u32,
+    /// Those of them that kept no member of the view before.
+    takeovers_since_cut: u32,
     /// It has seen a record arrive, so this is not the whole cluster starting.
     has_seen_news: bool,
     roll: Roll,
@@ -91,6 +93,7 @@ impl Coordinator {
             unread: None,
             progressed: Duration::ZERO,
             views_since_cut: 0,
+            takeovers_since_cut: 0,
             has_seen_news: false,
             roll: Roll::default(),
             suspicions: Suspicions::new(),
@@ -113,6 +116,9 @@ impl Coordinator {
         if let Some(unread) = &mut self.unread {
             unread.start = offset + 1;
         }
+        let is_member = |it| self.log.view().is_some_and(|view| view.members.contains(it));
+        let is_takeover =
+            matches!(record, ControlRecord::View(view) if !view.members.iter().any(is_member));
         if !self.log.accept(offset, record) {
             return;
         }
@@ -125,11 +131,12 @@ impl Coordinator {
                 self.moves = Moves::default();
                 self.balance.imbalance = None;
                 self.views_since_cut += 1;
+                self.takeovers_since_cut += u32::from(is_takeover);
                 self.pending = None;
                 self.probation.view_changed(now, view, is_news);
             }
             ControlRecord::Cut(_) => {
-                self.views_since_cut = 0;
+                (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
                 self.suspicions.cut(now);
                 // It takes every member to make a cut, so they are alive, heard or not.
                 self.pending.take_if(|(change, _)| change.reason == Reason::Founding);

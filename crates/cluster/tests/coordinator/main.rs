@@ -302,6 +302,20 @@ fn a_last_member_that_restarts_is_not_waited_for_however_many_views_have_failed(
 }
 
 #[test]
+fn evictions_do_not_delay_the_spare_that_takes_over_from_silent_members() {
+    let mut rig = Rig::running(5);
+    rig.workers[0].stuck = Some(Activity::Replaying);
+    for worker in 1..5 {
+        rig.kill(worker);
+        assert_eq!(rig.run(300), 1);
+    }
+    rig.frozen = vec![Worker(0)];
+    rig.start(1);
+    rig.run(5000);
+    assert_eq!(rig.members(), [1]);
+}
+
+#[test]
 fn a_stranded_worker_gets_new_views_ever_more_slowly() {
     let mut rig = Rig::running(3);
     rig.workers[1].stuck = Some(Activity::Stranded);
