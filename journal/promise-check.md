@@ -171,6 +171,39 @@ shell ended, which sends such processes SIGHUP. We reproduced that with other pr
 Not covered: peak load, Python, several machines, added network delay, slow or old disks, power cuts, bad code and `scale`.
 Which calls were deferred, and which previews ran, cannot be seen from outside. We only made the conditions.
 
+## After reads, expiring IDs, shedding and dropped values
+
+Another independent check, with a new client, model of Larkspur and checker. **`cd2e0c5` passed it**: 19 clusters, each run once, with
+13.9 million requests, 1.9 million of them reads, through 221 faults and 374 views. No build gave a wrong answer, lost a commit, repeated an effect or
+served a stale read. Earlier commits broke two promises of progress. The checker caught all 17 errors that were planted in a record.
+
+| subject | what ran |
+|---|---|
+| Eviction and return | Workers killed, frozen, starved and cut off, often the first; 28 workers; a nearly idle cluster; Python |
+| Reads | Also at a gateway that still asked an evicted worker, and at a worker and a gateway that thawed together, cut from the rest |
+| Late records | A broker frozen or cut, or a gateway cut from the log, and then some or all workers killed |
+| Spilled redo logs | The store down for 5 to 50 s, then half or all of the workers wiped, and two more during that recovery |
+| Overload, a hot promoter and the serial lane | 40,000 calls a second offered to two or six cores, with faults; payouts, refunds and reports between blind credits; contended transfers, orders and sections |
+| Large values | 1.7 to 4 GB of profiles on two or three workers of 420 or 640 MiB, rewritten through kills, scaling, outages of the store and restarts, and all read back |
+| Expiring IDs | 220,000, sent and repeated around their second, also with one machine's clock wrong by a year. 314 took effect unanswered, none after `id_expired`. |
+
+| commit | found | since |
+|---|---|---|
+| `3165bd2` | After quick kills had set off screening, every later change of view struck popular reads again. `promoter.get` was quarantined, and got `retry` for up to 118 s after the last fault. | `7664ed5` |
+| `3165bd2`, `6bbe35b`, `541da54` | A worker with almost no state stayed short of memory, and **nothing committed for 38 to 133 s**, at limits of 420 and 640 MiB. It took [three fixes](larger-than-memory.md). | `b5dccc3` and the three commits after it |
+
+The longest wait for a commit was **17.3 s** of the promised 30, after a crash of everything with Kafka and Ceph. It was 15.9 s after a long outage of
+the store and the loss of every worker. Up to six clusters shared one machine at load averages of 80 to 230, so the times are upper bounds. Three kills
+missed the target of 2 s with 2.3 to 4.3 s, and a double kill took 2.6 s, all beside a backlog or near the memory limit. The check also wants every request answered within
+30 s of the load's end, which is no promise. At `3165bd2` an overloaded cluster failed that, with 38 s for 87,000 calls. At `cd2e0c5` the longest was 15 s.
+
+One replicated cluster was offered 250,000 calls a second by `bench`, beside the checked load, through two freezes, a kill and a cut. Its longest wait
+was 1.9 s. But the busy machine served only about 200,000 a second and refused the rest, so that run tested overload and says nothing about latency.
+
+Not covered: a long outage of the store at peak, several machines, added network delay, slow, old or full disks, wiped replicas, power cuts, bad code, TLS, and later
+commits. No worker needed the new restart after a lasting shortage of memory. The fault in memory came only in some trials, so five clean clusters do not prove it gone.
+Which calls were deferred, grouped or carried in a cut cannot be seen from outside. We only made the conditions.
+
 ## Fault tests that their authors had changed
 
 Each round also read every fault test that had changed since the one before. Most were as strict or
