@@ -67,9 +67,10 @@ At 250,000 `sale` calls a second on 8 workers, none was refused by a new cluster
 - **A flood's start hurts others.** On a saturated machine with Kafka, beside 2,000,000 a second, their p99 was 0.7 to 1.3 s for a second or
   two. Three of four runs before the last fix also refused some of their calls, up to 6%. The one run after it refused none, and from the
   flood's third second their p99 was 85 to 106 ms, against 80 to 108 alone. In the quietest run it was 36 to 54 ms against 30.
-- **Seeds 3517 and 8049 of the first 10,000 fail**: their calls finish 35 to 40 s after the faults, where 30 are allowed. Each has a burst of 10,000 in one batch, a shedder that is eager, and
+- **Seeds 3517, 8049 and 9040 of the first 10,000 fail.** In the first two, calls finish 35 to 40 s after the faults, where 30 are allowed. Each has a burst of 10,000 in one batch, a shedder that is eager, and
   about 14 epochs a second. The burst's shard gets only its equal part of the quota, although the others are idle, and the cluster idles after each refusal until the client sends again.
-  With `min_calls` at 256 or 512 both still fail, and with no limit both pass.
+  With `min_calls` at 256 or 512 both still fail, and with no limit both pass. In 9040 such a burst takes most of the time allowed, and then the audit's restart
+  takes 21 s to replay five epochs. We have not found why.
 - Where an epoch takes 90 ms, an overload's first second is over 250 ms. A quicker verdict would refuse calls in a mere surge.
 - A cluster that is slower than its load for 0.2 s refuses calls, where it used to be late. That includes a noisy host.
 - Cheap functions are favoured, so overload changes the mix of calls.
