@@ -71,6 +71,9 @@ At 250,000 `sale` calls a second on 8 workers, none was refused by a new cluster
   about 14 epochs a second. The burst's shard gets only its equal part of the quota, although the others are idle, and the cluster idles after each refusal until the client sends again.
   With `min_calls` at 256 or 512 both still fail, and with no limit both pass. In 9040 such a burst takes most of the time allowed, and then the audit's restart
   takes 21 s to replay five epochs. We have not found why.
+- **A killed worker can still tip TPC-C** with one warehouse, at 6,000 a second on four workers with `--retry-refused`, on a busy machine. In one run of three, goodput stayed at 3,200 to 4,600 for the 8 s
+  that were left. The other two recovered in 5 s. Without retries it was 5,100 to 5,600 for 4 s. Three workers that had lost none did 8,900 in a surge with retries, and recovered at once.
+  So retries alone do not explain it, and the first seconds after a recovery are slower for a reason that we have not found.
 - Where an epoch takes 90 ms, an overload's first second is over 250 ms. A quicker verdict would refuse calls in a mere surge.
 - A cluster that is slower than its load for 0.2 s refuses calls, where it used to be late. That includes a noisy host.
 - Cheap functions are favoured, so overload changes the mix of calls.
