@@ -48,7 +48,7 @@ seconds of CPU time.
 | the sale with 9M fans, after idling | 70\*, 52, 63 | 74, **110**\*, **135**\* |
 | skewed transfers, at most a second after set-up on a new cluster | **1,008**\*, **151**, **151** | **111**, **717**\*, 99\* |
 
-[The benchmarks](../docs/benchmarks.md) have later figures.
+[Later runs against cb628a7](../docs/benchmarks.md#a-sale-opens-and-a-worker-freezes) met the aim for the sale, and missed it once of three for the transfers, at 129 ms.
 
 ## Wrong guesses, and what is left
 
@@ -56,5 +56,7 @@ seconds of CPU time.
   grown each process, and the memory that is given back returns as small pages.
 - We expected Kafka's compiler to matter more. It takes up to four cores for five seconds, but with the reserve it is
   what remains: the slowest calls of a new cluster wait about 50 ms for their cut.
+- The reserve broke two tests. The watchdog took its growth for a slow call's, so it now pauses during one. A test that bounds a process's
+  peak memory now runs with no reserve, and with the same bound.
 - The two runs near a second were not a cold start. Their time was in deferred calls and the second step: these transfers
   were then close to the engine's capacity, and a busy host tipped them over.
