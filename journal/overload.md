@@ -72,7 +72,9 @@ At 250,000 `sale` calls a second on 8 workers, none was refused by a new cluster
   With `min_calls` at 256 or 512 both still fail, and with no limit both pass. In 9040 such a burst takes most of the time allowed, and then the audit's restart
   takes 21 s to replay five epochs. We have not found why.
   Letting a busy shard use the quota that the others leave fixed none of the three, and took an overload's first second to 350 to 840 ms in the test bed.
-  So the idling matters more: one large batch on an otherwise idle cluster is refused in part, where it should wait.
+  So we suspect the idling.
+- **A finite burst is refused like an overload.** On four workers, one batch of 10,000 reports of 30 wallets was served whole. Of six such batches at once, 83% of
+  the calls got `retry` within 255 ms, where cb628a7 served them all in 680 ms. Six batches of deposits or of contended transfers lost none.
 - **A killed worker can still tip TPC-C** with one warehouse, at 6,000 a second on four workers with `--retry-refused`, on a busy machine. In one run of three, goodput stayed at 3,200 to 4,600 for the 8 s
   that were left. The other two recovered in 5 s. Without retries it was 5,100 to 5,600 for 4 s. Three workers that had lost none did 8,900 in a surge with retries, and recovered at once.
   So retries alone do not explain it, and the first seconds after a recovery are slower for a reason that we have not found.
