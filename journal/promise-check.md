@@ -204,6 +204,9 @@ Not covered: a long outage of the store at peak, several machines, added network
 commits. No worker needed the new restart after a lasting shortage of memory. The fault in memory came only in some trials, so five clean clusters do not prove it gone.
 Which calls were deferred, grouped or carried in a cut cannot be seen from outside. We only made the conditions.
 
+Its cluster at peak was run again on 92b2726, on a quiet machine: 250,000 calls a second for 50 s, through two freezes, a kill, a frozen gateway and a cut. Both its own
+record and that of `bench` passed. Its longest wait was 0.76 s. `bench` had 20,864 calls refused, and a gap of 6.9 s between two commits that we did not trace.
+
 ## Fault tests that their authors had changed
 
 Each round also read every fault test that had changed since the one before. Most were as strict or
@@ -223,6 +226,3 @@ stricter. These were not, or needed more than reading:
 | The engine's random applications gained hubs | Stricter: the old seeds draw what they did, and 500 are new. | |
 | The gateway's tests of crowds, for pooled counts | They moved with the same assertions, and gained cases. One went with [its rule](floods.md#one-verdict-for-all-gateways), and a new one demands the opposite. | |
 | The test of profiles waits for the biggest object that holds profiles (`d37c1f5`), changed after it failed once | Right. The biggest of all usually holds stored replies, which are never garbage: with forced timing one outlived 90 s of working compaction. The test still fails if large fields are not merged or nothing is cleaned up. | It no longer notices that replies are not merged, which a test in `snapshot` does. |
-
-Its cluster at peak was run again on 92b2726, on a quiet machine: 250,000 calls a second for 50 s, through two freezes, a kill, a frozen gateway and a cut. Both its own
-record and that of `bench` passed. Its longest wait was 0.76 s. `bench` had 20,864 calls refused, and a gap of 6.9 s between two commits that we did not trace.
