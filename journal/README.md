@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, the choice, and what we got
 wrong. Many figures come from a machine that was busy with other work, and say so. The figures to quote
-are in [docs/benchmarks.md](../docs/benchmarks.md).
+are in [docs/benchmarks/one-machine.md](../docs/benchmarks/one-machine.md).
 
 | | |
 |---|---|

@@ -167,5 +167,5 @@ in turn, under 5,000 transfers a second. The machine had a load of over 100. The
 
 A shorter time helps in most cases and bounds none. We take the collapses for the node that leads the
 control log, whose fsync no setting skips, but did not confirm it. And at 250 ms one run refused calls with
-no slow node. So the setting stays, and [the remedy](../docs/guarantees.md#commits-resume-within-30-seconds)
+no slow node. So the setting stays, and [the remedy](../docs/guide/guarantees.md#commits-resume-within-30-seconds)
 is to stop the node. Our launcher [now keeps it out](log-failover.md#a-slow-disk).

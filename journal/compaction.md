@@ -13,7 +13,7 @@ profiles, with 70 balances and two profiles rewritten at each checkpoint:
 | 4,000 | 8,027 | 671 ms | not run | 17 | 137 ms | 138 ms | 0.99 |
 | 5,000 | 10,032 | 650 ms | not run | 21 | 80 ms | 81 ms | 0.98 |
 
-A later run is drawn in [docs/restore.svg](../docs/restore.svg). From a folder, its ten samples up to
+A later run is drawn in [docs/benchmarks/charts/restore.svg](../docs/benchmarks/charts/restore.svg). From a folder, its ten samples up to
 5,010 checkpoints were 0.65 to 1.20 times fresh; on Ceph, three up to 3,003 were 0.83 to 1.23.
 
 "Fresh" is the same state written as one checkpoint (5 GETs; 13 to 23 ms from a folder). The aims

@@ -2,7 +2,7 @@
 
 On 96 workers the sale's p99 was 158 to 311 ms, and the metrics could not say why. They had the time of an append, of an
 epoch and of the wait for a cut. But each was a mean over records or epochs, and calls gather in the slow ones. Nothing
-covered the time between the append and the epoch. [The guide](../docs/latency.md) says what there is now.
+covered the time between the append and the epoch. [The guide](../docs/operations/latency.md) says what there is now.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # Many machines
 
 Until now everything had run on one machine. The latest figures are in
-[the benchmarks](../docs/benchmarks-many-machines.md); this is what broke, and what we tried. The
+[the benchmarks](../docs/benchmarks/many-machines.md); this is what broke, and what we tried. The
 first round had 96 workers on 32 virtual machines of four cores.
 
 Every role started on its own machine at the first attempt, and no run gave a wrong answer. But the

@@ -2,7 +2,7 @@
 
 The engine alone could nearly do 250,000 calls a second. The whole system, on one 32-core virtual
 machine with Kafka and Ceph on one disk, had a p99 of 878 ms. This is what lay between.
-[The final figures](../docs/benchmarks.md) are apart, and so are [the engine's own](engine-speed.md).
+[The final figures](../docs/benchmarks/one-machine.md) are apart, and so are [the engine's own](engine-speed.md).
 
 The machine ran nothing else, but its host did. Each figure is one run of 4 to 48 s, most with 1M
 fans, and several changes often went in together. **No single move was confirmed by alternating

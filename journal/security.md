@@ -1,7 +1,7 @@
 # Security
 
 The aim: loopback needs no setting up and loses no speed, and nothing else is open by accident.
-[docs/security.md](../docs/security.md) says what there is. This says why.
+[docs/operations/security.md](../docs/operations/security.md) says what there is. This says why.
 
 ## One link, two ways to drive it
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Starts one machine's share of the cluster in docs/benchmarks-many-machines.md, and returns.
+# Starts one machine's share of the cluster in docs/benchmarks/many-machines.md, and returns.
 # Run it on every machine, in any order, with the same four lists of hosts. Running it again
 # restarts a machine whose processes have died. The network must be closed: nothing is authenticated.
 set -eu

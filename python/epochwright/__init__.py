@@ -12,7 +12,7 @@
             self.balance -= amount
             Wallet(to).deposit(amount)
 
-`epochwright up app.py` runs it. `docs/python.md` describes the model and its rules.
+`epochwright up app.py` runs it. `docs/guide/python.md` describes the model and its rules.
 """
 
 from ._entity import Abort, Entity, Value, gather, internal, read_only

@@ -1,4 +1,4 @@
-"""Clients that make request IDs, batch and retry by themselves. See `docs/clients.md`."""
+"""Clients that make request IDs, batch and retry by themselves. See `docs/guide/clients.md`."""
 
 import asyncio
 from collections.abc import Callable, Sequence

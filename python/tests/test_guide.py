@@ -1,4 +1,4 @@
-"""Runs the examples in `docs/python.md`, as one module."""
+"""Runs the examples in `docs/guide/python.md`, as one module."""
 
 import importlib
 import re
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-GUIDE = Path(__file__).parent.parent.parent / "docs" / "python.md"
+GUIDE = Path(__file__).parent.parent.parent / "docs" / "guide" / "python.md"
 
 
 def test_the_guides_examples_work(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -1,5 +1,5 @@
 //! `cargo xtask test`: everything that must pass before a change is merged. Also the comparisons
-//! and charts of docs/benchmarks.md.
+//! and charts of docs/benchmarks/.
 
 mod chart;
 mod compare;
@@ -43,7 +43,7 @@ enum Task {
     Product,
     /// Install the Python package into .venv, and run only its checks
     Python,
-    /// Follow docs/tutorial.md in an empty folder
+    /// Follow docs/guide/tutorial.md in an empty folder
     Tutorial,
     /// Time changes in the number of workers during a sale
     Rescale(rescale::Rescale),

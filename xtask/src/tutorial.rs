@@ -1,4 +1,4 @@
-//! Follows docs/tutorial.md in an empty folder, as a reader would.
+//! Follows docs/guide/tutorial.md in an empty folder, as a reader would.
 //!
 //! A fenced block whose first line is a comment with a file's name is that file. In a `console`
 //! block, lines that start with `$` are commands, all for one shell, and each other line must be
@@ -24,7 +24,7 @@ pub(crate) fn follow() -> anyhow::Result<()> {
     let (clone, home) = (std::env::current_dir()?, tempfile::tempdir()?);
     std::os::unix::fs::symlink(&clone, home.path().join("epochwright"))?;
     let ports = epochwright_infra::Lease::acquire()?;
-    let text = fs::read_to_string("docs/tutorial.md")?.replace("7400", &ports.first.to_string());
+    let text = fs::read_to_string("docs/guide/tutorial.md")?.replace("7400", &ports.first.to_string());
     fs::write(home.path().join("tutorial.sh"), script(&text)?)?;
     run(Command::new("bash")
         .arg("tutorial.sh")

@@ -1,6 +1,6 @@
 //! Calls to a running cluster, by name or through the same typed references that functions use.
 //!
-//! `docs/clients.md` describes what a client does by itself.
+//! `docs/guide/clients.md` describes what a client does by itself.
 
 use std::pin::Pin;
 

@@ -32,7 +32,7 @@
 //! }
 //! ```
 //!
-//! `docs/programming.md` describes the model, and the rules that keep a function deterministic.
+//! `docs/guide/rust.md` describes the model, and the rules that keep a function deterministic.
 //!
 //! # Cargo features
 //!
@@ -113,11 +113,11 @@ pub use epochwright_macros::functions;
 pub use epochwright_macros::value;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/programming.md")]
+#[doc = include_str!("../../../docs/guide/rust.md")]
 struct ExamplesInTheGuide;
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/clients.md")]
+#[doc = include_str!("../../../docs/guide/clients.md")]
 struct ExamplesOfClients;
 
 /// What the macros expand to. Not for use by hand.

@@ -1,4 +1,4 @@
-//! Every size and time that the gateway keeps to. `docs/api.md` states those that clients can see.
+//! Every size and time that the gateway keeps to. `docs/guide/http-api.md` states those that clients can see.
 
 use std::time::Duration;
 

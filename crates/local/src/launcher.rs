@@ -32,7 +32,7 @@ const ADVICE: &str = "\
   - leave out --replicated, to use the embedded log and a folder as the store; or
   - run `cargo build --release -p epochwright-infra` in a clone of Epochwright, and add
     `--launcher CLONE/target/release/epochwright-infra`; or
-  - start the roles yourself, with your own Kafka and S3, as docs/deploying.md describes.
+  - start the roles yourself, with your own Kafka and S3, as docs/operations/deploying.md describes.
 For the last two, a Rust application needs the features `kafka` and `s3` of `epochwright`";
 
 /// What `up` asks of a launcher. An exit status of zero means yes, or done.

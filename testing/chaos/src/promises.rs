@@ -1,4 +1,4 @@
-//! Each promise, and whether the run kept it. `docs/guarantees.md` has their full wording.
+//! Each promise, and whether the run kept it. `docs/guide/guarantees.md` has their full wording.
 
 use std::collections::BTreeMap;
 use std::fmt;
