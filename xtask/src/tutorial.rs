@@ -24,7 +24,8 @@ pub(crate) fn follow() -> anyhow::Result<()> {
     let (clone, home) = (std::env::current_dir()?, tempfile::tempdir()?);
     std::os::unix::fs::symlink(&clone, home.path().join("epochwright"))?;
     let ports = epochwright_infra::Lease::acquire()?;
-    let text = fs::read_to_string("docs/guide/tutorial.md")?.replace("7400", &ports.first.to_string());
+    let text =
+        fs::read_to_string("docs/guide/tutorial.md")?.replace("7400", &ports.first.to_string());
     fs::write(home.path().join("tutorial.sh"), script(&text)?)?;
     run(Command::new("bash")
         .arg("tutorial.sh")

@@ -8,7 +8,7 @@ use reqwest::{Method, StatusCode};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
 
-use crate::gateways::{Attempt, Attempts, Gateways, Trouble};
+use crate::gateways::{Attempt, AttemptError, Attempts, Gateways};
 use crate::{Call, Error, Outcome, Reply};
 
 const BATCH_CALLS: usize = 2_000;
@@ -20,14 +20,14 @@ const LINGER: Duration = Duration::from_millis(1);
 type Answer = oneshot::Sender<Result<Reply, Error>>;
 
 /// A call whose caller is waiting.
-pub(crate) struct Waiting {
+pub(crate) struct PendingCall {
     call: Call,
     answer: Answer,
     /// An attempt so far may take effect.
     in_doubt: bool,
 }
 
-impl Waiting {
+impl PendingCall {
     pub(crate) fn new(call: Call, answer: Answer) -> Self {
         Self { call, answer, in_doubt: false }
     }
@@ -55,14 +55,14 @@ impl Waiting {
 }
 
 /// Runs until the last clone of the client is dropped.
-pub(crate) async fn dispatch(queue: mpsc::Receiver<Waiting>, gateways: Arc<Gateways>) {
+pub(crate) async fn dispatch(queue: mpsc::Receiver<PendingCall>, gateways: Arc<Gateways>) {
     tokio::select! {
         () = make_batches(queue, &gateways) => {}
         _ = gateways.watch() => {}
     }
 }
 
-async fn make_batches(mut queue: mpsc::Receiver<Waiting>, gateways: &Arc<Gateways>) {
+async fn make_batches(mut queue: mpsc::Receiver<PendingCall>, gateways: &Arc<Gateways>) {
     let slots = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
     let mut left_over = None;
     loop {
@@ -76,10 +76,10 @@ async fn make_batches(mut queue: mpsc::Receiver<Waiting>, gateways: &Arc<Gateway
 
         let mut batch = Batch::default();
         let mut calls = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
-        left_over = calls.find_map(|waiting| batch.add(waiting));
+        left_over = calls.find_map(|pending| batch.add(pending));
         let gateways = gateways.clone();
         tokio::spawn(async move {
-            batch.see_through(&gateways).await;
+            batch.send_until_answered(&gateways).await;
             drop(slot);
         });
     }
@@ -88,41 +88,41 @@ async fn make_batches(mut queue: mpsc::Receiver<Waiting>, gateways: &Arc<Gateway
 #[derive(Default)]
 struct Batch {
     /// Those without an answer, by ID.
-    calls: HashMap<String, Waiting>,
+    calls: HashMap<String, PendingCall>,
     bytes: usize,
 }
 
 impl Batch {
     /// Hands the call back if it must go in another batch.
-    fn add(&mut self, waiting: Waiting) -> Option<Waiting> {
-        self.bytes += waiting.call.bytes();
+    fn add(&mut self, pending: PendingCall) -> Option<PendingCall> {
+        self.bytes += pending.call.bytes();
         let full = self.calls.len() == BATCH_CALLS || self.bytes > BATCH_BYTES;
-        if (full && !self.calls.is_empty()) || self.calls.contains_key(waiting.call.id()) {
-            return Some(waiting);
+        if (full && !self.calls.is_empty()) || self.calls.contains_key(pending.call.id()) {
+            return Some(pending);
         }
-        self.calls.insert(waiting.call.id().to_owned(), waiting)
+        self.calls.insert(pending.call.id().to_owned(), pending)
     }
 
-    async fn see_through(mut self, gateways: &Gateways) {
+    async fn send_until_answered(mut self, gateways: &Gateways) {
         let mut attempts = Attempts::new(gateways);
         while !self.calls.is_empty() {
             let attempt = attempts.next().await;
-            self.calls.retain(|_, waiting| !waiting.answer.is_closed());
+            self.calls.retain(|_, pending| !pending.answer.is_closed());
             if self.calls.is_empty() {
                 return;
             }
-            let trouble = self.send(&attempt).await.err();
-            trouble.iter().for_each(|trouble| attempt.failed(&trouble.cause));
-            if trouble.is_none_or(|trouble| trouble.may_have_arrived) {
-                self.calls.values_mut().for_each(|waiting| waiting.in_doubt = true);
+            let failure = self.send(&attempt).await.err();
+            failure.iter().for_each(|failure| attempt.failed(&failure.cause));
+            if failure.is_none_or(|failure| failure.may_have_arrived) {
+                self.calls.values_mut().for_each(|pending| pending.in_doubt = true);
             }
         }
     }
 
     /// Answers each call as its reply arrives, and keeps those that must be sent again.
-    async fn send(&mut self, attempt: &Attempt<'_>) -> Result<(), Trouble> {
+    async fn send(&mut self, attempt: &Attempt<'_>) -> Result<(), AttemptError> {
         let mut body = Vec::new();
-        self.calls.values().for_each(|waiting| waiting.call.write_line(&mut body));
+        self.calls.values().for_each(|pending| pending.call.write_line(&mut body));
         let mut response = attempt.send(Method::POST, "/v1/batch", body).await?;
         let status = response.status();
         let parse = |line: &[u8]| {
@@ -133,8 +133,8 @@ impl Batch {
         if status != StatusCode::OK {
             let for_all = parse(&attempt.await_part(response.bytes()).await?)?;
             if matches!(for_all.outcome, Outcome::Rejected | Outcome::Retry) {
-                let answered = self.calls.extract_if(|_, waiting| waiting.accepts(&for_all));
-                answered.for_each(|(_, waiting)| waiting.finish(for_all.clone()));
+                let answered = self.calls.extract_if(|_, pending| pending.accepts(&for_all));
+                answered.for_each(|(_, pending)| pending.finish(for_all.clone()));
             }
             if !self.calls.is_empty() {
                 attempt.postponed(&for_all.problem());
@@ -156,7 +156,7 @@ impl Batch {
 
     fn receive(&mut self, reply: Reply, attempt: &Attempt<'_>) {
         let id = reply.id.as_deref().unwrap_or_default();
-        if self.calls.get(id).is_some_and(|waiting| waiting.accepts(&reply)) {
+        if self.calls.get(id).is_some_and(|pending| pending.accepts(&reply)) {
             self.calls.remove(id).expect("it was just found").finish(reply);
         } else if reply.outcome == Outcome::Retry {
             attempt.postponed(&reply.problem());

@@ -30,12 +30,12 @@ pub(crate) struct Gateways {
     all: Vec<Gateway>,
     liveness: Liveness,
     turn: AtomicUsize,
-    last_trouble: Mutex<String>,
+    last_error: Mutex<String>,
 }
 
 struct Gateway {
     url: Url,
-    shunned_until: Mutex<Instant>,
+    avoid_until: Mutex<Instant>,
 }
 
 impl Gateways {
@@ -69,12 +69,12 @@ impl Gateways {
             turn: AtomicUsize::new(rand::random_range(0..all.len())),
             liveness: Liveness::new(all.len()),
             all,
-            last_trouble: Mutex::new("no reply yet".into()),
+            last_error: Mutex::new("no reply yet".into()),
         })
     }
 
-    pub(crate) fn last_trouble(&self) -> String {
-        self.last_trouble.lock().clone()
+    pub(crate) fn last_error(&self) -> String {
+        self.last_error.lock().clone()
     }
 
     pub(crate) async fn watch(&self) -> Infallible {
@@ -88,9 +88,9 @@ impl Gateways {
     /// The first from `start` on that is not silent and, if possible, not shunned.
     fn usable_from(&self, start: usize) -> usize {
         let (count, now) = (self.all.len(), Instant::now());
-        let is_shunned = |index: usize| *self.all[index].shunned_until.lock() > now;
+        let is_avoided = |index: usize| *self.all[index].avoid_until.lock() > now;
         let order = (0..count).map(|step| (start + step) % count);
-        let best = order.min_by_key(|&index| (self.liveness.is_silent(index), is_shunned(index)));
+        let best = order.min_by_key(|&index| (self.liveness.is_silent(index), is_avoided(index)));
         best.expect("there is a gateway")
     }
 }
@@ -101,7 +101,7 @@ impl Gateway {
         let url = url.ok_or_else(|| {
             Error::Usage(format!("`{text}` is not a gateway's URL, such as http://127.0.0.1:7400"))
         })?;
-        Ok(Self { url, shunned_until: Mutex::new(Instant::now()) })
+        Ok(Self { url, avoid_until: Mutex::new(Instant::now()) })
     }
 
     fn at(&self, path: &str) -> String {
@@ -143,12 +143,12 @@ pub(crate) struct Attempt<'a> {
 }
 
 /// Why an attempt broke off.
-pub(crate) struct Trouble {
+pub(crate) struct AttemptError {
     pub(crate) cause: String,
     pub(crate) may_have_arrived: bool,
 }
 
-impl From<String> for Trouble {
+impl From<String> for AttemptError {
     fn from(cause: String) -> Self {
         Self { cause, may_have_arrived: true }
     }
@@ -160,12 +160,12 @@ impl Attempt<'_> {
         method: Method,
         path: &str,
         body: Vec<u8>,
-    ) -> Result<Response, Trouble> {
+    ) -> Result<Response, AttemptError> {
         let url = self.gateway.at(path);
         self.await_part(self.gateways.http.request(method, url).body(body).send()).await
     }
 
-    pub(crate) async fn get(&self, path: &str) -> Result<(StatusCode, Vec<u8>), Trouble> {
+    pub(crate) async fn get(&self, path: &str) -> Result<(StatusCode, Vec<u8>), AttemptError> {
         let response = self.send(Method::GET, path, Vec::new()).await?;
         Ok((response.status(), self.await_part(response.bytes()).await?.into()))
     }
@@ -174,16 +174,16 @@ impl Attempt<'_> {
     pub(crate) async fn await_part<T>(
         &self,
         part: impl Future<Output = reqwest::Result<T>>,
-    ) -> Result<T, Trouble> {
+    ) -> Result<T, AttemptError> {
         let part = timeout(self.silence, self.gateways.liveness.unless_silent(self.index, part));
         let part = part.await.map_err(|_| format!("silent for {:?}", self.silence))?;
         part.ok_or_else(|| "silent, while other gateways answer".to_owned())?.map_err(|error| {
-            Trouble { cause: root_cause(&error), may_have_arrived: !error.is_connect() }
+            AttemptError { cause: root_cause(&error), may_have_arrived: !error.is_connect() }
         })
     }
 
     pub(crate) fn failed(&self, cause: &str) {
-        *self.gateway.shunned_until.lock() = Instant::now() + SHUNNED;
+        *self.gateway.avoid_until.lock() = Instant::now() + SHUNNED;
         self.note(cause);
     }
 
@@ -194,7 +194,7 @@ impl Attempt<'_> {
 
     fn note(&self, cause: &str) {
         let origin = self.gateway.url.origin().ascii_serialization();
-        *self.gateways.last_trouble.lock() = format!("{origin}: {cause}");
+        *self.gateways.last_error.lock() = format!("{origin}: {cause}");
     }
 }
 

@@ -34,7 +34,7 @@ use serde_json::Value;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use crate::batch::Waiting;
+use crate::batch::PendingCall;
 pub use crate::call::Call;
 use crate::gateways::{Attempts, Gateways};
 pub use crate::liveness::Liveness;
@@ -67,7 +67,7 @@ impl Default for Options {
 #[derive(Clone)]
 pub struct Client {
     gateways: Arc<Gateways>,
-    queue: mpsc::Sender<Waiting>,
+    queue: mpsc::Sender<PendingCall>,
     timeout: Duration,
     id_lifetime: Option<Duration>,
 }
@@ -130,12 +130,12 @@ impl Client {
         let (id, is_read) = (call.id().to_owned(), call.is_read);
         let (answer, answered) = oneshot::channel();
         let reply = async {
-            self.queue.send(Waiting::new(call, answer)).await.ok()?;
+            self.queue.send(PendingCall::new(call, answer)).await.ok()?;
             answered.await.ok()
         };
         let reply = timeout(self.timeout, reply).await.ok().flatten();
         reply.unwrap_or_else(|| {
-            let cause = self.gateways.last_trouble();
+            let cause = self.gateways.last_error();
             Err(if is_read { Error::Unreachable(cause) } else { Error::Unknown { id, cause } })
         })
     }
@@ -163,8 +163,8 @@ impl Client {
                 let attempt = attempts.next().await;
                 let (status, body) = match attempt.get(path).await {
                     Ok(response) => response,
-                    Err(trouble) => {
-                        attempt.failed(&trouble.cause);
+                    Err(failure) => {
+                        attempt.failed(&failure.cause);
                         continue;
                     }
                 };
@@ -180,6 +180,6 @@ impl Client {
             }
         };
         let answer = timeout(self.timeout, asking).await;
-        answer.unwrap_or_else(|_| Err(Error::Unreachable(self.gateways.last_trouble())))
+        answer.unwrap_or_else(|_| Err(Error::Unreachable(self.gateways.last_error())))
     }
 }

@@ -49,7 +49,7 @@ impl Args {
             tracing::warn!(%error, "cannot raise the limit on open files; see `ulimit -n`");
         }
         // The table of files grows by doubling, and each time every `accept` stops for a while.
-        let last_file = FcntlArg::F_DUPFD(http::most_connections() as i32);
+        let last_file = FcntlArg::F_DUPFD(http::max_connections() as i32);
         let _ = fcntl(std::io::stderr(), last_file).and_then(close);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(MOST_DEFAULT_THREADS), usize::from);

@@ -1,4 +1,4 @@
-//! The task that connects the [`Ledger`] to clients, the log, the workers and the clock.
+//! The task that connects the [`InFlight`] to clients, the log, the workers and the clock.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
-use crate::ledger::{Ledger, TimedReply};
+use crate::in_flight::{InFlight, TimedReply};
 use crate::limits;
 use crate::links::LinkEvent;
 use crate::metrics::Metrics;
@@ -20,7 +20,7 @@ use crate::previews::Previews;
 use crate::submission::Submission;
 
 pub(crate) struct Dispatcher {
-    pub(crate) ledger: Ledger,
+    pub(crate) in_flight: InFlight,
     pub(crate) log: Arc<dyn Log>,
     pub(crate) previews: Previews,
     pub(crate) submissions: mpsc::Receiver<Submission>,
@@ -31,22 +31,23 @@ pub(crate) struct Dispatcher {
 
 impl Dispatcher {
     pub(crate) async fn run(self) {
-        let Self { mut ledger, log, previews, mut submissions, mut links, control, metrics } = self;
+        let Self { mut in_flight, log, previews, mut submissions, mut links, control, metrics } =
+            self;
         let mut appends = FuturesUnordered::new();
         let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
         let (mut arrivals, mut events) = (Vec::new(), Vec::new());
         let mut failing = vec![false; log.shards().into()];
         loop {
             let now = Instant::now();
-            while let Some((shard, record)) = ledger.next_record(now) {
+            while let Some((shard, record)) = in_flight.next_record(now) {
                 let record = bytes::Bytes::from(record);
                 let append = log.append(Stream::Shard(shard), record.clone());
-                if let Some(earliest) = ledger.shards.earliest_for_preview(shard, now) {
+                if let Some(earliest) = in_flight.shards.earliest_for_preview(shard, now) {
                     previews.send(Preview { shard, earliest, record });
                 }
                 appends.push(append.map(move |outcome| (shard, now, outcome)));
             }
-            let wake_at = ledger.wake_at(now).into();
+            let wake_at = in_flight.wake_at(now).into();
             if wake_at != timer.deadline() {
                 timer.as_mut().reset(wake_at);
             }
@@ -62,26 +63,26 @@ impl Dispatcher {
                     }
                     metrics.failed_appends.inc_by(failed.into());
                     metrics.append_seconds.observe(began.elapsed().as_secs_f64());
-                    ledger.appended(shard, outcome.ok(), Instant::now());
+                    in_flight.appended(shard, outcome.ok(), Instant::now());
                 }
-                () = &mut timer => ledger.advance(control.borrow().last_cut(), Instant::now()),
+                () = &mut timer => in_flight.advance(control.borrow().last_cut(), Instant::now()),
                 // Replies go before new calls, and those that have come leave in one write.
                 1.. = links.recv_many(&mut events, limits::QUEUED_FRAMES) => {
                     let now = Instant::now();
                     for event in &events {
                         match event {
-                            LinkEvent::Changed => ledger.links_changed(now),
-                            LinkEvent::Timing(timing) => ledger.timer.hear(timing, now),
+                            LinkEvent::Changed => in_flight.links_changed(now),
+                            LinkEvent::Timing(timing) => in_flight.timer.record_timing(timing, now),
                             LinkEvent::Replies(..) => {}
                         }
                     }
-                    ledger.replied(events.iter().flat_map(replies), now);
-                    ledger.timer.finish(&metrics.stages, Instant::now());
+                    in_flight.replied(events.iter().flat_map(replies), now);
+                    in_flight.timer.finish(&metrics.stages, Instant::now());
                     events.clear();
                 }
                 1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {
                     let now = Instant::now();
-                    arrivals.drain(..).for_each(|submission| ledger.submit(submission, now));
+                    arrivals.drain(..).for_each(|submission| in_flight.submit(submission, now));
                 }
             }
         }

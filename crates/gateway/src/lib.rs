@@ -25,15 +25,15 @@
 //!
 //! Left out: the gateway remembers no IDs and no replies, and so has nothing to recover.
 
-mod admission;
+mod backpressure;
 mod canonical;
 mod command;
 mod console;
 mod control;
 mod dispatch;
 mod http;
+mod in_flight;
 mod latency;
-mod ledger;
 mod limits;
 mod links;
 mod metrics;
@@ -62,9 +62,9 @@ pub use control::follow_control;
 pub use http::{Access, serve_metrics};
 pub use openapi::openapi;
 
-use crate::admission::Admission;
+use crate::backpressure::Backpressure;
 use crate::dispatch::Dispatcher;
-use crate::ledger::Ledger;
+use crate::in_flight::InFlight;
 use crate::metrics::Metrics;
 
 /// Serves on the caller's runtime until it is dropped. Until `log` is ready, calls get `retry`.
@@ -89,7 +89,7 @@ async fn serve_on(
     workers: Links,
 ) {
     let gateway = GatewayId(rand::random());
-    let admission = Arc::new(Admission::new(std::time::Instant::now()));
+    let backpressure = Arc::new(Backpressure::new(std::time::Instant::now()));
     let metrics = Arc::new(Metrics::new());
     let (submit, mut submissions) = mpsc::channel(limits::QUEUED_SUBMISSIONS);
     let (submit_reads, reads) = mpsc::channel(limits::QUEUED_SUBMISSIONS);
@@ -99,30 +99,30 @@ async fn serve_on(
     let openapi = bytes::Bytes::from(openapi(&*application));
 
     let mut tasks = JoinSet::new();
-    let fronts = Vec::from_iter(threads.into_iter().map(|thread| {
-        let (collector, work) = http::Collector::open(admission.clone(), submit.clone());
+    let frontends = Vec::from_iter(threads.into_iter().map(|thread| {
+        let (batcher, work) = http::Batcher::open(backpressure.clone(), submit.clone());
         tasks.spawn_on(work, &thread);
-        let (read_collector, work) = http::Collector::open(admission.clone(), submit_reads.clone());
+        let (read_batcher, work) = http::Batcher::open(backpressure.clone(), submit_reads.clone());
         tasks.spawn_on(work, &thread);
-        let front = http::Front {
+        let frontend = http::Frontend {
             catalog: validate::Catalog::new(application.clone()),
             openapi: openapi.clone(),
             access: access.clone(),
-            admission: admission.clone(),
+            backpressure: backpressure.clone(),
             metrics: metrics.clone(),
             control: control.clone(),
             console: console.clone(),
-            collector,
+            batcher,
             submit: submit.clone(),
-            read_collector,
+            read_batcher,
             submit_reads: submit_reads.clone(),
         };
-        (thread, Arc::new(front))
+        (thread, Arc::new(frontend))
     }));
-    tasks.spawn(async move { http::accept(listener, &fronts).await });
+    tasks.spawn(async move { http::accept(listener, &frontends).await });
     let reader = reads::Reads {
         application: application.clone(),
-        admission: admission.clone(),
+        backpressure: backpressure.clone(),
         metrics: metrics.clone(),
         workers: workers.clone(),
         control: control.clone(),
@@ -132,11 +132,13 @@ async fn serve_on(
 
     let (report, links) = mpsc::channel(limits::QUEUED_FRAMES);
     let now = std::time::Instant::now();
-    let ledger = Ledger::new(gateway, application, log.shards(), admission, metrics.clone(), now);
+    let in_flight =
+        InFlight::new(gateway, application, log.shards(), backpressure, metrics.clone(), now);
     tasks.spawn(control::follow(log.clone(), publish, announce));
     let previews = previews::Previews::start(&mut tasks, &workers, &view, log.shards());
     tasks.spawn(links::maintain(workers, gateway, view, report));
-    tasks.spawn(Dispatcher { ledger, log, previews, submissions, links, control, metrics }.run());
+    tasks
+        .spawn(Dispatcher { in_flight, log, previews, submissions, links, control, metrics }.run());
 
     // None of them ends by itself, and a gateway that lacks one must not look healthy.
     if let Some(Err(failure)) = tasks.join_next().await {

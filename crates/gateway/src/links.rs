@@ -51,7 +51,7 @@ pub(crate) async fn maintain(
             let link = |member: &Member| {
                 let (workers, view, events) = (workers.clone(), view.clone(), events.clone());
                 tasks.spawn(
-                    WorkerLink { workers, gateway, member: member.clone(), view, events }.keep(),
+                    WorkerLink { workers, gateway, member: member.clone(), view, events }.run(),
                 )
             };
             links.entry(member).or_insert_with_key(link);
@@ -70,16 +70,17 @@ struct WorkerLink {
 }
 
 impl WorkerLink {
-    async fn keep(self) {
+    async fn run(self) {
         loop {
             let greeting = Greeting::Gateway(self.gateway);
-            let direct = self.carry(dial(&self.workers, &greeting, &self.member.address)).await;
+            let direct =
+                self.receive_replies(dial(&self.workers, &greeting, &self.member.address)).await;
             // A worker that hung up can be reached.
             if direct.kind() != io::ErrorKind::UnexpectedEof
-                && let Some(through) = self.go_between()
+                && let Some(through) = self.choose_relay()
             {
                 tokio::select! {
-                    _ = self.carry(self.detour(&through)) => {}
+                    _ = self.receive_replies(self.connect_through_relay(&through)) => {}
                     () = self.reachable() => {}
                 }
             }
@@ -88,12 +89,15 @@ impl WorkerLink {
     }
 
     /// Passes on the replies from one connection, and says how it failed.
-    async fn carry(&self, dialling: impl Future<Output = io::Result<Frames>>) -> io::Error {
+    async fn receive_replies(
+        &self,
+        dialling: impl Future<Output = io::Result<Frames>>,
+    ) -> io::Error {
         let worker = &self.member.name;
         match timeout(limits::DIALLING, dialling).await.unwrap_or_else(|late| Err(late.into())) {
             Ok(link) => {
                 let _ = self.events.send(LinkEvent::Changed).await;
-                let reason = relay(link, &self.events).await;
+                let reason = forward_frames(link, &self.events).await;
                 tracing::info!(worker, %reason, "lost a worker's connection");
                 reason
             }
@@ -105,13 +109,13 @@ impl WorkerLink {
     }
 
     /// Any other member, since that one may be out of reach too.
-    fn go_between(&self) -> Option<Member> {
+    fn choose_relay(&self) -> Option<Member> {
         let members = self.view.borrow();
         let others = Vec::from_iter(members.iter().filter(|member| **member != self.member));
         others.choose(&mut rand::rng()).copied().cloned()
     }
 
-    async fn detour(&self, through: &Member) -> io::Result<Frames> {
+    async fn connect_through_relay(&self, through: &Member) -> io::Result<Frames> {
         let greeting = Greeting::Detour(self.gateway, self.member.incarnation);
         let mut link = dial(&self.workers, &greeting, &through.address).await?;
         link.try_next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
@@ -149,7 +153,7 @@ pub(crate) async fn dial(
 }
 
 /// Passes frames on until the link fails, and says how it did.
-async fn relay(mut link: Frames, events: &mpsc::Sender<LinkEvent>) -> io::Error {
+async fn forward_frames(mut link: Frames, events: &mpsc::Sender<LinkEvent>) -> io::Error {
     let (mut clock, mut times) = (WorkerClock::default(), None);
     loop {
         let received = link.read_buffer().len();

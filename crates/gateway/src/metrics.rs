@@ -8,7 +8,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::admission::Admission;
+use crate::backpressure::Backpressure;
 use crate::control::Status;
 use crate::latency::Histograms;
 use crate::outcome::Outcome;
@@ -56,7 +56,7 @@ impl Metrics {
         self.resent_calls.get_or_create(&[("reason", reason)]).inc_by(calls as u64);
     }
 
-    pub(crate) fn render(&self, admission: &Admission, status: &Status) -> String {
+    pub(crate) fn render(&self, backpressure: &Backpressure, status: &Status) -> String {
         let mut registry = Registry::with_prefix("epochwright");
         for (name, help, value) in [
             ("epoch", "The newest epoch", status.epoch),
@@ -91,11 +91,11 @@ impl Metrics {
             gateway.register(name, help, histogram.clone());
         }
         for (name, help, value) in [
-            ("backlog_calls", "Calls let in and unanswered", admission.backlog_calls.used()),
-            ("throttled_flows", "Overloaded functions and entities", admission.throttle.flows()),
-            ("backlog_bytes", "Memory held by the backlog", admission.backlog_bytes.used()),
-            ("arriving_bytes", "Memory held by request bodies", admission.arriving_bytes.used()),
-            ("unread_bytes", "Memory held by unread replies", admission.unread_bytes.used()),
+            ("backlog_calls", "Calls let in and unanswered", backpressure.backlog_calls.used()),
+            ("throttled_flows", "Overloaded functions and entities", backpressure.throttle.flows()),
+            ("backlog_bytes", "Memory held by the backlog", backpressure.backlog_bytes.used()),
+            ("arriving_bytes", "Memory held by request bodies", backpressure.arriving_bytes.used()),
+            ("unread_bytes", "Memory held by unread replies", backpressure.unread_bytes.used()),
         ] {
             gateway.register(name, help, ConstGauge::new(value as u64));
         }

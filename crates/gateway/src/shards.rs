@@ -20,23 +20,23 @@ const EPOCHS_UNDER_WAY: Epoch = 3;
 
 /// Where a record is in the log, and since when.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Place {
+pub(crate) struct RecordLocation {
     shard: u16,
     offset: Offset,
-    since: Moment,
+    since: EpochInstant,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Moment {
+struct EpochInstant {
     time: Instant,
     epoch: Epoch,
 }
 
-pub(crate) enum Fate {
+pub(crate) enum RecordStatus {
     Waiting,
     Executed,
     /// Epochs go by, and take nothing from its shard.
-    PassedOver,
+    Skipped,
 }
 
 struct Append {
@@ -47,21 +47,21 @@ struct Append {
 
 struct Shard {
     append: Option<Append>,
-    sick_at: Option<Instant>,
+    unhealthy_at: Option<Instant>,
     /// The offset after the last record that was executed, and when an epoch last took anything.
     end: Offset,
-    advanced: Moment,
+    advanced: EpochInstant,
     /// The offset after the record of this gateway's last append, unless that failed or there is none.
     appended: Option<Offset>,
 }
 
 impl Shard {
-    fn has_rested(&self, rest: Duration, now: Instant) -> bool {
-        self.sick_at.is_none_or(|at| now - at >= rest)
+    fn has_cooled_down(&self, rest: Duration, now: Instant) -> bool {
+        self.unhealthy_at.is_none_or(|at| now - at >= rest)
     }
 
-    fn is_well(&self, now: Instant) -> bool {
-        self.has_rested(limits::SICK_SHARD, now)
+    fn is_healthy(&self, now: Instant) -> bool {
+        self.has_cooled_down(limits::SICK_SHARD, now)
             && !self.append.as_ref().is_some_and(|append| append.stalled)
     }
 }
@@ -76,10 +76,10 @@ pub(crate) struct Shards {
 
 impl Shards {
     pub(crate) fn new(count: u16, turn: usize, now: Instant) -> Self {
-        let advanced = Moment { time: now, epoch: 0 };
+        let advanced = EpochInstant { time: now, epoch: 0 };
         let shards = (0..count).map(|_| Shard {
             append: None,
-            sick_at: None,
+            unhealthy_at: None,
             end: 0,
             advanced,
             appended: None,
@@ -97,10 +97,10 @@ impl Shards {
 
     /// The next idle shard. A sick one is taken only when all are sick or stalled.
     pub(crate) fn choose(&self, now: Instant) -> Option<u16> {
-        let any_well = self.shards.iter().any(|shard| shard.is_well(now));
-        let rest = if any_well { limits::SICK_SHARD } else { limits::LEAST_STALL };
+        let any_healthy = self.shards.iter().any(|shard| shard.is_healthy(now));
+        let rest = if any_healthy { limits::SICK_SHARD } else { limits::LEAST_STALL };
         let mut in_turn = (self.turn..self.shards.len()).chain(0..self.turn);
-        let ready = |shard: &Shard| shard.append.is_none() && shard.has_rested(rest, now);
+        let ready = |shard: &Shard| shard.append.is_none() && shard.has_cooled_down(rest, now);
         in_turn.find(|index| ready(&self.shards[*index])).map(|index| index as u16)
     }
 
@@ -115,8 +115,8 @@ impl Shards {
     /// wait for a previewed record, so none is previewed while there is any doubt about the log.
     pub(crate) fn earliest_for_preview(&self, shard: u16, now: Instant) -> Option<Offset> {
         let Shard { appended, end, .. } = &self.shards[usize::from(shard)];
-        let is_well = self.shards.iter().all(|shard| shard.is_well(now));
-        appended.filter(|_| is_well).map(|appended| appended.max(*end))
+        let is_healthy = self.shards.iter().all(|shard| shard.is_healthy(now));
+        appended.filter(|_| is_healthy).map(|appended| appended.max(*end))
     }
 
     /// Ends an append. Returns its submissions, and their place if it succeeded.
@@ -125,7 +125,7 @@ impl Shards {
         shard: u16,
         offset: Option<Offset>,
         now: Instant,
-    ) -> (Vec<u64>, Option<Place>) {
+    ) -> (Vec<u64>, Option<RecordLocation>) {
         let stall = self.stall();
         let state = &mut self.shards[usize::from(shard)];
         let append = state.append.take().expect("only an append that began can finish");
@@ -135,10 +135,10 @@ impl Shards {
             Some(_) => {
                 self.usual_latency = (self.usual_latency * 7 + stall.min(now - append.began)) / 8;
             }
-            None => state.sick_at = Some(now),
+            None => state.unhealthy_at = Some(now),
         }
-        let since = Moment { time: now, epoch: self.epoch };
-        (append.submissions, offset.map(|offset| Place { shard, offset, since }))
+        let since = EpochInstant { time: now, epoch: self.epoch };
+        (append.submissions, offset.map(|offset| RecordLocation { shard, offset, since }))
     }
 
     fn stall(&self) -> Duration {
@@ -162,25 +162,25 @@ impl Shards {
         for ((number, shard), end) in (0..).zip(&mut self.shards).zip(&cut.ends) {
             // An epoch may have taken only a part of a record.
             if shard.end != *end || cut.inputs.iter().any(|(gave, _)| *gave == number) {
-                (shard.end, shard.advanced) = (*end, Moment { time: now, epoch: cut.epoch });
+                (shard.end, shard.advanced) = (*end, EpochInstant { time: now, epoch: cut.epoch });
             }
         }
     }
 
     /// What has become of a record. A shard that is being passed over is avoided from now on.
-    pub(crate) fn fate(&mut self, place: Place, now: Instant) -> Fate {
+    pub(crate) fn record_status(&mut self, place: RecordLocation, now: Instant) -> RecordStatus {
         let shard = &mut self.shards[usize::from(place.shard)];
-        let long_ago = |moment: Moment| {
+        let long_ago = |moment: EpochInstant| {
             now - moment.time >= limits::UNREAD_SHARD
                 && self.epoch > moment.epoch + EPOCHS_UNDER_WAY
         };
         if place.offset < shard.end {
-            Fate::Executed
+            RecordStatus::Executed
         } else if long_ago(place.since) && long_ago(shard.advanced) {
-            shard.sick_at = Some(now);
-            Fate::PassedOver
+            shard.unhealthy_at = Some(now);
+            RecordStatus::Skipped
         } else {
-            Fate::Waiting
+            RecordStatus::Waiting
         }
     }
 }

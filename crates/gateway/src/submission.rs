@@ -8,7 +8,7 @@ use epochwright_engine::{Action, Call, Function, FunctionId, Request};
 use futures::channel::mpsc;
 use hyper::StatusCode;
 
-use crate::admission::{Admission, Charge};
+use crate::backpressure::{Backpressure, Charge};
 use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::Refusal;
@@ -167,7 +167,7 @@ impl Calls {
 /// Calls that were let in, and the way back to their client.
 pub(crate) struct Submission {
     pub(crate) calls: Calls,
-    pub(crate) client: Client,
+    pub(crate) client: ReplyWriter,
     pub(crate) backlog: Charge,
     pub(crate) reads: Option<Charge>,
     /// When the gateway began to work on its first call.
@@ -179,11 +179,11 @@ impl Submission {
     /// Takes its share of `admitted`.
     pub(crate) fn new(
         calls: Calls,
-        client: Client,
+        client: ReplyWriter,
         admitted: &mut Charge,
-        admission: &Admission,
+        backpressure: &Backpressure,
     ) -> Self {
-        let memory = admission.backlog_bytes.charge(calls.memory());
+        let memory = backpressure.backlog_bytes.charge(calls.memory());
         Self {
             backlog: admitted.split_off(calls.len()),
             reads: None,
@@ -252,31 +252,31 @@ pub(crate) struct SharedLine {
 
 impl SharedLine {
     pub(crate) fn new(
-        admission: &Admission,
+        backpressure: &Backpressure,
         line: impl FnOnce(&mut Vec<u8>) -> StatusCode,
     ) -> Self {
         let mut text = Vec::new();
         let status = line(&mut text);
         text.shrink_to_fit();
-        let _memory = admission.unread_bytes.charge(text.len());
+        let _memory = backpressure.unread_bytes.charge(text.len());
         Self { text: Chunk { text: text.into(), lines: Vec::new(), _memory }.into(), status }
     }
 }
 
-/// Chunks are bounded by [`Admission::unread_bytes`], so that nobody ever waits for a slow client.
+/// Chunks are bounded by [`Backpressure::unread_bytes`], so that nobody ever waits for a slow client.
 pub(crate) type Chunks = mpsc::UnboundedReceiver<Chunk>;
 
 /// Buffers reply lines for one batch or one collector.
-pub(crate) struct Client {
+pub(crate) struct ReplyWriter {
     sender: mpsc::UnboundedSender<Chunk>,
     text: Vec<u8>,
     lines: Vec<Line>,
     memory: Charge,
 }
 
-impl Client {
-    pub(crate) fn new(sender: mpsc::UnboundedSender<Chunk>, admission: &Admission) -> Self {
-        let memory = admission.unread_bytes.charge(0);
+impl ReplyWriter {
+    pub(crate) fn new(sender: mpsc::UnboundedSender<Chunk>, backpressure: &Backpressure) -> Self {
+        let memory = backpressure.unread_bytes.charge(0);
         Self { sender, text: Vec::new(), lines: Vec::new(), memory }
     }
 

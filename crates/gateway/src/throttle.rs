@@ -20,32 +20,33 @@ const TUNING: Tuning = Tuning::DEFAULT;
 /// What the connections' threads ask about each call.
 pub(crate) struct Throttle {
     origin: Instant,
-    pacers: ArcSwap<BTreeMap<Flow, Arc<Pacer>>>,
+    limiters: ArcSwap<BTreeMap<Flow, Arc<RateLimiter>>>,
     refusals: AtomicU32,
 }
 
 /// Spaces one flow's calls. Both are in nanoseconds, and `next` is from the throttle's origin.
 #[derive(Default)]
-struct Pacer {
+struct RateLimiter {
     interval: AtomicU64,
     next: AtomicU64,
 }
 
 impl Throttle {
     pub(crate) fn new(origin: Instant) -> Self {
-        Self { origin, pacers: ArcSwap::default(), refusals: AtomicU32::new(0) }
+        Self { origin, limiters: ArcSwap::default(), refusals: AtomicU32::new(0) }
     }
 
     pub(crate) fn allows(&self, flows: Flows, now: impl FnOnce() -> Instant) -> bool {
-        let pacers = self.pacers.load();
-        let Some(pacer) = pacers.get(&flows.entity).or_else(|| pacers.get(&flows.function)) else {
+        let limiters = self.limiters.load();
+        let Some(limiter) = limiters.get(&flows.entity).or_else(|| limiters.get(&flows.function))
+        else {
             return true;
         };
         let now = self.nanos(now());
         let earliest = now.saturating_sub(TUNING.rate_window.as_nanos() as u64);
         let advance =
-            |next: u64| (next <= now).then(|| next.max(earliest) + pacer.interval.load(Relaxed));
-        let is_allowed = pacer.next.fetch_update(Relaxed, Relaxed, advance).is_ok();
+            |next: u64| (next <= now).then(|| next.max(earliest) + limiter.interval.load(Relaxed));
+        let is_allowed = limiter.next.fetch_update(Relaxed, Relaxed, advance).is_ok();
         if !is_allowed {
             self.refused(1);
         }
@@ -65,7 +66,7 @@ impl Throttle {
     }
 
     pub(crate) fn flows(&self) -> usize {
-        self.pacers.load().len()
+        self.limiters.load().len()
     }
 }
 
@@ -74,12 +75,12 @@ impl Throttle {
 pub(crate) struct Rates(BTreeMap<Flow, Rate>);
 
 struct Rate {
-    pacer: Arc<Pacer>,
+    limiter: Arc<RateLimiter>,
     /// The calls that ran, and in how many seconds. Older ones fade.
     calls: f64,
     seconds: f64,
     updated: Instant,
-    has_news: bool,
+    has_replies: bool,
     last_shed: Instant,
 }
 
@@ -87,11 +88,11 @@ impl Rates {
     pub(crate) fn count(&mut self, flows: Flows, answer: &Answer, now: Instant) {
         if let Answer::Overloaded(flow) = answer {
             let rate = self.0.entry(*flow).or_insert_with(|| Rate::new(now));
-            (rate.has_news, rate.last_shed) = (true, now);
+            (rate.has_replies, rate.last_shed) = (true, now);
         } else if *answer != Answer::Shed
             && let Some(rate) = self.throttled(flows).and_then(|flow| self.0.get_mut(&flow))
         {
-            (rate.has_news, rate.calls) = (true, rate.calls + 1.0);
+            (rate.has_replies, rate.calls) = (true, rate.calls + 1.0);
         }
     }
 
@@ -107,14 +108,14 @@ impl Rates {
     pub(crate) fn adjust(&mut self, throttle: &Throttle, now: Instant) {
         self.0.retain(|_, rate| now - rate.last_shed < TUNING.hold);
         // No news is a pause, which says nothing of the rate.
-        self.0.values_mut().filter(|rate| rate.has_news).for_each(|rate| rate.adjust(now));
-        if !self.0.keys().eq(throttle.pacers.load().keys()) {
+        self.0.values_mut().filter(|rate| rate.has_replies).for_each(|rate| rate.adjust(now));
+        if !self.0.keys().eq(throttle.limiters.load().keys()) {
             // A new pacer has saved nothing up.
             self.0
                 .values()
-                .for_each(|rate| _ = rate.pacer.next.fetch_max(throttle.nanos(now), Relaxed));
-            let pacers = self.0.iter().map(|(flow, rate)| (*flow, rate.pacer.clone()));
-            throttle.pacers.store(Arc::new(pacers.collect()));
+                .for_each(|rate| _ = rate.limiter.next.fetch_max(throttle.nanos(now), Relaxed));
+            let limiters = self.0.iter().map(|(flow, rate)| (*flow, rate.limiter.clone()));
+            throttle.limiters.store(Arc::new(limiters.collect()));
         }
     }
 }
@@ -123,8 +124,8 @@ impl Rate {
     fn new(now: Instant) -> Self {
         // The first replies are those of a whole epoch.
         let seconds = TUNING.min_work.as_secs_f64();
-        let pacer = Arc::default();
-        Self { pacer, calls: 0.0, seconds, updated: now, has_news: false, last_shed: now }
+        let limiter = Arc::default();
+        Self { limiter, calls: 0.0, seconds, updated: now, has_replies: false, last_shed: now }
     }
 
     fn adjust(&mut self, now: Instant) {
@@ -134,8 +135,9 @@ impl Rate {
         let surplus = if now - self.last_shed < rate_window { surplus.0 } else { surplus.1 };
         let interval =
             Duration::from_secs(1).div_f64(self.calls / self.seconds * surplus + min_rate);
-        self.pacer.interval.store(interval.as_nanos() as u64, Relaxed);
+        self.limiter.interval.store(interval.as_nanos() as u64, Relaxed);
         let kept = (rate_window.as_secs_f64() / self.seconds).min(1.0);
-        (self.calls, self.seconds, self.has_news) = (self.calls * kept, self.seconds * kept, false);
+        (self.calls, self.seconds, self.has_replies) =
+            (self.calls * kept, self.seconds * kept, false);
     }
 }

@@ -25,12 +25,12 @@ const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 
 /// How a node reaches the others, and is reached. The default is plain TCP.
 #[derive(Clone, Default)]
-pub struct Links(Option<Arc<Mutual>>);
+pub struct Links(Option<Arc<MutualTls>>);
 
-struct Mutual {
+struct MutualTls {
     connector: TlsConnector,
     acceptor: Acceptor,
-    complained: Mutex<Option<Instant>>,
+    warned_at: Mutex<Option<Instant>>,
 }
 
 /// The serving end of TLS, or by default of plain TCP.
@@ -57,10 +57,10 @@ impl Links {
         // Every node has the same name, so a ticket from one would be offered to all the others.
         client.resumption = Resumption::disabled();
         server.send_tls13_tickets = 0;
-        Ok(Self(Some(Arc::new(Mutual {
+        Ok(Self(Some(Arc::new(MutualTls {
             connector: Arc::new(client).into(),
             acceptor: Acceptor(Some(Arc::new(server).into())),
-            complained: Mutex::default(),
+            warned_at: Mutex::default(),
         }))))
     }
 
@@ -69,15 +69,17 @@ impl Links {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let Some(mutual) = &self.0 else { return Ok(Link::plain(socket)) };
-        let shaken = Box::pin(mutual.connector.connect(node_name(), socket)).await;
-        Ok(Link::tls(shaken.inspect_err(|error| mutual.complain(address, error))?.into()))
+        let handshake = Box::pin(mutual.connector.connect(node_name(), socket)).await;
+        Ok(Link::tls(
+            handshake.inspect_err(|error| mutual.warn_of_tls_error(address, error))?.into(),
+        ))
     }
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Link> {
         let Some(mutual) = &self.0 else { return Acceptor::default().accept(socket).await };
         let from = socket.peer_addr()?.to_string();
         let link = mutual.acceptor.accept(socket).await.and_then(require_node);
-        link.inspect_err(|error| mutual.complain(&from, error))
+        link.inspect_err(|error| mutual.warn_of_tls_error(&from, error))
     }
 }
 
@@ -94,10 +96,10 @@ fn node_name() -> ServerName<'static> {
     ServerName::try_from(NODE_NAME).expect("it is a DNS name")
 }
 
-impl Mutual {
+impl MutualTls {
     /// Says nothing of connections that merely broke.
-    fn complain(&self, other: &str, error: &io::Error) {
-        let mut last = self.complained.lock();
+    fn warn_of_tls_error(&self, other: &str, error: &io::Error) {
+        let mut last = self.warned_at.lock();
         if error.kind() == ErrorKind::InvalidData
             && last.is_none_or(|last| last.elapsed() > COMPLAINT_GAP)
         {

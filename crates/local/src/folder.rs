@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::readiness::wait_until;
 
-const SHAPE_FILE: &str = "shape.json";
+const LAYOUT_FILE: &str = "shape.json";
 
 /// How long an `up` that was just killed may take to let go of the lock.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -24,7 +24,7 @@ pub(crate) struct Folder {
 
 /// What the first run fixes for the life of the data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Shape {
+pub(crate) struct DataLayout {
     pub partitions: u32,
     pub replicated: Option<QuorumPorts>,
 }
@@ -58,29 +58,31 @@ impl Folder {
     }
 
     /// The shape of the data that is already here, if the options given do not contradict it.
-    pub(crate) fn recall(
+    pub(crate) fn read_layout(
         &self,
         partitions: Option<u32>,
         replicated: bool,
-    ) -> anyhow::Result<Option<Shape>> {
-        let Some(shape) = read_json::<Shape>(&self.path.join(SHAPE_FILE))? else { return Ok(None) };
+    ) -> anyhow::Result<Option<DataLayout>> {
+        let Some(layout) = read_json::<DataLayout>(&self.path.join(LAYOUT_FILE))? else {
+            return Ok(None);
+        };
         let dir = self.path.display();
         ensure!(
-            partitions.is_none_or(|asked| asked == shape.partitions),
+            partitions.is_none_or(|asked| asked == layout.partitions),
             "the data in {dir} has {} partitions, and that cannot change; \
              leave out --partitions, or choose another --dir",
-            shape.partitions
+            layout.partitions
         );
         ensure!(
-            !replicated || shape.replicated.is_some(),
+            !replicated || layout.replicated.is_some(),
             "the data in {dir} is in the embedded log and store; \
              leave out --replicated, or choose another --dir"
         );
-        Ok(Some(shape))
+        Ok(Some(layout))
     }
 
-    pub(crate) fn remember(&self, shape: &Shape) -> anyhow::Result<()> {
-        write_json(&self.path.join(SHAPE_FILE), shape)
+    pub(crate) fn write_layout(&self, layout: &DataLayout) -> anyhow::Result<()> {
+        write_json(&self.path.join(LAYOUT_FILE), layout)
     }
 }
 

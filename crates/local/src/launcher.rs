@@ -3,7 +3,7 @@
 //! A replicated cluster on one machine is for tests and benchmarks, so an application does not
 //! carry the code that installs and starts those two. A separate program does, which this
 //! repository has in `testing/infra`. `up` chooses the addresses, supervises the launcher's `kafka`
-//! and `ceph` subcommands like any other node, and asks it the [`Question`]s below.
+//! and `ceph` subcommands like any other node, and asks it the [`LauncherRequest`]s below.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -24,7 +24,7 @@ pub const OSD_PORTS: u16 = 10;
 /// The size of a store replica: room for 12 GB of live data, twice over while it is compacted.
 pub const DEFAULT_STORE_GIB: u32 = 32;
 
-/// The subcommand that takes a [`Question`] as JSON. A program that has it is its own launcher.
+/// The subcommand that takes a [`LauncherRequest`] as JSON. A program that has it is its own launcher.
 pub const SUBCOMMAND: &str = "replicas";
 
 const ADVICE: &str = "\
@@ -37,7 +37,7 @@ For the last two, a Rust application needs the features `kafka` and `s3` of `epo
 
 /// What `up` asks of a launcher. An exit status of zero means yes, or done.
 #[derive(Serialize, Deserialize)]
-pub enum Question {
+pub enum LauncherRequest {
     /// Install Kafka and Ceph if they are missing, and print a [`Prepared`] as JSON.
     Prepare {
         /// Where to install them, if not in the launcher's default folder.
@@ -48,12 +48,12 @@ pub enum Question {
         gateways: Vec<SocketAddr>,
     },
     /// Do all the Kafka nodes vote, and has each of them every record?
-    IsLogWhole {
+    IsLogComplete {
         /// The nodes' addresses, with commas between them.
         peers: String,
     },
     /// Are all the store's replicas up?
-    IsStoreWhole {
+    IsStoreComplete {
         /// Where Ceph is installed.
         tools: PathBuf,
         /// The cluster's folder.
@@ -63,7 +63,7 @@ pub enum Question {
     },
 }
 
-/// The answer to [`Question::Prepare`].
+/// The answer to [`LauncherRequest::Prepare`].
 #[derive(Serialize, Deserialize)]
 pub struct Prepared {
     /// The absolute path of the folder that Kafka and Ceph are installed in.
@@ -114,9 +114,10 @@ impl Launcher {
         dir: &Path,
         gateways: &[SocketAddr],
     ) -> anyhow::Result<Prepared> {
-        let question = Question::Prepare { tools, dir: dir.into(), gateways: gateways.into() };
+        let request =
+            LauncherRequest::Prepare { tools, dir: dir.into(), gateways: gateways.into() };
         let launcher = &self.0.path;
-        let output = self.command(&question).stderr(Stdio::inherit()).output();
+        let output = self.command(&request).stderr(Stdio::inherit()).output();
         let output = output.with_context(|| format!("cannot run the launcher {launcher}"))?;
         ensure!(
             output.status.success(),
@@ -126,18 +127,18 @@ impl Launcher {
             .with_context(|| format!("{launcher} does not answer as a launcher does"))
     }
 
-    /// Holds once the launcher answers `question` with yes.
-    pub(crate) fn check(&self, subject: &str, question: Question) -> Check {
+    /// Holds once the launcher answers `request` with yes.
+    pub(crate) fn check(&self, subject: &str, request: LauncherRequest) -> Check {
         let launcher = self.clone();
         Check::new(subject, move || {
-            launcher.command(&question).output().is_ok_and(|output| output.status.success())
+            launcher.command(&request).output().is_ok_and(|output| output.status.success())
         })
     }
 
-    fn command(&self, question: &Question) -> Command {
+    fn command(&self, request: &LauncherRequest) -> Command {
         let mut command = self.0.command();
-        let question = serde_json::to_string(question).expect("its paths are UTF-8");
-        command.args([SUBCOMMAND, &question]).stdin(Stdio::null());
+        let request = serde_json::to_string(request).expect("its paths are UTF-8");
+        command.args([SUBCOMMAND, &request]).stdin(Stdio::null());
         command
     }
 }

@@ -16,11 +16,11 @@
 //! Left out: this is no part of the protocol. Workers are replaced and readmitted by the
 //! coordinators, which do not know that a supervisor exists.
 
+mod autoscaler;
 pub mod folder;
 mod interrupt;
 pub mod launcher;
 mod manifest;
-mod plan;
 pub mod ports;
 pub mod processes;
 mod program;
@@ -29,10 +29,10 @@ pub mod relaunch;
 mod requests;
 pub mod scale;
 mod security;
-mod size;
 mod supervisor;
+mod topology;
 pub mod up;
-mod workforce;
+mod worker_manager;
 
 pub use interrupt::Interrupt;
 pub use manifest::{Manifest, Process, Role};

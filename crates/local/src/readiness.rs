@@ -32,12 +32,12 @@ pub(crate) struct Owner {
 
 /// Asks gateways, with whatever they want to see.
 #[derive(Clone)]
-pub(crate) struct Inquirer {
+pub(crate) struct StatusClient {
     http: Client,
     token: Option<String>,
 }
 
-impl Inquirer {
+impl StatusClient {
     pub(crate) fn new(ca: Option<&Path>, token: Option<&str>) -> anyhow::Result<Self> {
         Ok(Self { http: client_trusting(ca, TIMEOUT)?, token: token.map(str::to_owned) })
     }
@@ -65,21 +65,21 @@ impl Check {
 
     /// A GET of `url` succeeds, without a token.
     pub(crate) fn answers(node: &str, url: String) -> Self {
-        let inquirer = Inquirer { http: http_client(TIMEOUT), token: None };
-        Self::new(format!("{node} to be ready"), move || inquirer.get(&url).is_some())
+        let status_client = StatusClient { http: http_client(TIMEOUT), token: None };
+        Self::new(format!("{node} to be ready"), move || status_client.get(&url).is_some())
     }
 
     /// Calls to the gateway at `url` can commit.
-    pub(crate) fn ready(inquirer: &Inquirer, node: &str, url: &str) -> Self {
-        let (inquirer, url) = (inquirer.clone(), format!("{url}/readyz"));
-        Self::new(format!("{node} to be ready"), move || inquirer.get(&url).is_some())
+    pub(crate) fn ready(status_client: &StatusClient, node: &str, url: &str) -> Self {
+        let (status_client, url) = (status_client.clone(), format!("{url}/readyz"));
+        Self::new(format!("{node} to be ready"), move || status_client.get(&url).is_some())
     }
 
     /// The gateway at `url` sees `count` workers owning partitions.
-    pub(crate) fn workers(inquirer: &Inquirer, url: &str, count: usize) -> Self {
-        let (inquirer, url) = (inquirer.clone(), url.to_owned());
+    pub(crate) fn workers(status_client: &StatusClient, url: &str, count: usize) -> Self {
+        let (status_client, url) = (status_client.clone(), url.to_owned());
         Self::new(format!("{count} workers to own partitions"), move || {
-            inquirer.status(&url).is_some_and(|status| status.workers.len() == count)
+            status_client.status(&url).is_some_and(|status| status.workers.len() == count)
         })
     }
 
@@ -100,11 +100,11 @@ fn client_trusting(ca: Option<&Path>, timeout: Duration) -> anyhow::Result<Clien
     Ok(http.no_proxy().tls_backend_preconfigured(epochwright_link::trusting(ca)?).build()?)
 }
 
-/// Polls `condition` until it holds or `patience` runs out, and says whether it held.
-pub fn wait_until(patience: Duration, mut condition: impl FnMut() -> bool) -> bool {
+/// Polls `condition` until it holds or `timeout` runs out, and says whether it held.
+pub fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
     let start = Instant::now();
     while !condition() {
-        if start.elapsed() >= patience {
+        if start.elapsed() >= timeout {
             return false;
         }
         std::thread::sleep(Duration::from_millis(20));

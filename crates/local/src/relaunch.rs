@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::bail;
 use tracing::info;
 
-use crate::readiness::{Check, Inquirer, Status};
+use crate::readiness::{Check, Status, StatusClient};
 use crate::requests::Request;
 use crate::supervisor::Supervisor;
 use crate::{Interrupt, Program, Role, folder};
@@ -26,7 +26,7 @@ pub fn request(dir: &Path) -> anyhow::Result<()> {
 pub(crate) struct Relaunch<'a> {
     pub(crate) supervisor: &'a mut Supervisor,
     pub(crate) gateways: &'a [String],
-    pub(crate) inquirer: Inquirer,
+    pub(crate) status_client: StatusClient,
     pub(crate) interrupt: &'a Interrupt,
     pub(crate) workers: Vec<String>,
 }
@@ -44,7 +44,7 @@ impl Relaunch<'_> {
         *program = next;
 
         for (name, url) in self.supervisor.serving(Role::Gateway).into_iter().zip(self.gateways) {
-            let ready = Check::ready(&self.inquirer, &name, url);
+            let ready = Check::ready(&self.status_client, &name, url);
             let gateway = [name];
             self.supervisor.relaunch(&gateway);
             if let Some(failure) = self.await_nodes(&gateway, |_| ready.holds())? {
@@ -67,7 +67,7 @@ impl Relaunch<'_> {
     }
 
     fn status(&self) -> Option<Status> {
-        self.gateways.iter().find_map(|url| self.inquirer.status(url))
+        self.gateways.iter().find_map(|url| self.status_client.status(url))
     }
 
     /// Says so if one fails instead. There is no deadline, because the workers may have much to load.
@@ -87,7 +87,7 @@ impl Relaunch<'_> {
             if self.interrupt.comes_within(TICK) {
                 bail!("the cluster is stopping");
             }
-            self.supervisor.tend(true);
+            self.supervisor.poll(true);
         }
         Ok(None)
     }

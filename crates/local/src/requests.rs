@@ -61,7 +61,7 @@ impl Requests {
 
 impl Caller {
     /// Whether it still waits for the answer.
-    pub(crate) fn is_there(&self) -> bool {
+    pub(crate) fn is_connected(&self) -> bool {
         // JSON allows spaces in front.
         (&self.0).write_all(b" ").is_ok()
     }

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use clap::value_parser;
 
+use crate::autoscaler::MOST_WORKERS;
 use crate::requests::Request;
-use crate::size::MOST_WORKERS;
 
 #[derive(clap::Args)]
 pub struct ScaleArgs {

@@ -8,19 +8,19 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use epochwright_link::{Credentials, SecurityArgs, TokenArgs, write_secret};
 
-use crate::readiness::Inquirer;
+use crate::readiness::StatusClient;
 
 pub(crate) struct Security {
     /// The certificate that clients must trust, if there is TLS.
     pub ca: Option<PathBuf>,
-    pub inquirer: Inquirer,
+    pub status_client: StatusClient,
     insecure: Vec<String>,
     credentials: Vec<String>,
     tokens: Vec<String>,
 }
 
 impl Security {
-    pub(crate) fn settle(
+    pub(crate) fn resolve(
         args: &SecurityArgs,
         tokens: &TokenArgs,
         dir: &Path,
@@ -45,7 +45,7 @@ impl Security {
         }
         let ca = credentials.map(|credentials| credentials.authority());
         Ok(Self {
-            inquirer: Inquirer::new(ca.as_deref(), secrets.strongest())?,
+            status_client: StatusClient::new(ca.as_deref(), secrets.strongest())?,
             ca,
             insecure: Vec::from_iter(args.insecure.insecure.then(|| "--insecure".to_owned())),
             credentials: folder.iter().flat_map(|folder| naming("--credentials", folder)).collect(),

@@ -38,18 +38,18 @@ struct Node {
     early_deaths: u32,
     /// It could not be started, or its last process ended by itself.
     gave_up: bool,
-    duty: Duty,
+    lifecycle: Lifecycle,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Duty {
+enum Lifecycle {
     Serving,
     /// Told to stop, and handing its partitions over.
     Leaving,
     /// Its name and its ports are free for the next worker.
     Gone,
     /// Left dead, and since replaced. It serves again if someone brings it back.
-    WrittenOff,
+    Replaced,
 }
 
 enum State {
@@ -84,15 +84,15 @@ impl Supervisor {
             state,
             early_deaths: 0,
             gave_up: false,
-            duty: Duty::Serving,
+            lifecycle: Lifecycle::Serving,
         });
         Ok(())
     }
 
     /// Notices deaths and returns, and with `restart` starts the dead nodes that are due.
-    pub(crate) fn tend(&mut self, restart: bool) {
+    pub(crate) fn poll(&mut self, restart: bool) {
         for node in &mut self.nodes {
-            node.tend(restart);
+            node.poll(restart);
         }
     }
 
@@ -103,7 +103,8 @@ impl Supervisor {
     }
 
     pub(crate) fn processes(&self) -> Vec<Process> {
-        let listed = |node: &&Node| matches!(node.duty, Duty::Serving | Duty::Leaving);
+        let listed =
+            |node: &&Node| matches!(node.lifecycle, Lifecycle::Serving | Lifecycle::Leaving);
         self.nodes.iter().filter(listed).map(|node| node.process.clone()).collect()
     }
 
@@ -114,17 +115,18 @@ impl Supervisor {
     }
 
     /// Tells a worker to hand its partitions over and stop, even if it is frozen.
-    pub(crate) fn dismiss(&mut self, name: &str) {
+    pub(crate) fn stop_worker(&mut self, name: &str) {
         for node in self.nodes.iter_mut().filter(|node| node.process.name == name) {
-            node.look_now(false);
-            node.duty = Duty::Leaving;
+            node.poll_now(false);
+            node.lifecycle = Lifecycle::Leaving;
             node.signal(Signal::SIGTERM);
             node.signal(Signal::SIGCONT);
         }
     }
 
     pub(crate) fn serving(&self, role: Role) -> Vec<String> {
-        let counts = |node: &&Node| node.process.role == role && node.duty == Duty::Serving;
+        let counts =
+            |node: &&Node| node.process.role == role && node.lifecycle == Lifecycle::Serving;
         self.nodes.iter().filter(counts).map(|node| node.process.name.clone()).collect()
     }
 
@@ -156,24 +158,25 @@ impl Supervisor {
     }
 
     pub(crate) fn is_anyone_leaving(&self) -> bool {
-        self.nodes.iter().any(|node| node.duty == Duty::Leaving)
+        self.nodes.iter().any(|node| node.lifecycle == Lifecycle::Leaving)
     }
 
     /// Starts a worker that was dismissed, if there is one.
-    pub(crate) fn recall_worker(&mut self) -> bool {
-        let Some(node) = self.nodes.iter_mut().find(|node| node.duty == Duty::Gone) else {
+    pub(crate) fn restart_stopped_worker(&mut self) -> bool {
+        let Some(node) = self.nodes.iter_mut().find(|node| node.lifecycle == Lifecycle::Gone)
+        else {
             return false;
         };
-        node.duty = Duty::Serving;
-        node.look_now(true);
+        node.lifecycle = Lifecycle::Serving;
+        node.poll_now(true);
         true
     }
 
-    pub(crate) fn write_off_dead_workers(&mut self) {
+    pub(crate) fn mark_dead_workers_replaced(&mut self) {
         for node in &mut self.nodes {
-            node.look_now(false);
+            node.poll_now(false);
             if node.is_serving_worker() && node.is_dead() {
-                node.duty = Duty::WrittenOff;
+                node.lifecycle = Lifecycle::Replaced;
             }
         }
     }
@@ -199,7 +202,7 @@ impl Drop for Supervisor {
 
 impl Node {
     fn is_serving_worker(&self) -> bool {
-        self.process.role == Role::Worker && self.duty == Duty::Serving
+        self.process.role == Role::Worker && self.lifecycle == Lifecycle::Serving
     }
 
     fn is_dead(&self) -> bool {
@@ -230,24 +233,24 @@ impl Node {
     }
 
     /// Tends it without waiting for its turn.
-    fn look_now(&mut self, restart: bool) {
+    fn poll_now(&mut self, restart: bool) {
         if let State::Dead { until } = &mut self.state {
             *until = Instant::now();
         }
-        self.tend(restart);
+        self.poll(restart);
     }
 
-    fn tend(&mut self, restart: bool) {
-        match self.duty {
-            Duty::Serving | Duty::WrittenOff => self.watch(restart),
-            Duty::Leaving => {
+    fn poll(&mut self, restart: bool) {
+        match self.lifecycle {
+            Lifecycle::Serving | Lifecycle::Replaced => self.watch(restart),
+            Lifecycle::Leaving => {
                 if !self.is_running() {
                     info!("{} has left", self.process.name);
-                    (self.duty, self.early_deaths) = (Duty::Gone, 0);
+                    (self.lifecycle, self.early_deaths) = (Lifecycle::Gone, 0);
                     self.state = State::Dead { until: Instant::now() };
                 }
             }
-            Duty::Gone => {}
+            Lifecycle::Gone => {}
         }
     }
 
@@ -259,13 +262,13 @@ impl Node {
                     warn!("{name} died ({status}); its log is {}", log_file.display());
                     let early = since.elapsed() < STEADY;
                     self.gave_up = status.code().is_some();
-                    self.bury(early);
+                    self.mark_dead(early);
                 }
             }
             State::Adopted => {
                 if !processes::writes_to(self.process.pid, log_file) {
                     warn!("{name} died; its log is {}", log_file.display());
-                    self.bury(false);
+                    self.mark_dead(false);
                 }
             }
             State::Dead { until } if Instant::now() < *until => {}
@@ -273,7 +276,7 @@ impl Node {
                 Some(pid) => {
                     info!("{name} is back, as process {pid}");
                     self.process.pid = pid;
-                    (self.state, self.duty) = (State::Adopted, Duty::Serving);
+                    (self.state, self.lifecycle) = (State::Adopted, Lifecycle::Serving);
                 }
                 None if restart => self.restart(),
                 None => *until = Instant::now() + SEARCH_EVERY,
@@ -281,7 +284,7 @@ impl Node {
         }
     }
 
-    fn bury(&mut self, early: bool) {
+    fn mark_dead(&mut self, early: bool) {
         self.early_deaths = if early { self.early_deaths + 1 } else { 0 };
         let delay = FIRST_DELAY.saturating_mul(2u32.saturating_pow(self.early_deaths));
         self.state = State::Dead { until: Instant::now() + delay.min(LONGEST_DELAY) };
@@ -298,7 +301,7 @@ impl Node {
             }
             Err(error) => {
                 warn!("{error:#}");
-                self.bury(true);
+                self.mark_dead(true);
             }
         }
     }

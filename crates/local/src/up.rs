@@ -10,16 +10,16 @@ use epochwright_link::{SecurityArgs, TokenArgs};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tracing::{info, warn};
 
+use crate::autoscaler::{Autoscaler, WorkerRange};
 use crate::folder::{self, Folder};
 use crate::interrupt::Interrupt;
 use crate::launcher::{Build, DEFAULT_STORE_GIB};
 use crate::manifest::{Manifest, Process};
-use crate::plan::{Host, Plan};
 use crate::readiness::Check;
 use crate::requests::Requests;
-use crate::size::{Autoscaler, Size};
 use crate::supervisor::Supervisor;
-use crate::workforce::Workforce;
+use crate::topology::{Host, Topology};
+use crate::worker_manager::WorkerManager;
 
 const TICK: Duration = Duration::from_millis(50);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
@@ -35,7 +35,7 @@ pub struct UpArgs {
     pub(crate) dir: PathBuf,
     /// How many workers to run; this may differ from run to run. A range such as 4..12 follows the load
     #[arg(long, default_value = "2", value_name = "N")]
-    pub(crate) workers: Size,
+    pub(crate) workers: WorkerRange,
     /// How many gateways to run
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u16).range(1..=32))]
     pub(crate) gateways: u16,
@@ -77,30 +77,34 @@ pub struct UpArgs {
     pub(crate) hosts: Vec<Host>,
 }
 
-/// Runs a cluster until SIGTERM or SIGINT. Then `settle`, which is shown a live worker, gets a
+/// Runs a cluster until SIGTERM or SIGINT. Then `drain`, which is shown a live worker, gets a
 /// chance to end it on a checkpoint.
-pub fn run(args: &UpArgs, build: Build, settle: impl FnOnce(&Process)) -> anyhow::Result<()> {
+pub fn run(args: &UpArgs, build: Build, drain: impl FnOnce(&Process)) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let dir = folder.path();
     Manifest::withdraw(dir)?;
     let mut supervisor = Supervisor::new(folder::logs(dir))?;
-    let plan = Plan::new(args, build, dir, folder.recall(args.partitions, args.replicated)?)?;
-    folder.remember(&plan.shape)?;
+    let topology =
+        Topology::new(args, build, dir, folder.read_layout(args.partitions, args.replicated)?)?;
+    folder.write_layout(&topology.layout)?;
 
     let requests = Requests::open(dir)?;
     let interrupt = Interrupt::catch()?;
     raise_open_file_limit()?;
-    let (count, started) = (plan.processes.len(), Instant::now());
+    let (count, started) = (topology.processes.len(), Instant::now());
     info!("starting {count} processes; their logs are in {}", folder::logs(dir).display());
-    for process in plan.processes {
+    for process in topology.processes {
         supervisor.start(process)?;
     }
     // There is no deadline for commits, because a recovery may have much to replay.
-    if await_ready(&mut supervisor, plan.checks, Duration::MAX, &interrupt)?
-        && await_ready(&mut supervisor, plan.replica_checks, REPLICA_PATIENCE, &interrupt)?
+    if await_ready(&mut supervisor, topology.checks, Duration::MAX, &interrupt)?
+        && await_ready(&mut supervisor, topology.replica_checks, REPLICA_PATIENCE, &interrupt)?
     {
-        let manifest =
-            Manifest { gateways: plan.gateways, ca: plan.ca, processes: supervisor.processes() };
+        let manifest = Manifest {
+            gateways: topology.gateways,
+            ca: topology.ca,
+            processes: supervisor.processes(),
+        };
         manifest.publish(dir)?;
         // Nobody may be reading, and that is no reason to stop a cluster.
         let _ = writeln!(
@@ -111,22 +115,23 @@ pub fn run(args: &UpArgs, build: Build, settle: impl FnOnce(&Process)) -> anyhow
         );
         let (restart, gateways) = (!args.no_restart, manifest.gateways.clone());
         let autoscaler = Autoscaler::within(args.workers);
-        let workforce = Workforce::new(plan.recruiter, requests, autoscaler, gateways, restart);
-        keep_running(&mut supervisor, workforce, manifest, dir, restart, &interrupt);
+        let worker_manager =
+            WorkerManager::new(topology.worker_factory, requests, autoscaler, gateways, restart);
+        keep_running(&mut supervisor, worker_manager, manifest, dir, restart, &interrupt);
         let live = supervisor.workers(false);
         if let Some(worker) = supervisor.processes().iter().find(|node| live.contains(&node.name)) {
-            settle(worker);
+            drain(worker);
         }
     }
     info!("stopping");
     Ok(Manifest::withdraw(dir)?)
 }
 
-/// Waits until `checks` hold or `patience` runs out. False if told to stop first.
+/// Waits until `checks` hold or `timeout` runs out. False if told to stop first.
 fn await_ready(
     supervisor: &mut Supervisor,
     checks: Vec<Check>,
-    patience: Duration,
+    timeout: Duration,
     interrupt: &Interrupt,
 ) -> anyhow::Result<bool> {
     let started = Instant::now();
@@ -140,11 +145,11 @@ fn await_ready(
             return Ok(false);
         }
         // Even with `--no-restart`: nobody has been told a pid yet, so no death is deliberate.
-        supervisor.tend(true);
+        supervisor.poll(true);
         if let Some(report) = supervisor.failing() {
             bail!(report);
         }
-        if started.elapsed() >= patience {
+        if started.elapsed() >= timeout {
             warn!("not waiting any longer for {}; see the logs", pending.subject);
             break;
         }
@@ -158,7 +163,7 @@ fn await_ready(
 
 fn keep_running(
     supervisor: &mut Supervisor,
-    mut workforce: Workforce,
+    mut worker_manager: WorkerManager,
     mut manifest: Manifest,
     dir: &Path,
     restart: bool,
@@ -166,7 +171,7 @@ fn keep_running(
 ) {
     let (mut was_failing, mut unpublished) = (false, false);
     while !interrupt.comes_within(TICK) {
-        supervisor.tend(restart);
+        supervisor.poll(restart);
         let failing = supervisor.failing();
         if let Some(report) = failing.as_ref().filter(|_| !was_failing) {
             warn!("{report}");
@@ -184,7 +189,7 @@ fn keep_running(
             unpublished = published.is_err();
         }
         if !unpublished {
-            workforce.tend(supervisor, interrupt);
+            worker_manager.poll(supervisor, interrupt);
         }
     }
 }

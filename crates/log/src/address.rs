@@ -79,9 +79,9 @@ impl fmt::Display for LogAddress {
 pub struct ConnectError(String);
 
 /// Why one attempt to connect failed.
-pub(crate) enum Setback {
-    NotYet(String),
-    Never(String),
+pub(crate) enum AttemptError {
+    Transient(String),
+    Permanent(String),
 }
 
 /// Connects to a log, waiting for as long as it is away.
@@ -105,19 +105,19 @@ pub async fn connect_over(
                 crate::kafka::connect(brokers, prefix, security.as_deref()).await
             }
             #[cfg(not(feature = "kafka"))]
-            LogAddress::Kafka { .. } => Err(Setback::Never(format!(
+            LogAddress::Kafka { .. } => Err(AttemptError::Permanent(format!(
                 "cannot use the log {address}: this program was built without the feature \
                  `kafka`; add it to the features of `epochwright` in Cargo.toml"
             ))),
         };
         match attempt {
             Ok(log) => return Ok(log),
-            Err(Setback::Never(reason)) => return Err(ConnectError(reason)),
-            Err(Setback::NotYet(reason)) if reported.elapsed() > Duration::from_secs(5) => {
+            Err(AttemptError::Permanent(reason)) => return Err(ConnectError(reason)),
+            Err(AttemptError::Transient(reason)) if reported.elapsed() > Duration::from_secs(5) => {
                 tracing::warn!(%address, reason, "waiting for the log");
                 reported = Instant::now();
             }
-            Err(Setback::NotYet(_)) => {}
+            Err(AttemptError::Transient(_)) => {}
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

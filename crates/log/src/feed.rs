@@ -51,7 +51,7 @@ impl Feed {
 
     /// Checks a record that is fetched again, if it is the last one that the reader was given.
     #[cfg_attr(not(feature = "kafka"), expect(dead_code))]
-    pub(crate) fn recognise(&self, offset: Offset, bytes: &[u8]) -> Result<(), LogError> {
+    pub(crate) fn check_refetched(&self, offset: Offset, bytes: &[u8]) -> Result<(), LogError> {
         if self.last.as_ref().is_some_and(|last| last.offset == offset && last.bytes != bytes) {
             let stream = self.stream;
             return Err(LogError::Corrupt(format!("record {offset} of {stream} was replaced")));

@@ -54,7 +54,7 @@ enum Command<S: Subcommands> {
     /// Watch the workers and decide who owns which partitions
     Coordinator(crate::coordinator::Args),
     #[command(flatten)]
-    Ask(crate::ask::Question),
+    Ask(crate::client_commands::ClientCommand),
     /// Print the application's HTTP API as an OpenAPI document
     Openapi,
     /// Print the application's version
@@ -106,15 +106,15 @@ fn run<S: Subcommands>(
 ) -> anyhow::Result<()> {
     let command = arguments.command;
     match &command {
-        Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::respect),
+        Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::set_limit),
         // Its only state is the calls in flight.
-        Command::Gateway(_) => crate::heap::expect(crate::heap::SLACK_BYTES),
+        Command::Gateway(_) => crate::heap::set_expected_bytes(crate::heap::SLACK_BYTES),
         _ => {}
     }
     if matches!(command, Command::Worker(_) | Command::Gateway(_))
         || matches!(&command, Command::Own(own) if own.keeps_memory_reserve())
     {
-        crate::heap::tend(u64::from(arguments.memory_reserve) << 20)?;
+        crate::heap::start_maintenance(u64::from(arguments.memory_reserve) << 20)?;
     }
     match command {
         Command::Up(args) => {
@@ -123,7 +123,7 @@ fn run<S: Subcommands>(
                 kafka: cfg!(feature = "kafka"),
                 s3: cfg!(feature = "s3"),
             };
-            epochwright_local::up::run(&args, build, crate::upgrade::settle)
+            epochwright_local::up::run(&args, build, crate::upgrade::drain_for_shutdown)
         }
         Command::Upgrade(args) => crate::upgrade::run(args, &*application),
         Command::Scale(args) => epochwright_local::scale::run(&args),

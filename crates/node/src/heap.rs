@@ -116,11 +116,11 @@ pub(crate) fn pause_reserve(is_paused: bool) {
     IS_PAUSED.store(is_paused, Relaxed);
 }
 
-pub(crate) fn expect(bytes: usize) {
+pub(crate) fn set_expected_bytes(bytes: usize) {
     EXPECTED.store(bytes, Relaxed);
 }
 
-pub(crate) fn respect(limit: u64) {
+pub(crate) fn set_limit(limit: u64) {
     LIMIT.store(limit, Relaxed);
 }
 
@@ -138,7 +138,7 @@ pub(crate) fn release_own_pages() {
 }
 
 /// Looks after the heap for as long as the process lives.
-pub(crate) fn tend(reserve_bytes: u64) -> io::Result<()> {
+pub(crate) fn start_maintenance(reserve_bytes: u64) -> io::Result<()> {
     // SAFETY: It sets one integer, and no other thread has been started yet.
     unsafe { mi_option_set_default(PURGE_DELAY, A_DAY_IN_MILLIS) };
     let work = move || {

@@ -2,12 +2,12 @@
 
 #![warn(missing_docs)]
 
-mod ask;
 mod cli;
+mod client_commands;
 mod coordinator;
 mod extension;
+mod health;
 mod heap;
-mod pulse;
 mod upgrade;
 mod worker;
 

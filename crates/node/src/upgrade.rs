@@ -76,26 +76,26 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
         let cluster = cluster.context("the log does not answer, or has no checkpoint yet")??;
         cluster.vet(&store, application).await.context("nothing was changed")?;
         println!("Version {} can read the stored state.", application.version());
-        if args.check { Ok(()) } else { cluster.hand_over(application.version(), dir).await }
+        if args.check { Ok(()) } else { cluster.switch_version(application.version(), dir).await }
     });
     runtime.shutdown_background();
     outcome
 }
 
 /// Brings the cluster of this worker to rest, so that any version can start it again.
-pub(crate) fn settle(worker: &Process) {
-    let settling = async {
+pub(crate) fn drain_for_shutdown(worker: &Process) {
+    let draining = async {
         let links = links(worker.option("--credentials").ok())?;
         let cluster = Cluster::watch(&links, &worker.option("--log")?.parse()?).await?;
-        cluster.holding(Hold { successor: None }, cluster.rest()).await;
+        cluster.while_draining(Hold { successor: None }, cluster.await_quiesced()).await;
         anyhow::Ok(())
     };
-    let settled = Runtime::new().is_ok_and(|runtime| {
-        let outcome = runtime.block_on(async { timeout(PATIENCE_IN_STOPPING, settling).await });
+    let drained = Runtime::new().is_ok_and(|runtime| {
+        let outcome = runtime.block_on(async { timeout(PATIENCE_IN_STOPPING, draining).await });
         runtime.shutdown_background();
         matches!(outcome, Ok(Ok(())))
     });
-    if !settled {
+    if !drained {
         tracing::warn!("stopping without a last checkpoint; start this same version next time");
     }
 }
@@ -145,14 +145,14 @@ impl Cluster {
         Ok(())
     }
 
-    async fn hand_over(&self, version: &str, dir: Option<PathBuf>) -> anyhow::Result<()> {
+    async fn switch_version(&self, version: &str, dir: Option<PathBuf>) -> anyhow::Result<()> {
         let (ours, began) = (version_hash(version), Instant::now());
         if self.control.borrow().last_cut().is_some_and(|cut| cut.application == ours) {
             println!("The workers run it already.");
             return Ok(());
         }
         let replacing = async {
-            if timeout(PATIENCE, self.rest()).await.is_err() {
+            if timeout(PATIENCE, self.await_quiesced()).await.is_err() {
                 bail!("the workers did not reach a checkpoint, and will carry on; see their logs");
             }
             let taken_over = async {
@@ -170,10 +170,10 @@ impl Cluster {
             );
             taken_over.await.inspect(|()| println!("Now replace the gateways, one at a time."))
         };
-        self.holding(Hold { successor: Some(ours) }, replacing).await
+        self.while_draining(Hold { successor: Some(ours) }, replacing).await
     }
 
-    async fn holding<T>(&self, hold: Hold, work: impl Future<Output = T>) -> T {
+    async fn while_draining<T>(&self, hold: Hold, work: impl Future<Output = T>) -> T {
         tokio::select! {
             never = self.repeat(hold) => match never {},
             done = work => done,
@@ -188,7 +188,7 @@ impl Cluster {
         }
     }
 
-    async fn rest(&self) {
+    async fn await_quiesced(&self) {
         self.next_cut(|cut| cut.resting).await;
     }
 

@@ -23,7 +23,7 @@ use clap::{Parser, ValueEnum};
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{Changes, Malformed, Partition, PartitionId, Placement, Secret};
 use epochwright_snapshot::{
-    Error, Listed, ObjectStore, Part, Settings, Sink, Snapshots, StoreAddress, TokioSpawner,
+    Error, Listed, ObjectStore, Part, Sink, Snapshots, StoreAddress, TokioSpawner, Tuning,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -50,10 +50,10 @@ struct Args {
     profiles: u64,
     #[arg(long)]
     no_compaction: bool,
-    #[arg(long, default_value_t = Settings::default().fan_in)]
+    #[arg(long, default_value_t = Tuning::default().fan_in)]
     fan_in: u64,
-    #[arg(long, default_value_t = Settings::default().sweep_checkpoints)]
-    sweep_checkpoints: usize,
+    #[arg(long, default_value_t = Tuning::default().minor_checkpoints)]
+    minor_checkpoints: usize,
 }
 
 /// What one partition of 1,024 sees in half a second at 250,000 calls a second.
@@ -228,10 +228,10 @@ async fn main() -> Result<()> {
     let store = epochwright_snapshot::open(&args.store)?;
     ensure!(store.list().await?.is_empty(), "{} is not empty", args.store);
     let store = Arc::new(Counted { store, gets: 0.into(), written: 0.into() });
-    let Args { fan_in, sweep_checkpoints, .. } = args;
-    let settings = Settings { fan_in, sweep_checkpoints, ..Settings::default() };
+    let Args { fan_in, minor_checkpoints, .. } = args;
+    let tuning = Tuning { fan_in, minor_checkpoints, ..Tuning::default() };
     let run = Run {
-        snapshots: Snapshots::new(store.clone(), Arc::new(TokioSpawner), settings),
+        snapshots: Snapshots::new(store.clone(), Arc::new(TokioSpawner), tuning),
         store,
         view: View {
             number: 1,

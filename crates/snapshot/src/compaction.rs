@@ -10,17 +10,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochwright_engine::{Secret, expiry, kind};
 
-use crate::directory::Directory;
 use crate::name::{JobNumber, ObjectName, Origin};
-use crate::policy::{Lane, Task};
+use crate::policy::{CompactionKind, Task};
 use crate::segment::{Segment, SegmentWriter};
 use crate::slice::{Slice, pack};
-use crate::{Error, Settings, Writer};
+use crate::value_index::ValueIndex;
+use crate::{Error, Tuning, Writer};
 
 /// One job. Call [`step`](Self::step) until it is done, or drop it to abandon what is left.
 pub struct Compaction {
     writer: Writer,
-    lane: Lane,
+    compaction_kind: CompactionKind,
     job: JobNumber,
     next_part: u32,
     /// Replies that had expired at this time are left out.
@@ -43,7 +43,7 @@ impl Writer {
     /// and after each compaction, until there is none.
     pub fn compaction(&self) -> Option<Compaction> {
         let state = &mut *self.state.lock();
-        let (lane, mut tasks) = state.policy.plan(&state.manifest)?;
+        let (compaction_kind, mut tasks) = state.policy.plan(&state.manifest)?;
         let job = state.manifest.jobs_begun;
         state.manifest.jobs_begun += 1;
         state.manifest.jobs_open.insert(job);
@@ -53,12 +53,12 @@ impl Writer {
 
         // Kinds grow and die at different rates, so they do not share objects.
         tasks.sort_by_key(|task| task.stack.kind);
-        let limit = self.snapshots.settings.merged_bytes();
+        let limit = self.snapshots.tuning.merged_bytes();
         let kinds = tasks.chunk_by(|a, b| a.stack.kind == b.stack.kind);
         let waiting = kinds.flat_map(|tasks| pack(tasks.to_vec(), limit, Task::bytes)).collect();
         Some(Compaction {
             writer: self.clone(),
-            lane,
+            compaction_kind,
             job,
             next_part: 0,
             time: state.policy.time,
@@ -76,15 +76,16 @@ impl Compaction {
     }
 
     /// What it has yet to read of checkpoints' small segments, each of which costs a load a request.
-    pub fn sweep_bytes(&self) -> u64 {
-        let tasks = self.waiting.iter().flatten().filter(|_| self.lane == Lane::Sweep);
+    pub fn minor_bytes(&self) -> u64 {
+        let tasks =
+            self.waiting.iter().flatten().filter(|_| self.compaction_kind == CompactionKind::Minor);
         tasks.map(Task::bytes).sum()
     }
 
     /// About what the first step will read.
     pub fn step_bytes(&self) -> u64 {
         let first = self.waiting.front().into_iter().flatten().map(Task::bytes).sum::<u64>();
-        first.min(self.writer.snapshots.settings.merged_bytes())
+        first.min(self.writer.snapshots.tuning.merged_bytes())
     }
 
     /// Reads, merges and stores about one slice. Returns the bytes read, by which the caller sets
@@ -117,7 +118,7 @@ impl Drop for Compaction {
     fn drop(&mut self) {
         let mut state = self.writer.state.lock();
         state.manifest.jobs_open.remove(&self.job);
-        state.policy.release(self.lane);
+        state.policy.release(self.compaction_kind);
     }
 }
 
@@ -125,11 +126,8 @@ impl Group {
     async fn prepare(writer: &Writer, tasks: &[Task]) -> Result<Self, Error> {
         let tasks = worth_merging(writer, tasks.to_vec()).await?;
         let stacks = tasks.iter().map(|task| &task.inputs[..]).collect();
-        let batches = writer
-            .snapshots
-            .batches(stacks, writer.snapshots.settings.merged_bytes())
-            .await?
-            .into();
+        let batches =
+            writer.snapshots.batches(stacks, writer.snapshots.tuning.merged_bytes()).await?.into();
         Ok(Self { outputs: vec![Vec::new(); tasks.len()], tasks, batches })
     }
 
@@ -144,10 +142,10 @@ impl Group {
         let snapshots = &writer.snapshots;
         let batch = snapshots.fill(self.batches[0].clone()).await?;
         let bottom: Vec<_> = self.tasks.iter().map(|task| task.bottom).collect();
-        let settings = snapshots.settings;
+        let tuning = snapshots.tuning;
         let (object, segments) = snapshots
             .spawner
-            .run(move || encode(name, secret, &settings, &batch, &bottom, time))
+            .run(move || encode(name, secret, &tuning, &batch, &bottom, time))
             .await?;
         if !object.is_empty() {
             snapshots.store.put(&name.to_string(), object.clone()).await?;
@@ -156,7 +154,7 @@ impl Group {
         self.batches.pop_front();
         for (task, segment) in segments {
             if self.tasks[task].stack.kind == kind::FIELD {
-                snapshots.directories.add_written(&secret, &segment, &object);
+                snapshots.value_indexes.add_written(&secret, &segment, &object);
             }
             let continues = !self.outputs[task].is_empty() || self.tasks[task].inputs[0].continues;
             self.outputs[task].push(Segment { continues, ..segment });
@@ -174,7 +172,7 @@ impl Group {
             let start = stack.windows(task.inputs.len()).position(|window| window == task.inputs);
             let start = start.expect("no other job touches this one's inputs");
             stack.splice(start..start + task.inputs.len(), output);
-            writer.snapshots.directories.remove(&task.inputs);
+            writer.snapshots.value_indexes.remove(&task.inputs);
         }
         manifest.forget_unused_objects();
     }
@@ -184,13 +182,13 @@ impl Group {
 fn encode(
     name: ObjectName,
     secret: Secret,
-    settings: &Settings,
+    tuning: &Tuning,
     batch: &[Slice],
     bottom: &[bool],
     time: u64,
 ) -> Result<(Bytes, Vec<(usize, Segment)>), Error> {
     let entry_bytes = batch.iter().map(Slice::bytes).sum::<u64>() as usize;
-    let mut object = SegmentWriter::new(name, secret, settings, entry_bytes);
+    let mut object = SegmentWriter::new(name, secret, tuning, entry_bytes);
     for slice in batch {
         slice.merge(|(key, value)| {
             let has_expired = key[0] == kind::EXPIRING && expiry::has_expired(&key[1..], time);
@@ -207,13 +205,15 @@ fn encode(
 
 /// Drops the tasks whose survey finds too little garbage. It needs only directories.
 async fn worth_merging(writer: &Writer, mut tasks: Vec<Task>) -> Result<Vec<Task>, Error> {
-    let surveys: Vec<_> = tasks.extract_if(.., |task| task.survey).collect();
-    let segments = Vec::from_iter(surveys.iter().flat_map(|task| task.inputs.iter().copied()));
-    let mut directories = writer.snapshots.directories(writer.secret, &segments).await?.into_iter();
-    for task in surveys {
-        let stack = Vec::from_iter(directories.by_ref().take(task.inputs.len()));
+    let garbage_counts: Vec<_> = tasks.extract_if(.., |task| task.count_garbage).collect();
+    let segments =
+        Vec::from_iter(garbage_counts.iter().flat_map(|task| task.inputs.iter().copied()));
+    let mut value_indexes =
+        writer.snapshots.value_indexes(writer.secret, &segments).await?.into_iter();
+    for task in garbage_counts {
+        let stack = Vec::from_iter(value_indexes.by_ref().take(task.inputs.len()));
         let live = writer.snapshots.spawner.run(move || live_bytes(&stack)).await;
-        if writer.state.lock().policy.surveyed(&task, live) {
+        if writer.state.lock().policy.record_garbage(&task, live) {
             tasks.push(task);
         }
     }
@@ -221,7 +221,7 @@ async fn worth_merging(writer: &Writer, mut tasks: Vec<Task>) -> Result<Vec<Task
 }
 
 /// Exact, but for the few keys that share a hash.
-fn live_bytes(stack: &[Arc<Directory>]) -> u64 {
-    let blocks = stack.iter().flat_map(|directory| directory.blocks());
+fn live_bytes(stack: &[Arc<ValueIndex>]) -> u64 {
+    let blocks = stack.iter().flat_map(|value_index| value_index.blocks());
     BTreeMap::from_iter(blocks.map(|(hash, block)| (hash, block.bytes))).values().sum()
 }

@@ -39,7 +39,7 @@ impl Snapshots {
         }
         let ids = Vec::from_iter(stacks.keys());
         let slices = self
-            .batches(stacks.values().map(Vec::as_slice).collect(), self.settings.slice_bytes)
+            .batches(stacks.values().map(Vec::as_slice).collect(), self.tuning.slice_bytes)
             .await?
             .concat();
         let mut delta: BTreeMap<_, Vec<_>> = BTreeMap::new();

@@ -30,7 +30,7 @@ impl Extent {
 impl Snapshots {
     /// Returns the bytes of each extent. Those that lie close together share a request.
     pub(crate) async fn fetch(&self, extents: &[Extent]) -> Result<Vec<Bytes>, Error> {
-        self.fetch_across(extents, self.settings.small_bytes()).await
+        self.fetch_across(extents, self.tuning.small_bytes()).await
     }
 
     pub(crate) async fn fetch_across(
@@ -38,7 +38,7 @@ impl Snapshots {
         extents: &[Extent],
         widest_gap: u64,
     ) -> Result<Vec<Bytes>, Error> {
-        let spans = cover(extents, widest_gap, self.settings.slice_bytes / 4);
+        let spans = cover(extents, widest_gap, self.tuning.slice_bytes / 4);
         let requests = stream::iter(spans.clone()).map(|span| self.get(span));
         let bodies: Vec<Bytes> = requests.buffered(PARALLEL_REQUESTS).try_collect().await?;
         let cut = |extent: &Extent| {

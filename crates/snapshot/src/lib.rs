@@ -33,8 +33,8 @@ mod block;
 mod claim;
 mod clean;
 mod compaction;
+mod compression;
 mod delta;
-mod directory;
 mod error;
 mod expiry;
 mod fetch;
@@ -43,16 +43,16 @@ mod manifest;
 mod memory;
 mod merge;
 mod name;
-mod packing;
 mod policy;
 mod progress;
-mod recall;
+mod reply_lookup;
 mod segment;
-mod settings;
 mod sharing;
 mod slice;
 mod spawner;
 mod store;
+mod tuning;
+mod value_index;
 mod values;
 mod writer;
 
@@ -69,10 +69,10 @@ pub use error::Error;
 pub use load::Sink;
 pub use memory::MemoryStore;
 pub use progress::LoadProgress;
-pub use settings::Settings;
 pub use sharing::{SharedRead, SharedReaders};
 pub use spawner::{InlineSpawner, Spawner};
 pub use store::{Listed, ObjectStore, Part};
+pub use tuning::Tuning;
 pub use writer::{Staged, Writer};
 
 /// One cluster's snapshots: [`load`](Self::load) partitions from them, [`resume`](Self::resume)
@@ -81,12 +81,12 @@ pub use writer::{Staged, Writer};
 pub struct Snapshots {
     store: Arc<dyn ObjectStore>,
     spawner: Arc<dyn Spawner>,
-    settings: Settings,
-    directories: directory::Directories,
+    tuning: Tuning,
+    value_indexes: value_index::ValueIndexes,
 }
 
 impl Snapshots {
-    pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, settings: Settings) -> Self {
-        Self { store, spawner, settings, directories: Default::default() }
+    pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, tuning: Tuning) -> Self {
+        Self { store, spawner, tuning, value_indexes: Default::default() }
     }
 }

@@ -66,7 +66,7 @@ impl Snapshots {
     }
 
     /// The same without their large values, which [`Writer::fetch_value`](crate::Writer::fetch_value) can bring later.
-    pub async fn load_lean<S: Sink>(
+    pub async fn load_without_values<S: Sink>(
         &self,
         checkpoint: &Checkpoint,
         partitions: &[PartitionId],
@@ -85,13 +85,13 @@ impl Snapshots {
         partitions: &[PartitionId],
     ) -> Result<Vec<S>, Error> {
         let wanted = manifest.partitions.into_iter().collect();
-        let groups = pack(wanted, self.settings.slice_bytes, |(_, stacks): &(_, Stacks)| {
+        let groups = pack(wanted, self.tuning.slice_bytes, |(_, stacks): &(_, Stacks)| {
             let hashes: u64 = hashed_for::<S>(stacks).map(|segment| segment.hash_bytes).sum();
             hashes + wanted_by::<S>(stacks).map(block_bytes).sum::<u64>()
         });
         let loads = stream::iter(groups).map(|group| self.load_group(group, &checkpoint.view));
         let mut loaded: BTreeMap<_, S> =
-            loads.buffer_unordered(self.settings.parallel_groups).try_concat().await?;
+            loads.buffer_unordered(self.tuning.parallel_groups).try_concat().await?;
         Ok(partitions
             .iter()
             .map(|id| loaded.remove(id).expect("no partition is named twice"))
@@ -139,7 +139,7 @@ impl Snapshots {
             stacks.extend(wanted_by::<S>(kinds));
             partition_of.resize(stacks.len(), *id);
         }
-        let batches = stream::iter(self.batches(stacks, self.settings.slice_bytes).await?);
+        let batches = stream::iter(self.batches(stacks, self.tuning.slice_bytes).await?);
         let mut batches = pin!(batches.map(|batch| self.fill(batch)).buffered(BATCHES_AHEAD));
 
         let mut sinks: BTreeMap<_, _> =

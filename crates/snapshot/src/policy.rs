@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use epochwright_engine::{PartitionId, kind};
 
-use crate::Settings;
+use crate::Tuning;
 use crate::manifest::{Manifest, StackId};
 use crate::name::{ObjectName, Origin};
 use crate::segment::{Segment, block_bytes};
@@ -33,9 +33,9 @@ const SURVEY_CHECKPOINTS: u64 = 64;
 const PINNED_PERCENT: u64 = 25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Lane {
-    Sweep,
-    Deep,
+pub(crate) enum CompactionKind {
+    Minor,
+    Major,
 }
 
 /// Consecutive segments of one stack, to be replaced by their merge.
@@ -45,13 +45,18 @@ pub(crate) struct Task {
     pub inputs: Vec<Segment>,
     /// Nothing older lies below, so marks of deletion can go.
     pub bottom: bool,
-    /// Count the live bytes first, and go on only if [`Policy::surveyed`] says so.
-    pub survey: bool,
+    /// Count the live bytes first, and go on only if [`Policy::record_garbage`] says so.
+    pub count_garbage: bool,
 }
 
 impl Task {
     fn new(stack: StackId, segments: &[Segment], start: usize, end: usize) -> Self {
-        Self { stack, inputs: segments[start..end].to_vec(), bottom: start == 0, survey: false }
+        Self {
+            stack,
+            inputs: segments[start..end].to_vec(),
+            bottom: start == 0,
+            count_garbage: false,
+        }
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -61,33 +66,33 @@ impl Task {
 
 /// What a partition's large fields were when last counted. A new owner just counts again.
 #[derive(Clone, Copy, Default)]
-struct Survey {
+struct GarbageCount {
     bytes: u64,
     live: u64,
     checkpoint: u64,
 }
 
 pub(crate) struct Policy {
-    settings: Settings,
+    tuning: Tuning,
     /// The lanes that have a job, each with those of its inputs that expire.
-    busy: BTreeMap<Lane, BTreeSet<Segment>>,
+    busy: BTreeMap<CompactionKind, BTreeSet<Segment>>,
     /// The cluster's, at the newest checkpoint.
     pub time: u64,
-    surveys: BTreeMap<PartitionId, Survey>,
+    garbage_counts: BTreeMap<PartitionId, GarbageCount>,
     checkpoints: u64,
-    swept_at: u64,
+    last_minor_at: u64,
 }
 
 impl Policy {
-    pub(crate) fn new(settings: Settings) -> Self {
-        assert!(settings.fan_in >= 2, "a merge takes at least two runs");
+    pub(crate) fn new(tuning: Tuning) -> Self {
+        assert!(tuning.fan_in >= 2, "a merge takes at least two runs");
         Self {
-            settings,
+            tuning,
             busy: BTreeMap::new(),
             time: 0,
-            surveys: BTreeMap::new(),
+            garbage_counts: BTreeMap::new(),
             checkpoints: 0,
-            swept_at: 0,
+            last_minor_at: 0,
         }
     }
 
@@ -96,26 +101,30 @@ impl Policy {
     }
 
     /// The next job, if one is due. Its lane is then busy until [`release`](Self::release).
-    pub(crate) fn plan(&mut self, manifest: &Manifest) -> Option<(Lane, Vec<Task>)> {
-        let mut free =
-            [Lane::Sweep, Lane::Deep].into_iter().filter(|lane| !self.busy.contains_key(lane));
-        let (lane, tasks) = free.find_map(|lane| {
-            let tasks = match lane {
-                Lane::Sweep => self.sweep(manifest),
-                Lane::Deep => self.deep(manifest),
+    pub(crate) fn plan(&mut self, manifest: &Manifest) -> Option<(CompactionKind, Vec<Task>)> {
+        let mut free = [CompactionKind::Minor, CompactionKind::Major]
+            .into_iter()
+            .filter(|compaction_kind| !self.busy.contains_key(compaction_kind));
+        let (compaction_kind, tasks) = free.find_map(|compaction_kind| {
+            let tasks = match compaction_kind {
+                CompactionKind::Minor => self.plan_minor(manifest),
+                CompactionKind::Major => self.plan_major(manifest),
             };
-            (!tasks.is_empty()).then_some((lane, tasks))
+            (!tasks.is_empty()).then_some((compaction_kind, tasks))
         })?;
         let inputs = tasks.iter().flat_map(|task| &task.inputs);
-        self.busy.insert(lane, inputs.filter(|input| input.expiry.is_some()).copied().collect());
-        if lane == Lane::Sweep {
-            self.swept_at = self.checkpoints;
+        self.busy.insert(
+            compaction_kind,
+            inputs.filter(|input| input.expiry.is_some()).copied().collect(),
+        );
+        if compaction_kind == CompactionKind::Minor {
+            self.last_minor_at = self.checkpoints;
         }
-        Some((lane, tasks))
+        Some((compaction_kind, tasks))
     }
 
-    pub(crate) fn release(&mut self, lane: Lane) {
-        self.busy.remove(&lane);
+    pub(crate) fn release(&mut self, compaction_kind: CompactionKind) {
+        self.busy.remove(&compaction_kind);
     }
 
     pub(crate) fn is_expiring_input(&self, segment: &Segment) -> bool {
@@ -123,35 +132,37 @@ impl Policy {
     }
 
     /// Takes the count of live bytes in a task's inputs, and says whether to merge them.
-    pub(crate) fn surveyed(&mut self, task: &Task, live: u64) -> bool {
+    pub(crate) fn record_garbage(&mut self, task: &Task, live: u64) -> bool {
         let merge = exceeds(task.bytes(), live, FIELDS_GARBAGE_PERCENT);
         let bytes = if merge { live } else { task.bytes() };
-        self.surveys
-            .insert(task.stack.partition, Survey { bytes, live, checkpoint: self.checkpoints });
+        self.garbage_counts.insert(
+            task.stack.partition,
+            GarbageCount { bytes, live, checkpoint: self.checkpoints },
+        );
         merge
     }
 
-    fn awaits_sweep(&self, segment: &Segment) -> bool {
+    fn awaits_minor(&self, segment: &Segment) -> bool {
         matches!(segment.object.origin, Origin::Checkpoint { .. })
-            && segment.block_bytes < self.settings.small_bytes()
+            && segment.block_bytes < self.tuning.small_bytes()
     }
 
-    fn unswept_objects(&self, manifest: &Manifest) -> BTreeSet<ObjectName> {
-        manifest.segments().filter(|s| self.awaits_sweep(s)).map(|s| s.object).collect()
+    fn unmerged_objects(&self, manifest: &Manifest) -> BTreeSet<ObjectName> {
+        manifest.segments().filter(|s| self.awaits_minor(s)).map(|s| s.object).collect()
     }
 
-    fn sweep(&self, manifest: &Manifest) -> Vec<Task> {
+    fn plan_minor(&self, manifest: &Manifest) -> Vec<Task> {
         let mut tasks = Vec::new();
         // Writes may stop short of the count, and the deep lane cannot see past what is unswept.
-        let enough = self.settings.sweep_checkpoints;
-        let overdue = self.checkpoints >= self.swept_at + 4 * enough as u64;
-        if self.unswept_objects(manifest).len() < enough && !overdue {
+        let enough = self.tuning.minor_checkpoints;
+        let overdue = self.checkpoints >= self.last_minor_at + 4 * enough as u64;
+        if self.unmerged_objects(manifest).len() < enough && !overdue {
             return tasks;
         }
         for (id, stack) in manifest.stacks() {
             let mut start = 0;
-            for stretch in stack.chunk_by(|a, b| self.awaits_sweep(a) == self.awaits_sweep(b)) {
-                if self.awaits_sweep(&stretch[0]) {
+            for stretch in stack.chunk_by(|a, b| self.awaits_minor(a) == self.awaits_minor(b)) {
+                if self.awaits_minor(&stretch[0]) {
                     tasks.push(Task::new(id, stack, start, start + stretch.len()));
                 }
                 start += stretch.len();
@@ -160,16 +171,16 @@ impl Policy {
         tasks
     }
 
-    fn deep(&self, manifest: &Manifest) -> Vec<Task> {
+    fn plan_major(&self, manifest: &Manifest) -> Vec<Task> {
         let due = manifest.stacks().filter_map(|(id, stack)| {
-            let swept = stack.iter().take_while(|segment| !self.awaits_sweep(segment)).count();
-            self.merge_due(id, &stack[..swept]).or_else(|| self.rewrite_due(id, &stack[..swept]))
+            let merged = stack.iter().take_while(|segment| !self.awaits_minor(segment)).count();
+            self.merge_due(id, &stack[..merged]).or_else(|| self.rewrite_due(id, &stack[..merged]))
         });
         // One long merge a job: more would keep the short ones waiting, and none would starve it.
         let (long, mut tasks): (Vec<_>, Vec<_>) =
-            due.partition(|task| task.bytes() > 4 * self.settings.slice_bytes);
+            due.partition(|task| task.bytes() > 4 * self.tuning.slice_bytes);
         tasks.extend(long.into_iter().max_by_key(|task| runs(&task.inputs).count()));
-        if tasks.is_empty() { self.evacuate(manifest) } else { tasks }
+        if tasks.is_empty() { self.rewrite_sparse_objects(manifest) } else { tasks }
     }
 
     fn merge_due(&self, id: StackId, stack: &[Segment]) -> Option<Task> {
@@ -181,11 +192,11 @@ impl Policy {
         match id.kind {
             kind::REPLY | kind::EXPIRING => {}
             kind::CARRIED => return Some(all()),
-            kind::FIELD if self.survey_due(id, bytes) => {
-                return Some(Task { survey: true, ..all() });
+            kind::FIELD if self.garbage_count_due(id, bytes) => {
+                return Some(Task { count_garbage: true, ..all() });
             }
             // A run this big already reads at nearly the store's full speed.
-            kind::FIELD => biggest_tier = self.settings.merged_bytes() / 4,
+            kind::FIELD => biggest_tier = self.tuning.merged_bytes() / 4,
             _ if exceeds(bytes, block_bytes(oldest), ROWS_GROWTH_PERCENT) => return Some(all()),
             _ => {}
         }
@@ -196,7 +207,7 @@ impl Policy {
         for run in runs.iter().rev().take_while(|run| block_bytes(run) < biggest_tier) {
             start -= run.len();
             // Half a run short of the full count, since "equal" runs differ a little.
-            if 2 * newer >= (2 * self.settings.fan_in - 3) * block_bytes(run) {
+            if 2 * newer >= (2 * self.tuning.fan_in - 3) * block_bytes(run) {
                 outgrown = Some(start);
             }
             newer += block_bytes(run);
@@ -209,18 +220,18 @@ impl Policy {
         stack.iter().position(is_due).map(|at| Task::new(id, stack, at, at + 1))
     }
 
-    fn survey_due(&self, id: StackId, bytes: u64) -> bool {
-        let last = self.surveys.get(&id.partition).copied().unwrap_or_default();
+    fn garbage_count_due(&self, id: StackId, bytes: u64) -> bool {
+        let last = self.garbage_counts.get(&id.partition).copied().unwrap_or_default();
         exceeds(bytes, last.live, FIELDS_GARBAGE_PERCENT)
             || (bytes != last.bytes && self.checkpoints >= last.checkpoint + SURVEY_CHECKPOINTS)
     }
 
     /// Another worker's segments count as dead here. So after a move the owners soon stop sharing
     /// objects, and each can bound its own waste alone.
-    fn evacuate(&self, manifest: &Manifest) -> Vec<Task> {
-        let unswept = self.unswept_objects(manifest);
+    fn rewrite_sparse_objects(&self, manifest: &Manifest) -> Vec<Task> {
+        let unmerged = self.unmerged_objects(manifest);
         let mut live: BTreeMap<ObjectName, u64> = BTreeMap::new();
-        for segment in manifest.segments().filter(|segment| !unswept.contains(&segment.object)) {
+        for segment in manifest.segments().filter(|segment| !unmerged.contains(&segment.object)) {
             *live.entry(segment.object).or_default() += segment.bytes();
         }
         let all_live = live.values().sum();
@@ -228,18 +239,18 @@ impl Policy {
 
         let mut emptiest_first: Vec<_> = live.into_iter().collect();
         emptiest_first.sort_by_key(|(object, live)| live * 1000 / manifest.objects[object]);
-        let mut doomed = BTreeSet::new();
+        let mut sparse = BTreeSet::new();
         for (object, live) in emptiest_first {
             if !exceeds(pinned, all_live, PINNED_PERCENT) {
                 break;
             }
             pinned -= manifest.objects[&object] - live;
-            doomed.insert(object);
+            sparse.insert(object);
         }
 
         let mut tasks = Vec::new();
         for (id, stack) in manifest.stacks() {
-            let places = (0..stack.len()).filter(|&i| doomed.contains(&stack[i].object));
+            let places = (0..stack.len()).filter(|&i| sparse.contains(&stack[i].object));
             tasks.extend(places.map(|i| Task::new(id, stack, i, i + 1)));
         }
         tasks

@@ -23,7 +23,7 @@ use crate::block::Framing;
 use crate::expiry::Expiry;
 use crate::fetch::Extent;
 use crate::name::ObjectName;
-use crate::{Error, Settings, packing};
+use crate::{Error, Tuning, compression};
 
 /// A key and its value, or `None` where it was deleted.
 pub(crate) type Entry<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -139,13 +139,13 @@ impl<L> SegmentWriter<L> {
     pub(crate) fn new(
         object: ObjectName,
         secret: Secret,
-        settings: &Settings,
+        tuning: &Tuning,
         entry_bytes: usize,
     ) -> Self {
         Self {
             framing: Framing::new(object),
             secret,
-            block_bytes: settings.block_bytes,
+            block_bytes: tuning.block_bytes,
             bytes: Vec::with_capacity(entry_bytes + entry_bytes / 8),
             segment_start: 0,
             block_start: 0,
@@ -164,7 +164,7 @@ impl<L> SegmentWriter<L> {
         if self.bytes.len() == self.block_start {
             Framing::begin(&mut self.bytes);
             self.body_start = self.bytes.len();
-            packing::begin(&mut self.bytes);
+            compression::begin(&mut self.bytes);
             key.clone_into(&mut self.first_key);
         }
         key.clone_into(&mut self.last_key);
@@ -195,7 +195,7 @@ impl<L> SegmentWriter<L> {
         let block_bytes = (self.bytes.len() - self.segment_start) as u64;
         Framing::begin(&mut self.bytes);
         postcard::to_io(&self.index, &mut self.bytes).expect("a vector takes any write");
-        let index_bytes = self.seal_block();
+        let index_bytes = self.finish_block();
 
         let offset = self.segment_start as u64;
         self.segment_start = self.bytes.len();
@@ -224,7 +224,7 @@ impl<L> SegmentWriter<L> {
                 segment.hash_offset = self.bytes.len() as u64;
                 Framing::begin(&mut self.bytes);
                 self.bytes.extend_from_slice(&hashes);
-                segment.hash_bytes = self.seal_block();
+                segment.hash_bytes = self.finish_block();
             }
             segments.push((label, segment));
         }
@@ -234,13 +234,13 @@ impl<L> SegmentWriter<L> {
     fn end_block(&mut self) {
         // Large values are most of the bytes, seldom shrink, and are best read in place.
         if self.first_key[0] != kind::FIELD {
-            packing::compress(&mut self.bytes, self.body_start);
+            compression::compress(&mut self.bytes, self.body_start);
         }
-        let bytes = self.seal_block();
+        let bytes = self.finish_block();
         self.index.push((self.first_key.clone().into(), self.last_key.clone().into(), bytes));
     }
 
-    fn seal_block(&mut self) -> u64 {
+    fn finish_block(&mut self) -> u64 {
         let start = std::mem::replace(&mut self.block_start, self.bytes.len());
         self.framing.close(&mut self.bytes[start..], start as u64);
         (self.block_start - start) as u64
@@ -258,7 +258,8 @@ impl<'a> Blocks<'a> {
         let (framing, mut bodies) = (Framing::new(extent.object), Vec::new());
         while !bytes.is_empty() {
             let (body, rest) = framing.open(bytes, extent.end() - bytes.len() as u64)?;
-            bodies.push(packing::unpack(body).map_err(|why| Error::corrupt(extent.object, why))?);
+            bodies
+                .push(compression::decode(body).map_err(|why| Error::corrupt(extent.object, why))?);
             bytes = rest;
         }
         Ok(Self { object: extent.object, bodies })

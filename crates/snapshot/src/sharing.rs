@@ -77,7 +77,7 @@ impl Snapshots {
         let mut sharing = SharingStore { store, readers, manifests, spans: BTreeMap::new() };
         let with = |store| Self { store: Arc::new(store), ..self.clone() };
         for (owner, manifest) in with(sharing.clone()).manifests(checkpoint, owners).await? {
-            for span in spans(&manifest, self.settings.small_bytes()) {
+            for span in spans(&manifest, self.tuning.small_bytes()) {
                 let spans = sharing.spans.entry(span.object.to_string()).or_default();
                 spans.push((owner, span.offset..span.end()));
             }

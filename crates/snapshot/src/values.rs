@@ -13,9 +13,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochwright_engine::{Absent, Found, kind};
 
-use crate::directory::{Directory, key_hash};
 use crate::fetch::Extent;
 use crate::segment::{Blocks, Segment};
+use crate::value_index::{ValueIndex, key_hash};
 use crate::{Error, Writer};
 
 impl Writer {
@@ -48,10 +48,10 @@ impl Writer {
         with_neighbours: bool,
     ) -> Result<Vec<Found>, Error> {
         let (snapshots, hash) = (&self.snapshots, key_hash(&self.secret, &wanted.key));
-        let window = if with_neighbours { snapshots.settings.neighbourhood_bytes() } else { 1 };
-        for directory in self.directories_of(wanted, stack).await?.iter().rev() {
-            for block in Vec::from_iter(directory.find(hash)) {
-                let extent = directory.around(block, window);
+        let window = if with_neighbours { snapshots.tuning.neighbourhood_bytes() } else { 1 };
+        for value_index in self.value_indexes_of(wanted, stack).await?.iter().rev() {
+            for block in Vec::from_iter(value_index.find(hash)) {
+                let extent = value_index.around(block, window);
                 let (bytes, wanted) = (snapshots.get(extent).await?, wanted.clone());
                 let found = snapshots.spawner.run(move || decode(extent, &bytes, &wanted)).await?;
                 if let Some(found) = found {
@@ -64,14 +64,14 @@ impl Writer {
     }
 
     /// One lookup of a partition reads its indexes, while the others wait.
-    async fn directories_of(
+    async fn value_indexes_of(
         &self,
         wanted: &Absent,
         stack: &[Segment],
-    ) -> Result<Vec<Arc<Directory>>, Error> {
+    ) -> Result<Vec<Arc<ValueIndex>>, Error> {
         let turns = Arc::clone(self.state.lock().index_reads.entry(wanted.partition).or_default());
         let _turn = turns.lock().await;
-        self.snapshots.directories(self.secret, stack).await
+        self.snapshots.value_indexes(self.secret, stack).await
     }
 }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::manifest::{Manifest, StackId, Stacks, incarnation};
 use crate::name::{ObjectName, Origin};
 use crate::policy::Policy;
-use crate::recall::Cache;
+use crate::reply_lookup::Cache;
 use crate::segment::{Entry, Segment, SegmentWriter};
 use crate::{Error, Snapshots};
 
@@ -66,8 +66,8 @@ impl Snapshots {
             }
         };
         let manifest = Manifest { incarnation: incarnation(view, worker), ..manifest };
-        self.directories.keep_only(&manifest);
-        let (policy, index_reads) = (Policy::new(self.settings), BTreeMap::new());
+        self.value_indexes.keep_only(&manifest);
+        let (policy, index_reads) = (Policy::new(self.tuning), BTreeMap::new());
         let state = State { manifest, policy, index_reads, staged: None, stored: None };
         let state = Arc::new(Mutex::new(state));
         Ok(Writer {
@@ -104,15 +104,14 @@ impl Writer {
     fn encode(self, epoch: Epoch, changes: &[(PartitionId, Changes)]) -> Staged {
         let name = self.name(Origin::Checkpoint { epoch });
         let entry_bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
-        let mut object =
-            SegmentWriter::new(name, self.secret, &self.snapshots.settings, entry_bytes);
+        let mut object = SegmentWriter::new(name, self.secret, &self.snapshots.tuning, entry_bytes);
         for ((kind, partition), entries) in by_stack(changes) {
             entries.into_iter().for_each(|entry| object.push(entry));
             object.end_segment(StackId { partition, kind });
         }
         let (mut object, segments) = object.finish();
         for (_, segment) in segments.iter().filter(|(id, _)| id.kind == kind::FIELD) {
-            self.snapshots.directories.add_written(&self.secret, segment, &object);
+            self.snapshots.value_indexes.add_written(&self.secret, segment, &object);
         }
 
         let mut manifest = self.state.lock().manifest.clone();

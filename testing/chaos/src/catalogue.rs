@@ -5,17 +5,17 @@ use std::time::Duration;
 use epochwright_local::Manifest;
 use epochwright_local::Role::{self, Coordinator, Gateway, Log, Store, Support, Worker};
 
-use crate::harm::Action::{self, Delay, Freeze, Kill, Throttle};
-use crate::harm::Direction::{self, Both, Callers, Incoming, Outgoing};
-use crate::harm::Disk::{Empty, Old, Own};
-use crate::harm::Harm;
+use crate::injection::Action::{self, Delay, Freeze, Kill, Throttle};
+use crate::injection::Direction::{self, Both, Callers, Incoming, Outgoing};
+use crate::injection::Disk::{Empty, Old, Own};
+use crate::injection::Injection;
 
 pub(crate) struct Fault {
     pub name: &'static str,
     pub target: Target,
     /// How long a trial holds it.
     pub seconds: u64,
-    harms: fn(&Cast) -> Vec<Harm>,
+    injections: fn(&VictimPicker) -> Vec<Injection>,
 }
 
 /// What the cluster aims for, which is much more than it promises.
@@ -24,7 +24,7 @@ pub(crate) enum Target {
     /// Commits resume, and never again pause, for longer than this many seconds.
     Resumes(u64),
     /// The victim loses its partitions within this many seconds, and does not get them back.
-    Relieved(u64),
+    Evicted(u64),
     /// No view changes, and commits do not pause.
     Unnoticed,
     /// The same, and checkpoints go on too.
@@ -32,7 +32,7 @@ pub(crate) enum Target {
     PromisesOnly,
 }
 
-use Target::{Checkpoints, PromisesOnly, Relieved, Resumes, Unnoticed};
+use Target::{Checkpoints, Evicted, PromisesOnly, Resumes, Unnoticed};
 
 /// Into the recovery from a kill, which begins within a tenth of a second.
 const DURING_RECOVERY: Duration = Duration::from_millis(120);
@@ -43,9 +43,9 @@ pub(crate) const CATALOGUE: &[Fault] = &[
     fault("wipe-worker", Resumes(2), 8, |c| c.one(Worker, Kill(Empty))),
     fault("old-disk-worker", Resumes(2), 8, |c| c.one(Worker, Kill(Old))),
     fault("freeze-worker", Resumes(3), 8, |c| c.one(Worker, Freeze)),
-    fault("kill-two-workers", Resumes(2), 8, |c| vec![harm(Kill(Own), c.some(Worker, 2))]),
+    fault("kill-two-workers", Resumes(2), 8, |c| vec![injection(Kill(Own), c.some(Worker, 2))]),
     fault("kill-during-recovery", Resumes(2), 8, |c| {
-        let second = Harm { after: DURING_RECOVERY, ..harm(Kill(Own), c.next(Worker)) };
+        let second = Injection { after: DURING_RECOVERY, ..injection(Kill(Own), c.next(Worker)) };
         [c.one(Worker, Kill(Own)), vec![second]].concat()
     }),
     fault("cut-worker", Resumes(3), 8, |c| c.isolate(Worker, Both)),
@@ -60,10 +60,10 @@ pub(crate) const CATALOGUE: &[Fault] = &[
     fault("split-workers", Resumes(3), 8, |c| {
         let mut side = c.all(Worker);
         let peers = side.split_off(side.len() / 2);
-        vec![harm(Action::Cut { peers, loses: Both }, side)]
+        vec![injection(Action::Cut { peers, loses: Both }, side)]
     }),
-    fault("throttle-worker", Relieved(10), 25, |c| c.one(Worker, Throttle)),
-    fault("delay-worker", Relieved(10), 25, |c| c.one(Worker, Delay)),
+    fault("throttle-worker", Evicted(10), 25, |c| c.one(Worker, Throttle)),
+    fault("delay-worker", Evicted(10), 25, |c| c.one(Worker, Delay)),
     // For a load that keeps one worker, or all of them, busy.
     fault("nothing", Checkpoints, 20, |_| Vec::new()),
 
@@ -82,24 +82,24 @@ pub(crate) const CATALOGUE: &[Fault] = &[
     fault("freeze-log", Resumes(5), 10, |c| c.one(Log, Freeze)),
     fault("wipe-log", Resumes(5), 10, |c| c.one(Log, Kill(Empty))),
     fault("old-disk-log", Resumes(5), 10, |c| c.one(Log, Kill(Old))),
-    fault("old-disk-log-no-witness", PromisesOnly, 15, |c| forget_unwitnessed(c.all(Log))),
+    fault("old-disk-log-stale-majority", PromisesOnly, 15, |c| stale_majority(c.all(Log))),
     fault("cut-log", Resumes(5), 10, |c| c.isolate(Log, Both)),
     fault("cut-log-inbound", Resumes(5), 10, |c| c.isolate(Log, Callers)),
-    fault("no-log-majority", PromisesOnly, 10, |c| vec![harm(Kill(Own), c.some(Log, 2))]),
+    fault("no-log-majority", PromisesOnly, 10, |c| vec![injection(Kill(Own), c.some(Log, 2))]),
 
     fault("kill-store", Unnoticed, 10, |c| c.one(Store, Kill(Own))),
     fault("freeze-store", Unnoticed, 10, |c| c.one(Store, Freeze)),
     fault("wipe-store", Unnoticed, 10, |c| c.one(Store, Kill(Empty))),
     fault("old-disk-store", Unnoticed, 10, |c| c.one(Store, Kill(Old))),
-    fault("old-disk-store-no-witness", PromisesOnly, 15, |c| forget_unwitnessed(c.all(Store))),
+    fault("old-disk-store-stale-majority", PromisesOnly, 15, |c| stale_majority(c.all(Store))),
     fault("cut-store", Unnoticed, 10, |c| c.isolate(Store, Both)),
     fault("kill-store-support", Unnoticed, 10, |c| c.one(Support, Kill(Own))),
     fault("freeze-store-support", Unnoticed, 10, |c| c.one(Support, Freeze)),
     fault("old-disk-store-support", Unnoticed, 10, |c| c.one(Support, Kill(Old))),
     fault("store-down", Unnoticed, 20, |c| c.every(Store, Kill(Own))),
 
-    fault("freeze-everything", PromisesOnly, 10, |c| vec![harm(Freeze, c.everyone())]),
-    fault("kill-everything", PromisesOnly, 2, |c| vec![harm(Kill(Own), c.everyone())]),
+    fault("freeze-everything", PromisesOnly, 10, |c| vec![injection(Freeze, c.everyone())]),
+    fault("kill-everything", PromisesOnly, 2, |c| vec![injection(Kill(Own), c.everyone())]),
 ];
 
 /// These take too long to be drawn at random.
@@ -110,16 +110,20 @@ pub(crate) const LONG_FAULTS: &[Fault] = &[
         let workers = c.all(Worker);
         let pair = workers.iter().step_by(workers.len().div_ceil(2).max(1)).cloned().collect();
         vec![
-            Harm { lasts: Some(outage), ..harm(Kill(Own), c.all(Store)) },
-            Harm { after: outage, ..harm(Kill(Empty), pair) },
+            Injection { lasts: Some(outage), ..injection(Kill(Own), c.all(Store)) },
+            Injection { after: outage, ..injection(Kill(Empty), pair) },
         ]
     }),
     // The same, but every worker is lost, and starts again at once with an empty disk.
     fault("store-down-then-all-workers", PromisesOnly, 25, |c| {
         let (outage, moment) = (Duration::from_secs(60), Duration::from_millis(200));
         vec![
-            Harm { lasts: Some(outage), ..harm(Kill(Own), c.all(Store)) },
-            Harm { after: outage, lasts: Some(moment), ..harm(Kill(Empty), c.all(Worker)) },
+            Injection { lasts: Some(outage), ..injection(Kill(Own), c.all(Store)) },
+            Injection {
+                after: outage,
+                lasts: Some(moment),
+                ..injection(Kill(Empty), c.all(Worker))
+            },
         ]
     }),
 ];
@@ -128,9 +132,9 @@ const fn fault(
     name: &'static str,
     target: Target,
     seconds: u64,
-    harms: fn(&Cast) -> Vec<Harm>,
+    injections: fn(&VictimPicker) -> Vec<Injection>,
 ) -> Fault {
-    Fault { name, target, seconds, harms }
+    Fault { name, target, seconds, injections }
 }
 
 impl Fault {
@@ -139,28 +143,30 @@ impl Fault {
     }
 
     /// Its harms, with the victims that `turn` picks. `None` if the cluster has no such nodes.
-    pub(crate) fn harms(&self, manifest: &Manifest, turn: usize) -> Option<Vec<Harm>> {
-        let harms = (self.harms)(&Cast { manifest, turn });
-        let has_victims = |harm: &Harm| match &harm.action {
-            Action::Cut { peers, .. } => !peers.is_empty() && !harm.nodes.is_empty(),
-            _ => !harm.nodes.is_empty(),
+    pub(crate) fn injections(&self, manifest: &Manifest, turn: usize) -> Option<Vec<Injection>> {
+        let injections = (self.injections)(&VictimPicker { manifest, turn });
+        let has_victims = |injection: &Injection| match &injection.action {
+            Action::Cut { peers, .. } => !peers.is_empty() && !injection.nodes.is_empty(),
+            _ => !injection.nodes.is_empty(),
         };
-        harms.iter().all(has_victims).then_some(harms)
+        injections.iter().all(has_victims).then_some(injections)
     }
 
     pub(crate) fn needs_network(&self) -> bool {
         let nobody = Manifest::default();
-        (self.harms)(&Cast { manifest: &nobody, turn: 0 }).iter().any(Harm::needs_network)
+        (self.injections)(&VictimPicker { manifest: &nobody, turn: 0 })
+            .iter()
+            .any(Injection::needs_network)
     }
 }
 
 /// Picks victims. The nodes of each role take turns.
-struct Cast<'a> {
+struct VictimPicker<'a> {
     manifest: &'a Manifest,
     turn: usize,
 }
 
-impl Cast<'_> {
+impl VictimPicker<'_> {
     fn everyone(&self) -> Vec<String> {
         self.manifest.processes.iter().map(|node| node.name.clone()).collect()
     }
@@ -181,35 +187,35 @@ impl Cast<'_> {
         self.all(role).into_iter().skip(1).take(1).collect()
     }
 
-    fn one(&self, role: Role, action: Action) -> Vec<Harm> {
-        vec![harm(action, self.some(role, 1))]
+    fn one(&self, role: Role, action: Action) -> Vec<Injection> {
+        vec![injection(action, self.some(role, 1))]
     }
 
-    fn every(&self, role: Role, action: Action) -> Vec<Harm> {
-        vec![harm(action, self.all(role))]
+    fn every(&self, role: Role, action: Action) -> Vec<Injection> {
+        vec![injection(action, self.all(role))]
     }
 
-    fn cut(&self, role: Role, peers: Vec<String>, loses: Direction) -> Vec<Harm> {
+    fn cut(&self, role: Role, peers: Vec<String>, loses: Direction) -> Vec<Injection> {
         self.one(role, Action::Cut { peers, loses })
     }
 
-    fn isolate(&self, role: Role, loses: Direction) -> Vec<Harm> {
+    fn isolate(&self, role: Role, loses: Direction) -> Vec<Injection> {
         self.cut(role, self.everyone(), loses)
     }
 }
 
 /// One replica misses some writes. Then it is back, the second returns with an old disk, and the
 /// third, which alone has those writes now, is frozen.
-fn forget_unwitnessed(replicas: Vec<String>) -> Vec<Harm> {
+fn stale_majority(replicas: Vec<String>) -> Vec<Injection> {
     let (behind, moment) = (Duration::from_secs(8), Duration::from_millis(200));
     let replica = |index| replicas.iter().skip(index).take(1).cloned().collect();
     vec![
-        Harm { lasts: Some(behind + moment), ..harm(Freeze, replica(1)) },
-        Harm { after: behind, lasts: Some(moment), ..harm(Kill(Old), replica(0)) },
-        Harm { after: behind, ..harm(Freeze, replica(2)) },
+        Injection { lasts: Some(behind + moment), ..injection(Freeze, replica(1)) },
+        Injection { after: behind, lasts: Some(moment), ..injection(Kill(Old), replica(0)) },
+        Injection { after: behind, ..injection(Freeze, replica(2)) },
     ]
 }
 
-fn harm(action: Action, nodes: Vec<String>) -> Harm {
-    Harm { action, nodes, after: Duration::ZERO, lasts: None }
+fn injection(action: Action, nodes: Vec<String>) -> Injection {
+    Injection { action, nodes, after: Duration::ZERO, lasts: None }
 }

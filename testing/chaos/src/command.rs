@@ -16,7 +16,7 @@ use crate::load::Traffic;
 use crate::network::Network;
 use crate::promises::Evidence;
 use crate::testbed::Testbed;
-use crate::{storm, trial};
+use crate::{random_run, trial};
 
 #[derive(clap::Args)]
 pub struct ChaosArgs {
@@ -149,7 +149,7 @@ impl ChaosArgs {
         if self.faults.is_empty() {
             let is_wanted = |fault: &&Fault| self.except.iter().all(|it| it.name != fault.name);
             let faults = Vec::from_iter(CATALOGUE.iter().filter(is_wanted));
-            return storm::run(testbed, &traffic, &faults, self.duration, evidence);
+            return random_run::run(testbed, &traffic, &faults, self.duration, evidence);
         }
         let mut trials = Vec::new();
         for fault in &self.faults {

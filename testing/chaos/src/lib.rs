@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A run is a series of *rounds*. Each does some harm, holds it, heals it and waits for the cluster
-//! to be whole. `storm` draws rounds from a seed, several faults at once; `trial` runs one named
+//! to be whole. `random_run` draws rounds from a seed, several faults at once; `trial` runs one named
 //! fault alone, and times it. Either way the verdict comes from what the clients sent and got back.
 //!
 //! Invariants:
@@ -23,13 +23,13 @@
 mod catalogue;
 mod command;
 mod delay;
-mod harm;
+mod injection;
 mod load;
 mod network;
 mod observer;
 mod promises;
+mod random_run;
 mod round;
-mod storm;
 mod testbed;
 mod throttle;
 mod trial;

@@ -24,7 +24,7 @@ const MTU: u16 = 9000;
 /// Followed by the owner's process ID and the node's name.
 const NAMESPACE_PREFIX: &str = "epochwright-";
 /// The routing table that leads into the delay line.
-const DETOUR: u32 = 100;
+const DELAY_TABLE: u32 = 100;
 /// Where a new namespace begins to pick the ports of outgoing connections. Nodes listen below it.
 const FIRST_PICKED_PORT: u16 = 32768;
 
@@ -64,7 +64,7 @@ impl Network {
             std::fs::write(Path::new("/proc/sys/net/ipv4").join(setting), value)?;
         }
         delay::start(MTU)?;
-        ip(&format!("link set lo up\nroute add default dev {} table {DETOUR}", delay::LINK))?;
+        ip(&format!("link set lo up\nroute add default dev {} table {DELAY_TABLE}", delay::LINK))?;
         // The namespaces are beyond loopback, but nothing outside them can connect.
         let mut options = vec!["--insecure".to_owned()];
         for node in &self.nodes {
@@ -109,7 +109,7 @@ impl Network {
     /// Starts or stops sending a node's packets through the delay line.
     pub(crate) fn set_delayed(&self, node: &str, delayed: bool) -> anyhow::Result<()> {
         let verb = if delayed { "add" } else { "delete" };
-        ip(&format!("rule {verb} iif {} table {DETOUR}", self.link(node)))
+        ip(&format!("rule {verb} iif {} table {DELAY_TABLE}", self.link(node)))
     }
 
     fn index(&self, node: &str) -> usize {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use larkspur_bench::{Report, Violation};
 use serde::Serialize;
 
-use crate::round::{Comeback, PROMISED, Round};
+use crate::round::{PROMISED, Rejoin, Round};
 
 #[derive(Serialize)]
 pub(crate) struct Promise {
@@ -31,8 +31,8 @@ pub(crate) struct Evidence {
     worst_round: String,
     log_outages: usize,
     commits_without_log: usize,
-    comebacks: usize,
-    failed_comebacks: usize,
+    rejoins: usize,
+    failed_rejoins: usize,
 }
 
 impl Evidence {
@@ -60,17 +60,17 @@ impl Evidence {
                 let committed = reports.iter().any(|report| round.committed_meanwhile(report));
                 self.commits_without_log += usize::from(committed);
             }
-            match round.comeback {
-                Comeback::NotAwaited => {}
-                Comeback::Whole { is_fair: true, .. } => self.comebacks += 1,
-                Comeback::Whole { .. } | Comeback::Never => self.failed_comebacks += 1,
+            match round.rejoin {
+                Rejoin::NotAwaited => {}
+                Rejoin::Whole { is_fair: true, .. } => self.rejoins += 1,
+                Rejoin::Whole { .. } | Rejoin::Never => self.failed_rejoins += 1,
             }
         }
     }
 
     /// `deaths` are the nodes that died though nobody killed them.
     pub(crate) fn judge(&self, deaths: &[String]) -> Vec<Promise> {
-        let Self { replayed, duplicates, delayed, rounds, log_outages, comebacks, .. } = self;
+        let Self { replayed, duplicates, delayed, rounds, log_outages, rejoins, .. } = self;
         let wait = match self.worst_wait {
             Duration::MAX => "for ever".to_owned(),
             wait => format!("{wait:.1?}"),
@@ -93,8 +93,8 @@ impl Evidence {
             ),
             promise(
                 "Workers that return get an even share back",
-                self.failed_comebacks == 0,
-                format!("{comebacks} of {} times", comebacks + self.failed_comebacks),
+                self.failed_rejoins == 0,
+                format!("{rejoins} of {} times", rejoins + self.failed_rejoins),
             ),
             promise(
                 "No node stops because of another's fault",

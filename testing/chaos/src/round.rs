@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use epochwright_local::Role;
 use larkspur_bench::Report;
 
-use crate::harm::{Damage, Harm};
+use crate::injection::{Damage, Injection};
 use crate::load::Load;
 use crate::observer::Status;
 use crate::testbed::{Moment, Testbed, time_of_day};
@@ -20,7 +20,7 @@ const EVENING_PATIENCE: Duration = Duration::from_secs(60);
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(300);
 
 pub(crate) struct Round {
-    pub harms: Vec<Harm>,
+    pub injections: Vec<Injection>,
     pub is_survivable: bool,
     pub stops_the_log: bool,
     pub first_harm: Moment,
@@ -29,12 +29,12 @@ pub(crate) struct Round {
     /// Before the first harm, and before the healing.
     pub status_before: Status,
     pub status_during: Status,
-    pub comeback: Comeback,
+    pub rejoin: Rejoin,
 }
 
 /// Whether every worker came to own partitions again.
 #[derive(Clone, Copy)]
-pub(crate) enum Comeback {
+pub(crate) enum Rejoin {
     NotAwaited,
     Whole { after: Duration, is_fair: bool },
     Never,
@@ -45,20 +45,25 @@ impl Round {
     pub(crate) fn play(
         testbed: &mut Testbed,
         load: &Load,
-        mut harms: Vec<Harm>,
+        mut injections: Vec<Injection>,
         hold: Duration,
     ) -> anyhow::Result<Self> {
-        harms.sort_by_key(|harm| harm.after);
-        let damage = Damage::of(&harms, testbed.manifest());
+        injections.sort_by_key(|injection| injection.after);
+        let damage = Damage::of(&injections, testbed.manifest());
         let (is_survivable, stops_the_log) = (damage.is_survivable(), damage.stops_the_log());
         let (status_before, start) = (testbed.observer.status(), Instant::now());
-        let mut steps: Vec<_> = harms.iter().map(|harm| (harm.after, false, harm)).collect();
-        steps.extend(harms.iter().filter_map(|harm| Some((harm.after + harm.lasts?, true, harm))));
+        let mut steps: Vec<_> =
+            injections.iter().map(|injection| (injection.after, false, injection)).collect();
+        steps.extend(
+            injections.iter().filter_map(|injection| {
+                Some((injection.after + injection.lasts?, true, injection))
+            }),
+        );
         steps.sort_by_key(|&(at, heals, _)| (at, heals));
         let mut moments = Vec::new();
-        for (at, heals, harm) in steps {
+        for (at, heals, injection) in steps {
             testbed.sleep(at.saturating_sub(start.elapsed()))?;
-            if heals { testbed.heal(harm)? } else { moments.push(testbed.inflict(harm)?) }
+            if heals { testbed.heal(injection)? } else { moments.push(testbed.inject(injection)?) }
         }
         let now = Moment { before: SystemTime::now(), after: SystemTime::now() };
         let [first_harm, last_harm] = [moments.first(), moments.last()].map(|m| *m.unwrap_or(&now));
@@ -68,13 +73,16 @@ impl Round {
             await_commits(testbed, load, PROMISED.saturating_sub(hold))?;
         }
         let (status_during, before) = (testbed.observer.status(), SystemTime::now());
-        harms.iter().filter(|harm| harm.lasts.is_none()).try_for_each(|harm| testbed.heal(harm))?;
+        injections
+            .iter()
+            .filter(|injection| injection.lasts.is_none())
+            .try_for_each(|injection| testbed.heal(injection))?;
         let healing = Moment { before, after: SystemTime::now() };
         testbed.say(format_args!("healed, in view {}", status_during.view));
         await_commits(testbed, load, PROMISED)?;
         testbed.revive_the_dead()?;
         Ok(Self {
-            harms,
+            injections,
             is_survivable,
             stops_the_log,
             first_harm,
@@ -82,19 +90,19 @@ impl Round {
             healing,
             status_before,
             status_during,
-            comeback: Comeback::NotAwaited,
+            rejoin: Rejoin::NotAwaited,
         })
     }
 
     pub(crate) fn await_workers(&mut self, testbed: &Testbed) -> anyhow::Result<()> {
         let workers = testbed.manifest().with_role(Role::Worker).count();
         let is_whole = || testbed.observer.status().workers.len() == workers;
-        self.comeback = if testbed.wait_until(REJOIN_PATIENCE, is_whole)? {
+        self.rejoin = if testbed.wait_until(REJOIN_PATIENCE, is_whole)? {
             let after = self.healing.after.elapsed().unwrap_or_default();
-            Comeback::Whole { after, is_fair: testbed.observer.shares_are_fair() }
+            Rejoin::Whole { after, is_fair: testbed.observer.shares_are_fair() }
         } else {
             testbed.say("not every worker has come back");
-            Comeback::Never
+            Rejoin::Never
         };
         Ok(())
     }
@@ -103,7 +111,7 @@ impl Round {
     pub(crate) fn await_even_shares(&mut self, testbed: &Testbed) -> anyhow::Result<()> {
         let workers = testbed.manifest().with_role(Role::Worker).count();
         let is_even = || testbed.observer.status().is_even_among(workers);
-        if let Comeback::Whole { is_fair, .. } = &mut self.comeback
+        if let Rejoin::Whole { is_fair, .. } = &mut self.rejoin
             && !testbed.wait_until(EVENING_PATIENCE, is_even)?
         {
             testbed.say("the load has ended, and the shares have stayed uneven");
@@ -114,7 +122,7 @@ impl Round {
 
     /// Until they have caught up, harm to another replica would be more than is promised for.
     pub(crate) fn await_replicas(&self, testbed: &Testbed) -> anyhow::Result<()> {
-        if Damage::of(&self.harms, testbed.manifest()).touches_replicas() {
+        if Damage::of(&self.injections, testbed.manifest()).touches_replicas() {
             let caught_up =
                 testbed.wait_until(CATCH_UP_PATIENCE, || testbed.replicas_caught_up())?;
             anyhow::ensure!(caught_up, "the replicas did not catch up in {CATCH_UP_PATIENCE:?}");
@@ -144,7 +152,7 @@ impl fmt::Display for Round {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let [began, healed] = [self.first_harm.before, self.healing.after].map(time_of_day);
         write!(f, "the round from {began} to its healing at {healed}")?;
-        self.harms.iter().try_for_each(|harm| write!(f, "; {harm}"))
+        self.injections.iter().try_for_each(|injection| write!(f, "; {injection}"))
     }
 }
 
@@ -155,7 +163,7 @@ pub(crate) fn resumed(report: &Report, moment: Moment) -> Option<Duration> {
 }
 
 /// Commits are seen only some time after they arrive, so those of the first moments do not count.
-fn await_commits(testbed: &Testbed, load: &Load, patience: Duration) -> anyhow::Result<()> {
+fn await_commits(testbed: &Testbed, load: &Load, timeout: Duration) -> anyhow::Result<()> {
     let fresh = Instant::now() + Duration::from_millis(300);
-    testbed.wait_until(patience, || load.has_committed_since(fresh)).map(drop)
+    testbed.wait_until(timeout, || load.has_committed_since(fresh)).map(drop)
 }

@@ -11,7 +11,7 @@ use epochwright_local::{Interrupt, Manifest};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use crate::harm::{Action, Direction, Disk, Harm};
+use crate::injection::{Action, Direction, Disk, Injection};
 use crate::network::{Network, Ports};
 use crate::observer::Observer;
 use crate::throttle::Throttle;
@@ -24,7 +24,7 @@ pub(crate) struct Testbed {
     /// The nodes that were found dead, though nobody had killed them.
     pub deaths: Vec<String>,
     throttles: BTreeMap<String, Throttle>,
-    cuts: Vec<Harm>,
+    cuts: Vec<Injection>,
     cluster: Cluster,
     network: Option<Network>,
     interrupt: Interrupt,
@@ -72,12 +72,12 @@ impl Testbed {
     /// Says whether `condition` came to hold in time. Ctrl-C is an error.
     pub(crate) fn wait_until(
         &self,
-        patience: Duration,
+        timeout: Duration,
         mut condition: impl FnMut() -> bool,
     ) -> anyhow::Result<bool> {
         let start = Instant::now();
         while !condition() {
-            let left = patience.saturating_sub(start.elapsed());
+            let left = timeout.saturating_sub(start.elapsed());
             if left.is_zero() {
                 return Ok(false);
             }
@@ -103,36 +103,40 @@ impl Testbed {
         Ok(())
     }
 
-    pub(crate) fn inflict(&mut self, harm: &Harm) -> anyhow::Result<Moment> {
-        let pids = self.pids(&harm.nodes)?;
+    pub(crate) fn inject(&mut self, injection: &Injection) -> anyhow::Result<Moment> {
+        let pids = self.pids(&injection.nodes)?;
         let signal_all = |signal| pids.iter().for_each(|&pid| _ = kill(pid, signal));
         let before = SystemTime::now();
-        match harm.action {
+        match injection.action {
             Action::Kill(_) => signal_all(Signal::SIGKILL),
             Action::Freeze => signal_all(Signal::SIGSTOP),
             Action::Throttle => {
                 let throttles = pids.into_iter().map(Throttle::start);
-                self.throttles.extend(harm.nodes.iter().cloned().zip(throttles));
+                self.throttles.extend(injection.nodes.iter().cloned().zip(throttles));
             }
-            Action::Delay => self.set_delayed(harm, true)?,
+            Action::Delay => self.set_delayed(injection, true)?,
             Action::Cut { .. } => {
-                self.cuts.push(harm.clone());
+                self.cuts.push(injection.clone());
                 self.apply_cuts()?;
             }
         }
         let after = SystemTime::now();
-        self.say(harm);
+        self.say(injection);
         Ok(Moment { before, after })
     }
 
-    pub(crate) fn heal(&mut self, harm: &Harm) -> anyhow::Result<()> {
-        match harm.action {
-            Action::Kill(disk) => harm.nodes.iter().try_for_each(|node| self.revive(node, disk))?,
-            Action::Freeze => harm.nodes.iter().try_for_each(|node| self.cluster.thaw(node))?,
-            Action::Throttle => self.throttles.retain(|node, _| !harm.nodes.contains(node)),
-            Action::Delay => self.set_delayed(harm, false)?,
+    pub(crate) fn heal(&mut self, injection: &Injection) -> anyhow::Result<()> {
+        match injection.action {
+            Action::Kill(disk) => {
+                injection.nodes.iter().try_for_each(|node| self.revive(node, disk))?
+            }
+            Action::Freeze => {
+                injection.nodes.iter().try_for_each(|node| self.cluster.thaw(node))?
+            }
+            Action::Throttle => self.throttles.retain(|node, _| !injection.nodes.contains(node)),
+            Action::Delay => self.set_delayed(injection, false)?,
             Action::Cut { .. } => {
-                self.cuts.retain(|cut| cut.nodes != harm.nodes);
+                self.cuts.retain(|cut| cut.nodes != injection.nodes);
                 self.apply_cuts()?;
             }
         }
@@ -176,8 +180,8 @@ impl Testbed {
         self.cluster.dir().join(format!("{node}.old"))
     }
 
-    fn set_delayed(&self, harm: &Harm, delayed: bool) -> anyhow::Result<()> {
-        harm.nodes.iter().try_for_each(|node| self.network()?.set_delayed(node, delayed))
+    fn set_delayed(&self, injection: &Injection, delayed: bool) -> anyhow::Result<()> {
+        injection.nodes.iter().try_for_each(|node| self.network()?.set_delayed(node, delayed))
     }
 
     fn apply_cuts(&self) -> anyhow::Result<()> {

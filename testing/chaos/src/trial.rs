@@ -8,11 +8,11 @@ use larkspur_bench::Report;
 use serde::Serialize;
 
 use crate::catalogue::{Fault, Target};
-use crate::harm::{Damage, Harm};
+use crate::injection::{Damage, Injection};
 use crate::load::{Load, Traffic};
 use crate::observer::Status;
 use crate::promises::Evidence;
-use crate::round::{Comeback, PROMISED, Round, resumed};
+use crate::round::{PROMISED, Rejoin, Round, resumed};
 use crate::testbed::Testbed;
 
 /// Of load before the fault, to compare with, and after the workers are back.
@@ -29,7 +29,7 @@ pub(crate) struct Trial {
     fault_at_s: f64,
     healed_at_s: f64,
     fault: &'static str,
-    harms: Vec<String>,
+    injections: Vec<String>,
     /// From the fault to the first commit of a call first sent after it.
     resumed_ms: Option<u64>,
     /// The longest wait for a commit from the fault to the healing, and after the next commit.
@@ -39,7 +39,7 @@ pub(crate) struct Trial {
     p99_during_ms: f64,
     p99_after_healing_ms: f64,
     /// From the fault until its victim owned no partitions.
-    relieved_ms: Option<u64>,
+    evicted_ms: Option<u64>,
     /// These four are of the time from the fault to the healing.
     views: u64,
     evicted: Vec<String>,
@@ -59,14 +59,15 @@ pub(crate) fn run(
     hold: Duration,
     evidence: &mut Evidence,
 ) -> anyhow::Result<Trial> {
-    let harms = fault.harms(testbed.manifest(), turn);
-    let harms = harms.filter(|harms| Damage::of(harms, testbed.manifest()).is_fair());
-    let harms =
-        harms.with_context(|| format!("{} needs --replicated or more nodes", fault.name))?;
-    let last_harm = harms.iter().map(|harm| harm.after).max().unwrap_or_default();
+    let injections = fault.injections(testbed.manifest(), turn);
+    let injections =
+        injections.filter(|injections| Damage::of(injections, testbed.manifest()).is_fair());
+    let injections =
+        injections.with_context(|| format!("{} needs --replicated or more nodes", fault.name))?;
+    let last_harm = injections.iter().map(|injection| injection.after).max().unwrap_or_default();
     let load = Load::start(testbed, traffic, CALM + last_harm + hold + PROMISED + CALM, TIMELINE)?;
     testbed.sleep(CALM)?;
-    let mut round = Round::play(testbed, &load, harms, hold)?;
+    let mut round = Round::play(testbed, &load, injections, hold)?;
     round.await_workers(testbed)?;
     testbed.sleep(CALM)?;
     let mut reports = load.finish(testbed)?;
@@ -92,15 +93,15 @@ impl Trial {
         let (began, healed) = (round.first_harm.before, round.healing.before);
         let (before, during) = (&round.status_before, &round.status_during);
         let flowing = healed + load.resumed_after(healed).unwrap_or_default() + TIMELINE;
-        let victims = || round.harms.iter().flat_map(|harm| &harm.nodes);
-        let is_relieved = |status: &Status| victims().any(|v| before.lists(v) && !status.lists(v));
-        let relief = views.iter().find(|(_, status)| is_relieved(status));
+        let victims = || round.injections.iter().flat_map(|injection| &injection.nodes);
+        let is_evicted = |status: &Status| victims().any(|v| before.lists(v) && !status.lists(v));
+        let eviction = views.iter().find(|(_, status)| is_evicted(status));
         let workers = before.workers.iter().map(|worker| worker.name.clone());
         Self {
             fault_at_s: load.seconds_into_load(began),
             healed_at_s: load.seconds_into_load(healed),
             fault: fault.name,
-            harms: round.harms.iter().map(Harm::to_string).collect(),
+            injections: round.injections.iter().map(Injection::to_string).collect(),
             resumed_ms: resumed(&load, round.last_harm).map(millis),
             longest_gap_ms: millis(load.longest_gap_between(began, healed)),
             longest_gap_after_healing_ms: millis(load.longest_gap_after(flowing)),
@@ -108,14 +109,14 @@ impl Trial {
             p99_before_ms: load.p99_ms_between(began - CALM, began - Duration::from_secs(1)),
             p99_during_ms: load.p99_ms_between(began, healed),
             p99_after_healing_ms: load.p99_ms_between(healed, SystemTime::now()),
-            relieved_ms: relief.and_then(|(at, _)| at.duration_since(began).ok()).map(millis),
+            evicted_ms: eviction.and_then(|(at, _)| at.duration_since(began).ok()).map(millis),
             views: during.view - before.view,
             evicted: workers.filter(|w| views.iter().any(|(_, view)| !view.lists(w))).collect(),
             epochs_checkpointed: during.checkpoint_epoch.saturating_sub(before.checkpoint_epoch),
             fewest_and_most_partitions: during.balance(),
-            whole_again_ms: match round.comeback {
-                Comeback::Whole { after, .. } => Some(millis(after)),
-                Comeback::NotAwaited | Comeback::Never => None,
+            whole_again_ms: match round.rejoin {
+                Rejoin::Whole { after, .. } => Some(millis(after)),
+                Rejoin::NotAwaited | Rejoin::Never => None,
             },
             met_target: None,
             load,
@@ -128,9 +129,7 @@ impl Trial {
         let is_unnoticed = resumes(PAUSE_MS) && self.views == 0;
         Some(match target {
             Target::Resumes(seconds) => resumes(seconds * 1000),
-            Target::Relieved(seconds) => {
-                within(self.relieved_ms, seconds * 1000) && self.views == 1
-            }
+            Target::Evicted(seconds) => within(self.evicted_ms, seconds * 1000) && self.views == 1,
             Target::Unnoticed => is_unnoticed,
             Target::Checkpoints => is_unnoticed && self.epochs_checkpointed > 0,
             Target::PromisesOnly => return None,
@@ -147,7 +146,7 @@ pub(crate) fn table(trials: &[Trial]) -> String {
     let columns: [(_, Cell); _] = [
         ("resumed", |trial| time(trial.resumed_ms)),
         ("longest gap", |trial| trial.longest_gap_ms.to_string()),
-        ("evicted in", |trial| time(trial.relieved_ms)),
+        ("evicted in", |trial| time(trial.evicted_ms)),
         ("p99 before", |trial| format!("{:.0}", trial.p99_before_ms)),
         ("p99 during", |trial| format!("{:.0}", trial.p99_during_ms)),
         ("p99 healed", |trial| format!("{:.0}", trial.p99_after_healing_ms)),
@@ -174,8 +173,8 @@ impl fmt::Display for Trial {
         if !self.evicted.is_empty() {
             write!(f, ", evicted {}", self.evicted.join(" "))?;
         }
-        if let Some(relieved) = self.relieved_ms {
-            write!(f, " in {relieved} ms")?;
+        if let Some(evicted) = self.evicted_ms {
+            write!(f, " in {evicted} ms")?;
         }
         write!(f, ", {fewest}-{most} partitions each; once healed, ")?;
         let (whole, gap) = (time(self.whole_again_ms), self.longest_gap_after_healing_ms);

@@ -22,8 +22,10 @@ pub(crate) fn run(mut input: &[u8]) -> bool {
     let (request, mut file) = (piece().unwrap_or_default(), Vec::new());
     while let Some(piece) = piece() {
         let length = piece.len().saturating_sub(OFFSET_BYTES) as u32;
-        let sealed = [&length.to_be_bytes(), piece].concat();
-        file.extend([&crc_fast::crc32_iso_hdlc(&sealed).to_be_bytes()[..], &sealed].concat());
+        let checksummed = [&length.to_be_bytes(), piece].concat();
+        file.extend(
+            [&crc_fast::crc32_iso_hdlc(&checksummed).to_be_bytes()[..], &checksummed].concat(),
+        );
     }
     file.extend(input);
 

@@ -28,19 +28,19 @@ thread_local! {
 pub(crate) fn run(input: &[u8]) -> bool {
     let Some((kind, bytes)) = input.split_first() else { return false };
     let path = match kind % 3 {
-        0 => return !converse(bytes).is_empty(),
+        0 => return !exchange(bytes).is_empty(),
         1 => CALL,
         _ => "/v1/batch",
     };
     // HTTP/1.0 keeps the response's body in one piece.
     let head = format!("POST {path} HTTP/1.0\r\ncontent-length: {}\r\n\r\n", bytes.len());
-    let response = String::from_utf8(converse(&[head.as_bytes(), bytes].concat())).unwrap();
+    let response = String::from_utf8(exchange(&[head.as_bytes(), bytes].concat())).unwrap();
     let (_, body) = response.split_once("\r\n\r\n").expect("every request gets a response");
     let replies = body.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     replies.filter(|reply| reply["outcome"].as_str().unwrap() == "retry").count() > 0
 }
 
-fn converse(request: &[u8]) -> Vec<u8> {
+fn exchange(request: &[u8]) -> Vec<u8> {
     GATEWAY.with(|(runtime, address)| {
         runtime.block_on(async {
             let (mut socket, mut response) =

@@ -42,16 +42,16 @@ pub(crate) fn wire(input: &[u8]) -> bool {
 pub(crate) fn log(input: &[u8]) -> bool {
     let [kind, format, body @ ..] = input else { return false };
     if kind % 2 == 0 {
-        let sealed = [&[*format], &xxh3_64(body).to_le_bytes()[..], body].concat();
-        return is_stable(&sealed, |bytes| {
+        let checksummed = [&[*format], &xxh3_64(body).to_le_bytes()[..], body].concat();
+        return is_stable(&checksummed, |bytes| {
             let batch = Batch::verify(Bytes::copy_from_slice(bytes))?;
             let mut again = BatchWriter::new(batch.gateway());
             batch.requests().for_each(|request| again.push(&request));
             Ok(again.finish())
         });
     }
-    let sealed = [&input[1..], &crc_fast::crc32_iso_hdlc(&input[1..]).to_le_bytes()].concat();
-    is_stable(&sealed, |bytes| {
+    let checksummed = [&input[1..], &crc_fast::crc32_iso_hdlc(&input[1..]).to_le_bytes()].concat();
+    is_stable(&checksummed, |bytes| {
         let (record, mut log) = (ControlRecord::decode(bytes)?, ControlLog::default());
         for offset in 0..3 {
             log.accept(offset, &record);

@@ -6,12 +6,12 @@ use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{Changes, Malformed, Partition, PartitionId, Placement, Recall, Secret};
 use epochwright_snapshot::{
-    Error, InlineSpawner, MemoryStore, ObjectStore, Part, Settings, Sink, Snapshots,
+    Error, InlineSpawner, MemoryStore, ObjectStore, Part, Sink, Snapshots, Tuning,
 };
 use futures::executor::block_on;
 
 /// So small that a few hundred bytes are cut into slices, and compacted.
-const SETTINGS: Settings = Settings { slice_bytes: 96, ..Settings::TINY };
+const TUNING: Tuning = Tuning { slice_bytes: 96, ..Tuning::TINY };
 const BLOCK_HEADER_BYTES: usize = 8;
 const FOOTER_BYTES: usize = 9;
 
@@ -37,7 +37,7 @@ fn view(number: u64) -> View {
 
 fn open() -> (Arc<MemoryStore>, Snapshots) {
     let store = Arc::new(MemoryStore::default());
-    (store.clone(), Snapshots::new(store, Arc::new(InlineSpawner), SETTINGS))
+    (store.clone(), Snapshots::new(store, Arc::new(InlineSpawner), TUNING))
 }
 
 async fn write() -> Result<Vec<(String, Bytes)>, Error> {
@@ -72,9 +72,9 @@ pub(crate) fn run(input: &[u8]) -> bool {
     let checkpoint = Checkpoint { epoch: 2, view: view(1) };
     let read = async {
         store.put(earlier, sound.clone()).await?;
-        store.put(name, seal(name, input.to_vec()).into()).await?;
+        store.put(name, fix_checksums(name, input.to_vec()).into()).await?;
         let loaded = snapshots.load::<Rows>(&checkpoint, &[0]).await;
-        let lean = snapshots.load_lean::<Rows>(&checkpoint, &[0]).await;
+        let lean = snapshots.load_without_values::<Rows>(&checkpoint, &[0]).await;
         let writer = snapshots.resume(&view(2), 0, Some(&checkpoint)).await?;
         let recall = |id: [u8; 2]| Recall { id: id[..].into(), ..Recall::default() };
         let recalled = writer.recall([[0, 1], [2, 2], [9, 9]].map(recall).into()).await;
@@ -88,7 +88,7 @@ pub(crate) fn run(input: &[u8]) -> bool {
 }
 
 /// Puts the checksum of each block right, for as long as their lengths lead on.
-fn seal(name: &str, mut object: Vec<u8>) -> Vec<u8> {
+fn fix_checksums(name: &str, mut object: Vec<u8>) -> Vec<u8> {
     let (mut start, size) = (0, object.len());
     while let Some((header, rest)) = object[start..].split_first_chunk_mut::<BLOCK_HEADER_BYTES>()
         && let Some(body) = rest.get(..u32::from_le_bytes(header[..4].try_into().unwrap()) as usize)

@@ -142,7 +142,7 @@ impl Cluster {
     }
 
     /// Kills all of a node but its daemon, with SIGKILL.
-    pub fn kill_companion(&self, name: &str) -> anyhow::Result<()> {
+    pub fn kill_sidecar(&self, name: &str) -> anyhow::Result<()> {
         let (daemon, all) = (self.pid(name)?, processes::writers(&self.node(name)?.log_file));
         let others = all.into_iter().filter(|pid| *pid != daemon);
         others.for_each(|pid| processes::signal(pid, Signal::SIGKILL));

@@ -23,11 +23,11 @@ use nix::unistd::{fork, getpid, getppid};
 /// Linux's, which the bindings do not name.
 const F_SETSIG: c_int = 10;
 
-type Chore = Box<dyn FnOnce(&Lifetime) + Send>;
+type SidecarTask = Box<dyn FnOnce(&Lifetime) + Send>;
 
 pub struct Daemon {
     command: Command,
-    chores: Vec<Chore>,
+    tasks: Vec<SidecarTask>,
 }
 
 /// A daemon that is a child of this process. Dropping it kills it, and ends its chores.
@@ -42,11 +42,11 @@ pub(crate) struct Lifetime(Arc<AtomicBool>);
 
 impl Daemon {
     pub(crate) fn new(command: Command) -> Self {
-        Self { command, chores: Vec::new() }
+        Self { command, tasks: Vec::new() }
     }
 
-    pub(crate) fn accompany(&mut self, chore: impl FnOnce(&Lifetime) + Send + 'static) {
-        self.chores.push(Box::new(chore));
+    pub(crate) fn add_sidecar_task(&mut self, task: impl FnOnce(&Lifetime) + Send + 'static) {
+        self.tasks.push(Box::new(task));
     }
 
     /// Becomes the daemon, and leaves the chores to its companion. Returns only if that fails.
@@ -54,7 +54,7 @@ impl Daemon {
     #[allow(unsafe_code)]
     pub(crate) fn exec(mut self) -> io::Error {
         let daemon = getpid();
-        if self.chores.is_empty() {
+        if self.tasks.is_empty() {
             return self.command.exec();
         }
         let (reader, writer) = match io::pipe() {
@@ -73,7 +73,7 @@ impl Daemon {
                 if set_pdeathsig(Signal::SIGKILL).is_ok() && getppid() == daemon {
                     // A signal to the whole group must leave the daemon time to shut down.
                     let _ = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]).thread_block();
-                    start(self.chores, &Lifetime::default());
+                    start(self.tasks, &Lifetime::default());
                     loop {
                         thread::park();
                     }
@@ -88,15 +88,15 @@ impl Daemon {
     pub fn spawn(mut self, output: &File) -> io::Result<Spawned> {
         let child = self.command.stdout(output.try_clone()?).stderr(output.try_clone()?).spawn()?;
         let lifetime = Lifetime::default();
-        start(self.chores, &lifetime);
+        start(self.tasks, &lifetime);
         Ok(Spawned { child, lifetime })
     }
 }
 
-fn start(chores: Vec<Chore>, lifetime: &Lifetime) {
-    for chore in chores {
+fn start(tasks: Vec<SidecarTask>, lifetime: &Lifetime) {
+    for task in tasks {
         let lifetime = lifetime.clone();
-        thread::spawn(move || chore(&lifetime));
+        thread::spawn(move || task(&lifetime));
     }
 }
 
@@ -114,7 +114,7 @@ fn die_with_the_writer(reader: PipeReader) -> io::Result<()> {
 
 /// Has the kernel kill a program if the thread that starts it ends first.
 #[allow(unsafe_code)]
-pub(crate) fn tether(command: &mut Command) -> &mut Command {
+pub(crate) fn kill_with_parent(command: &mut Command) -> &mut Command {
     // SAFETY: it makes one system call, which takes no lock and allocates nothing.
     unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) }
 }
@@ -133,11 +133,11 @@ impl Drop for Spawned {
 }
 
 impl Lifetime {
-    /// Runs `chore` for as long as `work` takes.
-    pub(crate) fn during<T>(chore: impl FnOnce(&Lifetime) + Send, work: impl FnOnce() -> T) -> T {
+    /// Runs `task` for as long as `work` takes.
+    pub(crate) fn during<T>(task: impl FnOnce(&Lifetime) + Send, work: impl FnOnce() -> T) -> T {
         let lifetime = Lifetime::default();
         thread::scope(|scope| {
-            scope.spawn(|| chore(&lifetime));
+            scope.spawn(|| task(&lifetime));
             // The scope waits for the chore, also after a panic.
             let outcome = catch_unwind(AssertUnwindSafe(work));
             lifetime.end();
@@ -162,7 +162,8 @@ mod tests {
 
     #[test]
     fn a_tethered_program_dies_with_whoever_started_it() {
-        let starter = thread::spawn(|| tether(Command::new("sleep").arg("30")).spawn().unwrap());
+        let starter =
+            thread::spawn(|| kill_with_parent(Command::new("sleep").arg("30")).spawn().unwrap());
         assert_eq!(starter.join().unwrap().wait().unwrap().signal(), Some(SIGKILL));
     }
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use epochwright_local::launcher::{Prepared, Question, SUBCOMMAND};
+use epochwright_local::launcher::{LauncherRequest, Prepared, SUBCOMMAND};
 
 use crate::{ceph, kafka, replicas, tools};
 
@@ -32,9 +32,9 @@ impl Launcher {
     }
 }
 
-fn answer(question: Question) -> anyhow::Result<()> {
+fn answer(question: LauncherRequest) -> anyhow::Result<()> {
     match question {
-        Question::Prepare { tools, dir, gateways } => {
+        LauncherRequest::Prepare { tools, dir, gateways } => {
             let tools = std::path::absolute(tools.map_or_else(tools::default_dir, PathBuf::from))?;
             std::thread::scope(|scope| {
                 let ceph = scope.spawn(|| ceph::install(&tools));
@@ -45,12 +45,12 @@ fn answer(question: Question) -> anyhow::Result<()> {
                 (tools.display().to_string(), ceph::store_address(&gateways, &dir)?);
             println!("{}", serde_json::to_string(&Prepared { tools, store })?);
         }
-        Question::IsLogWhole { peers } => {
+        LauncherRequest::IsLogComplete { peers } => {
             ensure!(replicas::kafka_caught_up(&peers), "a log replica is missing or behind");
         }
-        Question::IsStoreWhole { tools, dir, monitors } => {
-            let toolbox = ceph::Toolbox::open(&tools, &dir, &monitors)?;
-            ensure!(toolbox.has_all_replicas(), "a store replica is missing");
+        LauncherRequest::IsStoreComplete { tools, dir, monitors } => {
+            let cli = ceph::CephCli::open(&tools, &dir, &monitors)?;
+            ensure!(cli.has_all_replicas(), "a store replica is missing");
         }
     }
     Ok(())

@@ -8,7 +8,7 @@ use epochwright_local::{Manifest, Role};
 use rdkafka::config::{ClientConfig, RDKafkaLogLevel};
 use rdkafka::producer::{BaseProducer, Producer};
 
-use crate::ceph::{Toolbox, all_caught_up};
+use crate::ceph::{CephCli, all_caught_up};
 use crate::kafka::all_vote;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
     let store = option(Role::Store, "--monitors").zip(option(Role::Store, "--tools"));
     log && store.is_none_or(|(monitors, tools)| {
         let monitors: Vec<SocketAddr> = monitors.split(',').flat_map(str::parse).collect();
-        Toolbox::open(tools.as_ref(), dir, &monitors).is_ok_and(|toolbox| all_caught_up(&toolbox))
+        CephCli::open(tools.as_ref(), dir, &monitors).is_ok_and(|cli| all_caught_up(&cli))
     })
 }
 

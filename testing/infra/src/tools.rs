@@ -37,28 +37,28 @@ pub fn install(
     name: &str,
     fill: impl FnOnce(&Path) -> anyhow::Result<()>,
 ) -> anyhow::Result<PathBuf> {
-    let home = std::path::absolute(tools.join(name))?;
-    if home.is_dir() {
-        return Ok(home);
+    let node_dir = std::path::absolute(tools.join(name))?;
+    if node_dir.is_dir() {
+        return Ok(node_dir);
     }
     fs::create_dir_all(tools)
         .with_context(|| format!("cannot create {}; choose another --tools", tools.display()))?;
-    let lock = File::create(home.with_added_extension("lock"))?;
+    let lock = File::create(node_dir.with_added_extension("lock"))?;
     if lock.try_lock().is_err() {
         info!("waiting for another process to install {name}");
         lock.lock()?;
     }
-    if !home.is_dir() {
-        let staging = home.with_added_extension("partial");
+    if !node_dir.is_dir() {
+        let staging = node_dir.with_added_extension("partial");
         if staging.exists() {
             fs::remove_dir_all(&staging)?;
         }
         fs::create_dir(&staging)?;
         fill(&staging)
             .with_context(|| format!("cannot install {name} into {}", tools.display()))?;
-        fs::rename(staging, &home)?;
+        fs::rename(staging, &node_dir)?;
     }
-    Ok(home)
+    Ok(node_dir)
 }
 
 /// Finds a program, installing its Debian package if need be.

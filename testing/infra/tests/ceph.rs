@@ -98,7 +98,7 @@ fn a_frozen_replica_or_an_old_copy_of_one_loses_nothing() -> anyhow::Result<()> 
     client.write_and_check("with a copy taken since the replica last started")?;
     store.await_caught_up()?;
 
-    forget_while_the_witness_is_away(&mut store, &mut client)?;
+    lose_objects_while_their_last_copy_is_away(&mut store, &mut client)?;
     client.write_and_check("with an older copy, after the one good replica was away")
 }
 
@@ -109,13 +109,13 @@ fn a_copy_taken_since_the_last_start_is_not_believed() -> anyhow::Result<()> {
     let mut client = Client::new(&store)?;
     client.write_and_check("at first")?;
     store.back_up("osd-0")?;
-    forget_while_the_witness_is_away(&mut store, &mut client)?;
+    lose_objects_while_their_last_copy_is_away(&mut store, &mut client)?;
     client.write_and_check("after the one good replica was away")?;
     store.await_caught_up()
 }
 
 /// Only osd-0 and osd-2 get some objects. Then osd-2 goes, and osd-0 returns from its backup.
-fn forget_while_the_witness_is_away(
+fn lose_objects_while_their_last_copy_is_away(
     store: &mut TestStore,
     client: &mut Client,
 ) -> anyhow::Result<()> {

@@ -39,7 +39,7 @@ pub(crate) struct Shape {
     pub(crate) log_latency: Duration,
     pub(crate) store_latency: Duration,
     pub(crate) settings: Settings,
-    pub(crate) snapshots: epochwright_snapshot::Settings,
+    pub(crate) snapshots: epochwright_snapshot::Tuning,
     pub(crate) batch_calls: usize,
     pub(crate) fault_gap_millis: usize,
     /// Multiplies the time that workers say they have worked, so that placement goes by load.
@@ -96,7 +96,7 @@ impl Shape {
                 overload: pick(dice, &[usual.overload, usual.overload, EAGER_TO_SHED]),
                 ..usual
             },
-            snapshots: pick(dice, &[epochwright_snapshot::Settings::TINY, Default::default()]),
+            snapshots: pick(dice, &[epochwright_snapshot::Tuning::TINY, Default::default()]),
             batch_calls: pick(dice, &[1, 4, 12]),
             fault_gap_millis: pick(dice, &[400, 1200, 3000]),
             exaggeration: pick(dice, &[1, 1000]),

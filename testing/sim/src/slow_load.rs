@@ -13,7 +13,7 @@ use crate::{nemesis, worker};
 #[test]
 fn a_load_that_makes_progress_is_not_evicted() {
     let reshape = |world: &mut World| {
-        let (snapshots, settings) = (epochwright_snapshot::Settings::TINY, Default::default());
+        let (snapshots, settings) = (epochwright_snapshot::Tuning::TINY, Default::default());
         let drawn = world.shape.clone();
         world.shape =
             Shape { workers: 3, partitions: 3, batch_calls: 12, snapshots, settings, ..drawn };

@@ -22,7 +22,7 @@ impl Larkspur {
         Self::build("Epochwright".into(), &std::env::current_dir()?)
     }
 
-    pub(super) fn build_rival(revision: &str) -> anyhow::Result<Self> {
+    pub(super) fn build_baseline(revision: &str) -> anyhow::Result<Self> {
         if Path::new(revision).join("Cargo.toml").exists() {
             let folder = std::fs::canonicalize(revision)?;
             let name = folder.file_name().unwrap_or_default().display().to_string();

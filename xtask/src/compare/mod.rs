@@ -29,7 +29,7 @@ const POSTGRES_FANS: u32 = 1_000_000;
 #[derive(Args)]
 pub(crate) struct Comparison {
     #[command(subcommand)]
-    rival: Rival,
+    baseline: Baseline,
     /// Turns for each contender
     #[arg(long, global = true, default_value = "3")]
     rounds: usize,
@@ -53,7 +53,7 @@ pub(crate) struct Comparison {
 }
 
 #[derive(Subcommand)]
-enum Rival {
+enum Baseline {
     /// A stored procedure in Debian's PostgreSQL, on `all-buy`
     Postgres {
         /// Numbers of connections to try; the best counts
@@ -70,19 +70,19 @@ enum Rival {
         /// A revision, or the folder of another checkout
         revision: String,
         /// WORKLOAD@THEIRS,OURS: a workload with its options, and the first rates. May be repeated
-        #[arg(long, default_values = WORKLOADS, value_parser = Contest::parse)]
-        workload: Vec<Contest>,
+        #[arg(long, default_values = WORKLOADS, value_parser = WorkloadRates::parse)]
+        workload: Vec<WorkloadRates>,
     },
 }
 
 #[derive(Clone)]
-struct Contest {
+struct WorkloadRates {
     workload: String,
     /// The rival's, and ours.
     rates: [u64; 2],
 }
 
-impl Contest {
+impl WorkloadRates {
     fn parse(text: &str) -> anyhow::Result<Self> {
         const FORM: &str = "write it like sale@700,250k";
         let (workload, rates) = text.split_once('@').context(FORM)?;
@@ -109,8 +109,8 @@ impl Comparison {
         fs::create_dir_all(&self.results)?;
         let ours = Larkspur::build_checkout()?;
         let mut table = Table::default();
-        match &self.rival {
-            Rival::Postgres { clients, promoters, rate } => {
+        match &self.baseline {
+            Baseline::Postgres { clients, promoters, rate } => {
                 let postgres = Postgres::find()?;
                 for &promoters in (0..self.rounds).flat_map(|_| promoters) {
                     let workload =
@@ -122,9 +122,9 @@ impl Comparison {
                     table.add(&workload, &ours.name, ours.score(&workload, *rate, &ours, self)?);
                 }
             }
-            Rival::Commit { revision, workload } => {
-                let theirs = Larkspur::build_rival(revision)?;
-                for Contest { workload, rates } in (0..self.rounds).flat_map(|_| workload) {
+            Baseline::Commit { revision, workload } => {
+                let theirs = Larkspur::build_baseline(revision)?;
+                for WorkloadRates { workload, rates } in (0..self.rounds).flat_map(|_| workload) {
                     for (contender, &rate) in [&theirs, &ours].into_iter().zip(rates) {
                         let score = contender.score(workload, rate, &ours, self)?;
                         table.add(workload, &contender.name, score);

@@ -21,7 +21,7 @@ const MIXED_NEIGHBOUR: &str = "mixed --rate 5k";
 const VICTIM: &str = "worker-1";
 const P99_LIMIT_MS: f64 = 100.0;
 /// What a search raises or lowers the rate by.
-const RUNG: f64 = 1.2;
+const RATE_STEP: f64 = 1.2;
 const MOST_RUNGS: usize = 12;
 /// By how much a neighbour outlasts the load beside it.
 const CALM_SECONDS: u32 = 10;
@@ -196,7 +196,8 @@ impl Figures {
         let mut rate = self.from.unwrap_or(target);
         let climbing = holds(rate)?;
         for _ in 0..MOST_RUNGS {
-            let next = (rate as f64 * if climbing { RUNG } else { 1.0 / RUNG }).round() as u64;
+            let next =
+                (rate as f64 * if climbing { RATE_STEP } else { 1.0 / RATE_STEP }).round() as u64;
             if holds(next)? != climbing {
                 println!("highest rate: {}", rate.min(next));
                 return Ok(());

@@ -119,7 +119,7 @@ impl Large {
                 done.report["committed"]["per_second"],
                 done.report["committed"]["p99_ms"],
                 done.report["refused"],
-                each(samples::PROCESSOR_SECONDS) * 1e6,
+                each(samples::CPU_SECONDS) * 1e6,
                 each(samples::SNAPSHOT_BYTES),
                 each(samples::COMPACTED_BYTES),
                 done.samples.sum(MEMORY_BYTES, done.span[1]) / 1e6,

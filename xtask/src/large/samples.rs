@@ -18,7 +18,7 @@ pub(super) const OLD_IDS: &str = "old_ids";
 pub(super) const FETCHES: &str = "value_fetch_seconds_count";
 pub(super) const STORE_BYTES: &str = "store_bytes";
 /// Not a metric, but the kernel's count for the worker's first process.
-pub(super) const PROCESSOR_SECONDS: &str = "processor_seconds";
+pub(super) const CPU_SECONDS: &str = "cpu_seconds";
 
 const PERIOD: Duration = Duration::from_millis(250);
 const TICKS_IN_A_SECOND: f64 = 100.0;
@@ -89,11 +89,11 @@ pub(super) fn read(worker: &Process) -> Option<Figures> {
         let (name, value) = line.strip_prefix("epochwright_worker_")?.rsplit_once(' ')?;
         Some((name.to_owned(), value.parse().ok()?))
     });
-    let processor = processor_seconds(worker.pid).map(|time| (PROCESSOR_SECONDS.into(), time));
+    let processor = cpu_seconds(worker.pid).map(|time| (CPU_SECONDS.into(), time));
     Some(figures.chain(processor).collect())
 }
 
-fn processor_seconds(pid: u32) -> Option<f64> {
+fn cpu_seconds(pid: u32) -> Option<f64> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
     let ticks: Option<f64> = user_and_system.map(|ticks| ticks.parse::<f64>().ok()).sum();

@@ -43,11 +43,11 @@ pub(crate) fn file(path: &str) -> Option<(&'static str, &'static str)> {
 #[derive(Serialize)]
 struct Overview {
     status: Status,
-    members: Vec<Examined>,
+    members: Vec<MemberStatus>,
 }
 
 #[derive(Serialize)]
-struct Examined {
+struct MemberStatus {
     name: String,
     address: String,
     /// `None` if it did not answer.
@@ -76,11 +76,11 @@ impl Console {
         };
         let members =
             join_all(members.into_iter().flatten().map(|Member { name, address, .. }| async {
-                let bulletin = timeout(PATIENCE, examine(&self.workers, &address))
+                let bulletin = timeout(PATIENCE, fetch_status(&self.workers, &address))
                     .await
                     .ok()
                     .and_then(Result::ok);
-                Examined { name, address, bulletin }
+                MemberStatus { name, address, bulletin }
             }));
         let overview = Overview { status, members: members.await };
         let text = Bytes::from(serde_json::to_vec(&overview).expect("a vector takes any write"));
@@ -89,7 +89,7 @@ impl Console {
     }
 }
 
-async fn examine(workers: &Links, address: &str) -> io::Result<Bulletin> {
+async fn fetch_status(workers: &Links, address: &str) -> io::Result<Bulletin> {
     let frame = links::dial(workers, &Greeting::Bulletin, address).await?.try_next().await?;
     Bulletin::decode(&frame.ok_or(io::ErrorKind::UnexpectedEof)?).map_err(io::Error::other)
 }

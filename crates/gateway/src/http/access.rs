@@ -1,7 +1,7 @@
 //! Who may ask for what.
 //!
 //! With tokens, a request needs the right one, and a web page cannot know it. Without, anything
-//! that can connect is trusted, except a browser that acts for a page from elsewhere: see `site`.
+//! that can connect is trusted, except a browser that acts for a page from elsewhere: see `cross_site`.
 
 use std::net::SocketAddr;
 
@@ -9,12 +9,12 @@ use epochwright_link::{Acceptor, Insecure, SecurityArgs, Tokens};
 use hyper::header::AUTHORIZATION;
 use hyper::http::request::Parts;
 
-use super::site;
+use super::cross_site;
 use crate::outcome::Refusal;
 
 /// What a path needs, and what a token gives. Each includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Right {
+pub(super) enum Permission {
     Anyone,
     Call,
     Administer,
@@ -25,7 +25,7 @@ pub(super) enum Right {
 pub struct Access {
     pub(super) acceptor: Acceptor,
     /// Only hashes are kept, and they compare in constant time.
-    tokens: Vec<(blake3::Hash, Right)>,
+    tokens: Vec<(blake3::Hash, Permission)>,
     /// Clients may know the port by names that we do not.
     beyond_loopback: bool,
 }
@@ -44,8 +44,10 @@ impl Access {
         } else if beyond_loopback && credentials.is_none() {
             tracing::warn!("tokens cross the network in the clear; --credentials turns on TLS");
         }
-        let rights =
-            [(tokens.strongest(), Right::Administer), (tokens.call.as_deref(), Right::Call)];
+        let rights = [
+            (tokens.strongest(), Permission::Administer),
+            (tokens.call.as_deref(), Permission::Call),
+        ];
         let hash =
             |(token, right): (Option<&str>, _)| Some((blake3::hash(token?.as_bytes()), right));
         Ok(Self {
@@ -55,24 +57,24 @@ impl Access {
         })
     }
 
-    pub(super) fn check(&self, head: &Parts, needed: Right) -> Result<(), Refusal> {
+    pub(super) fn check(&self, head: &Parts, needed: Permission) -> Result<(), Refusal> {
         if self.tokens.is_empty() {
-            return site::check(head, self.beyond_loopback);
+            return cross_site::check(head, self.beyond_loopback);
         }
-        match self.right_of(head) {
+        match self.permission_of(head) {
             right if right >= needed => Ok(()),
-            Right::Anyone => Err(Refusal::UNAUTHORIZED),
+            Permission::Anyone => Err(Refusal::UNAUTHORIZED),
             _ => Err(Refusal::NOT_AN_ADMINISTRATOR),
         }
     }
 
-    fn right_of(&self, head: &Parts) -> Right {
+    fn permission_of(&self, head: &Parts) -> Permission {
         const SCHEME: &[u8] = b"Bearer ";
         let shown = (head.headers.get(AUTHORIZATION))
             .and_then(|header| header.as_bytes().split_at_checked(SCHEME.len()))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
             .map(|(_, secret)| blake3::hash(secret.trim_ascii()));
         let known = self.tokens.iter().find(|(token, _)| Some(*token) == shown);
-        known.map_or(Right::Anyone, |(_, right)| *right)
+        known.map_or(Permission::Anyone, |(_, right)| *right)
     }
 }

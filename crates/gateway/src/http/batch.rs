@@ -13,34 +13,34 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::response::{Frames, NDJSON, Response, streamed, whole};
-use super::{Front, body};
-use crate::admission::{Admission, Charge};
+use super::{Frontend, body};
+use crate::backpressure::{Backpressure, Charge};
 use crate::limits;
 use crate::outcome::Refusal;
-use crate::submission::{Calls, Chunk, Chunks, Client, Submission};
+use crate::submission::{Calls, Chunk, Chunks, ReplyWriter, Submission};
 use crate::validate::{Validator, salvage_id};
 
-impl Front {
+impl Frontend {
     pub(super) async fn batch(&self, body: &mut Incoming) -> Result<Response, Refusal> {
         let received = Instant::now();
-        self.admission.check()?;
-        let body = body::receive(body, "a batch", limits::BATCH_BYTES, &self.admission).await?;
+        self.backpressure.check()?;
+        let body = body::receive(body, "a batch", limits::BATCH_BYTES, &self.backpressure).await?;
         let lines: Vec<_> = split_lines(&body.bytes).take(limits::BATCH_LINES + 1).collect();
         let count = lines.len();
         if count > limits::BATCH_LINES {
             return Err(Refusal::too_large("a batch", limits::BATCH_LINES, "lines"));
         }
-        let mut admitted = self.admission.admit(count)?;
+        let mut admitted = self.backpressure.admit(count)?;
 
         let (sender, mut chunks) = futures::channel::mpsc::unbounded();
-        let mut validator = Validator::new(&self.catalog, &self.admission.throttle);
+        let mut validator = Validator::new(&self.catalog, &self.backpressure.throttle);
         let mut rest = &lines[..];
         while !rest.is_empty() {
-            let mut client = Client::new(sender.clone(), &self.admission);
+            let mut client = ReplyWriter::new(sender.clone(), &self.backpressure);
             let (calls, reads) = self.validate_some(&mut rest, &mut validator, &mut client);
             self.submit_some(false, calls, client, &mut admitted, received).await;
             if reads.len() > 0 {
-                let client = Client::new(sender.clone(), &self.admission);
+                let client = ReplyWriter::new(sender.clone(), &self.backpressure);
                 self.submit_some(true, reads, client, &mut admitted, received).await;
             }
             if !rest.is_empty() {
@@ -64,7 +64,7 @@ impl Front {
         &self,
         lines: &mut &[&[u8]],
         validator: &mut Validator<'_>,
-        client: &mut Client,
+        client: &mut ReplyWriter,
     ) -> (Calls, Calls) {
         let most = lines.len().min(limits::SUBMISSION_CALLS);
         let bytes: usize = lines[..most].iter().map(|line| line.len()).sum();
@@ -89,19 +89,19 @@ impl Front {
         &self,
         are_reads: bool,
         calls: Calls,
-        client: Client,
+        client: ReplyWriter,
         admitted: &mut Charge,
         received: Instant,
     ) {
         if calls.len() == 0 {
             return;
         }
-        let Admission { backlog_reads, backlog_bytes, .. } = &*self.admission;
-        let has_room = backlog_bytes.used() < limits::BACKLOG_BYTES
+        let Backpressure { backlog_reads, backlog_bytes, .. } = &*self.backpressure;
+        let fits = backlog_bytes.used() < limits::BACKLOG_BYTES
             && !(are_reads && backlog_reads.used() >= limits::BACKLOG_READS);
-        let mut submission = Submission::new(calls, client, admitted, &self.admission);
+        let mut submission = Submission::new(calls, client, admitted, &self.backpressure);
         submission.received = received;
-        if has_room {
+        if fits {
             submission.reads = are_reads.then(|| backlog_reads.charge(submission.calls.len()));
             let to = if are_reads { &self.submit_reads } else { &self.submit };
             // Only a gateway that is stopping has no dispatcher; the response then breaks off.

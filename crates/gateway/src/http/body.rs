@@ -7,7 +7,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
-use crate::admission::{Admission, Charge};
+use crate::backpressure::{Backpressure, Charge};
 use crate::limits;
 use crate::outcome::Refusal;
 
@@ -26,7 +26,7 @@ pub(super) async fn receive(
     body: &mut Incoming,
     what: &str,
     most: usize,
-    admission: &Admission,
+    backpressure: &Backpressure,
 ) -> Result<Received, Refusal> {
     let too_large = || Refusal::too_large(what, most, "bytes");
     if body.size_hint().lower() > most as u64 {
@@ -45,7 +45,7 @@ pub(super) async fn receive(
             if pieces.is_empty() && body.is_end_stream() {
                 return Ok(Received { bytes: piece, _memory: None });
             }
-            if admission.arriving_bytes.used() >= limits::ARRIVING_BYTES {
+            if backpressure.arriving_bytes.used() >= limits::ARRIVING_BYTES {
                 return Err(Refusal::OVERLOADED);
             }
             if pieces.is_empty() {
@@ -53,7 +53,7 @@ pub(super) async fn receive(
                 pieces.reserve(promised.min(piece.len() * TRUST));
             }
             pieces.extend_from_slice(&piece);
-            memory.get_or_insert_with(|| admission.arriving_bytes.charge(0)).set(length);
+            memory.get_or_insert_with(|| backpressure.arriving_bytes.charge(0)).set(length);
         }
         Ok(Received { bytes: pieces.into(), _memory: memory })
     };

@@ -7,9 +7,9 @@ use hyper::{Request, StatusCode};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
-use super::access::{Access, Right};
+use super::access::{Access, Permission};
 use super::response::{JSON, Response, whole};
-use super::{Responder, accept};
+use super::{Handler, accept};
 use crate::metrics::CONTENT_TYPE;
 use crate::outcome::Refusal;
 
@@ -27,14 +27,14 @@ struct MetricsPort<F> {
     render: F,
 }
 
-impl<F: Fn() -> String + Send + Sync + 'static> Responder for MetricsPort<F> {
+impl<F: Fn() -> String + Send + Sync + 'static> Handler for MetricsPort<F> {
     fn access(&self) -> &Access {
         &self.access
     }
 
     async fn respond(&self, request: Request<Incoming>) -> Response {
         let (head, _) = request.into_parts();
-        let refusal = match self.access.check(&head, Right::Administer) {
+        let refusal = match self.access.check(&head, Permission::Administer) {
             Ok(()) if head.uri.path() == "/metrics" => {
                 return whole(StatusCode::OK, CONTENT_TYPE, (self.render)());
             }

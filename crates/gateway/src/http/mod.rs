@@ -2,12 +2,12 @@
 
 mod access;
 mod batch;
+mod batcher;
 mod body;
-mod collector;
+mod cross_site;
 mod metrics_port;
 mod response;
 mod routes;
-mod site;
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -29,11 +29,11 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 pub use access::Access;
-pub(crate) use collector::Collector;
+pub(crate) use batcher::Batcher;
 pub use metrics_port::serve_metrics;
 
 use self::response::Response;
-use crate::admission::Admission;
+use crate::backpressure::Backpressure;
 use crate::console::Console;
 use crate::limits;
 use crate::metrics::Metrics;
@@ -41,36 +41,36 @@ use crate::submission::Submission;
 use crate::validate::Catalog;
 
 /// What the connections of one thread share.
-pub(crate) struct Front {
+pub(crate) struct Frontend {
     pub(crate) catalog: Catalog,
     pub(crate) openapi: Bytes,
     pub(crate) access: Arc<Access>,
-    pub(crate) admission: Arc<Admission>,
+    pub(crate) backpressure: Arc<Backpressure>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) control: watch::Receiver<ControlLog>,
     pub(crate) console: Arc<Console>,
-    pub(crate) collector: Arc<Collector>,
+    pub(crate) batcher: Arc<Batcher>,
     pub(crate) submit: mpsc::Sender<Submission>,
     /// The same two for reads.
-    pub(crate) read_collector: Arc<Collector>,
+    pub(crate) read_batcher: Arc<Batcher>,
     pub(crate) submit_reads: mpsc::Sender<Submission>,
 }
 
 /// What stands behind a port.
-pub(crate) trait Responder: Send + Sync + 'static {
+pub(crate) trait Handler: Send + Sync + 'static {
     fn access(&self) -> &Access;
     fn respond(&self, request: Request<Incoming>) -> impl Future<Output = Response> + Send;
 }
 
 /// As many as the limit on open files allows, leaving some for the log and the workers.
-pub(crate) fn most_connections() -> usize {
+pub(crate) fn max_connections() -> usize {
     let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(now, _)| now as usize);
     limits::CONNECTIONS.min(files - limits::OWN_FILES.min(files / 2))
 }
 
 /// Gives connections to the threads in turn.
-pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl Responder>)]) {
-    let (mut connections, most) = (JoinSet::new(), most_connections());
+pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl Handler>)]) {
+    let (mut connections, most) = (JoinSet::new(), max_connections());
     let mut turn = 0;
     loop {
         tokio::select! {
@@ -79,8 +79,8 @@ pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl R
                 match accepted.and_then(|(socket, _)| socket.into_std()) {
                     Ok(socket) => {
                         turn = (turn + 1) % threads.len();
-                        let (thread, front) = &threads[turn];
-                        connections.spawn_on(converse(socket, front.clone()), thread);
+                        let (thread, frontend) = &threads[turn];
+                        connections.spawn_on(serve_connection(socket, frontend.clone()), thread);
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection; see `ulimit -n`");
@@ -94,14 +94,14 @@ pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl R
 
 /// Serves one connection until no request has begun for a long time. That one rule ends idle
 /// connections, headers that never finish, and clients that never read.
-async fn converse(socket: std::net::TcpStream, front: Arc<impl Responder>) {
+async fn serve_connection(socket: std::net::TcpStream, frontend: Arc<impl Handler>) {
     let Ok(socket) = TcpStream::from_std(socket) else { return };
-    let Ok(socket) = front.access().acceptor.accept(socket).await else { return };
+    let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
     let active = AtomicBool::new(false);
     let service = service_fn(|request| {
         active.store(true, Relaxed);
-        let front = front.clone();
-        async move { Ok::<_, Infallible>(front.respond(request).await) }
+        let frontend = frontend.clone();
+        async move { Ok::<_, Infallible>(frontend.respond(request).await) }
     });
     let mut builder = Builder::new(TokioExecutor::new());
     // A client may close its half as soon as it has sent its request.

@@ -9,10 +9,10 @@ use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
 
-use super::access::{Access, Right};
-use super::collector::Reply;
+use super::access::{Access, Permission};
+use super::batcher::Reply;
 use super::response::{JSON, Response, whole};
-use super::{Front, Responder, body};
+use super::{Frontend, Handler, body};
 use crate::control::Status;
 use crate::outcome::Refusal;
 use crate::validate::{Unchecked, Validator, check_id, make_id, utf8};
@@ -62,11 +62,11 @@ impl<'a> Route<'a> {
         })
     }
 
-    fn needs(self) -> Right {
+    fn needs(self) -> Permission {
         match self {
-            Self::Health | Self::Readiness | Self::File(..) => Right::Anyone,
-            Self::Call(..) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Right::Call,
-            Self::Status | Self::Overview | Self::Latency | Self::Metrics => Right::Administer,
+            Self::Health | Self::Readiness | Self::File(..) => Permission::Anyone,
+            Self::Call(..) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Permission::Call,
+            Self::Status | Self::Overview | Self::Latency | Self::Metrics => Permission::Administer,
         }
     }
 
@@ -76,7 +76,7 @@ impl<'a> Route<'a> {
 }
 
 // Rare or long paths are boxed, because every single call pays for the size of this future.
-impl Responder for Front {
+impl Handler for Frontend {
     fn access(&self) -> &Access {
         &self.access
     }
@@ -107,7 +107,7 @@ impl Responder for Front {
     }
 }
 
-impl Front {
+impl Frontend {
     async fn attempt(
         &self,
         route: Result<Route<'_>, Refusal>,
@@ -115,7 +115,7 @@ impl Front {
         id: Option<&str>,
         body: &mut Incoming,
     ) -> Result<Response, Refusal> {
-        self.access.check(head, route.as_ref().map_or(Right::Call, |route| route.needs()))?;
+        self.access.check(head, route.as_ref().map_or(Permission::Call, |route| route.needs()))?;
         let route = route?;
         let method = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
         if method != route.method() {
@@ -148,7 +148,7 @@ impl Front {
                 response
             }
             Route::Metrics => {
-                let text = self.metrics.render(&self.admission, &status());
+                let text = self.metrics.render(&self.backpressure, &status());
                 whole(StatusCode::OK, metrics::CONTENT_TYPE, text)
             }
             Route::Health => whole(StatusCode::OK, JSON, r#"{"healthy":true}"#),
@@ -177,13 +177,13 @@ impl Front {
         let entity = &decode("the entity type", entity)?;
         let key = &decode("the key", key)?;
         let function = &decode("the function", function)?;
-        let body = body::receive(body, "a call", limits::CALL_BYTES, &self.admission).await?;
+        let body = body::receive(body, "a call", limits::CALL_BYTES, &self.backpressure).await?;
         let arguments = if body.bytes.is_empty() { "{}" } else { utf8("the body", &body.bytes)? };
 
         let call = Unchecked { id, id_is_new, is_read, entity, key, function, arguments };
-        let collector = if is_read { &self.read_collector } else { &self.collector };
-        let reply = collector.ask(|calls| {
-            Validator::new(&self.catalog, &self.admission.throttle).call(&call, calls)
+        let batcher = if is_read { &self.read_batcher } else { &self.batcher };
+        let reply = batcher.submit_call(|calls| {
+            Validator::new(&self.catalog, &self.backpressure.throttle).call(&call, calls)
         })?;
         drop(body);
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
@@ -191,7 +191,7 @@ impl Front {
 
     async fn lookup(&self, id: &str) -> Result<Reply, Refusal> {
         check_id(id)?;
-        let reply = self.collector.ask(|calls| {
+        let reply = self.batcher.submit_call(|calls| {
             calls.push_lookup(id);
             Ok(())
         })?;
@@ -200,10 +200,10 @@ impl Front {
 
     /// A lookup takes every step that a call does, so its answer shows that a call could commit.
     async fn is_ready(&self) -> bool {
-        if !self.admission.answered_within(limits::RECENT_REPLY) {
+        if !self.backpressure.answered_within(limits::RECENT_REPLY) {
             let _ = timeout(limits::PROBE, self.lookup(&make_id())).await;
         }
-        self.admission.answered_within(limits::RECENT_REPLY)
+        self.backpressure.answered_within(limits::RECENT_REPLY)
     }
 }
 

@@ -49,7 +49,7 @@ const STEPS: usize = 8;
 const MAX_DRIFT: u32 = 5000;
 
 /// When each stage began.
-type Moments = [Instant; STAGES.len()];
+type StageStarts = [Instant; STAGES.len()];
 
 /// Converts one worker's times to this gateway's clock, by assuming that its quickest recent frame
 /// took no time. So the least delay of the network counts as `input_read`, and not as `reply`.
@@ -105,7 +105,7 @@ struct Taken {
 struct Group {
     /// Their submission, and when their worker let the replies go.
     key: (u64, Instant),
-    moments: Moments,
+    moments: StageStarts,
     calls: u64,
 }
 
@@ -119,11 +119,11 @@ pub(crate) struct CallTimer {
 }
 
 impl CallTimer {
-    pub(crate) fn hear(&mut self, timing: &Timing<Instant>, now: Instant) {
+    pub(crate) fn record_timing(&mut self, timing: &Timing<Instant>, now: Instant) {
         match *timing {
             Timing::Taken { epoch, at, ref records } => {
                 for &(ticket, read) in records {
-                    let record = ticket / crate::ledger::TICKETS_EACH;
+                    let record = ticket / crate::in_flight::TICKETS_EACH;
                     self.taken.entry(record).or_insert(Taken { epoch, read, at });
                 }
             }
@@ -164,7 +164,7 @@ impl CallTimer {
         }));
     }
 
-    fn moments(&self, submission: &SubmissionTimes, epoch: &EpochTimes<Instant>) -> Moments {
+    fn moments(&self, submission: &SubmissionTimes, epoch: &EpochTimes<Instant>) -> StageStarts {
         let EpochTimes { began, ref steps, applied, confirmed, .. } = *epoch;
         // `finish` moves a moment that is too late back to the next one.
         let unknown = confirmed;

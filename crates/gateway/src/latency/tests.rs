@@ -1,7 +1,7 @@
 //! Times are in milliseconds since a call arrived.
 
 use super::*;
-use crate::ledger::TICKETS_EACH;
+use crate::in_flight::TICKETS_EACH;
 
 const RECORD: u64 = 5;
 
@@ -18,7 +18,7 @@ fn stages(appended: u64, heard: &[Timing<u64>], steps: &[u64]) -> String {
     let mut submission = SubmissionTimes::new(at(0), at(1));
     submission.sent(RECORD, at(3));
     submission.appended(at(appended));
-    heard.iter().for_each(|timing| timer.hear(&timing.clone().map(at), at(95)));
+    heard.iter().for_each(|timing| timer.record_timing(&timing.clone().map(at), at(95)));
     let steps = steps.iter().copied().map(at).collect();
     let epoch = EpochTimes { epoch: 9, began: at(40), steps, applied: at(70), confirmed: at(90) };
     (0..2).for_each(|_| timer.answered(RECORD + 1, &submission, &epoch));

@@ -62,7 +62,7 @@ impl WorkerLink {
             member,
             queue,
             is_down,
-            _task: AbortOnDropHandle::new(tokio::spawn(connector.keep())),
+            _task: AbortOnDropHandle::new(tokio::spawn(connector.run())),
         }
     }
 
@@ -77,7 +77,7 @@ impl WorkerLink {
 }
 
 impl Connector {
-    async fn keep(mut self) {
+    async fn run(mut self) {
         loop {
             let Err(error) = self.connect().await;
             tracing::debug!(worker = self.member.name, %error, "cannot send reads");

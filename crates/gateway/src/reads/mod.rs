@@ -19,8 +19,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
 use self::link::{LinkEvent, WorkerLink};
-use crate::admission::Admission;
-use crate::ledger::{TICKETS_EACH, large_part};
+use crate::backpressure::Backpressure;
+use crate::in_flight::{TICKETS_EACH, large_part};
 use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
@@ -28,7 +28,7 @@ use crate::submission::Submission;
 
 pub(crate) struct Reads {
     pub(crate) application: Arc<dyn Application>,
-    pub(crate) admission: Arc<Admission>,
+    pub(crate) backpressure: Arc<Backpressure>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) workers: Links,
     pub(crate) control: watch::Receiver<ControlLog>,
@@ -42,7 +42,7 @@ struct Pending {
     is_due: bool,
 }
 
-struct InFlight {
+struct InFlightReads {
     reads: Reads,
     gateway: GatewayId,
     events: mpsc::Sender<LinkEvent>,
@@ -65,7 +65,7 @@ impl Reads {
         let mut arrivals = Vec::new();
         submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS).await;
         let (sender, mut receiver) = mpsc::channel(limits::QUEUED_FRAMES);
-        let mut in_flight = InFlight {
+        let mut in_flight = InFlightReads {
             reads: self,
             gateway: GatewayId(rand::random()),
             events: sender,
@@ -85,7 +85,7 @@ impl Reads {
                 Ok(()) = view.changed() => in_flight.follow_view(),
                 _ = sweeps.tick(), if !in_flight.pending.is_empty() => in_flight.sweep(),
                 1.. = receiver.recv_many(&mut events, limits::QUEUED_FRAMES) => {
-                    in_flight.hear(events.drain(..));
+                    in_flight.handle_link_events(events.drain(..));
                 }
                 1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {}
             }
@@ -93,7 +93,7 @@ impl Reads {
     }
 }
 
-impl InFlight {
+impl InFlightReads {
     fn follow_view(&mut self) {
         let Reads { application, workers, control, .. } = &self.reads;
         let Some(view) = control.borrow().view().cloned() else { return };
@@ -161,7 +161,7 @@ impl InFlight {
     }
 
     /// Passes on the replies that have come, each submission's together.
-    fn hear(&mut self, events: impl Iterator<Item = LinkEvent>) {
+    fn handle_link_events(&mut self, events: impl Iterator<Item = LinkEvent>) {
         for event in events {
             match event {
                 LinkEvent::Broken => self.send_all_again(),
@@ -185,7 +185,7 @@ impl InFlight {
             pending.is_due = true;
             return;
         }
-        let Reads { admission, metrics, .. } = &self.reads;
+        let Reads { backpressure, metrics, .. } = &self.reads;
         let Submission { calls, client, .. } = &mut pending.submission;
         let Some((label, _, tag)) = calls.answer(index as usize) else { return };
         if !client.has_lines() {
@@ -193,9 +193,9 @@ impl InFlight {
             self.unflushed.push(number);
         }
         // Small reads can ask for any amount of large replies, so admission cannot bound those.
-        let has_room = large_part(answer).is_none()
-            || admission.unread_bytes.used() < limits::UNREAD_BYTES / 2;
-        client.write(tag, metrics, |out| match has_room {
+        let fits = large_part(answer).is_none()
+            || backpressure.unread_bytes.used() < limits::UNREAD_BYTES / 2;
+        client.write(tag, metrics, |out| match fits {
             true => write_answer(label, answer, out),
             false => Refusal::OVERLOADED.write(Some(label), out),
         });

@@ -7,4 +7,4 @@ mod calls;
 mod client;
 mod cluster;
 mod faults;
-mod floods;
+mod throttling;

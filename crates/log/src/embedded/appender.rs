@@ -21,7 +21,7 @@ const OVERHEAD_BYTES: usize = 256;
 struct Waiter {
     deadline: Instant,
     outcome: oneshot::Sender<Result<Offset, LogError>>,
-    _room: OwnedSemaphorePermit,
+    _permit: OwnedSemaphorePermit,
 }
 
 type Queue = mpsc::UnboundedReceiver<(Bytes, Waiter)>;
@@ -29,7 +29,7 @@ type Queue = mpsc::UnboundedReceiver<(Bytes, Waiter)>;
 pub(super) struct Appender {
     queue: mpsc::UnboundedSender<(Bytes, Waiter)>,
     /// Bounds what is queued and in flight together.
-    room: Arc<Semaphore>,
+    permits: Arc<Semaphore>,
 }
 
 impl Appender {
@@ -37,15 +37,16 @@ impl Appender {
     pub(super) fn start(runtime: &Handle, server: Remote, request: Request) -> Appender {
         let (queue, appends) = mpsc::unbounded_channel();
         runtime.spawn(async move { run(&server, &request, appends).await });
-        Appender { queue, room: Arc::new(Semaphore::new(MAX_PENDING_BYTES)) }
+        Appender { queue, permits: Arc::new(Semaphore::new(MAX_PENDING_BYTES)) }
     }
 
     pub(super) fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Offset, LogError>> {
         assert!(record.len() <= MAX_RECORD_BYTES, "a record of {} bytes", record.len());
         let (outcome, receiver) = oneshot::channel();
-        match self.room.clone().try_acquire_many_owned((record.len() + OVERHEAD_BYTES) as u32) {
-            Ok(room) => {
-                let waiter = Waiter { deadline: Instant::now() + PATIENCE, outcome, _room: room };
+        match self.permits.clone().try_acquire_many_owned((record.len() + OVERHEAD_BYTES) as u32) {
+            Ok(permits) => {
+                let waiter =
+                    Waiter { deadline: Instant::now() + PATIENCE, outcome, _permit: permits };
                 let _ = self.queue.send((record, waiter));
             }
             Err(_) => {

@@ -17,9 +17,9 @@ use tokio::time::{sleep, timeout};
 use super::appender::Appender;
 use super::folder::Identity;
 use super::frame;
-use super::old_copy::Seen;
+use super::stale_copy::SeenOffsets;
 use super::wire::{self, Action, HEARTBEAT, RECONNECT_PAUSE, Remote, Request};
-use crate::address::Setback;
+use crate::address::AttemptError;
 use crate::feed::Feed;
 use crate::{Log, LogError, Offset, PATIENCE, Record, Stream};
 
@@ -30,10 +30,12 @@ struct Client {
     runtime: Handle,
 }
 
-pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>, Setback> {
-    let server = Remote { links: links.clone(), address: address.into(), seen: Seen::default() };
-    let identity: Identity =
-        ask(&server, &Request::Identify).await.map_err(|e| Setback::NotYet(e.to_string()))?;
+pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>, AttemptError> {
+    let server =
+        Remote { links: links.clone(), address: address.into(), seen: SeenOffsets::default() };
+    let identity: Identity = ask(&server, &Request::Identify)
+        .await
+        .map_err(|e| AttemptError::Transient(e.to_string()))?;
     let runtime = Handle::current();
     let appenders = Stream::all(identity.shards)
         .map(|stream| {

@@ -15,7 +15,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use super::folder::{Folder, Identity};
-use super::old_copy::{Alarm, Ends};
+use super::stale_copy::{Ends, StaleCopyAlarm};
 use super::wire::{self, Action, HEARTBEAT, Incoming, Outgoing, RECONNECT_PAUSE, Request};
 use super::writer::Writer;
 use crate::{DEFAULT_SHARDS, LogAddress, LogError, Offset, PATIENCE, Stream};
@@ -60,7 +60,7 @@ pub struct Server {
 struct Streams {
     identity: Identity,
     writers: BTreeMap<Stream, Writer>,
-    alarm: Alarm,
+    alarm: StaleCopyAlarm,
 }
 
 impl Server {
@@ -103,7 +103,7 @@ fn explain(error: io::Error, context: String) -> io::Error {
 impl Streams {
     fn open(dir: &Path, shards: u16) -> io::Result<(Streams, Vec<thread::JoinHandle<()>>)> {
         let folder = Arc::new(Folder::open(dir, shards)?);
-        let alarm = Alarm::open(dir)?;
+        let alarm = StaleCopyAlarm::open(dir)?;
         let mut streams = Streams { identity: folder.identity, writers: BTreeMap::new(), alarm };
         let mut threads = Vec::new();
         let recovered: Vec<_> = Stream::all(folder.identity.shards)
@@ -140,7 +140,7 @@ async fn accept(listener: TcpListener, links: Links, streams: Arc<Streams>) {
     loop {
         match listener.accept().await {
             Ok((socket, _)) => {
-                connections.spawn(converse(socket, links.clone(), streams.clone()));
+                connections.spawn(serve_connection(socket, links.clone(), streams.clone()));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -152,7 +152,11 @@ async fn accept(listener: TcpListener, links: Links, streams: Arc<Streams>) {
 }
 
 /// Serves one connection. An error only says why it ended.
-async fn converse(socket: TcpStream, links: Links, streams: Arc<Streams>) -> Result<(), LogError> {
+async fn serve_connection(
+    socket: TcpStream,
+    links: Links,
+    streams: Arc<Streams>,
+) -> Result<(), LogError> {
     let link = links.accept(socket).await.map_err(LogError::unavailable)?;
     let (mut incoming, mut outgoing) = wire::split(link);
     let (request, seen) =

@@ -19,7 +19,7 @@ use crate::{LogError, Offset};
 const SEGMENT_BYTES: u64 = 32 << 20;
 
 #[derive(Serialize, Deserialize)]
-struct Extent {
+struct StreamMetadata {
     first: Offset,
     /// Without this, the loss of the newest file would look like a shorter stream.
     newest_segment: Offset,
@@ -65,7 +65,7 @@ pub(super) struct StreamFiles {
     folder: PathBuf,
     confirmed: watch::Sender<Confirmed>,
     /// A failed write may have left bytes after the last confirmed record.
-    has_debris: bool,
+    has_partial_write: bool,
 }
 
 impl StreamFiles {
@@ -82,11 +82,11 @@ impl StreamFiles {
             }
         }
         Segment::create(folder, 0)?;
-        folder::save(&extent, &Extent { first: 0, newest_segment: 0 })
+        folder::save(&extent, &StreamMetadata { first: 0, newest_segment: 0 })
     }
 
     pub(super) fn recover(folder: PathBuf) -> io::Result<StreamFiles> {
-        let Extent { first, newest_segment } = folder::load(&folder.join("extent"))?;
+        let StreamMetadata { first, newest_segment } = folder::load(&folder.join("extent"))?;
         let bases = Segment::list(&folder)?;
         let oldest = bases.iter().copied().rfind(|&base| base <= first.min(newest_segment));
         let mut next = oldest.ok_or_else(|| damage(&folder, "its oldest segment is missing"))?;
@@ -112,7 +112,7 @@ impl StreamFiles {
             fs::remove_file(path)?;
         }
         let confirmed = watch::Sender::new(Confirmed { first, segments });
-        Ok(StreamFiles { folder, confirmed, has_debris: false })
+        Ok(StreamFiles { folder, confirmed, has_partial_write: false })
     }
 
     pub(super) fn subscribe(&self) -> watch::Receiver<Confirmed> {
@@ -121,7 +121,7 @@ impl StreamFiles {
 
     /// Appends `records` with one sync, and returns the first one's offset.
     pub(super) fn append(&mut self, records: &[Bytes]) -> io::Result<Offset> {
-        self.clear_debris()?;
+        self.truncate_partial_write()?;
         if self.confirmed.borrow().newest().size() >= SEGMENT_BYTES {
             self.roll()?;
         }
@@ -136,8 +136,8 @@ impl StreamFiles {
             frame::encode(offset, record, &mut frames);
         }
         if let Err(error) = file.write_all_at(&frames, position).and_then(|()| file.sync_data()) {
-            self.has_debris = true;
-            return self.clear_debris().and(Err(error));
+            self.has_partial_write = true;
+            return self.truncate_partial_write().and(Err(error));
         }
         // The records are durable now, so they are kept even if the header cannot say so.
         let noted = segment::confirm(&file, start + records.len() as u64);
@@ -148,11 +148,11 @@ impl StreamFiles {
         noted.map(|()| start)
     }
 
-    fn clear_debris(&mut self) -> io::Result<()> {
-        if self.has_debris {
+    fn truncate_partial_write(&mut self) -> io::Result<()> {
+        if self.has_partial_write {
             let confirmed = self.confirmed.borrow();
             confirmed.newest().file.set_len(confirmed.newest().size())?;
-            self.has_debris = false;
+            self.has_partial_write = false;
         }
         Ok(())
     }
@@ -160,7 +160,7 @@ impl StreamFiles {
     fn roll(&mut self) -> io::Result<()> {
         let Range { start: first, end } = self.confirmed.borrow().bounds();
         let segment = Segment::create(&self.folder, end)?;
-        folder::save(&self.folder.join("extent"), &Extent { first, newest_segment: end })?;
+        folder::save(&self.folder.join("extent"), &StreamMetadata { first, newest_segment: end })?;
         self.confirmed.send_modify(|confirmed| confirmed.segments.push_back(segment));
         Ok(())
     }
@@ -175,7 +175,7 @@ impl StreamFiles {
         let mut retired = Vec::new();
         if first > bounds.start {
             let newest_segment = self.confirmed.borrow().newest().base;
-            folder::save(&self.folder.join("extent"), &Extent { first, newest_segment })?;
+            folder::save(&self.folder.join("extent"), &StreamMetadata { first, newest_segment })?;
             self.confirmed.send_modify(|Confirmed { first: visible, segments }| {
                 *visible = first;
                 let count = segments.partition_point(|s| s.end() <= first).min(segments.len() - 1);

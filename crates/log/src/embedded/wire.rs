@@ -14,7 +14,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use super::folder::Identity;
-use super::old_copy::Seen;
+use super::stale_copy::SeenOffsets;
 use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
 
 /// A reader with nothing to read gets an empty batch this often, to tell silence from a cut.
@@ -60,7 +60,7 @@ pub(super) fn split(link: Link) -> (Incoming, Outgoing) {
 pub(super) struct Remote {
     pub(super) links: Links,
     pub(super) address: Arc<str>,
-    pub(super) seen: Seen,
+    pub(super) seen: SeenOffsets,
 }
 
 /// Opens a connection with `request`, and with how far this client has seen the streams.

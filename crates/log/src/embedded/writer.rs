@@ -24,7 +24,7 @@ enum Job {
 /// The handle of a stream's thread, which ends when this is dropped.
 pub(super) struct Writer {
     jobs: mpsc::Sender<Job>,
-    room: Arc<Semaphore>,
+    permits: Arc<Semaphore>,
     pub(super) confirmed: watch::Receiver<Confirmed>,
 }
 
@@ -41,7 +41,10 @@ impl Writer {
             // The folder stays locked until the last write to it is over.
             drop(folder);
         })?;
-        Ok((Writer { jobs, room: Arc::new(Semaphore::new(MAX_PENDING_BYTES)), confirmed }, thread))
+        Ok((
+            Writer { jobs, permits: Arc::new(Semaphore::new(MAX_PENDING_BYTES)), confirmed },
+            thread,
+        ))
     }
 
     /// Waits for room in the queue, and returns the future of the append's outcome.
@@ -50,8 +53,8 @@ impl Writer {
         record: Bytes,
     ) -> impl Future<Output = Result<Offset, LogError>> + use<> {
         let (outcome, receiver) = oneshot::channel();
-        if let Ok(room) = self.room.clone().acquire_many_owned(record.len() as u32).await {
-            let _ = self.jobs.send(Job::Append(record, outcome, room)).await;
+        if let Ok(permits) = self.permits.clone().acquire_many_owned(record.len() as u32).await {
+            let _ = self.jobs.send(Job::Append(record, outcome, permits)).await;
         }
         async { receiver.await.map_err(LogError::unavailable)? }
     }
@@ -74,9 +77,9 @@ fn work(stream: Stream, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) 
         let (mut records, mut waiters) = (Vec::new(), Vec::new());
         for job in jobs.drain(..) {
             match job {
-                Job::Append(record, outcome, room) => {
+                Job::Append(record, outcome, permits) => {
                     records.push(record);
-                    waiters.push((outcome, room));
+                    waiters.push((outcome, permits));
                 }
                 Job::Trim(first, outcome) => {
                     let _ = outcome.send(files.trim(first).map_err(LogError::unavailable));
@@ -93,7 +96,7 @@ fn work(stream: Stream, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) 
             _ => {}
         }
         failing = start.is_err();
-        for (index, (outcome, _room)) in (0..).zip(waiters) {
+        for (index, (outcome, _permit)) in (0..).zip(waiters) {
             let _ = outcome.send(start.clone().map(|start| start + index));
         }
     }

@@ -10,13 +10,13 @@ use rdkafka::admin::AdminClient;
 use rdkafka::bindings::rd_kafka_offsets_for_times;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 
-use super::Place;
+use super::TopicPartition;
+use super::background_drop::BackgroundDrop;
 use super::brokers::{self, Brokers};
-use super::disposable::Disposable;
-use super::settings::{self, Diagnostics};
+use super::settings::{self, LoggingContext};
 use crate::{LogError, Offset, PATIENCE};
 
-pub(super) type Client = Disposable<AdminClient<Diagnostics>>;
+pub(super) type Client = BackgroundDrop<AdminClient<LoggingContext>>;
 
 pub(super) struct Admin {
     brokers: Brokers,
@@ -29,8 +29,8 @@ struct State {
 }
 
 pub(super) fn create(brokers: &Brokers) -> Result<Arc<Client>, String> {
-    let client = settings::client(brokers).create_with_context(Diagnostics);
-    Ok(Arc::new(Disposable::new(client.map_err(|error| brokers::explain(&error))?)))
+    let client = settings::client(brokers).create_with_context(LoggingContext);
+    Ok(Arc::new(BackgroundDrop::new(client.map_err(|error| brokers::explain(&error))?)))
 }
 
 impl Admin {
@@ -40,14 +40,18 @@ impl Admin {
     }
 
     /// Blocks.
-    pub(super) fn bounds(&self, place: &Place, wait: Duration) -> Result<Range<Offset>, LogError> {
+    pub(super) fn bounds(
+        &self,
+        place: &TopicPartition,
+        wait: Duration,
+    ) -> Result<Range<Offset>, LogError> {
         let marks = self.client()?.inner().fetch_watermarks(&place.topic, place.partition, wait);
         self.note(marks).map(|(first, end)| first as Offset..end as Offset)
     }
 
     /// Asks where all of `places` end, with one request to each of their leaders. Blocks.
     #[allow(unsafe_code, reason = "the rdkafka crate offers this call only on a consumer")]
-    pub(super) fn probe(&self, places: &[Place], wait: Duration) -> Result<(), LogError> {
+    pub(super) fn probe(&self, places: &[TopicPartition], wait: Duration) -> Result<(), LogError> {
         let (client, mut ends) = (self.client()?, TopicPartitionList::new());
         for place in places {
             ends.add_partition_offset(&place.topic, place.partition, rdkafka::Offset::End)
@@ -62,7 +66,7 @@ impl Admin {
         })
     }
 
-    pub(super) async fn trim(&self, place: &Place, first: Offset) -> Result<(), LogError> {
+    pub(super) async fn trim(&self, place: &TopicPartition, first: Offset) -> Result<(), LogError> {
         let mut cut = TopicPartitionList::new();
         let offset = rdkafka::Offset::Offset(first.try_into().map_err(LogError::unavailable)?);
         cut.add_partition_offset(&place.topic, place.partition, offset)

@@ -23,21 +23,21 @@ use rdkafka::error::KafkaError;
 use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, ProducerContext};
 use rdkafka::{ClientContext, Message};
 
-use super::Place;
-use super::search::{self, Search};
-use super::settings::{self, Diagnostics};
+use super::TopicPartition;
+use super::leader_search::{self, LeaderSearch};
+use super::settings::{self, LoggingContext};
 use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, PATIENCE};
 
 type Outcome = Result<Offset, LogError>;
-type Slot = Mutex<Option<Arc<BaseProducer<Deliveries>>>>;
+type Slot = Mutex<Option<Arc<BaseProducer<DeliveryContext>>>>;
 
 pub(super) struct Appender {
-    place: Place,
+    place: TopicPartition,
     slot: Arc<Slot>,
 }
 
 impl Appender {
-    pub(super) fn new(place: Place) -> Appender {
+    pub(super) fn new(place: TopicPartition) -> Appender {
         Appender { place, slot: Arc::default() }
     }
 
@@ -74,40 +74,40 @@ impl Appender {
         Ok(receiver)
     }
 
-    fn start_producer(&self) -> Result<Arc<BaseProducer<Deliveries>>, KafkaError> {
+    fn start_producer(&self) -> Result<Arc<BaseProducer<DeliveryContext>>, KafkaError> {
         let config = settings::producer(&self.place.brokers);
-        let deliveries = Deliveries {
+        let deliveries = DeliveryContext {
             place: self.place.clone(),
             producer: OnceLock::new(),
             queue: Mutex::default(),
-            search: Search::default(),
+            leader_search: LeaderSearch::default(),
         };
         let producer: Arc<BaseProducer<_>> = Arc::new(config.create_with_context(deliveries)?);
         producer.context().producer.get_or_init(|| Arc::downgrade(&producer));
-        let (tended, slot) = (producer.clone(), Arc::downgrade(&self.slot));
+        let (polled, slot) = (producer.clone(), Arc::downgrade(&self.slot));
         std::thread::spawn(move || {
-            tended.context().search.start(tended.client(), &tended.context().place);
-            tend(&tended, &slot);
+            polled.context().leader_search.start(polled.client(), &polled.context().place);
+            poll_producer(&polled, &slot);
         });
         Ok(producer)
     }
 }
 
 /// Passes on a producer's outcomes until it must be retired, or is no longer needed.
-fn tend(producer: &BaseProducer<Deliveries>, slot: &Weak<Slot>) {
+fn poll_producer(producer: &BaseProducer<DeliveryContext>, slot: &Weak<Slot>) {
     let reason = loop {
         // Outcomes are passed on as soon as they arrive.
-        producer.poll(search::INTERVAL);
-        let Deliveries { place, queue, search, .. } = &**producer.context();
+        producer.poll(leader_search::INTERVAL);
+        let DeliveryContext { place, queue, leader_search, .. } = &**producer.context();
         let waited = queue.lock().sent.first_key_value().map(|(_, oldest)| oldest.since.elapsed());
-        let is_late = waited > Some(search::LATE);
+        let is_late = waited > Some(leader_search::LATE);
         if is_late {
             place.leaders.want(place);
-        } else if waited > Some(search::INTERVAL) {
-            search.hurry(producer.client(), place);
+        } else if waited > Some(leader_search::INTERVAL) {
+            leader_search.refresh_metadata(producer.client(), place);
         }
         // An idle producer goes too, or its next record would have to be late first.
-        if (is_late || waited.is_none()) && search.has_successor(place) {
+        if (is_late || waited.is_none()) && leader_search.has_successor(place) {
             break "the stream has a new leader".into();
         }
         if let Some((_, reason)) = producer.client().fatal_error() {
@@ -145,11 +145,11 @@ struct Append {
 
 impl Queue {
     /// Sends all that is held, unless a request is still out.
-    fn release(&mut self, producer: &BaseProducer<Deliveries>) {
+    fn release(&mut self, producer: &BaseProducer<DeliveryContext>) {
         if !self.sent.is_empty() {
             return;
         }
-        let Place { topic, partition, .. } = &producer.context().place;
+        let TopicPartition { topic, partition, .. } = &producer.context().place;
         self.held_bytes = 0;
         for (record, append) in self.held.drain(..) {
             self.next_number += 1;
@@ -169,25 +169,25 @@ impl Queue {
     }
 }
 
-struct Deliveries {
-    place: Place,
+struct DeliveryContext {
+    place: TopicPartition,
     /// The one whose deliveries these are.
-    producer: OnceLock<Weak<BaseProducer<Deliveries>>>,
+    producer: OnceLock<Weak<BaseProducer<DeliveryContext>>>,
     queue: Mutex<Queue>,
-    search: Search,
+    leader_search: LeaderSearch,
 }
 
-impl ClientContext for Deliveries {
+impl ClientContext for DeliveryContext {
     fn log(&self, level: RDKafkaLogLevel, facility: &str, message: &str) {
-        Diagnostics.log(level, facility, message);
+        LoggingContext.log(level, facility, message);
     }
 
     fn error(&self, error: KafkaError, reason: &str) {
-        Diagnostics.error(error, reason);
+        LoggingContext.error(error, reason);
     }
 }
 
-impl ProducerContext for Deliveries {
+impl ProducerContext for DeliveryContext {
     type DeliveryOpaque = usize;
 
     fn delivery(&self, delivery: &DeliveryResult<'_>, number: usize) {

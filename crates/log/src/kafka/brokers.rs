@@ -34,9 +34,10 @@ impl Brokers {
 
     /// What the brokers have against our certificate or password, or we against theirs. To an
     /// admin client, that looks the same as their absence.
-    pub(super) async fn refusal(&self) -> Option<String> {
+    pub(super) async fn auth_error(&self) -> Option<String> {
         self.0.get("security.protocol")?;
-        let probe: BaseProducer<Refusal> = self.0.create_with_context(Refusal::default()).ok()?;
+        let probe: BaseProducer<AuthProbe> =
+            self.0.create_with_context(AuthProbe::default()).ok()?;
         let listen = move || {
             probe.poll(REQUEST_TIMEOUT);
             probe.context().0.lock().take()
@@ -70,9 +71,9 @@ pub(super) fn explain(error: &KafkaError) -> String {
 }
 
 #[derive(Default)]
-struct Refusal(Mutex<Option<String>>);
+struct AuthProbe(Mutex<Option<String>>);
 
-impl ClientContext for Refusal {
+impl ClientContext for AuthProbe {
     fn log(&self, _: rdkafka::config::RDKafkaLogLevel, _: &str, _: &str) {}
 
     fn error(&self, error: KafkaError, reason: &str) {
@@ -83,7 +84,7 @@ impl ClientContext for Refusal {
     }
 }
 
-impl ProducerContext for Refusal {
+impl ProducerContext for AuthProbe {
     type DeliveryOpaque = ();
 
     fn delivery(&self, _: &DeliveryResult<'_>, (): ()) {}

@@ -13,10 +13,10 @@
 
 mod admin;
 mod appender;
+mod background_drop;
 mod brokers;
-mod disposable;
+mod leader_search;
 mod reader;
-mod search;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -33,17 +33,17 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 
-use crate::address::Setback;
+use crate::address::AttemptError;
 use crate::{Log, LogError, Offset, PATIENCE, Record, Stream};
 use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
-use search::LeaderCache;
+use leader_search::LeaderCache;
 use settings::{REQUEST_TIMEOUT, RETRY_PAUSE};
 
 /// Where a stream lives.
 #[derive(Clone)]
-struct Place {
+struct TopicPartition {
     brokers: Brokers,
     topic: String,
     partition: i32,
@@ -52,7 +52,7 @@ struct Place {
 
 struct KafkaLog {
     shards: u16,
-    streams: BTreeMap<Stream, (Place, Appender)>,
+    streams: BTreeMap<Stream, (TopicPartition, Appender)>,
     admin: Arc<Admin>,
     /// A trim waits for every replica's disk, and a broker serves a connection's requests in turn.
     /// Behind one, `bounds` would time out, and the log would seem to be out of reach.
@@ -63,13 +63,13 @@ pub(crate) async fn connect(
     brokers: &[String],
     prefix: &str,
     security: Option<&Path>,
-) -> Result<Arc<dyn Log>, Setback> {
-    let brokers = Brokers::new(brokers, security).map_err(Setback::Never)?;
-    let client = admin::create(&brokers).map_err(Setback::Never)?;
+) -> Result<Arc<dyn Log>, AttemptError> {
+    let brokers = Brokers::new(brokers, security).map_err(AttemptError::Permanent)?;
+    let client = admin::create(&brokers).map_err(AttemptError::Permanent)?;
     let (control, input) = (format!("{prefix}-control"), format!("{prefix}-input"));
     let shards = match topics::prepare(&client, &control, &input).await {
-        Err(Setback::NotYet(_)) if let Some(refusal) = brokers.refusal().await => {
-            Err(Setback::NotYet(refusal))
+        Err(AttemptError::Transient(_)) if let Some(auth_error) = brokers.auth_error().await => {
+            Err(AttemptError::Transient(auth_error))
         }
         prepared => prepared,
     }?;
@@ -80,7 +80,7 @@ pub(crate) async fn connect(
                 Stream::Control => (control.clone(), 0, LeaderCache::default()),
                 Stream::Shard(shard) => (input.clone(), shard.into(), input_leaders.clone()),
             };
-            let place = Place { brokers: brokers.clone(), topic, partition, leaders };
+            let place = TopicPartition { brokers: brokers.clone(), topic, partition, leaders };
             (stream, (place.clone(), Appender::new(place)))
         })
         .collect();

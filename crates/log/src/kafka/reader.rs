@@ -13,11 +13,11 @@ use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{ClientConfig, Message, TopicPartitionList};
 
-use super::Place;
+use super::TopicPartition;
 use super::admin::Admin;
-use super::disposable::Disposable;
-use super::search::{self, Search};
-use super::settings::{Diagnostics, REQUEST_TIMEOUT, RETRY_PAUSE};
+use super::background_drop::BackgroundDrop;
+use super::leader_search::{self, LeaderSearch};
+use super::settings::{LoggingContext, REQUEST_TIMEOUT, RETRY_PAUSE};
 use crate::feed::{BATCH_BYTES, Feed};
 use crate::{LogError, Offset, Record, Stream};
 
@@ -36,7 +36,7 @@ const MAX_BATCH_RECORDS: usize = 1024;
 const MAX_DEPOSED_LEADERS: usize = 8;
 
 pub(super) fn start(
-    place: Place,
+    place: TopicPartition,
     config: ClientConfig,
     admin: Arc<Admin>,
     stream: Stream,
@@ -60,34 +60,34 @@ pub(super) fn start(
 }
 
 fn follow(
-    place: &Place,
+    place: &TopicPartition,
     config: &ClientConfig,
     admin: &Admin,
     feed: &mut Feed,
 ) -> Result<(), LogError> {
-    let consumer = config.create_with_context(Diagnostics);
-    let consumer: Disposable<BaseConsumer<_>> =
-        Disposable::new(consumer.map_err(LogError::unavailable)?);
-    let (mut silence, search) = (Silence::begin(None), Search::default());
-    search.start(consumer.client(), place);
+    let consumer = config.create_with_context(LoggingContext);
+    let consumer: BackgroundDrop<BaseConsumer<_>> =
+        BackgroundDrop::new(consumer.map_err(LogError::unavailable)?);
+    let (mut silence, leader_search) = (IdlePeriod::begin(None), LeaderSearch::default());
+    leader_search.start(consumer.client(), place);
     assign(&consumer, place, feed.next())?;
     while !feed.is_abandoned() {
         let silent = silence.since.elapsed();
-        let is_wary = search.has_lost_a_broker() || silence.is_unusual();
-        if is_wary && silent > search::LATE {
+        let suspects_leader = leader_search.has_lost_a_broker() || silence.is_unusual();
+        if suspects_leader && silent > leader_search::LATE {
             place.leaders.want(place);
-            if search.has_successor(place) {
+            if leader_search.has_successor(place) {
                 break;
             }
         }
-        let wait = if is_wary { search::INTERVAL } else { IDLE_WAIT };
+        let wait = if suspects_leader { leader_search::INTERVAL } else { IDLE_WAIT };
         let (records, error) = gather(&consumer, feed, wait)?;
         if records.is_empty() {
             silence.check(place, admin, feed.next())?;
         } else {
             let busy_at = silence.end();
             block_on(feed.deliver(records))?;
-            silence = Silence::begin(busy_at);
+            silence = IdlePeriod::begin(busy_at);
         }
         match error {
             Some(KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset)) => {
@@ -102,7 +102,7 @@ fn follow(
                 return Err(LogError::unavailable(error));
             }
             // librdkafka retries all others by itself.
-            Some(error) => search.note(&error),
+            Some(error) => leader_search.note(&error),
             None => {}
         }
     }
@@ -110,7 +110,7 @@ fn follow(
 }
 
 /// A time in which a consumer has fetched nothing.
-struct Silence {
+struct IdlePeriod {
     since: Instant,
     /// When a short silence last ended.
     busy_at: Option<Instant>,
@@ -118,7 +118,7 @@ struct Silence {
     is_behind: bool,
 }
 
-impl Silence {
+impl IdlePeriod {
     fn begin(busy_at: Option<Instant>) -> Self {
         let since = Instant::now();
         Self { since, busy_at, ask_at: since + SUSPICIOUS_SILENCE, is_behind: false }
@@ -126,16 +126,21 @@ impl Silence {
 
     /// Returns the next one's `busy_at`.
     fn end(&self) -> Option<Instant> {
-        (self.since.elapsed() < search::LATE).then(Instant::now).or(self.busy_at)
+        (self.since.elapsed() < leader_search::LATE).then(Instant::now).or(self.busy_at)
     }
 
     /// The stream was busy a moment ago, so its leader may be frozen, or slow and already replaced.
     fn is_unusual(&self) -> bool {
-        self.busy_at.is_some_and(|at| at.elapsed() < search::LENGTH)
+        self.busy_at.is_some_and(|at| at.elapsed() < leader_search::LENGTH)
     }
 
     /// Fails if record `next` was there at the last question, and has still not been fetched.
-    fn check(&mut self, place: &Place, admin: &Admin, next: Offset) -> Result<(), LogError> {
+    fn check(
+        &mut self,
+        place: &TopicPartition,
+        admin: &Admin,
+        next: Offset,
+    ) -> Result<(), LogError> {
         if Instant::now() < self.ask_at {
             return Ok(());
         }
@@ -151,7 +156,7 @@ impl Silence {
 
 /// Waits for the next record, and takes those that came with it.
 fn gather(
-    consumer: &BaseConsumer<Diagnostics>,
+    consumer: &BaseConsumer<LoggingContext>,
     feed: &Feed,
     wait: Duration,
 ) -> Result<(Vec<Record>, Option<KafkaError>), LogError> {
@@ -159,7 +164,10 @@ fn gather(
     while size < BATCH_BYTES && records.len() < MAX_BATCH_RECORDS {
         match consumer.poll(if records.is_empty() { wait } else { Duration::ZERO }) {
             Some(Ok(message)) if (message.offset() as Offset) < feed.next() => {
-                feed.recognise(message.offset() as Offset, message.payload().unwrap_or_default())?;
+                feed.check_refetched(
+                    message.offset() as Offset,
+                    message.payload().unwrap_or_default(),
+                )?;
                 break;
             }
             Some(Ok(message)) => {
@@ -181,8 +189,8 @@ fn gather(
 /// but its log stands still. So it is a loss if the short log grows, or if the last record that was
 /// read has changed once the log is long enough.
 fn reposition(
-    consumer: &BaseConsumer<Diagnostics>,
-    place: &Place,
+    consumer: &BaseConsumer<LoggingContext>,
+    place: &TopicPartition,
     admin: &Admin,
     feed: &Feed,
 ) -> Result<(), LogError> {
@@ -213,8 +221,8 @@ fn reposition(
 }
 
 fn assign(
-    consumer: &BaseConsumer<Diagnostics>,
-    place: &Place,
+    consumer: &BaseConsumer<LoggingContext>,
+    place: &TopicPartition,
     from: Offset,
 ) -> Result<(), LogError> {
     let mut assignment = TopicPartitionList::new();
@@ -232,9 +240,11 @@ mod tests {
     /// A leader on a slow disk delivers a late record or two before it is replaced.
     #[test]
     fn a_late_record_does_not_make_a_busy_stream_seem_idle() {
-        let late =
-            |busy_at| Silence { since: Instant::now() - search::LATE, ..Silence::begin(busy_at) };
-        assert!(Silence::begin(late(Some(Instant::now())).end()).is_unusual());
-        assert!(!Silence::begin(late(None).end()).is_unusual());
+        let late = |busy_at| IdlePeriod {
+            since: Instant::now() - leader_search::LATE,
+            ..IdlePeriod::begin(busy_at)
+        };
+        assert!(IdlePeriod::begin(late(Some(Instant::now())).end()).is_unusual());
+        assert!(!IdlePeriod::begin(late(None).end()).is_unusual());
     }
 }

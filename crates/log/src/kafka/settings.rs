@@ -99,9 +99,9 @@ pub(super) fn admin_options() -> AdminOptions {
 
 /// Keeps librdkafka's commentary at debug level: it reports every retry of every client as an
 /// error, and those that matter reach us as the outcome of a call.
-pub(super) struct Diagnostics;
+pub(super) struct LoggingContext;
 
-impl ClientContext for Diagnostics {
+impl ClientContext for LoggingContext {
     fn log(&self, _: RDKafkaLogLevel, facility: &str, message: &str) {
         tracing::debug!(facility, "{message}");
     }
@@ -111,4 +111,4 @@ impl ClientContext for Diagnostics {
     }
 }
 
-impl rdkafka::consumer::ConsumerContext for Diagnostics {}
+impl rdkafka::consumer::ConsumerContext for LoggingContext {}

@@ -7,8 +7,8 @@ use futures::StreamExt;
 use rdkafka::mocking::MockCluster;
 use tokio::time::{sleep, timeout};
 
-use super::disposable::Disposable;
-use super::{Admin, Appender, Brokers, Place, reader};
+use super::background_drop::BackgroundDrop;
+use super::{Admin, Appender, Brokers, TopicPartition, reader};
 use crate::{PATIENCE, Stream};
 
 /// A client forgets the brokers that the cluster no longer lists. If the rest then go down, and only
@@ -20,7 +20,7 @@ async fn clients_that_are_stuck_after_all_brokers_were_down_are_replaced() {
     cluster.create_topic("control", 1, 2).unwrap();
     cluster.partition_leader("control", 0, Some(1)).unwrap();
     let brokers = Brokers::new(&[cluster.bootstrap_servers()], None).unwrap();
-    let place = Place {
+    let place = TopicPartition {
         brokers: brokers.clone(),
         topic: "control".into(),
         partition: 0,
@@ -54,7 +54,7 @@ fn nobody_waits_for_a_client_that_never_closes() {
         }
     }
     let (release, released) = mpsc::channel();
-    drop(Disposable::new(Stuck(released)));
+    drop(BackgroundDrop::new(Stuck(released)));
     release.send(()).expect("it is still closing");
 }
 
@@ -66,8 +66,12 @@ async fn a_producer_is_replaced_once_its_frozen_broker_has_a_successor() {
     cluster.create_topic("control", 1, 2).unwrap();
     cluster.partition_leader("control", 0, Some(1)).unwrap();
     let brokers = Brokers::new(&[cluster.bootstrap_servers()], None).unwrap();
-    let place =
-        Place { brokers, topic: "control".into(), partition: 0, leaders: Default::default() };
+    let place = TopicPartition {
+        brokers,
+        topic: "control".into(),
+        partition: 0,
+        leaders: Default::default(),
+    };
     let appender = Appender::new(place);
     appender.append("before".into()).await.unwrap();
 
@@ -87,7 +91,7 @@ fn a_probe_fails_while_the_leader_of_any_stream_does_not_answer() {
         cluster.create_topic(topic, 1, 2).unwrap();
         cluster.partition_leader(topic, 0, Some(leader)).unwrap();
         let (brokers, leaders) = (brokers.clone(), Default::default());
-        Place { brokers, topic: topic.into(), partition: 0, leaders }
+        TopicPartition { brokers, topic: topic.into(), partition: 0, leaders }
     });
     let admin = Admin::new(brokers, None);
     admin.probe(&places, PATIENCE).unwrap();

@@ -9,7 +9,7 @@ use rdkafka::types::RDKafkaRespErr::RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART;
 use super::admin::Client;
 use super::settings::{self, MAX_MESSAGE_BYTES, REQUEST_TIMEOUT};
 use crate::DEFAULT_SHARDS;
-use crate::address::Setback;
+use crate::address::AttemptError;
 
 const REPLICAS: usize = 3;
 
@@ -17,44 +17,47 @@ const REPLICAS: usize = 3;
 const SEGMENT_BYTES: usize = MAX_MESSAGE_BYTES;
 
 /// What a topic is created with, beside what is required of it.
-struct Shape {
+struct TopicConfig {
     partitions: u16,
     /// Kafka syncs two indexes with every append, which costs less while they are unchanged. But a
     /// read scans the records since the last entry.
     index_interval_bytes: usize,
 }
 
-const CONTROL: Shape = Shape { partitions: 1, index_interval_bytes: 4 << 10 };
-const INPUT: Shape = Shape { partitions: DEFAULT_SHARDS, index_interval_bytes: 128 << 10 };
+const CONTROL: TopicConfig = TopicConfig { partitions: 1, index_interval_bytes: 4 << 10 };
+const INPUT: TopicConfig =
+    TopicConfig { partitions: DEFAULT_SHARDS, index_interval_bytes: 128 << 10 };
 
-enum Need {
+enum Requirement {
     Exactly(&'static str),
     AtLeast(usize),
 }
 
 /// Each setting, what it must be, and what happens otherwise.
-const REQUIRED: [(&str, Need, &str); 7] = [
-    ("min.insync.replicas", Need::AtLeast(2), "one lost disk can lose records"),
-    ("flush.messages", Need::Exactly("1"), "a power cut can lose records"),
-    ("unclean.leader.election.enable", Need::Exactly("false"), "a stale replica can lead"),
-    ("retention.ms", Need::Exactly("-1"), "records that recovery needs can expire"),
-    ("retention.bytes", Need::Exactly("-1"), "records that recovery needs can be deleted"),
-    ("cleanup.policy", Need::Exactly("delete"), "compaction can remove records"),
-    ("max.message.bytes", Need::AtLeast(MAX_MESSAGE_BYTES), "large batches are refused"),
+const REQUIRED: [(&str, Requirement, &str); 7] = [
+    ("min.insync.replicas", Requirement::AtLeast(2), "one lost disk can lose records"),
+    ("flush.messages", Requirement::Exactly("1"), "a power cut can lose records"),
+    ("unclean.leader.election.enable", Requirement::Exactly("false"), "a stale replica can lead"),
+    ("retention.ms", Requirement::Exactly("-1"), "records that recovery needs can expire"),
+    ("retention.bytes", Requirement::Exactly("-1"), "records that recovery needs can be deleted"),
+    ("cleanup.policy", Requirement::Exactly("delete"), "compaction can remove records"),
+    ("max.message.bytes", Requirement::AtLeast(MAX_MESSAGE_BYTES), "large batches are refused"),
 ];
 
-impl Need {
+impl Requirement {
     fn value(&self) -> String {
         match self {
-            Need::Exactly(value) => (*value).to_owned(),
-            Need::AtLeast(least) => least.to_string(),
+            Requirement::Exactly(value) => (*value).to_owned(),
+            Requirement::AtLeast(least) => least.to_string(),
         }
     }
 
     fn is_met_by(&self, actual: &str) -> bool {
         match self {
-            Need::Exactly(value) => actual == *value,
-            Need::AtLeast(least) => actual.parse().is_ok_and(|actual: usize| actual >= *least),
+            Requirement::Exactly(value) => actual == *value,
+            Requirement::AtLeast(least) => {
+                actual.parse().is_ok_and(|actual: usize| actual >= *least)
+            }
         }
     }
 }
@@ -64,20 +67,24 @@ pub(super) async fn prepare(
     admin: &Arc<Client>,
     control: &str,
     input: &str,
-) -> Result<u16, Setback> {
+) -> Result<u16, AttemptError> {
     let (_, shards) =
         tokio::try_join!(prepare_one(admin, control, CONTROL), prepare_one(admin, input, INPUT))?;
     Ok(shards)
 }
 
-async fn prepare_one(admin: &Arc<Client>, topic: &str, if_new: Shape) -> Result<u16, Setback> {
+async fn prepare_one(
+    admin: &Arc<Client>,
+    topic: &str,
+    if_new: TopicConfig,
+) -> Result<u16, AttemptError> {
     let Some(replicas) = count_replicas(admin, topic).await? else {
         create(admin, topic, if_new).await?;
-        return Err(not_yet(format!("the topic {topic} is being created")));
+        return Err(transient(format!("the topic {topic} is being created")));
     };
     let resources = [ResourceSpecifier::Topic(topic)];
     let described = admin.describe_configs(&resources, &settings::admin_options());
-    let config = described.await.map_err(not_yet)?.remove(0).map_err(not_yet)?;
+    let config = described.await.map_err(transient)?.remove(0).map_err(transient)?;
     let mut faults = Vec::new();
     if replicas.iter().any(|&count| count < REPLICAS) {
         faults.push(format!("give every partition {REPLICAS} replicas"));
@@ -85,36 +92,41 @@ async fn prepare_one(admin: &Arc<Client>, topic: &str, if_new: Shape) -> Result<
     for (name, need, danger) in &REQUIRED {
         // A broker that has not heard of a new topic yet describes it with no settings.
         let actual = config.get(name).and_then(|entry| entry.value.as_deref());
-        let actual = actual.ok_or_else(|| not_yet(format!("cannot read {name} of {topic}")))?;
+        let actual = actual.ok_or_else(|| transient(format!("cannot read {name} of {topic}")))?;
         if !need.is_met_by(actual) {
             faults.push(format!("set {name}={} (with {actual}, {danger})", need.value()));
         }
     }
     if !faults.is_empty() {
-        return Err(Setback::Never(format!(
+        return Err(AttemptError::Permanent(format!(
             "the Kafka topic {topic} is not safe to use: {}. Or use a new prefix \
              (kafka://BROKERS/PREFIX), whose topics will be created with these settings",
             faults.join("; ")
         )));
     }
-    let too_many = |_| Setback::Never(format!("the Kafka topic {topic} has too many partitions"));
+    let too_many =
+        |_| AttemptError::Permanent(format!("the Kafka topic {topic} has too many partitions"));
     replicas.len().try_into().map_err(too_many)
 }
 
 /// How many replicas each partition has, if the topic exists.
-async fn count_replicas(admin: &Arc<Client>, topic: &str) -> Result<Option<Vec<usize>>, Setback> {
+async fn count_replicas(
+    admin: &Arc<Client>,
+    topic: &str,
+) -> Result<Option<Vec<usize>>, AttemptError> {
     let (admin, name) = (admin.clone(), topic.to_owned());
     let fetch = move || admin.inner().fetch_metadata(Some(&name), 2 * REQUEST_TIMEOUT);
-    let metadata = tokio::task::spawn_blocking(fetch).await.map_err(not_yet)?.map_err(not_yet)?;
-    let found = metadata.topics().first().ok_or_else(|| not_yet("Kafka described no topic"))?;
+    let metadata =
+        tokio::task::spawn_blocking(fetch).await.map_err(transient)?.map_err(transient)?;
+    let found = metadata.topics().first().ok_or_else(|| transient("Kafka described no topic"))?;
     match found.error() {
         None => Ok(Some(found.partitions().iter().map(|p| p.replicas().len()).collect())),
         Some(RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART) => Ok(None),
-        Some(error) => Err(not_yet(RDKafkaErrorCode::from(error))),
+        Some(error) => Err(transient(RDKafkaErrorCode::from(error))),
     }
 }
 
-async fn create(admin: &Client, topic: &str, shape: Shape) -> Result<(), Setback> {
+async fn create(admin: &Client, topic: &str, shape: TopicConfig) -> Result<(), AttemptError> {
     let mut config: Vec<_> = REQUIRED.iter().map(|(name, need, _)| (*name, need.value())).collect();
     config.push(("segment.bytes", SEGMENT_BYTES.to_string()));
     config.push(("index.interval.bytes", shape.index_interval_bytes.to_string()));
@@ -124,15 +136,15 @@ async fn create(admin: &Client, topic: &str, shape: Shape) -> Result<(), Setback
         NewTopic::new(topic, shape.partitions.into(), TopicReplication::Fixed(REPLICAS as i32));
     let new = config.iter().fold(new, |new, (name, value)| new.set(name, value));
     let created = admin.create_topics([&new], &settings::admin_options());
-    match created.await.map_err(not_yet)?.remove(0) {
+    match created.await.map_err(transient)?.remove(0) {
         Ok(_) | Err((_, RDKafkaErrorCode::TopicAlreadyExists)) => Ok(()),
         Err((_, RDKafkaErrorCode::InvalidReplicationFactor)) => {
-            Err(not_yet(format!("creating the topic {topic} needs {REPLICAS} running brokers")))
+            Err(transient(format!("creating the topic {topic} needs {REPLICAS} running brokers")))
         }
-        Err((_, code)) => Err(not_yet(format!("cannot create the topic {topic}: {code}"))),
+        Err((_, code)) => Err(transient(format!("cannot create the topic {topic}: {code}"))),
     }
 }
 
-fn not_yet(reason: impl ToString) -> Setback {
-    Setback::NotYet(reason.to_string())
+fn transient(reason: impl ToString) -> AttemptError {
+    AttemptError::Transient(reason.to_string())
 }

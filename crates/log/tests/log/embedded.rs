@@ -40,7 +40,7 @@ fn segments(dir: &TempDir) -> Vec<PathBuf> {
     segments
 }
 
-async fn refusal(dir: &TempDir) -> String {
+async fn auth_error(dir: &TempDir) -> String {
     Server::start(ANY_PORT, dir.path(), 1).await.err().expect("it started").to_string()
 }
 
@@ -75,7 +75,7 @@ async fn damage_to_any_acknowledged_byte_stops_the_server() {
             flipped[at] ^= 0x10;
             for damaged in [&flipped[..], &intact[..at]] {
                 fs::write(path, damaged).unwrap();
-                assert!(refusal(&dir).await.contains("is damaged"));
+                assert!(auth_error(&dir).await.contains("is damaged"));
                 assert_eq!(fs::read(path).unwrap(), damaged, "the evidence was changed");
             }
         }
@@ -91,7 +91,7 @@ async fn a_missing_segment_stops_the_server_unless_it_was_trimmed() {
     let aside = dir.path().join("aside");
     for segment in segments(&dir) {
         fs::rename(&segment, &aside).unwrap();
-        assert!(refusal(&dir).await.contains("missing"));
+        assert!(auth_error(&dir).await.contains("missing"));
         fs::rename(&aside, &segment).unwrap();
     }
     let server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
@@ -119,7 +119,7 @@ async fn a_reader_notices_damage_under_a_running_server() {
 async fn a_folder_has_one_server() {
     let dir = tempdir().unwrap();
     let _server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
-    assert!(refusal(&dir).await.contains("another log server"));
+    assert!(auth_error(&dir).await.contains("another log server"));
 }
 
 /// Until a new process becomes its program, it holds every file and socket of the one that started it.
@@ -139,7 +139,7 @@ async fn a_server_starts_again_at_once_while_other_threads_start_programs() {
     }
     fs::write(dir.path().join("identity"), "nonsense").unwrap();
     for _ in 0..2000 {
-        assert!(refusal(&dir).await.contains("is damaged"));
+        assert!(auth_error(&dir).await.contains("is damaged"));
     }
 }
 

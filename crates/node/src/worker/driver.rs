@@ -10,18 +10,18 @@ use epochwright_cluster::worker::{Effect, Event, Now, Observation, Worker};
 use mio::{Events, Poll};
 use tokio::sync::mpsc::Receiver;
 
-use super::bulletin::Noticeboard;
 use super::gateways::Gateways;
-use super::guard::{self, Guard};
-use super::inbox::{self, Arrival};
+use super::guard::{self, CallGuard};
+use super::inbox::{self, InboxMessage};
 use super::logs::Logs;
-use super::memory::Shortage;
+use super::memory::MemoryShortage;
 use super::metrics::Metrics;
 use super::peers::Peers;
+use super::status::StatusRecorder;
 use super::step_delay::StepDelay;
 use super::storage::Storage;
-use super::timing::{EpochTimer, ORIGIN, StepClosers};
-use crate::pulse::Pulse;
+use super::timing::{EpochTimer, ORIGIN, StepStragglers};
+use crate::health::HealthReporter;
 
 pub(super) struct Driver {
     pub(super) worker: Worker,
@@ -31,22 +31,22 @@ pub(super) struct Driver {
     pub(super) storage: Storage,
     pub(super) gateways: Gateways,
     pub(super) metrics: Metrics,
-    pub(super) noticeboard: Noticeboard,
-    pub(super) pulse: Pulse,
-    pub(super) guard: Arc<Guard>,
+    pub(super) status_recorder: StatusRecorder,
+    pub(super) health: HealthReporter,
+    pub(super) guard: Arc<CallGuard>,
     pub(super) timer: EpochTimer,
-    pub(super) closers: StepClosers,
-    pub(super) shortage: Shortage,
+    pub(super) stragglers: StepStragglers,
+    pub(super) shortage: MemoryShortage,
 }
 
 impl Driver {
     pub(super) fn run(
         mut self,
         mut poll: Poll,
-        mut arrivals: Receiver<Arrival>,
+        mut arrivals: Receiver<InboxMessage>,
     ) -> anyhow::Result<()> {
         self.guard.start()?;
-        self.pulse.watch_this_thread();
+        self.health.watch_this_thread();
         let origin = *ORIGIN;
         let mut ready = Events::with_capacity(256);
         let mut wake = Some(Duration::ZERO);
@@ -67,7 +67,7 @@ impl Driver {
                         None => Some(frame),
                     };
                     if let Some(frame) = frame {
-                        self.closers.received(&frame, woken.elapsed);
+                        self.stragglers.received(&frame, woken.elapsed);
                         self.worker.handle(woken, Event::Frame(frame));
                     }
                 });
@@ -85,27 +85,29 @@ impl Driver {
                     return Ok(());
                 }
             }
-            self.pulse.report(self.worker.condition());
-            self.noticeboard.worked(origin.elapsed() - woken.elapsed);
+            self.health.report(self.worker.condition());
+            self.status_recorder.worked(origin.elapsed() - woken.elapsed);
         }
     }
 
-    fn receive(&mut self, now: Now, arrival: Arrival) -> anyhow::Result<()> {
+    fn receive(&mut self, now: Now, arrival: InboxMessage) -> anyhow::Result<()> {
         match arrival {
-            Arrival::Event(event) => {
+            InboxMessage::Event(event) => {
                 match &event {
-                    Event::Frame(delayed) => self.closers.received(delayed, now.elapsed),
+                    Event::Frame(delayed) => self.stragglers.received(delayed, now.elapsed),
                     Event::Memory(pressure) => self.shortage.note(*pressure),
                     _ => {}
                 }
                 self.worker.handle(now, event);
             }
-            Arrival::Record(event, _room) => self.worker.handle(now, event),
-            Arrival::Link(peer, socket) => {
+            InboxMessage::Record(event, _permit) => self.worker.handle(now, event),
+            InboxMessage::Link(peer, socket) => {
                 self.peers.adopt(&peer, socket)?;
                 self.worker.handle(now, Event::Connected(peer));
             }
-            Arrival::TaskPanicked => bail!("one of the worker's tasks panicked, as shown above"),
+            InboxMessage::TaskPanicked => {
+                bail!("one of the worker's tasks panicked, as shown above")
+            }
         }
         Ok(())
     }
@@ -113,7 +115,7 @@ impl Driver {
     fn carry_out(&mut self, effect: Effect) -> ControlFlow<()> {
         match effect {
             Effect::Send(frame) => {
-                self.closers.sent(&frame);
+                self.stragglers.sent(&frame);
                 self.peers.send(&frame);
             }
             Effect::Tell(note) => self.peers.tell(&note),
@@ -168,16 +170,16 @@ impl Driver {
 
     fn observe(&mut self, observation: &Observation) {
         self.timer.record(observation, &self.gateways);
-        if let Some(closer) = self.closers.record(observation) {
-            self.metrics.step_closed(&closer);
-            self.noticeboard.step_closed(&closer);
+        if let Some(straggler) = self.stragglers.record(observation) {
+            self.metrics.record_straggler(&straggler);
+            self.status_recorder.record_straggler(&straggler);
         }
         self.metrics.record(observation);
         self.guard.observe(observation);
-        self.noticeboard.record(observation);
+        self.status_recorder.record(observation);
         match observation {
             Observation::View(view) => {
-                self.pulse.set_view(view);
+                self.health.set_view(view);
                 self.storage.set_view(view);
                 if self.worker.may_append_cuts() {
                     self.logs.expect_cuts();
@@ -191,7 +193,7 @@ impl Driver {
                 );
             }
             Observation::Holding { fixed_bytes, cached_bytes, .. } => {
-                crate::heap::expect(fixed_bytes + cached_bytes * 5 / 4);
+                crate::heap::set_expected_bytes(fixed_bytes + cached_bytes * 5 / 4);
                 if self.shortage.needs_restart(*fixed_bytes, ORIGIN.elapsed()) {
                     tracing::error!(
                         state_mib = fixed_bytes >> 20,
@@ -200,7 +202,7 @@ impl Driver {
                     guard::replace_process();
                 }
             }
-            Observation::Load(load) => self.pulse.set_load(load.clone()),
+            Observation::Load(load) => self.health.set_load(load.clone()),
             Observation::Recovered(times) => tracing::info!(
                 view = times.view,
                 rollback = ?times.rollback,

@@ -27,10 +27,10 @@ const WRITE_BYTES: usize = 64 << 10;
 const SWEEP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
-pub(super) struct Gateways(Arc<Mutex<HashMap<GatewayId, Outlet>>>);
+pub(super) struct Gateways(Arc<Mutex<HashMap<GatewayId, ReplyQueue>>>);
 
 #[derive(Default)]
-struct Outlet {
+struct ReplyQueue {
     queue: Vec<Bytes>,
     bytes: usize,
     /// The size of the frames that the writer has taken from the queue.
@@ -40,7 +40,7 @@ struct Outlet {
     writer: Option<(Task, Arc<Notify>)>,
 }
 
-impl Outlet {
+impl ReplyQueue {
     fn backlog(&self) -> usize {
         self.bytes + self.writing
     }
@@ -54,20 +54,20 @@ impl Gateways {
     }
 
     pub(super) fn send(&self, replies: impl IntoIterator<Item = (GatewayId, Bytes)>) {
-        let mut outlets = self.0.lock();
+        let mut reply_queues = self.0.lock();
         for (gateway, frame) in replies {
-            let outlet = outlets.entry(gateway).or_default();
-            outlet.bytes += frame.len();
-            outlet.queue.push(frame);
-            outlet.since.get_or_insert_with(Instant::now);
-            if let Some((_, more)) = &outlet.writer {
+            let reply_queue = reply_queues.entry(gateway).or_default();
+            reply_queue.bytes += frame.len();
+            reply_queue.queue.push(frame);
+            reply_queue.since.get_or_insert_with(Instant::now);
+            if let Some((_, more)) = &reply_queue.writer {
                 more.notify_one();
             }
         }
-        while outlets.values().map(Outlet::backlog).sum::<usize>() > QUEUE_BYTES {
-            let last = outlets.iter().max_by_key(|(_, outlet)| outlet.backlog());
+        while reply_queues.values().map(ReplyQueue::backlog).sum::<usize>() > QUEUE_BYTES {
+            let last = reply_queues.iter().max_by_key(|(_, reply_queue)| reply_queue.backlog());
             let gateway = *last.expect("some outlet has a backlog").0;
-            outlets.remove(&gateway);
+            reply_queues.remove(&gateway);
         }
     }
 
@@ -114,21 +114,23 @@ impl Gateways {
     }
 
     fn take(&self, gateway: GatewayId) -> Vec<Bytes> {
-        self.0.lock().get_mut(&gateway).map_or_else(Vec::new, |outlet| {
-            (outlet.writing, outlet.bytes, outlet.since) = (outlet.bytes, 0, None);
-            std::mem::take(&mut outlet.queue)
+        self.0.lock().get_mut(&gateway).map_or_else(Vec::new, |reply_queue| {
+            (reply_queue.writing, reply_queue.bytes, reply_queue.since) =
+                (reply_queue.bytes, 0, None);
+            std::mem::take(&mut reply_queue.queue)
         })
     }
 
     async fn sweep(self) {
         loop {
             sleep(SWEEP).await;
-            let is_over = |outlet: &Outlet| match outlet.since {
+            let is_over = |reply_queue: &ReplyQueue| match reply_queue.since {
                 Some(since) => since.elapsed() > PATIENCE,
-                None => outlet.writer.as_ref().is_none_or(|(task, _)| task.is_finished()),
+                None => reply_queue.writer.as_ref().is_none_or(|(task, _)| task.is_finished()),
             };
             // Freed after the lock is, because the engine's thread takes it too.
-            let over = Vec::from_iter(self.0.lock().extract_if(|_, outlet| is_over(outlet)));
+            let over =
+                Vec::from_iter(self.0.lock().extract_if(|_, reply_queue| is_over(reply_queue)));
             drop(over);
         }
     }
@@ -153,7 +155,7 @@ mod tests {
     }
 
     fn backlog(gateways: &Gateways) -> usize {
-        gateways.0.lock().values().map(Outlet::backlog).sum()
+        gateways.0.lock().values().map(ReplyQueue::backlog).sum()
     }
 
     #[tokio::test]

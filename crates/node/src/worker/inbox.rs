@@ -21,7 +21,7 @@ pub(super) const CAPACITY: usize = 256;
 const MAX_RECORDS_BYTES: usize = 8 << 20;
 
 #[allow(clippy::large_enum_variant, reason = "nearly every arrival is an event")]
-pub(super) enum Arrival {
+pub(super) enum InboxMessage {
     Event(Event),
     /// An event with a record from the log, and its part of the room for those.
     Record(Event, OwnedSemaphorePermit),
@@ -37,17 +37,17 @@ pub(super) type Task = AbortOnDropHandle<()>;
 /// The sending end, and a runtime for the tasks that send.
 #[derive(Clone)]
 pub(super) struct Inbox {
-    sender: mpsc::Sender<Arrival>,
+    sender: mpsc::Sender<InboxMessage>,
     waker: Arc<Waker>,
-    room_for_records: Arc<Semaphore>,
+    record_bytes: Arc<Semaphore>,
     runtime: Handle,
 }
 
-pub(super) fn open(registry: &Registry) -> io::Result<(Inbox, mpsc::Receiver<Arrival>)> {
+pub(super) fn open(registry: &Registry) -> io::Result<(Inbox, mpsc::Receiver<InboxMessage>)> {
     let (sender, receiver) = mpsc::channel(CAPACITY);
     let waker = Arc::new(Waker::new(registry, WAKER)?);
-    let room_for_records = Arc::new(Semaphore::new(MAX_RECORDS_BYTES));
-    Ok((Inbox { sender, waker, room_for_records, runtime: Handle::current() }, receiver))
+    let record_bytes = Arc::new(Semaphore::new(MAX_RECORDS_BYTES));
+    Ok((Inbox { sender, waker, record_bytes, runtime: Handle::current() }, receiver))
 }
 
 impl Inbox {
@@ -61,17 +61,17 @@ impl Inbox {
     }
 
     pub(super) async fn tell(&self, event: Event) {
-        self.send(Arrival::Event(event)).await;
+        self.send(InboxMessage::Event(event)).await;
     }
 
     /// Waits until the inbox has room for a record of so many bytes.
     pub(super) async fn tell_record(&self, bytes: usize, event: Event) {
-        let room = Arc::clone(&self.room_for_records);
-        let room = room.acquire_many_owned(bytes.min(MAX_RECORDS_BYTES) as u32).await;
-        self.send(Arrival::Record(event, room.expect("it is never closed"))).await;
+        let permits = Arc::clone(&self.record_bytes);
+        let permits = permits.acquire_many_owned(bytes.min(MAX_RECORDS_BYTES) as u32).await;
+        self.send(InboxMessage::Record(event, permits.expect("it is never closed"))).await;
     }
 
-    pub(super) async fn send(&self, arrival: Arrival) {
+    pub(super) async fn send(&self, arrival: InboxMessage) {
         // It fails only once the engine's thread has stopped, and the process with it.
         if self.sender.send(arrival).await.is_ok() {
             self.waker.wake().expect("an open poll can be woken");
@@ -93,7 +93,7 @@ impl Inbox {
         let (work, inbox) = (work(self.clone()), self.clone());
         self.runtime.spawn(async move {
             if AssertUnwindSafe(work).catch_unwind().await.is_err() {
-                inbox.send(Arrival::TaskPanicked).await;
+                inbox.send(InboxMessage::TaskPanicked).await;
             }
         })
     }

@@ -42,26 +42,26 @@ fn steer(engine: Pid) -> io::Result<()> {
         recent = totals.iter().map(fade).collect();
         before = totals;
 
-        let is_allowed = |(processor, _): &&Ticks| allowed.is_set(*processor) == Ok(true);
-        let swamped = swamped(recent.iter().filter(is_allowed).copied().collect());
-        if swamped != avoided {
-            swamped.iter().try_for_each(|processor| allowed.unset(*processor))?;
+        let is_allowed = |(cpu, _): &&Ticks| allowed.is_set(*cpu) == Ok(true);
+        let overloaded = overloaded(recent.iter().filter(is_allowed).copied().collect());
+        if overloaded != avoided {
+            overloaded.iter().try_for_each(|cpu| allowed.unset(*cpu))?;
             sched_setaffinity(engine, &allowed)?;
-            avoided = swamped;
+            avoided = overloaded;
         }
     }
 }
 
 fn parse(stat: &str) -> Vec<Ticks> {
-    let processor = |line: &str| {
+    let cpu = |line: &str| {
         let (number, columns) = line.strip_prefix("cpu")?.split_once(' ')?;
         let hard_and_soft = columns.split(' ').skip(5).take(2).flat_map(str::parse::<f64>);
         Some((number.parse().ok()?, hard_and_soft.sum()))
     };
-    stat.lines().filter_map(processor).collect()
+    stat.lines().filter_map(cpu).collect()
 }
 
-fn swamped(mut ticks: Vec<Ticks>) -> Vec<usize> {
+fn overloaded(mut ticks: Vec<Ticks>) -> Vec<usize> {
     ticks.sort_by(|a, b| b.1.total_cmp(&a.1));
     let median = ticks.get(ticks.len() / 2).map_or(0.0, |(_, ticks)| *ticks);
     let worst = ticks.iter().take(ticks.len() / ONE_IN);
@@ -75,7 +75,7 @@ mod tests {
     fn swamped_of(processors: usize, soft_ticks: fn(usize) -> u32) -> Vec<usize> {
         let line = |n| format!("cpu{n} 9000 0 900 9000 90 1 {} 9 0 0\n", soft_ticks(n));
         let lines = String::from_iter((0..processors).map(line));
-        swamped(parse(&format!("cpu  9 9 9 9 9 9999 9999 9 0 0\n{lines}intr 9 9\n")))
+        overloaded(parse(&format!("cpu  9 9 9 9 9 9999 9999 9 0 0\n{lines}intr 9 9\n")))
     }
 
     #[test]

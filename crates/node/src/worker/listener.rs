@@ -9,12 +9,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::bulletin::Noticeboard;
 use super::gateways::Gateways;
-use super::inbox::{Arrival, Inbox};
+use super::inbox::{Inbox, InboxMessage};
+use super::status::StatusRecorder;
 use super::storage::SpanCache;
-use super::{detour, frames, previews, reads};
-use crate::pulse::Pulse;
+use super::{frames, previews, reads, reply_relay};
+use crate::health::HealthReporter;
 
 const GREETING_WAIT: Duration = Duration::from_secs(5);
 /// The connections that may be waiting to greet, or carry detours, previews or shared reads.
@@ -27,8 +27,8 @@ pub(super) struct Handlers {
     pub(super) links: Links,
     pub(super) inbox: Inbox,
     pub(super) gateways: Gateways,
-    pub(super) pulse: Pulse,
-    pub(super) noticeboard: Noticeboard,
+    pub(super) health: HealthReporter,
+    pub(super) status_recorder: StatusRecorder,
     pub(super) spans: SpanCache,
 }
 
@@ -57,14 +57,14 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 }
 
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
-    let Handlers { incarnation, links, inbox, gateways, pulse, noticeboard, spans } = handlers;
+    let Handlers { incarnation, links, inbox, gateways, health, status_recorder, spans } = handlers;
     let mut socket = links.accept(socket).await?;
     match timeout(GREETING_WAIT, frames::read_greeting(&mut socket)).await?? {
-        Greeting::Peer(peer) => inbox.send(Arrival::Link(peer, socket.into_polled()?)).await,
+        Greeting::Peer(peer) => inbox.send(InboxMessage::Link(peer, socket.into_polled()?)).await,
         Greeting::Gateway(gateway) => gateways.attach(gateway, socket),
         Greeting::Detour(gateway, incarnation) => {
-            let member = noticeboard.member(incarnation).ok_or(io::ErrorKind::NotFound)?;
-            detour::pass_on(&links, &member, gateway, socket).await?;
+            let member = status_recorder.member(incarnation).ok_or(io::ErrorKind::NotFound)?;
+            reply_relay::relay(&links, &member, gateway, socket).await?;
         }
         Greeting::Previews(wanted) if wanted == incarnation => {
             previews::receive(socket, &inbox).await?
@@ -75,9 +75,9 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         }
         // They were meant for an earlier process at this address, which may have had another log.
         Greeting::Previews(_) | Greeting::SharedReads(_) | Greeting::Reads(..) => {}
-        Greeting::Probe => pulse.answer_probes(socket),
+        Greeting::Probe => health.answer_probes(socket),
         Greeting::Bulletin => {
-            let bulletin = noticeboard.read().encode();
+            let bulletin = status_recorder.read().encode();
             timeout(GREETING_WAIT, frames::write(&mut socket, &bulletin)).await??;
         }
     }

@@ -16,7 +16,7 @@ use futures::stream::BoxStream;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::early::EarlyReader;
+use super::early_reader::EarlyReader;
 use super::gateways::Gateways;
 use super::inbox::{Inbox, Task};
 use super::timing::{self, ORIGIN};

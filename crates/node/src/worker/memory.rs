@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::gateways::Gateways;
 use super::inbox::Inbox;
 use super::metrics::Metrics;
-use crate::pulse::Pulse;
+use crate::health::HealthReporter;
 
 /// A load can take this many bytes a second. The process is measured before that could reach its limit.
 const MAX_GROWTH: f64 = 32e9;
@@ -69,7 +69,7 @@ impl MemoryArgs {
     pub(super) fn limit(&self) -> Option<u64> {
         let given = self.memory_limit.map(|mib| u64::from(mib) << 20);
         given.or_else(|| {
-            cgroup_limit().into_iter().chain(figure("/proc/meminfo", "MemTotal:")).min()
+            cgroup_limit().into_iter().chain(read_proc_bytes("/proc/meminfo", "MemTotal:")).min()
         })
     }
 }
@@ -82,10 +82,10 @@ pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
         );
     }
     let mut pressure = Pressure::Low;
-    while let (Some(limit), Some(used)) = (limit, figure("/proc/self/status", "VmRSS:")) {
+    while let (Some(limit), Some(used)) = (limit, read_proc_bytes("/proc/self/status", "VmRSS:")) {
         metrics.memory(used, limit);
         let before = pressure;
-        pressure = judge(used, limit, before);
+        pressure = pressure_level(used, limit, before);
         if pressure != before {
             let (used_mib, limit_mib) = (used >> 20, limit >> 20);
             if before < Pressure::Short && pressure >= Pressure::Short {
@@ -105,7 +105,7 @@ pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
     tracing::warn!("this system does not tell a process its memory, so no limit is kept");
 }
 
-fn judge(used: u64, limit: u64, before: Pressure) -> Pressure {
+fn pressure_level(used: u64, limit: u64, before: Pressure) -> Pressure {
     let short_percent = if before < Pressure::Short { SHORT_PERCENT } else { RELIEVED_PERCENT };
     // A small limit lowers all the levels together, so that they stay in order and apart.
     let percent = (limit / 100).min(limit.saturating_sub(OVERSHOOT_BYTES) / FULL_PERCENT);
@@ -122,7 +122,7 @@ fn judge(used: u64, limit: u64, before: Pressure) -> Pressure {
 
 /// Notices a shortage of memory that the state does not explain, and that refusing calls does not end.
 /// A leak or a fragmented heap would otherwise stop the cluster for good, and a new process has neither.
-pub(super) struct Shortage {
+pub(super) struct MemoryShortage {
     /// With less state than this, a new process would be far from its limit.
     fitting_bytes: u64,
     is_short: bool,
@@ -130,10 +130,10 @@ pub(super) struct Shortage {
     since: Option<Duration>,
 }
 
-impl Shortage {
+impl MemoryShortage {
     /// For a process that has no state yet.
     pub(super) fn new(limit: Option<u64>) -> Self {
-        let used = figure("/proc/self/status", "VmRSS:");
+        let used = read_proc_bytes("/proc/self/status", "VmRSS:");
         let fitting_bytes =
             limit.zip(used).map_or(0, |(limit, used)| (limit / 2).saturating_sub(used));
         Self { fitting_bytes, is_short: false, since: None }
@@ -153,9 +153,9 @@ impl Shortage {
 }
 
 /// No epoch runs while a worker is cramped, so the gateways can learn why only from that worker.
-pub(super) async fn tell_gateways(pulse: Pulse, gateways: Gateways) {
+pub(super) async fn tell_gateways(health: HealthReporter, gateways: Gateways) {
     loop {
-        if pulse.condition().activity == Activity::Cramped {
+        if health.condition().activity == Activity::Cramped {
             let mut frame = Vec::new();
             Reply::CRAMPED.write(&mut frame);
             gateways.broadcast(frame.into());
@@ -165,10 +165,10 @@ pub(super) async fn tell_gateways(pulse: Pulse, gateways: Gateways) {
 }
 
 /// In bytes, from a line such as `VmRSS: 1234 kB`.
-fn figure(file: &str, label: &str) -> Option<u64> {
+fn read_proc_bytes(file: &str, label: &str) -> Option<u64> {
     let text = fs::read_to_string(file).ok()?;
-    let figure = text.lines().find_map(|line| line.strip_prefix(label))?;
-    Some(figure.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+    let read_proc_bytes = text.lines().find_map(|line| line.strip_prefix(label))?;
+    Some(read_proc_bytes.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
 /// The lowest limit of this process's cgroup and those above it, in either version of cgroups.
@@ -193,7 +193,8 @@ mod tests {
     #[test]
     fn calls_are_refused_well_before_loads_are_given_up_at_any_limit() {
         for limit in (128..4096).map(|mib: u64| mib << 20) {
-            let first = |level| (0..).find(|mib| judge(mib << 20, limit, Pressure::Low) >= level);
+            let first =
+                |level| (0..).find(|mib| pressure_level(mib << 20, limit, Pressure::Low) >= level);
             let [high, short, full] =
                 [Pressure::High, Pressure::Short, Pressure::Full].map(|it| first(it).unwrap());
             assert!(high < short && short + 16 < full, "{limit}: {high}, {short}, {full}");
@@ -202,7 +203,7 @@ mod tests {
 
     #[test]
     fn only_a_lasting_shortage_with_state_that_fits_needs_a_restart() {
-        let mut shortage = Shortage { fitting_bytes: 100, is_short: false, since: None };
+        let mut shortage = MemoryShortage { fitting_bytes: 100, is_short: false, since: None };
         let at = Duration::from_secs;
         assert!(!shortage.needs_restart(1, at(0)) && !shortage.needs_restart(1, at(20)));
         shortage.note(Pressure::Short);

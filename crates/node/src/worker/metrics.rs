@@ -12,7 +12,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
-use super::timing::Closer;
+use super::timing::Straggler;
 
 const EPOCHS: [&str; 8] = ["1", "2", "3", "4", "5", "6", "7", "8+"];
 
@@ -28,7 +28,7 @@ struct Instruments {
     epoch: Gauge,
     epoch_seconds: Histogram,
     epoch_steps: Histogram,
-    step_closed_seconds: ByName<Histogram>,
+    step_straggler_seconds: ByName<Histogram>,
     confirm_seconds: Histogram,
     requests: By<Counter>,
     late_records: Counter,
@@ -79,9 +79,9 @@ impl Default for Metrics {
             epoch: new(r, "epoch", "The last epoch that ran"),
             epoch_seconds: add(r, "epoch_seconds", "The time that each epoch ran", seconds()),
             epoch_steps: add(r, "epoch_steps", "The steps of each epoch", steps),
-            step_closed_seconds: add(
+            step_straggler_seconds: add(
                 r,
-                "step_closed_seconds",
+                "step_straggler_seconds",
                 "The wait for the last peer of a step, after all the others",
                 Family::new_with_constructor(margins),
             ),
@@ -141,7 +141,7 @@ impl Metrics {
             Observation::View(view) => {
                 m.view.set(view.number as i64);
                 // Or every peer that there ever was would keep its series.
-                m.step_closed_seconds.clear();
+                m.step_straggler_seconds.clear();
             }
             Observation::Taken { .. } | Observation::Began { .. } | Observation::Step { .. } => {}
             Observation::Epoch { epoch, tally, took, unsaved_bytes } => {
@@ -157,7 +157,7 @@ impl Metrics {
                     ("duplicate", tally.duplicates),
                     ("read", tally.reads),
                     ("shed", tally.shed),
-                    ("recalled", tally.recalled),
+                    ("cold_lookup", tally.recalled),
                 ] {
                     m.requests.get_or_create(&[("outcome", outcome)]).inc_by(count);
                 }
@@ -204,9 +204,10 @@ impl Metrics {
         }
     }
 
-    pub(super) fn step_closed(&self, closer: &Closer<'_>) {
-        let histogram = self.0.step_closed_seconds.get_or_create(&[("peer", closer.peer.into())]);
-        histogram.observe(closer.margin.as_secs_f64());
+    pub(super) fn record_straggler(&self, straggler: &Straggler<'_>) {
+        let histogram =
+            self.0.step_straggler_seconds.get_or_create(&[("peer", straggler.peer.into())]);
+        histogram.observe(straggler.margin.as_secs_f64());
     }
 
     /// Returns how often that function has now diverged.

@@ -4,13 +4,11 @@
 //!   blocking, so that a step costs no hand-off between threads. It waits in one place, `wait`.
 //! - The *main thread* does the rest of the quick IO: the logs, the listener, replies, metrics.
 //! - The *store threads* load, save and compact, so that none of that delays a reply.
-//! - The [`Pulse`] has a thread of its own, and so has the [`Guard`]'s watchdog.
+//! - The [`HealthReporter`] has a thread of its own, and so has the [`CallGuard`]'s watchdog.
 
 mod args;
-mod bulletin;
-mod detour;
 mod driver;
-mod early;
+mod early_reader;
 mod frames;
 mod gateways;
 mod guard;
@@ -23,6 +21,8 @@ mod metrics;
 mod peers;
 mod previews;
 mod reads;
+mod reply_relay;
+mod status;
 mod step_delay;
 mod storage;
 mod timing;
@@ -42,19 +42,19 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::broadcast::error::RecvError;
 
 pub(crate) use self::args::WorkerArgs;
-use self::bulletin::Noticeboard;
 use self::driver::Driver;
 use self::gateways::Gateways;
-use self::guard::Guard;
+use self::guard::CallGuard;
 use self::listener::Handlers;
 use self::logs::Logs;
 use self::metrics::Metrics;
 use self::peers::Peers;
+use self::status::StatusRecorder;
 use self::step_delay::StepDelay;
 use self::storage::{SpanCache, Storage};
-use self::timing::{EpochTimer, StepClosers};
+use self::timing::{EpochTimer, StepStragglers};
+use crate::health::HealthReporter;
 use crate::heap::release_own_pages;
-use crate::pulse::Pulse;
 
 const STORE_THREADS: usize = 2;
 /// For merging, and for a folder's files. Each costs megabytes of memory.
@@ -102,44 +102,45 @@ async fn serve(
     }
     let poll = mio::Poll::new()?;
     let (inbox, arrivals) = inbox::open(poll.registry())?;
-    let pulse = Pulse::start(me.clone(), links.clone(), args.coordinators)?;
+    let health = HealthReporter::start(me.clone(), links.clone(), args.coordinators)?;
     let gateways = Gateways::start();
-    let noticeboard = Noticeboard::new(application.clone());
+    let status_recorder = StatusRecorder::new(application.clone());
     let handlers = Handlers {
         incarnation: me.incarnation,
         links: links.clone(),
         inbox: inbox.clone(),
         gateways: gateways.clone(),
-        pulse: pulse.clone(),
-        noticeboard: noticeboard.clone(),
+        health: health.clone(),
+        status_recorder: status_recorder.clone(),
         spans: SpanCache::new(Arc::clone(&store), store_threads.clone()),
     };
     tokio::spawn(listener::accept(listener, handlers));
 
     let log = epochwright_log::connect_over(&links, &args.log).await?;
-    let guard = Guard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
-    let shortage = memory::Shortage::new(args.memory.limit());
+    let guard =
+        CallGuard::new(me.name.clone(), args.limits, &args.data_dir, Arc::clone(&log)).await;
+    let shortage = memory::MemoryShortage::new(args.memory.limit());
     let (limit, told, measured) = (args.memory.limit(), inbox.clone(), metrics.clone());
     std::thread::Builder::new()
         .name("memory".into())
         .spawn(move || memory::watch(limit, told, measured))?;
-    tokio::spawn(memory::tell_gateways(pulse.clone(), gateways.clone()));
+    tokio::spawn(memory::tell_gateways(health.clone(), gateways.clone()));
     let storage = Storage::new(
         store,
         links.clone(),
         inbox.on(store_threads),
         &settings,
         metrics.clone(),
-        pulse.progress(),
+        health.progress(),
     );
     let probed = Arc::clone(&log);
-    pulse.watch(Service::Log, move || {
+    health.watch(Service::Log, move || {
         let log = Arc::clone(&probed);
         async move { log.probe().await.is_ok() }
     });
-    pulse.watch(Service::Store, storage.probe(epochwright_snapshot::open(&args.store)?));
+    health.watch(Service::Store, storage.probe(epochwright_snapshot::open(&args.store)?));
 
-    let mut silent_peers = pulse.silent_peers();
+    let mut silent_peers = health.silent_peers();
     inbox.detach(|inbox| async move {
         loop {
             match silent_peers.recv().await {
@@ -171,15 +172,15 @@ async fn serve(
             .map(|mean| StepDelay::start(mean, inbox.clone()))
             .transpose()?,
         logs: Logs::new(log, inbox, gateways.clone(), &settings),
-        worker: Worker::new(identity, settings, engine, pulse.progress()),
+        worker: Worker::new(identity, settings, engine, health.progress()),
         storage,
         gateways,
         metrics,
-        noticeboard,
-        pulse,
+        status_recorder,
+        health,
         guard,
         timer: EpochTimer::default(),
-        closers: StepClosers::default(),
+        stragglers: StepStragglers::default(),
         shortage,
     };
     let (stop, stopped) = tokio::sync::oneshot::channel();

@@ -20,7 +20,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::time::{sleep, timeout};
 
 use super::frames;
-use super::inbox::{Arrival, Inbox, Task};
+use super::inbox::{Inbox, InboxMessage, Task};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
 const DIAL_WAIT: Duration = Duration::from_secs(1);
@@ -201,7 +201,7 @@ async fn dial(network: Links, me: Member, peer: Member, after: Duration, inbox: 
     sleep(after).await;
     loop {
         match timeout(DIAL_WAIT, attempt()).await {
-            Ok(Ok(socket)) => return inbox.send(Arrival::Link(peer.clone(), socket)).await,
+            Ok(Ok(socket)) => return inbox.send(InboxMessage::Link(peer.clone(), socket)).await,
             failure => tracing::debug!(peer = peer.name, ?failure, "cannot reach a peer"),
         }
         sleep(REDIAL_PAUSE).await;

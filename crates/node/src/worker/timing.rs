@@ -69,7 +69,7 @@ impl EpochTimer {
 /// had sent its own. Only the hop that crosses the network counts, so where workers share machines,
 /// hubs see each other and a hub stands for its machine.
 #[derive(Default)]
-pub(super) struct StepClosers {
+pub(super) struct StepStragglers {
     members: Vec<Member>,
     open: BTreeMap<StepId, LastFrame>,
 }
@@ -82,14 +82,14 @@ struct LastFrame {
     margin: Duration,
 }
 
-pub(super) struct Closer<'a> {
+pub(super) struct Straggler<'a> {
     pub(super) step: u32,
     pub(super) peer: &'a str,
     /// How much sooner the step would have ended here without that peer.
     pub(super) margin: Duration,
 }
 
-impl StepClosers {
+impl StepStragglers {
     pub(super) fn received(&mut self, frame: &PeerFrame, now: Duration) {
         if frame.hop == Hop::Row {
             self.note(frame.step, Some(frame.from), now);
@@ -111,7 +111,7 @@ impl StepClosers {
     }
 
     /// A step whose last frames were read together has no closer.
-    pub(super) fn record(&mut self, observation: &Observation) -> Option<Closer<'_>> {
+    pub(super) fn record(&mut self, observation: &Observation) -> Option<Straggler<'_>> {
         match observation {
             Observation::View(view) => {
                 self.members.clone_from(&view.members);
@@ -120,7 +120,7 @@ impl StepClosers {
             Observation::Step { step, .. } => {
                 let last = self.open.remove(step).filter(|last| !last.margin.is_zero())?;
                 let peer = &self.members.get(usize::from(last.from?))?.name;
-                Some(Closer { step: step.step, peer, margin: last.margin })
+                Some(Straggler { step: step.step, peer, margin: last.margin })
             }
             _ => None,
         }
@@ -131,23 +131,23 @@ impl StepClosers {
 mod tests {
     use super::*;
 
-    fn closer(frames: &[(Option<WorkerIndex>, u64)]) -> Option<(String, u128)> {
+    fn straggler(frames: &[(Option<WorkerIndex>, u64)]) -> Option<(String, u128)> {
         let member = |n| Member { name: format!("w{n}"), incarnation: n, address: String::new() };
         let members = (0..3).map(member).collect();
-        let (mut closers, step) =
-            (StepClosers { members, ..Default::default() }, StepId::default());
+        let (mut stragglers, step) =
+            (StepStragglers { members, ..Default::default() }, StepId::default());
         for &(from, millis) in frames {
-            closers.note(step, from, Duration::from_millis(millis));
+            stragglers.note(step, from, Duration::from_millis(millis));
         }
-        let closer = closers.record(&Observation::Step { step, at: Duration::ZERO })?;
-        Some((closer.peer.into(), closer.margin.as_millis()))
+        let straggler = stragglers.record(&Observation::Step { step, at: Duration::ZERO })?;
+        Some((straggler.peer.into(), straggler.margin.as_millis()))
     }
 
     #[test]
     fn a_peer_is_blamed_only_for_the_wait_that_it_alone_caused() {
-        assert_eq!(closer(&[(None, 1), (Some(2), 3), (Some(1), 10)]), Some(("w1".into(), 7)));
-        assert_eq!(closer(&[(Some(2), 3), (None, 8), (Some(1), 10)]), Some(("w1".into(), 2)));
-        assert_eq!(closer(&[(Some(2), 3), (Some(1), 4), (None, 10)]), None);
-        assert_eq!(closer(&[(None, 1), (Some(2), 3), (Some(1), 3)]), None);
+        assert_eq!(straggler(&[(None, 1), (Some(2), 3), (Some(1), 10)]), Some(("w1".into(), 7)));
+        assert_eq!(straggler(&[(Some(2), 3), (None, 8), (Some(1), 10)]), Some(("w1".into(), 2)));
+        assert_eq!(straggler(&[(Some(2), 3), (Some(1), 4), (None, 10)]), None);
+        assert_eq!(straggler(&[(None, 1), (Some(2), 3), (Some(1), 3)]), None);
     }
 }

@@ -47,18 +47,18 @@ pub(super) struct Failover {
 
 struct Gateway {
     store: Arc<dyn ObjectStore>,
-    shunned_until: Mutex<Instant>,
+    avoid_until: Mutex<Instant>,
 }
 
 impl Gateway {
-    fn shun(&self) {
-        *self.shunned_until.lock() = Instant::now() + SHUNNED_FOR;
+    fn avoid(&self) {
+        *self.avoid_until.lock() = Instant::now() + SHUNNED_FOR;
     }
 }
 
 impl Failover {
     pub(super) fn new(stores: Vec<Arc<dyn ObjectStore>>) -> Self {
-        let gateway = |store| Gateway { store, shunned_until: Mutex::new(Instant::now()) };
+        let gateway = |store| Gateway { store, avoid_until: Mutex::new(Instant::now()) };
         Self {
             gateways: stores.into_iter().map(gateway).collect(),
             turn: AtomicUsize::new(0),
@@ -68,12 +68,12 @@ impl Failover {
     }
 
     /// Sound gateways take turns at the front. The one shunned last is at the back.
-    fn line(&self) -> Vec<&Gateway> {
+    fn gateway_order(&self) -> Vec<&Gateway> {
         let now = Instant::now();
-        let mut line: Vec<_> = self.gateways.iter().collect();
-        line.rotate_left(self.turn.fetch_add(1, Ordering::Relaxed) % self.gateways.len());
-        line.sort_by_cached_key(|gateway| now.max(*gateway.shunned_until.lock()));
-        line
+        let mut gateway_order: Vec<_> = self.gateways.iter().collect();
+        gateway_order.rotate_left(self.turn.fetch_add(1, Ordering::Relaxed) % self.gateways.len());
+        gateway_order.sort_by_cached_key(|gateway| now.max(*gateway.avoid_until.lock()));
+        gateway_order
     }
 
     /// Notes an answer that took this many times its patience.
@@ -82,35 +82,36 @@ impl Failover {
         *slowness = (*slowness * MEMORY).max(2.0 * lateness).clamp(1.0, FINAL_PATIENCE.into());
     }
 
-    async fn ask<'a, T>(
+    async fn hedged_request<'a, T>(
         &'a self,
         bytes: u64,
         request: impl Fn(&'a dyn ObjectStore) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
-        let patience = PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
-        let line = self.line();
+        let hedge_delay =
+            PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
+        let gateway_order = self.gateway_order();
         let mut attempts = FuturesUnordered::new();
         let mut asked = 0;
         loop {
-            if let Some(gateway) = line.get(asked) {
+            if let Some(gateway) = gateway_order.get(asked) {
                 let sent = Instant::now();
                 attempts.push(request(&*gateway.store).map(move |answer| (asked, sent, answer)));
                 asked += 1;
             }
-            let all_asked = asked == line.len();
+            let all_asked = asked == gateway_order.len();
             let factor = if all_asked { FINAL_PATIENCE.into() } else { *self.slowness.lock() };
-            let wait = patience.mul_f64(factor);
+            let wait = hedge_delay.mul_f64(factor);
             match timeout(wait, attempts.next()).await {
                 Ok(Some((place, _, Err(error)))) if error.is_transient() => {
                     tracing::debug!(%error, "a gateway of the store failed");
-                    line[place].shun();
+                    gateway_order[place].avoid();
                     if all_asked && attempts.is_empty() {
                         return Err(error);
                     }
                 }
                 Ok(Some((place, sent, answer))) => {
-                    self.answered(sent.elapsed().div_duration_f64(patience));
-                    line[..place].iter().for_each(|overtaken| overtaken.shun());
+                    self.answered(sent.elapsed().div_duration_f64(hedge_delay));
+                    gateway_order[..place].iter().for_each(|overtaken| overtaken.avoid());
                     return answer;
                 }
                 _ if all_asked => {
@@ -125,22 +126,22 @@ impl Failover {
 #[async_trait]
 impl ObjectStore for Failover {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        self.ask(bytes.len() as u64, |store| store.put(name, bytes.clone())).await
+        self.hedged_request(bytes.len() as u64, |store| store.put(name, bytes.clone())).await
     }
 
     async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
         let _permit = self.reads.acquire().await.expect("the semaphore is never closed");
         let range = part.within(u64::MAX);
-        self.ask(range.end - range.start, |store| store.get(name, part.clone())).await
+        self.hedged_request(range.end - range.start, |store| store.get(name, part.clone())).await
     }
 
     async fn list(&self) -> Result<Vec<Listed>, Error> {
         // Its size is unknown, and it may take many pages.
-        self.ask(16 << 20, |store| store.list()).await
+        self.hedged_request(16 << 20, |store| store.list()).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Error> {
-        self.ask(0, |store| store.delete(name)).await
+        self.hedged_request(0, |store| store.delete(name)).await
     }
 }
 
@@ -214,7 +215,7 @@ mod tests {
         let store = failover(&[Some(PATIENCE * 10); 3]);
         let asked = AtomicUsize::new(0);
         for _ in 0..10 {
-            let request = store.ask(0, |store| {
+            let request = store.hedged_request(0, |store| {
                 asked.fetch_add(1, Ordering::Relaxed);
                 store.delete("a")
             });

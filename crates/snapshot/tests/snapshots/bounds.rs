@@ -1,7 +1,7 @@
 //! What compaction promises, in bytes and requests, at a sixty-fourth of the usual sizes.
 
 use epochwright_engine::{Partition, Placement};
-use epochwright_snapshot::Settings;
+use epochwright_snapshot::Tuning;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -11,8 +11,8 @@ use crate::unreliable::Traffic;
 const SLICE_BYTES: u64 = 256 << 10;
 
 fn cluster(partitions: u32, workers: u16) -> Cluster {
-    let settings = Settings { slice_bytes: SLICE_BYTES, ..Settings::default() };
-    Cluster::new(settings, Placement::even(partitions, workers))
+    let tuning = Tuning { slice_bytes: SLICE_BYTES, ..Tuning::default() };
+    Cluster::new(tuning, Placement::even(partitions, workers))
 }
 
 fn key(kind: u8, number: u64) -> Vec<u8> {

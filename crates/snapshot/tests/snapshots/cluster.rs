@@ -6,7 +6,7 @@ use std::sync::Arc;
 use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{Changes, Epoch, Malformed, PartitionId, Placement, Secret};
 use epochwright_snapshot::{
-    Error, InlineSpawner, ObjectStore, Settings, Sink, Snapshots, Staged, Writer,
+    Error, InlineSpawner, ObjectStore, Sink, Snapshots, Staged, Tuning, Writer,
 };
 use futures::executor::block_on;
 
@@ -55,10 +55,10 @@ pub(crate) fn retry<T, F: Future<Output = Result<T, Error>> + Send>(
 }
 
 impl Cluster {
-    pub(crate) fn new(settings: Settings, placement: Placement) -> Self {
+    pub(crate) fn new(tuning: Tuning, placement: Placement) -> Self {
         let store = Arc::new(Unreliable::default());
         let mut cluster = Self {
-            snapshots: Snapshots::new(store.clone(), Arc::new(InlineSpawner), settings),
+            snapshots: Snapshots::new(store.clone(), Arc::new(InlineSpawner), tuning),
             store,
             view: View {
                 number: 0,

@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use epochwright_cluster::ProgressCounter;
 use epochwright_engine::Placement;
-use epochwright_snapshot::{Error, LoadProgress, ObjectStore, Part, Settings};
+use epochwright_snapshot::{Error, LoadProgress, ObjectStore, Part, Tuning};
 use futures::executor::block_on;
 
 use crate::cluster::{Cluster, Map};
-use crate::unreliable::Fate;
+use crate::unreliable::CallOutcome;
 
 /// A checkpoint that needs merged objects, an earlier checkpoint's object, and several slices.
 fn cluster() -> Cluster {
-    let mut cluster = Cluster::new(Settings::TINY, Placement::even(2, 2));
+    let mut cluster = Cluster::new(Tuning::TINY, Placement::even(2, 2));
     for round in 0..5 {
         cluster.compact();
         for key in 0..8 {
@@ -99,7 +99,7 @@ fn clean_up_deletes_nothing_unless_it_has_read_every_manifest() {
     cluster.checkpoint();
     let newest = cluster.announced.last().unwrap();
     let before = objects(&cluster);
-    cluster.store.fates.lock().extend([Fate::Succeeds, Fate::Lost]);
+    cluster.store.outcomes.lock().extend([CallOutcome::Succeeds, CallOutcome::Lost]);
     assert!(block_on(cluster.snapshots.clean(newest)).unwrap_err().is_transient());
     assert_eq!(objects(&cluster), before);
 
@@ -113,8 +113,8 @@ fn a_load_shows_progress_only_where_it_gets_further_than_before() {
     let (cluster, counter) = (cluster(), ProgressCounter::default());
     let progress = LoadProgress::new(&counter);
     let fail_after = |reads| {
-        let fates = std::iter::repeat_n(Fate::Succeeds, reads).chain([Fate::Lost]);
-        *cluster.store.fates.lock() = fates.collect();
+        let outcomes = std::iter::repeat_n(CallOutcome::Succeeds, reads).chain([CallOutcome::Lost]);
+        *cluster.store.outcomes.lock() = outcomes.collect();
         let (before, attempt) = (counter.read(), progress.attempt(&cluster.snapshots));
         assert!(block_on(attempt.load::<Map>(cluster.announced.last().unwrap(), &[0])).is_err());
         counter.read() > before

@@ -1,7 +1,7 @@
 //! Replies leave the store once their IDs have expired, and not before.
 
 use epochwright_engine::{Partition, Placement, Recall};
-use epochwright_snapshot::Settings;
+use epochwright_snapshot::Tuning;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -28,8 +28,8 @@ fn tick(cluster: &mut Cluster) {
 
 /// Takes a checkpoint each second. Also returns the most that was stored.
 fn run(seconds: u64, lifetime: fn(u64) -> u64) -> (Cluster, u64) {
-    let settings = Settings { block_bytes: 1024, slice_bytes: 256 << 10, ..Settings::default() };
-    let (mut cluster, mut most) = (Cluster::new(settings, Placement::even(2, 2)), 0);
+    let tuning = Tuning { block_bytes: 1024, slice_bytes: 256 << 10, ..Tuning::default() };
+    let (mut cluster, mut most) = (Cluster::new(tuning, Placement::even(2, 2)), 0);
     for second in 0..seconds {
         for n in second * EACH_SECOND..(second + 1) * EACH_SECOND {
             cluster.write(n as usize % 2, [b"u", &id(n, lifetime)[..]].concat(), Some(reply(n)));

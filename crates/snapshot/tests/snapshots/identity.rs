@@ -8,7 +8,7 @@ use bytes::Bytes;
 use epochwright_cluster::Member;
 use epochwright_engine::{Placement, Secret};
 use epochwright_snapshot::{
-    Error, InlineSpawner, Listed, MemoryStore, ObjectStore, Part, Settings, Snapshots,
+    Error, InlineSpawner, Listed, MemoryStore, ObjectStore, Part, Snapshots, Tuning,
 };
 use futures::FutureExt;
 use futures::executor::block_on;
@@ -45,7 +45,7 @@ impl ObjectStore for Interleaved {
 /// Each bit of `turns` says which of the two claims goes on next. Returns which succeeded.
 fn race(secrets: [u128; 2], turns: u64) -> [bool; 2] {
     let store = Arc::new(Interleaved::default());
-    let snapshots = Snapshots::new(store, Arc::new(InlineSpawner), Settings::TINY);
+    let snapshots = Snapshots::new(store, Arc::new(InlineSpawner), Tuning::TINY);
     let mut claims = secrets.map(|secret| snapshots.claim(Secret::new(secret)).boxed().fuse());
     let mut outcomes = [Poll::Pending; 2];
     for turn in (0..12).map(|bit| (turns >> bit) as usize & 1).chain([0, 1].repeat(12)) {
@@ -68,7 +68,7 @@ fn two_logs_cannot_both_claim_a_store_in_any_order_of_their_calls() {
 
 #[test]
 fn a_new_log_does_not_claim_snapshots_that_have_lost_their_claim() {
-    let mut cluster = Cluster::new(Settings::TINY, Placement::even(2, 2));
+    let mut cluster = Cluster::new(Tuning::TINY, Placement::even(2, 2));
     cluster.checkpoint();
     let error = block_on(cluster.snapshots.claim(Secret::new(1))).unwrap_err();
     assert!(error.to_string().contains("a new log needs an empty store"), "{error}");
@@ -78,7 +78,7 @@ fn a_new_log_does_not_claim_snapshots_that_have_lost_their_claim() {
 #[test]
 fn a_checkpoint_of_a_copy_of_the_cluster_is_refused() {
     let [original, copy] = [1, 2].map(|incarnation| {
-        let mut cluster = Cluster::new(Settings::TINY, Placement::even(1, 1));
+        let mut cluster = Cluster::new(Tuning::TINY, Placement::even(1, 1));
         cluster.view.members = vec![Member { name: "a".into(), incarnation, address: "".into() }];
         cluster.writers = vec![block_on(cluster.snapshots.resume(&cluster.view, 0, None)).unwrap()];
         cluster.write(0, b"f1".into(), Some(vec![incarnation as u8]));

@@ -6,7 +6,7 @@ mod damage;
 mod expiry;
 mod identity;
 mod model;
-mod recall;
+mod reply_lookup;
 mod sharing;
 mod unreliable;
 mod values;

@@ -4,16 +4,14 @@
 //! stopped: they go on storing, compacting and cleaning.
 
 use epochwright_engine::Placement;
-use epochwright_snapshot::{
-    Compaction, Error, Listed, ObjectStore, Part, Settings, Staged, Writer,
-};
+use epochwright_snapshot::{Compaction, Error, Listed, ObjectStore, Part, Staged, Tuning, Writer};
 use futures::executor::block_on;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
 use crate::cluster::{Cluster, Map};
-use crate::unreliable::Fate;
+use crate::unreliable::CallOutcome;
 
 const PARTITIONS: usize = 4;
 
@@ -31,7 +29,7 @@ enum Event {
     Clean(Option<Index>),
     ChangeView(Placement),
     EvictedWorkerStores(Index),
-    Misfortune(Vec<Fate>),
+    Misfortune(Vec<CallOutcome>),
     LateCallsArrive,
 }
 
@@ -42,7 +40,9 @@ fn event() -> impl Strategy<Value = Event> {
     let placement = (1..4u16).prop_flat_map(|workers| {
         vec(0..workers, PARTITIONS).prop_map(move |owners| Placement { workers, owners })
     });
-    let fate = select(&[Fate::Succeeds, Fate::Lost, Fate::AnswerLost, Fate::Late][..]);
+    let call_outcome = select(
+        &[CallOutcome::Succeeds, CallOutcome::Lost, CallOutcome::AnswerLost, CallOutcome::Late][..],
+    );
     prop_oneof![
         12 => prop_oneof![vec(write.clone(), 1..6), vec(write, 1..120)].prop_map(Event::Write),
         10 => Just(Event::AdvanceCheckpoint),
@@ -53,7 +53,7 @@ fn event() -> impl Strategy<Value = Event> {
         8 => prop::option::weighted(0.3, any::<Index>()).prop_map(Event::Clean),
         2 => placement.prop_map(Event::ChangeView),
         1 => any::<Index>().prop_map(Event::EvictedWorkerStores),
-        5 => vec(fate, 1..10).prop_map(Event::Misfortune),
+        5 => vec(call_outcome, 1..10).prop_map(Event::Misfortune),
         2 => Just(Event::LateCallsArrive),
     ]
 }
@@ -73,7 +73,7 @@ struct World {
 
 impl World {
     fn new() -> Self {
-        let cluster = Cluster::new(Settings::TINY, Placement::even(PARTITIONS as u32, 2));
+        let cluster = Cluster::new(Tuning::TINY, Placement::even(PARTITIONS as u32, 2));
         Self {
             writers: cluster.writers.iter().map(|writer| (1, writer.clone())).collect(),
             cluster,
@@ -116,7 +116,7 @@ impl World {
             Event::EvictedWorkerStores(which) if !self.evicted_checkpoints.is_empty() => {
                 block_on(which.get(&self.evicted_checkpoints).store()).ok();
             }
-            Event::Misfortune(fates) => self.cluster.store.fates.lock().extend(fates),
+            Event::Misfortune(outcomes) => self.cluster.store.outcomes.lock().extend(outcomes),
             Event::LateCallsArrive => block_on(self.cluster.store.deliver_late_calls()),
             _ => {}
         }
@@ -168,19 +168,19 @@ impl World {
 
     fn check(&self) {
         // The failures in store are meant for the next event.
-        let fates = std::mem::take(&mut *self.cluster.store.fates.lock());
+        let outcomes = std::mem::take(&mut *self.cluster.store.outcomes.lock());
         for (checkpoint, expected) in
             self.cluster.announced.iter().zip(&self.expected).rev().take(2)
         {
             assert_eq!(&self.cluster.load(checkpoint).unwrap(), expected);
         }
-        *self.cluster.store.fates.lock() = fates;
+        *self.cluster.store.outcomes.lock() = outcomes;
     }
 
     /// Once the faults are over, one clean-up leaves only objects that a restore needs: in the view
     /// that had the faults, and in the next.
     fn finish(mut self) {
-        self.cluster.store.fates.lock().clear();
+        self.cluster.store.outcomes.lock().clear();
         block_on(self.cluster.store.deliver_late_calls());
         self.compactions.clear();
         self.check_no_orphans();

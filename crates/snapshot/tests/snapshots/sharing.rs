@@ -7,14 +7,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use epochwright_engine::{Placement, WorkerIndex};
-use epochwright_snapshot::{Error, ObjectStore, Settings, SharedRead, SharedReaders};
+use epochwright_snapshot::{Error, ObjectStore, SharedRead, SharedReaders, Tuning};
 use futures::executor::block_on;
 use futures::lock::Mutex;
 
 use crate::cluster::{Cluster, Map};
 use crate::unreliable::{Traffic, Unreliable};
 
-const HEIRS: u32 = 12;
+const NEW_OWNERS: u32 = 12;
 
 struct Reader {
     store: Arc<Unreliable>,
@@ -38,9 +38,9 @@ impl SharedReaders for Reader {
 
 /// Loads each partition of the only worker by itself, and counts the store's requests.
 fn divide(harm: fn(u64, Bytes) -> Option<Bytes>) -> Result<u64, Error> {
-    let mut cluster = Cluster::new(Settings::default(), Placement::even(HEIRS, 1));
+    let mut cluster = Cluster::new(Tuning::default(), Placement::even(NEW_OWNERS, 1));
     for round in 0..30_u8 {
-        for partition in 0..HEIRS as usize {
+        for partition in 0..NEW_OWNERS as usize {
             cluster.write(partition, vec![b'e', round % 20], Some(vec![round, partition as u8]));
         }
         cluster.checkpoint();
@@ -50,9 +50,9 @@ fn divide(harm: fn(u64, Bytes) -> Option<Bytes>) -> Result<u64, Error> {
     let (store, (spans, requests)) = (cluster.store.clone(), Default::default());
     let reader = Arc::new(Reader { store, spans, requests, harm });
     let newest = cluster.announced.last().unwrap();
-    for id in 0..HEIRS {
+    for id in 0..NEW_OWNERS {
         let snapshots = block_on(cluster.snapshots.sharing(newest, &[id], reader.clone()))?;
-        let loaded: Vec<Map> = block_on(snapshots.load_lean(newest, &[id]))?;
+        let loaded: Vec<Map> = block_on(snapshots.load_without_values(newest, &[id]))?;
         assert_eq!(loaded, [cluster.state[id as usize].clone()]);
     }
     let gets = cluster.store.traffic.lock().gets;
@@ -62,7 +62,7 @@ fn divide(harm: fn(u64, Bytes) -> Option<Bytes>) -> Result<u64, Error> {
 #[test]
 fn twelve_new_owners_ask_the_store_about_as_often_as_one() {
     let (shared, refused) = (divide(|_, it| Some(it)).unwrap(), divide(|_, _| None).unwrap());
-    assert!(shared * u64::from(HEIRS) <= refused, "{shared} and {refused}");
+    assert!(shared * u64::from(NEW_OWNERS) <= refused, "{shared} and {refused}");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 /// What becomes of one call.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Fate {
+pub(crate) enum CallOutcome {
     Succeeds,
     Lost,
     AnswerLost,
@@ -22,7 +22,7 @@ pub(crate) enum Fate {
 pub(crate) struct Unreliable {
     pub objects: MemoryStore,
     /// For the next calls. Those after them succeed.
-    pub fates: Mutex<VecDeque<Fate>>,
+    pub outcomes: Mutex<VecDeque<CallOutcome>>,
     pub traffic: Mutex<Traffic>,
     /// The next read waits for this.
     pub gate: Mutex<Option<oneshot::Receiver<()>>>,
@@ -47,18 +47,20 @@ impl Unreliable {
     }
 
     fn answer<T>(&self, answer: Result<T, Error>) -> Result<T, Error> {
-        match self.fates.lock().pop_front() {
-            None | Some(Fate::Succeeds) => answer,
-            Some(fate) => Err(Error::unavailable(format!("{fate:?}"))),
+        match self.outcomes.lock().pop_front() {
+            None | Some(CallOutcome::Succeeds) => answer,
+            Some(call_outcome) => Err(Error::unavailable(format!("{call_outcome:?}"))),
         }
     }
 
     async fn change(&self, name: &str, bytes: Option<Bytes>) -> Result<(), Error> {
-        let fate = self.fates.lock().front().copied();
-        match fate {
-            None | Some(Fate::Succeeds | Fate::AnswerLost) => self.apply(name, bytes).await,
-            Some(Fate::Late) => self.late.lock().push((name.to_owned(), bytes)),
-            Some(Fate::Lost) => {}
+        let call_outcome = self.outcomes.lock().front().copied();
+        match call_outcome {
+            None | Some(CallOutcome::Succeeds | CallOutcome::AnswerLost) => {
+                self.apply(name, bytes).await
+            }
+            Some(CallOutcome::Late) => self.late.lock().push((name.to_owned(), bytes)),
+            Some(CallOutcome::Lost) => {}
         }
         self.answer(Ok(()))
     }

@@ -1,7 +1,7 @@
 //! Fetching a large value: it must be the right one, wherever it has moved, and take few requests.
 
 use epochwright_engine::{Absent, Partition, Placement, Secret};
-use epochwright_snapshot::{Error, Settings};
+use epochwright_snapshot::{Error, Tuning};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::executor::block_on;
@@ -23,7 +23,7 @@ fn absent(entity: u32, value: &[u8]) -> Absent {
 
 /// Fetches a field from a sound store that has `stored`, for a partition that awaits `awaited`.
 fn fetch(stored: &[u8], awaited: &[u8]) -> Result<usize, Error> {
-    let mut cluster = Cluster::new(Settings::TINY, Placement::even(1, 1));
+    let mut cluster = Cluster::new(Tuning::TINY, Placement::even(1, 1));
     cluster.write(0, key("f", 0), Some(stored.to_vec()));
     cluster.checkpoint();
     block_on(cluster.writers[0].fetch_value(&absent(0, awaited), false)).map(|found| found.len())
@@ -42,7 +42,7 @@ fn a_large_value_that_does_not_match_its_hash_is_refused() {
 
 #[test]
 fn a_value_is_found_although_its_object_is_merged_and_deleted_during_the_read() {
-    let mut cluster = Cluster::new(Settings::TINY, Placement::even(1, 1));
+    let mut cluster = Cluster::new(Tuning::TINY, Placement::even(1, 1));
     cluster.write(0, key("f", 0), Some(vec![1; 300]));
     cluster.checkpoint();
     let (writer, wanted) = (cluster.writers[0].clone(), absent(0, &[1; 300]));
@@ -64,7 +64,7 @@ fn a_value_is_found_although_its_object_is_merged_and_deleted_during_the_read() 
 
 #[test]
 fn a_value_takes_one_request_however_many_segments_there_are_and_a_short_one_brings_others() {
-    let mut cluster = Cluster::new(Settings::default(), Placement::even(1, 1));
+    let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));
     for entity in 0..5000 {
         let bytes = if entity < 50 { 30_000 } else { 300 };
         cluster.write(0, key("f", entity), Some(vec![entity as u8; bytes]));

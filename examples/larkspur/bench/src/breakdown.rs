@@ -25,7 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// The share of calls that count as the slowest.
 const SLOWEST: f64 = 0.01;
 /// How many of a step's closers are reported.
-const CLOSERS: usize = 3;
+const STRAGGLERS: usize = 3;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Breakdown {
@@ -51,12 +51,12 @@ pub struct Stage {
     pub slowest_calls_ms: f64,
     /// For a step: the workers that held it up most.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub closed_by: Vec<Closer>,
+    pub stragglers: Vec<Straggler>,
 }
 
 /// A worker whose frames came last. Where workers share machines, it stands for its machine.
 #[derive(Clone, Debug, Serialize)]
-pub struct Closer {
+pub struct Straggler {
     pub worker: String,
     pub address: String,
     /// Of the epochs that had this step.
@@ -188,7 +188,7 @@ impl Breakdown {
                 p50_ms: millis(quantile(bounds_micros, by_time, 0.5)),
                 p99_ms: millis(quantile(bounds_micros, by_time, 0.99)),
                 slowest_calls_ms: millis(slow.sum::<f64>() / (calls as f64 * SLOWEST)),
-                closed_by: step.map(|step| workers.closers(step, after)).unwrap_or_default(),
+                stragglers: step.map(|step| workers.stragglers(step, after)).unwrap_or_default(),
             }
         };
         let micros = |index: usize| grown(&|it| Some(&it.stages.get(index)?.micros_by_total));
@@ -257,8 +257,8 @@ impl<'a> Workers<'a> {
     }
 
     /// Each is the mean of what the others saw, since no worker sees itself close a step.
-    fn closers(&self, step: usize, reading: &Reading) -> Vec<Closer> {
-        let closers = reading.members.iter().filter_map(|Member { name, address, .. }| {
+    fn stragglers(&self, step: usize, reading: &Reading) -> Vec<Straggler> {
+        let stragglers = reading.members.iter().filter_map(|Member { name, address, .. }| {
             let (mut epochs, mut count, mut seconds) = (0, 0, 0.0);
             for (_, bulletin) in self.0.iter().filter(|(observer, _)| observer != name) {
                 let mut seen =
@@ -271,17 +271,17 @@ impl<'a> Workers<'a> {
                     (count, seconds) = (count + closed.count, seconds + closed.seconds);
                 }
             }
-            (count > 0 && epochs > 0).then(|| Closer {
+            (count > 0 && epochs > 0).then(|| Straggler {
                 worker: name.clone(),
                 address: address.clone(),
                 share: (count as f64 / epochs as f64 * 1e3).round() / 1e3,
                 margin_ms: millis(seconds * 1e6 / count as f64),
             })
         });
-        let mut closers = Vec::from_iter(closers);
-        closers.sort_by_key(|closer| Reverse((closer.share * closer.margin_ms * 1e6) as u64));
-        closers.truncate(CLOSERS);
-        closers
+        let mut stragglers = Vec::from_iter(stragglers);
+        stragglers.sort_by_key(|closer| Reverse((closer.share * closer.margin_ms * 1e6) as u64));
+        stragglers.truncate(STRAGGLERS);
+        stragglers
     }
 }
 
@@ -328,12 +328,12 @@ impl fmt::Display for Breakdown {
         writeln!(f, "stage, ms         mean      p50      p99  slowest 1%  closed by")?;
         let used = self.stages.iter().filter(|stage| stage.mean_ms > 0.0);
         for stage in used.chain([&self.total]) {
-            let Stage { name, mean_ms, p50_ms, p99_ms, slowest_calls_ms, closed_by } = stage;
+            let Stage { name, mean_ms, p50_ms, p99_ms, slowest_calls_ms, stragglers } = stage;
             write!(
                 f,
                 "{name:<13} {mean_ms:>8.2} {p50_ms:>8.1} {p99_ms:>8.1} {slowest_calls_ms:>11.1}"
             )?;
-            if let Some(Closer { worker, share, margin_ms, .. }) = closed_by.first() {
+            if let Some(Straggler { worker, share, margin_ms, .. }) = stragglers.first() {
                 write!(f, "  {worker} in {:.0}%, by {margin_ms:.1} ms", share * 100.0)?;
             }
             writeln!(f)?;

@@ -28,7 +28,7 @@ pub struct Progress {
     /// Of the commits since the last `Progress`.
     pub recent_p99: Option<Duration>,
     /// What last went wrong, if anything has since the last `Progress`.
-    pub trouble: Option<String>,
+    pub last_error: Option<String>,
 }
 
 /// Shows progress on stderr: as a bar on a terminal, and elsewhere as a line every few seconds.
@@ -60,8 +60,8 @@ impl Display {
         } else {
             format!("{} of {}", HumanCount(done), HumanCount(total))
         };
-        if let Some(trouble) = &progress.trouble {
-            message = format!("{message} ({trouble})");
+        if let Some(last_error) = &progress.last_error {
+            message = format!("{message} ({last_error})");
         }
         if std::io::stderr().is_terminal() {
             self.bar.set_length(total);

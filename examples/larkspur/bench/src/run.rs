@@ -14,13 +14,13 @@ use rand::Rng;
 
 use crate::breakdown::Breakdown;
 use crate::call::Call;
-use crate::conductor::Conductor;
 use crate::history::{self, Heading, History};
 use crate::load::{Clock, Sender, Tally};
 use crate::options::Options;
 use crate::progress::{Phase, Progress};
 use crate::report::Report;
 use crate::review::review;
+use crate::runner::Runner;
 use crate::schedule::Schedule;
 use crate::target::Target;
 use crate::watcher::Watcher;
@@ -61,17 +61,16 @@ pub fn run(
 
     let mut watcher = Watcher::new(&sender, &mut watch);
     let (load, blocks) = history::record(options.history_memory, |recorder| {
-        let mut conductor = Conductor::new(&sender, &mut watcher, recorder, &schedule);
+        let mut runner = Runner::new(&sender, &mut watcher, recorder, &schedule);
         let footprint = Footprint::of(&script);
-        conductor.set_up(footprint.set_up())?;
-        conductor.meet(Phase::SetUp, script.spare_wallet())?;
-        conductor.set_up(footprint.presales())?;
-        conductor.meet(Phase::SetUp, script.spare_wallet())?;
-        let load = conductor.load(&script, &schedule)?;
-        if conductor.all_is_well() && conductor.meet(Phase::ReadBack, script.spare_wallet()).is_ok()
-        {
+        runner.set_up(footprint.set_up())?;
+        runner.meet(Phase::SetUp, script.spare_wallet())?;
+        runner.set_up(footprint.presales())?;
+        runner.meet(Phase::SetUp, script.spare_wallet())?;
+        let load = runner.load(&script, &schedule)?;
+        if runner.all_is_well() && runner.meet(Phase::ReadBack, script.spare_wallet()).is_ok() {
             let tickets = load.tickets.iter().map(|&ticket| Call::GetTicket { ticket });
-            conductor.read_back(footprint.closing_reads(options.closing_reads), tickets)?;
+            runner.read_back(footprint.closing_reads(options.closing_reads), tickets)?;
         }
         Ok(load)
     })?;

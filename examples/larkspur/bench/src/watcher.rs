@@ -73,7 +73,7 @@ impl<'a> Watcher<'a> {
             refused: counts.refused,
             recent_p99: (!recent.is_empty())
                 .then(|| Duration::from_micros(recent.value_at_quantile(0.99))),
-            trouble: tally.trouble.lock().take(),
+            last_error: tally.last_error.lock().take(),
         };
         counts.commit_latency.reset();
         drop(counts);
@@ -82,6 +82,6 @@ impl<'a> Watcher<'a> {
             tally.halt();
             self.halted_at.get_or_insert(now);
         }
-        self.last_trouble = progress.trouble.or(self.last_trouble.take());
+        self.last_trouble = progress.last_error.or(self.last_trouble.take());
     }
 }

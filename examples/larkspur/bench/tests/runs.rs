@@ -148,7 +148,7 @@ fn an_outage_shows_in_the_latencies_and_loses_nothing() {
 #[test]
 fn a_cluster_that_never_returns_fails_the_check() {
     let mut stand_in = StandIn::start(None);
-    let options = Options { patience: Duration::from_secs(2), ..options(&stand_in) };
+    let options = Options { give_up_after: Duration::from_secs(2), ..options(&stand_in) };
     let report = run(Workload::AllBuy, &options, |progress| {
         if progress.phase == Phase::Load {
             stand_in.kill();

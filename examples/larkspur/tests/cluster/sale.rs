@@ -20,7 +20,7 @@ fn sell(cluster: &mut Cluster, disturb: impl FnOnce(&mut Cluster)) -> Report {
     options.rate = RATE;
     options.duration = Duration::from_secs(SECONDS);
     // Calls wait for a restart, and a small machine takes its time over Kafka and Ceph.
-    options.patience = Duration::from_secs(300);
+    options.give_up_after = Duration::from_secs(300);
 
     let (under_way, reached) = mpsc::sync_channel(1);
     let sale = std::thread::spawn(move || {
@@ -91,7 +91,7 @@ fn a_delay_on_each_step_shows_in_the_breakdown() {
     for name in ["step_2", "step_3"] {
         assert!(stage(name).mean_ms > 4.0, "{name}: {report}");
     }
-    assert!(breakdown.stages.iter().any(|stage| !stage.closed_by.is_empty()), "{report}");
+    assert!(breakdown.stages.iter().any(|stage| !stage.stragglers.is_empty()), "{report}");
     assert!(!breakdown.epochs.as_ref().unwrap().by_steps.is_empty(), "{report}");
 }
 
@@ -124,7 +124,7 @@ fn on_kafka_and_ceph_and_then_through_a_crash_of_everything() {
 fn a_kafka_node_whose_companion_is_killed_crashes_and_can_come_back() {
     let (_dir, mut cluster) = start(&["--replicated", "--workers", "2", "--no-restart"]);
     sell(&mut cluster, |cluster| {
-        cluster.kill_companion("log-1").unwrap();
+        cluster.kill_sidecar("log-1").unwrap();
         let deadline = Instant::now() + Duration::from_secs(30);
         while cluster.pid("log-1").is_ok() {
             assert!(Instant::now() < deadline, "the daemon outlived its companion");

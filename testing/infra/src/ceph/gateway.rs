@@ -9,7 +9,7 @@ use anyhow::Context;
 use epochwright_local::{http_client, wait_until};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
-use super::toolbox::{Toolbox, output};
+use super::cli::{CephCli, output};
 
 const BUCKET: &str = "epochwright";
 /// Ceph's own ports ask for no key, so a secret one would protect nothing.
@@ -18,7 +18,7 @@ const SECRET_KEY: &str = "not-a-secret";
 
 /// Set once the bucket exists. Gateways that start together on an empty store each make a zone of
 /// their own, so all but the first wait for this.
-const FURNISHED: &str = "furnished";
+const BUCKET_READY: &str = "furnished";
 
 const BUCKET_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -32,26 +32,22 @@ pub(crate) fn store_address(gateways: &[SocketAddr], dir: &Path) -> anyhow::Resu
     Ok(format!("s3://{BUCKET}?endpoint={endpoints}&credentials={}", file.display()))
 }
 
-pub(super) fn prepare(
-    toolbox: &Toolbox,
-    listen: SocketAddr,
-    first: bool,
-) -> anyhow::Result<Command> {
-    while toolbox.recall::<bool>(FURNISHED)?.is_none() {
-        if first && toolbox.has_all_replicas() {
-            create_user(toolbox)?;
-            create_bucket(toolbox, listen)?;
-            toolbox.remember(FURNISHED, &true)?;
+pub(super) fn prepare(cli: &CephCli, listen: SocketAddr, first: bool) -> anyhow::Result<Command> {
+    while cli.get_value::<bool>(BUCKET_READY)?.is_none() {
+        if first && cli.has_all_replicas() {
+            create_user(cli)?;
+            create_bucket(cli, listen)?;
+            cli.set_value(BUCKET_READY, &true)?;
             break;
         }
         std::thread::sleep(Duration::from_millis(500));
     }
-    Ok(daemon(toolbox, listen))
+    Ok(daemon(cli, listen))
 }
 
-fn create_user(toolbox: &Toolbox) -> anyhow::Result<()> {
+fn create_user(cli: &CephCli) -> anyhow::Result<()> {
     let user = |words: &[&str]| {
-        output(toolbox.program("radosgw-admin").arg("user").args(words).args(["--uid", BUCKET]))
+        output(cli.program("radosgw-admin").arg("user").args(words).args(["--uid", BUCKET]))
     };
     let keys = ["--access-key", ACCESS_KEY, "--secret", SECRET_KEY];
     let created = user(&[&["create", "--display-name", BUCKET], &keys[..]].concat());
@@ -60,13 +56,13 @@ fn create_user(toolbox: &Toolbox) -> anyhow::Result<()> {
 }
 
 /// Only S3 can make a bucket, so this runs a gateway for as long as that takes.
-fn create_bucket(toolbox: &Toolbox, listen: SocketAddr) -> anyhow::Result<()> {
+fn create_bucket(cli: &CephCli, listen: SocketAddr) -> anyhow::Result<()> {
     let endpoint = format!("http://{listen}").parse()?;
     let bucket = Bucket::new(endpoint, UrlStyle::Path, BUCKET, "us-east-1")?;
     let credentials = Credentials::new(ACCESS_KEY, SECRET_KEY);
     let url = bucket.create_bucket(&credentials).sign(2 * BUCKET_PATIENCE);
 
-    let mut gateway = daemon(toolbox, listen).arg("--log-to-stderr=false").spawn()?;
+    let mut gateway = daemon(cli, listen).arg("--log-to-stderr=false").spawn()?;
     wait_until(BUCKET_PATIENCE, || {
         TcpStream::connect(listen).is_ok() || !matches!(gateway.try_wait(), Ok(None))
     });
@@ -79,9 +75,9 @@ fn create_bucket(toolbox: &Toolbox, listen: SocketAddr) -> anyhow::Result<()> {
         .context("cannot create the bucket")
 }
 
-fn daemon(toolbox: &Toolbox, listen: SocketAddr) -> Command {
-    let mut command = toolbox.program("radosgw");
-    command.args(["--foreground", "--rgw-data"]).arg(&toolbox.dir);
+fn daemon(cli: &CephCli, listen: SocketAddr) -> Command {
+    let mut command = cli.program("radosgw");
+    command.args(["--foreground", "--rgw-data"]).arg(&cli.dir);
     command.arg(format!("--rgw-frontends=beast endpoint={listen} tcp_nodelay=1"));
     command
 }

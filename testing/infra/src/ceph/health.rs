@@ -5,29 +5,29 @@ use std::collections::HashMap;
 use serde_json::Value;
 
 use super::REPLICAS;
-use super::toolbox::Toolbox;
+use super::cli::CephCli;
 
 const LEADS: &str = "Started/Primary/Active/Clean";
 const FOLLOWS: &str = "Started/ReplicaActive/RepNotRecovering";
 
 /// Whether every object has all its copies, and one of them can be spared.
-pub(crate) fn all_caught_up(toolbox: &Toolbox) -> bool {
-    all_complete(toolbox) && toolbox.has_all_replicas()
+pub(crate) fn all_caught_up(cli: &CephCli) -> bool {
+    all_complete(cli) && cli.has_all_replicas()
 }
 
-pub(super) fn all_complete(toolbox: &Toolbox) -> bool {
-    complete_copies(toolbox).is_some_and(|copies| copies >= REPLICAS)
+pub(super) fn all_complete(cli: &CephCli) -> bool {
+    complete_copies(cli).is_some_and(|copies| copies >= REPLICAS)
 }
 
 /// The fewest copies that any placement group has on the OSDs that are up, if every group is clean.
 ///
 /// Ceph knows who may have taken the last write of each placement group, and calls none clean
 /// without having heard from one of them.
-pub(super) fn complete_copies(toolbox: &Toolbox) -> Option<usize> {
-    let map = toolbox.osd_map()?;
+pub(super) fn complete_copies(cli: &CephCli) -> Option<usize> {
+    let map = cli.osd_map()?;
     let mut states = Vec::new();
     for id in map.up() {
-        let report = tell(toolbox, id, "dump_pgstate_history")?;
+        let report = tell(cli, id, "dump_pgstate_history")?;
         for group in report["pgs"].as_array()? {
             states.push((group["pg"].as_str()?.to_owned(), group["currently"].clone()));
         }
@@ -45,12 +45,11 @@ pub(super) fn complete_copies(toolbox: &Toolbox) -> Option<usize> {
 }
 
 /// How many replicas have started, and are not frozen.
-pub(super) fn answering(toolbox: &Toolbox) -> usize {
-    let is_active =
-        |id: &u32| tell(toolbox, *id, "status").is_some_and(|it| it["state"] == "active");
-    toolbox.osd_map().map_or(0, |map| map.up().into_iter().filter(is_active).count())
+pub(super) fn answering(cli: &CephCli) -> usize {
+    let is_active = |id: &u32| tell(cli, *id, "status").is_some_and(|it| it["state"] == "active");
+    cli.osd_map().map_or(0, |map| map.up().into_iter().filter(is_active).count())
 }
 
-fn tell(toolbox: &Toolbox, id: u32, question: &str) -> Option<Value> {
-    serde_json::from_str(&toolbox.try_ask(&["tell", &format!("osd.{id}"), question]).ok()?).ok()
+fn tell(cli: &CephCli, id: u32, question: &str) -> Option<Value> {
+    serde_json::from_str(&cli.try_ask(&["tell", &format!("osd.{id}"), question]).ok()?).ok()
 }

@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::Context;
 use tracing::info;
 
-use super::toolbox::output;
+use super::cli::output;
 use crate::tools;
 
 /// The first three bring in the rest, but not if the machine has them, and we need their plug-ins.

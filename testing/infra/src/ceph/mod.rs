@@ -13,7 +13,8 @@
 //! Left out: authentication between the daemons, secret keys, and Ceph's manager. This is a store
 //! for tests and benchmarks on a network that you trust.
 
-mod comparison;
+mod cli;
+mod full_quorum;
 mod gateway;
 mod health;
 mod install;
@@ -22,7 +23,6 @@ mod osd;
 mod paxos;
 mod roster;
 mod test_store;
-mod toolbox;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -31,14 +31,14 @@ use anyhow::Context;
 use epochwright_link::Insecure;
 use epochwright_local::launcher::DEFAULT_STORE_GIB;
 
+pub(crate) use cli::CephCli;
 pub(crate) use gateway::store_address;
 pub(crate) use health::all_caught_up;
 pub use install::install;
 pub use test_store::TestStore;
-pub(crate) use toolbox::Toolbox;
 
 use crate::daemon::Daemon;
-use crate::disk::Home;
+use crate::disk::NodeDir;
 use crate::tools::Tools;
 
 /// The copies of each object, and so the fewest OSDs.
@@ -47,11 +47,11 @@ const REPLICAS: usize = 3;
 #[derive(Clone, clap::Subcommand)]
 pub enum CephNode {
     /// Run one of the monitors
-    Mon(Site),
+    Mon(NodeArgs),
     /// Run one replica of the data; it uses ten ports, from that of --listen up
     Osd {
         #[command(flatten)]
-        site: Site,
+        site: NodeArgs,
         /// This replica's name, which must stay the same when its disk is replaced
         #[arg(long)]
         name: String,
@@ -62,7 +62,7 @@ pub enum CephNode {
     /// Run an S3 gateway
     Gateway {
         #[command(flatten)]
-        site: Site,
+        site: NodeArgs,
         /// Make the user and the bucket if they are missing; give this to exactly one gateway
         #[arg(long)]
         first: bool,
@@ -71,7 +71,7 @@ pub enum CephNode {
 
 /// Where a daemon lives, and which store it belongs to.
 #[derive(Clone, clap::Args)]
-pub struct Site {
+pub struct NodeArgs {
     /// This node's own folder
     #[arg(long)]
     dir: PathBuf,
@@ -93,7 +93,7 @@ pub fn run(node: &CephNode) -> anyhow::Result<()> {
 }
 
 impl CephNode {
-    fn site(&self) -> &Site {
+    fn site(&self) -> &NodeArgs {
         let (Self::Mon(site) | Self::Osd { site, .. } | Self::Gateway { site, .. }) = self;
         site
     }
@@ -102,13 +102,13 @@ impl CephNode {
     fn prepare(&self) -> anyhow::Result<Daemon> {
         let site = self.site();
         site.insecure.permit(&site.listen.to_string(), "use an S3 service that has secret keys")?;
-        let home = Home::inspect(&std::path::absolute(&site.dir)?)?;
-        let toolbox = Toolbox::open(&site.tools.dir, &site.dir, &site.monitors)?;
+        let node_dir = NodeDir::inspect(&std::path::absolute(&site.dir)?)?;
+        let cli = CephCli::open(&site.tools.dir, &site.dir, &site.monitors)?;
         match self {
-            Self::Mon(_) => monitor::prepare(&toolbox, home, site).map(Daemon::new),
-            Self::Osd { name, gib, .. } => osd::prepare(toolbox, home, site.listen, name, *gib),
+            Self::Mon(_) => monitor::prepare(&cli, node_dir, site).map(Daemon::new),
+            Self::Osd { name, gib, .. } => osd::prepare(cli, node_dir, site.listen, name, *gib),
             Self::Gateway { first, .. } => {
-                gateway::prepare(&toolbox, site.listen, *first).map(Daemon::new)
+                gateway::prepare(&cli, site.listen, *first).map(Daemon::new)
             }
         }
     }

@@ -16,33 +16,37 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tracing::warn;
 
-use super::Site;
+use super::NodeArgs;
+use super::cli::{CephCli, output};
 use super::paxos::Progress;
-use super::toolbox::{Toolbox, output};
-use crate::disk::{Grounds, Home, RollCall, Trust};
+use crate::disk::{DiskAnnouncer, NodeDir, StartReason, Trust};
 
-pub(super) fn prepare(toolbox: &Toolbox, home: Home, site: &Site) -> anyhow::Result<Command> {
+pub(super) fn prepare(
+    cli: &CephCli,
+    node_dir: NodeDir,
+    site: &NodeArgs,
+) -> anyhow::Result<Command> {
     let rank = site.monitors.iter().position(|&monitor| monitor == site.listen);
     let rank = rank.context("a monitor's --listen must be one of --monitors")?;
     let monitor = |data| {
-        let mut command = toolbox.program("ceph-mon");
+        let mut command = cli.program("ceph-mon");
         command.args(["--id", &name(rank), "--mon-data"]).arg(data);
         command
     };
 
-    let (data, draft) = (home.data(), home.draft());
-    if home.trust != Trust::Intact {
-        let progress = Progress::read(toolbox, &data)
+    let (data, draft) = (node_dir.data(), node_dir.draft());
+    if node_dir.trust != Trust::Intact {
+        let progress = Progress::read(cli, &data)
             .inspect_err(|error| warn!("{error:#}; if another monitor waits too, empty this one"))
             .ok();
-        RollCall::hold(&site.monitors, rank, progress, |roll_call| {
-            home.admit(|| decide(toolbox, site, rank, progress, roll_call), fs::remove_dir_all)
+        DiskAnnouncer::hold(&site.monitors, rank, progress, |announcer| {
+            node_dir.admit(|| decide(cli, site, rank, progress, announcer), fs::remove_dir_all)
         })?;
     }
     if !data.exists() {
-        let map = toolbox.dir.join("first-map");
-        let mut write_map = toolbox.program("monmaptool");
-        write_map.args(["--create", "--clobber", "--fsid", &toolbox.store_id.to_string()]);
+        let map = cli.dir.join("first-map");
+        let mut write_map = cli.program("monmaptool");
+        write_map.args(["--create", "--clobber", "--fsid", &cli.store_id.to_string()]);
         for (rank, address) in site.monitors.iter().enumerate() {
             write_map.args(["--addv", &name(rank), &format!("[v2:{address}]")]);
         }
@@ -54,7 +58,7 @@ pub(super) fn prepare(toolbox: &Toolbox, home: Home, site: &Site) -> anyhow::Res
         output(monitor(&draft).args(["--mkfs", "--monmap"]).arg(&map))?;
         fs::rename(&draft, &data)?;
     }
-    home.seal()?;
+    node_dir.write_marker()?;
     let mut daemon = monitor(&data);
     daemon.arg("--foreground");
     Ok(daemon)
@@ -62,13 +66,13 @@ pub(super) fn prepare(toolbox: &Toolbox, home: Home, site: &Site) -> anyhow::Res
 
 /// An error is the reason to wait.
 fn decide(
-    toolbox: &Toolbox,
-    site: &Site,
+    cli: &CephCli,
+    site: &NodeArgs,
     rank: usize,
     progress: Option<Progress>,
-    roll_call: &mut RollCall<Option<Progress>>,
-) -> anyhow::Result<Grounds> {
-    let waiting = roll_call.listen();
+    announcer: &mut DiskAnnouncer<Option<Progress>>,
+) -> anyhow::Result<StartReason> {
+    let waiting = announcer.listen();
     for (other, address) in site.monitors.iter().enumerate() {
         let runs = || TcpStream::connect_timeout(address, Duration::from_secs(1)).is_ok();
         let is_there = other == rank || waiting.contains_key(&other) || runs();
@@ -78,13 +82,13 @@ fn decide(
         theirs.zip(progress).is_some_and(|(theirs, ours)| (theirs, other) < (ours, rank))
     };
     if waiting.iter().any(has_less) {
-        return Ok(Grounds::AllThreeCompare);
+        return Ok(StartReason::AllThreeCompare);
     }
     ensure!(waiting.is_empty(), "another monitor goes first");
     // Without this monitor a write needs both others, and follows all that came before.
     let key = format!("returned/{}", name(rank));
-    toolbox.try_ask(&["config-key", "set", &key, &rand::random::<u64>().to_string()])?;
-    Ok(Grounds::OthersHoldEverything)
+    cli.try_ask(&["config-key", "set", &key, &rand::random::<u64>().to_string()])?;
+    Ok(StartReason::OthersHoldEverything)
 }
 
 fn name(rank: usize) -> String {

@@ -15,60 +15,60 @@ use tracing::warn;
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::cli::{CephCli, output};
 use super::roster::{Entry, Stage};
-use super::toolbox::{Toolbox, output};
 use crate::daemon::Daemon;
-use crate::disk::{Home, Trust};
+use crate::disk::{NodeDir, Trust};
 
 pub(super) fn prepare(
-    toolbox: Toolbox,
-    mut home: Home,
+    cli: CephCli,
+    mut node_dir: NodeDir,
     listen: SocketAddr,
     name: &str,
     gib: u32,
 ) -> anyhow::Result<Daemon> {
-    let (entry, data) = (Entry::new(&toolbox, name), home.data());
+    let (entry, data) = (Entry::new(&cli, name), node_dir.data());
     let known = entry.read()?;
     let mut stage = Stage::Running;
     if let Some((id, last_stage)) = known {
-        if home.trust != Trust::Empty && id_on(&data) != Some(id) {
+        if node_dir.trust != Trust::Empty && id_on(&data) != Some(id) {
             warn!("{} is not the disk of osd.{id}, which {name} now is", data.display());
-            home.trust = Trust::Empty;
+            node_dir.trust = Trust::Empty;
         }
-        if home.trust != Trust::Intact || last_stage != Stage::Running {
-            stage = entry.admit(id, &home)?;
+        if node_dir.trust != Trust::Intact || last_stage != Stage::Running {
+            stage = entry.admit(id, &node_dir)?;
         }
-        if home.trust == Trust::Empty && data.try_exists()? {
+        if node_dir.trust == Trust::Empty && data.try_exists()? {
             fs::remove_dir_all(&data)?;
         }
     }
     let id = match known {
         Some((id, last_stage)) if data.try_exists()? => {
-            if home.trust != Trust::Intact || last_stage != stage {
+            if node_dir.trust != Trust::Intact || last_stage != stage {
                 entry.write(id, stage)?;
             }
             id
         }
         _ => {
             ensure!(!data.try_exists()?, "the monitors do not know {}", data.display());
-            let id = create(&toolbox, &home.draft(), gib)?;
+            let id = create(&cli, &node_dir.draft(), gib)?;
             if let Some((old, _)) = known {
                 warn!("{name} lost the disk of osd.{old}, and returns as osd.{id}");
-                retire(&toolbox, old);
+                retire(&cli, old);
             }
             entry.write(id, stage)?;
-            fs::rename(home.draft(), &data)?;
+            fs::rename(node_dir.draft(), &data)?;
             id
         }
     };
-    home.seal()?;
+    node_dir.write_marker()?;
 
     let (ip, port) = (listen.ip().to_string(), listen.port());
     // A socket's path must be short, and a socket in the folder would trip those who copy it.
     // The folder names it, since other network namespaces may have the same address.
     let folder = xxh3_64(data.canonicalize()?.as_os_str().as_encoded_bytes());
     let socket = std::env::temp_dir().join(format!("epochwright-osd-{folder:016x}.sock"));
-    let mut daemon = osd(&toolbox, id, &data);
+    let mut daemon = osd(&cli, id, &data);
     daemon.args(["--foreground", "--public-addr", &ip, "--cluster-addr", &ip]);
     daemon.args(["--ms-bind-port-min", &port.to_string()]);
     daemon.args(["--ms-bind-port-max", &port.saturating_add(OSD_PORTS - 1).to_string()]);
@@ -76,7 +76,7 @@ pub(super) fn prepare(
     let mut daemon = Daemon::new(daemon);
     if stage == Stage::Comparing {
         let name = name.to_owned();
-        daemon.accompany(move |lifetime| Entry::new(&toolbox, &name).conclude(id, lifetime));
+        daemon.add_sidecar_task(move |lifetime| Entry::new(&cli, &name).conclude(id, lifetime));
     }
     Ok(daemon)
 }
@@ -86,16 +86,16 @@ fn id_on(data: &Path) -> Option<u32> {
 }
 
 /// Registers and formats a new OSD. If interrupted, this leaves an id that never holds anything.
-fn create(toolbox: &Toolbox, data: &Path, gib: u32) -> anyhow::Result<u32> {
+fn create(cli: &CephCli, data: &Path, gib: u32) -> anyhow::Result<u32> {
     let uuid = Uuid::new_v4().to_string();
-    let answer: Value = serde_json::from_str(&toolbox.ask(&["osd", "new", &uuid]))?;
+    let answer: Value = serde_json::from_str(&cli.ask(&["osd", "new", &uuid]))?;
     let id = answer["osdid"].as_u64().with_context(|| format!("no OSD id in {answer}"))?;
     let id = id.try_into()?;
     if data.try_exists()? {
         fs::remove_dir_all(data)?;
     }
     fs::create_dir(data)?;
-    let mut format = osd(toolbox, id, data);
+    let mut format = osd(cli, id, data);
     format.args(["--mkfs", "--osd-uuid", &uuid]);
     output(format.args(["--bluestore-block-size", &(u64::from(gib) << 30).to_string()]))?;
     Ok(id)
@@ -103,15 +103,15 @@ fn create(toolbox: &Toolbox, data: &Path, gib: u32) -> anyhow::Result<u32> {
 
 /// The OSD is not declared lost, so data that only it had stays unavailable instead of vanishing.
 /// Nor is it removed, so its id is never used again.
-fn retire(toolbox: &Toolbox, id: u32) {
+fn retire(cli: &CephCli, id: u32) {
     let name = format!("osd.{id}");
-    toolbox.ask(&["osd", "down", &name]);
-    toolbox.ask(&["osd", "out", &name]);
-    toolbox.ask(&["osd", "crush", "remove", &name]);
+    cli.ask(&["osd", "down", &name]);
+    cli.ask(&["osd", "out", &name]);
+    cli.ask(&["osd", "crush", "remove", &name]);
 }
 
-fn osd(toolbox: &Toolbox, id: u32, data: &Path) -> Command {
-    let mut command = toolbox.program("ceph-osd");
+fn osd(cli: &CephCli, id: u32, data: &Path) -> Command {
+    let mut command = cli.program("ceph-osd");
     command.args(["--id", &id.to_string(), "--osd-data"]).arg(data);
     command
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use super::toolbox::{Toolbox, output};
+use super::cli::{CephCli, output};
 
 /// Of two monitors, the greater holds every confirmed value that the other holds.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,12 +16,12 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub(super) fn read(toolbox: &Toolbox, data: &Path) -> anyhow::Result<Progress> {
+    pub(super) fn read(cli: &CephCli, data: &Path) -> anyhow::Result<Progress> {
         if !data.try_exists()? {
             return Ok(Progress::default());
         }
         let ask = |words: &[&str]| {
-            let mut tool = toolbox.program("ceph-kvstore-tool");
+            let mut tool = cli.program("ceph-kvstore-tool");
             output(tool.arg("rocksdb").arg(data.join("store.db")).args(words))
         };
         let keys = ask(&["list", "paxos"])?;

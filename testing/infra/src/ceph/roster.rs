@@ -6,7 +6,7 @@
 //! - The others are complete: it starts. An empty disk or a copy returns as a new OSD, which makes
 //!   no majority, so one complete peer is enough for those.
 //! - Another waits with an empty disk: that is the one that forgot, so this one starts.
-//! - Another waits too: they start under a [`comparison`], and end it once all OSDs are complete.
+//! - Another waits too: they start under a [`full_quorum`], and end it once all OSDs are complete.
 
 use std::fs;
 use std::time::Duration;
@@ -14,10 +14,10 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::toolbox::Toolbox;
-use super::{REPLICAS, comparison, health};
+use super::cli::CephCli;
+use super::{REPLICAS, full_quorum, health};
 use crate::daemon::Lifetime;
-use crate::disk::{Grounds, Home, Trust};
+use crate::disk::{NodeDir, StartReason, Trust};
 
 /// What the monitors' keys for replicas begin with.
 const REPLICA: &str = "replica/";
@@ -37,69 +37,73 @@ pub(super) enum Stage {
 
 /// One replica's place on the roster.
 pub(super) struct Entry<'a> {
-    toolbox: &'a Toolbox,
+    cli: &'a CephCli,
     key: String,
 }
 
 impl<'a> Entry<'a> {
-    pub(super) fn new(toolbox: &'a Toolbox, name: &str) -> Self {
-        Self { toolbox, key: format!("{REPLICA}{name}") }
+    pub(super) fn new(cli: &'a CephCli, name: &str) -> Self {
+        Self { cli, key: format!("{REPLICA}{name}") }
     }
 
     pub(super) fn read(&self) -> anyhow::Result<Option<(u32, Stage)>> {
-        self.toolbox.recall(&self.key)
+        self.cli.get_value(&self.key)
     }
 
     pub(super) fn write(&self, id: u32, stage: Stage) -> anyhow::Result<()> {
-        self.toolbox.remember(&self.key, &(id, stage))
+        self.cli.set_value(&self.key, &(id, stage))
     }
 
     /// Waits until the disk may start, and returns the stage at which it does.
-    pub(super) fn admit(&self, id: u32, home: &Home) -> anyhow::Result<Stage> {
-        if home.trust != Trust::Intact {
-            self.toolbox.ask(&["osd", "down", &id.to_string()]);
-            let is_empty = home.trust == Trust::Empty;
+    pub(super) fn admit(&self, id: u32, node_dir: &NodeDir) -> anyhow::Result<Stage> {
+        if node_dir.trust != Trust::Intact {
+            self.cli.ask(&["osd", "down", &id.to_string()]);
+            let is_empty = node_dir.trust == Trust::Empty;
             self.write(id, if is_empty { Stage::WaitingEmpty } else { Stage::Waiting })?;
-            home.admit(|| self.decide(home.trust), fs::remove_dir_all)?;
+            node_dir.admit(|| self.decide(node_dir.trust), fs::remove_dir_all)?;
         }
-        Ok(if self.is_comparing().unwrap_or(true) { Stage::Comparing } else { Stage::Running })
+        Ok(if self.requires_full_quorum().unwrap_or(true) {
+            Stage::Comparing
+        } else {
+            Stage::Running
+        })
     }
 
     /// An error is the reason to wait.
-    fn decide(&self, trust: Trust) -> anyhow::Result<Grounds> {
+    fn decide(&self, trust: Trust) -> anyhow::Result<StartReason> {
         std::thread::sleep(ASK_EVERY);
-        let toolbox = self.toolbox;
-        let mut others = toolbox.recall_all::<(u32, Stage)>(REPLICA)?;
+        let cli = self.cli;
+        let mut others = cli.get_values::<(u32, Stage)>(REPLICA)?;
         others.remove(&self.key);
         let at = |stage| others.values().filter(|(_, theirs)| *theirs == stage).count();
         if trust != Trust::Empty {
             if at(Stage::WaitingEmpty) > 0 {
-                return Ok(Grounds::AnotherIsEmpty);
+                return Ok(StartReason::AnotherIsEmpty);
             }
-            let (waiting, is_on) = (at(Stage::Waiting), self.is_comparing()?);
+            let (waiting, is_on) = (at(Stage::Waiting), self.requires_full_quorum()?);
             if waiting > 0 || is_on {
                 ensure!(at(Stage::Concluding) == 0, "an earlier comparison has yet to end");
                 // Until all are there it waits here, where an operator can vouch for it.
-                let is_ready = is_on || waiting == others.len() || health::answering(toolbox) > 0;
+                let is_ready = is_on || waiting == others.len() || health::answering(cli) > 0;
                 ensure!(is_ready, "start all {} OSDs", others.len() + 1);
-                comparison::begin(toolbox)?;
-                return Ok(Grounds::AllThreeCompare);
+                full_quorum::begin(cli)?;
+                return Ok(StartReason::AllThreeCompare);
             }
         }
-        let copies = health::complete_copies(toolbox);
+        let copies = health::complete_copies(cli);
         let copies = copies.context("the others lack objects; start every OSD")?;
         // Under a comparison, one that calls itself complete may be the one that forgot.
-        let needed = match (trust, self.is_comparing()?) {
+        let needed = match (trust, self.requires_full_quorum()?) {
             (Trust::Empty | Trust::Copied, false) => 1,
             (Trust::Empty, true) | (_, false) => REPLICAS - 1,
             (_, true) => REPLICAS,
         };
         ensure!(copies >= needed, "some objects have too few copies; start every OSD");
-        Ok(Grounds::OthersHoldEverything)
+        Ok(StartReason::OthersHoldEverything)
     }
 
-    fn is_comparing(&self) -> anyhow::Result<bool> {
-        Ok(comparison::is_on(&self.toolbox.osd_map().context("the monitors are away")?))
+    fn requires_full_quorum(&self) -> anyhow::Result<bool> {
+        Ok(full_quorum::is_on(&self.cli.osd_map().context("the monitors are away")?))
     }
 
     /// Ends the comparison once every OSD on the roster has joined it.
@@ -109,13 +113,13 @@ impl<'a> Entry<'a> {
             self.write(id, stage)
         };
         let attempt = || {
-            let roster = self.toolbox.recall_all::<(u32, Stage)>(REPLICA)?;
-            ensure!(health::answering(self.toolbox) >= roster.len(), "a replica is away");
+            let roster = self.cli.get_values::<(u32, Stage)>(REPLICA)?;
+            ensure!(health::answering(self.cli) >= roster.len(), "a replica is away");
             enter(Stage::Concluding)?;
-            if !health::all_complete(self.toolbox) {
+            if !health::all_complete(self.cli) {
                 return enter(Stage::Comparing).and(Err(anyhow!("a replica is catching up")));
             }
-            comparison::end(self.toolbox)?;
+            full_quorum::end(self.cli)?;
             enter(Stage::Running)
         };
         while lifetime.lasts() && attempt().is_err() {

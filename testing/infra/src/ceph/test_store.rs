@@ -15,8 +15,8 @@ use epochwright_local::{folder, processes, wait_until};
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
-use super::toolbox::output;
-use super::{CephNode, REPLICAS, Site, Toolbox, health};
+use super::cli::output;
+use super::{CephCli, CephNode, NodeArgs, REPLICAS, health};
 use crate::Lease;
 use crate::daemon::Spawned;
 use crate::tools::{self, Tools};
@@ -30,7 +30,7 @@ pub struct TestStore {
     nodes: Vec<Node>,
     gateways: Vec<SocketAddr>,
     address: String,
-    toolbox: Toolbox,
+    cli: CephCli,
     dir: TempDir,
     _ports: Lease,
 }
@@ -66,11 +66,11 @@ impl TestStore {
 
         let mut nodes = Vec::new();
         for index in 0..count {
-            let mut add = |kind, listen, spec: &dyn Fn(Site) -> CephNode| {
+            let mut add = |kind, listen, spec: &dyn Fn(NodeArgs) -> CephNode| {
                 let name = format!("{kind}-{index}");
                 let (monitors, tools) = (monitors.clone(), tools.clone());
                 let (dir, insecure) = (dir.path().join(&name), Default::default());
-                let site = Site { dir, listen, monitors, tools, insecure };
+                let site = NodeArgs { dir, listen, monitors, tools, insecure };
                 nodes.push(Node {
                     name,
                     spec: spec(site),
@@ -87,9 +87,9 @@ impl TestStore {
                 add("s3", gateways[index], &|site| CephNode::Gateway { site, first: index == 0 });
             }
         }
-        let toolbox = Toolbox::open(&tools.dir, dir.path(), &monitors)?;
+        let cli = CephCli::open(&tools.dir, dir.path(), &monitors)?;
         let address = super::store_address(&gateways, dir.path())?;
-        let mut store = Self { nodes, gateways, address, toolbox, dir, _ports: lease };
+        let mut store = Self { nodes, gateways, address, cli, dir, _ports: lease };
         store.revive()?;
         for gateway in &store.gateways {
             let answers =
@@ -172,14 +172,14 @@ impl TestStore {
 
     /// Waits until every object has three up-to-date copies.
     pub fn await_caught_up(&self) -> anyhow::Result<()> {
-        let caught_up = wait_until(PATIENCE, || health::all_caught_up(&self.toolbox));
+        let caught_up = wait_until(PATIENCE, || health::all_caught_up(&self.cli));
         ensure!(caught_up, "the replicas did not catch up\n{}", self.logs());
         Ok(())
     }
 
     /// How many replicas answer, whether or not they have any object.
     pub fn answering(&self) -> usize {
-        health::answering(&self.toolbox)
+        health::answering(&self.cli)
     }
 
     pub fn await_answering(&self, replicas: usize) -> anyhow::Result<()> {
@@ -237,11 +237,11 @@ mod tests {
         store.await_caught_up().unwrap();
         // Each disk that is lost leaves such an id behind.
         for _ in 0..10 {
-            store.toolbox.ask(&["osd", "new", &uuid::Uuid::new_v4().to_string()]);
+            store.cli.ask(&["osd", "new", &uuid::Uuid::new_v4().to_string()]);
         }
         store.kill("osd-0").unwrap();
         let is_marked_down = || {
-            let counts = store.toolbox.ask(&["osd", "stat"]);
+            let counts = store.cli.ask(&["osd", "stat"]);
             serde_json::from_str::<serde_json::Value>(&counts).unwrap()["num_up_osds"] == 2
         };
         assert!(wait_until(Duration::from_secs(30), is_marked_down));
@@ -253,17 +253,17 @@ mod tests {
         let mut store = TestStore::start()?;
         store.kill("mon-1")?;
         store.back_up("mon-0")?;
-        store.toolbox.remember("agreed", &"first")?;
+        store.cli.set_value("agreed", &"first")?;
         store.freeze("mon-2")?;
         store.restore("mon-0")?;
         store.revive()?;
         // This waits for a majority, and for long enough to get one if there is going to be one.
-        if let Ok(values) = store.toolbox.try_ask(&["config-key", "dump", "agreed"]) {
+        if let Ok(values) = store.cli.try_ask(&["config-key", "dump", "agreed"]) {
             ensure!(values.contains("first"), "the monitors forgot a value");
         }
         store.thaw("mon-2")?;
-        ensure!(store.toolbox.recall("agreed")? == Some("first".to_owned()));
-        let all_vote = || store.toolbox.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
+        ensure!(store.cli.get_value("agreed")? == Some("first".to_owned()));
+        let all_vote = || store.cli.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
         ensure!(wait_until(PATIENCE, all_vote), "the old monitor did not return");
         Ok(())
     }
@@ -275,20 +275,20 @@ mod tests {
         let mut store = TestStore::start()?;
         store.kill("mon-1")?;
         store.back_up("mon-0")?;
-        store.toolbox.remember("agreed", &"first")?;
+        store.cli.set_value("agreed", &"first")?;
         // Each start begins a new file.
         store.kill("mon-0")?;
         store.revive_only(|node| node == "mon-0")?;
-        store.toolbox.remember("later", &"second")?;
+        store.cli.set_value("later", &"second")?;
         ["mon-0", "mon-2"].into_iter().try_for_each(|node| store.kill(node))?;
         let mixed = store.data_dir("mon-0")?;
         output(Command::new("cp").arg("-a").arg(mixed.with_extension("old").join(".")).arg(mixed))?;
         ["mon-2", "mon-1", "mon-0"].into_iter().try_for_each(|node| store.drop_file_times(node))?;
         store.revive()?;
-        let all_vote = || store.toolbox.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
+        let all_vote = || store.cli.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
         ensure!(wait_until(PATIENCE, all_vote), "a monitor did not return");
         for monitor in ["mon-2", "mon-1"] {
-            ensure!(store.toolbox.recall("agreed")? == Some("first".to_owned()), "a value is lost");
+            ensure!(store.cli.get_value("agreed")? == Some("first".to_owned()), "a value is lost");
             store.kill(monitor)?;
             store.revive_only(|node| node != monitor)?;
         }

@@ -2,8 +2,8 @@
 //!
 //! Both systems take a replica's word for what it has confirmed. One that has forgotten something
 //! can make a majority with one that never knew it, and then it is gone. So a disk starts at once
-//! only if its [`seal`] proves that it is the very one that the replica last wrote to. Any other
-//! disk neither votes nor answers until it has one of these [`Grounds`]:
+//! only if its [`marker`] proves that it is the very one that the replica last wrote to. Any other
+//! disk neither votes nor answers until it has one of these [`StartReason`]:
 //!
 //! - The other two replicas hold everything. Then whatever it forgot does not matter.
 //! - Another disk waits too, as after a reboot or a move. Then what all three hold is compared before
@@ -14,8 +14,8 @@
 //!
 //! Left out: two disks that have both forgotten.
 
-mod roll_call;
-mod seal;
+mod announcer;
+mod marker;
 
 use std::fs;
 use std::io;
@@ -25,10 +25,10 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use tracing::{info, warn};
 
-pub(crate) use roll_call::RollCall;
+pub(crate) use announcer::DiskAnnouncer;
 
 /// An operator's word that a disk has forgotten nothing: a file in the node's folder.
-const VOUCHED: &str = "vouched";
+const FORCE_TRUST_FILE: &str = "force-trust";
 
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
@@ -43,30 +43,30 @@ pub(crate) enum Trust {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Grounds {
+pub(crate) enum StartReason {
     OthersHoldEverything,
     AllThreeCompare,
     /// That is the one disk that may have forgotten anything.
     AnotherIsEmpty,
-    Vouched,
+    ForcedByOperator,
 }
 
 /// A node's folder. The daemon's own files are in `data`, which appears whole or not at all.
-pub(crate) struct Home {
+pub(crate) struct NodeDir {
     pub(crate) dir: PathBuf,
     pub(crate) trust: Trust,
 }
 
-impl Home {
+impl NodeDir {
     /// Must come before anything is added to `dir`, which would hide that it was moved.
-    pub(crate) fn inspect(dir: &Path) -> anyhow::Result<Home> {
+    pub(crate) fn inspect(dir: &Path) -> anyhow::Result<NodeDir> {
         let (dir, data) = (dir.to_owned(), dir.join("data"));
         let trust =
-            seal::examine(&data).with_context(|| format!("cannot inspect {}", data.display()))?;
+            marker::examine(&data).with_context(|| format!("cannot inspect {}", data.display()))?;
         if trust == Trust::Empty && data.try_exists()? {
             fs::remove_dir(data)?;
         }
-        Ok(Home { dir, trust })
+        Ok(NodeDir { dir, trust })
     }
 
     /// Where things are built that then move into `data`.
@@ -84,7 +84,7 @@ impl Home {
     /// replica, or laid over newer files, and be no state that the daemon could have left.
     pub(crate) fn admit(
         &self,
-        mut decide: impl FnMut() -> anyhow::Result<Grounds>,
+        mut decide: impl FnMut() -> anyhow::Result<StartReason>,
         discard: impl FnOnce(PathBuf) -> io::Result<()>,
     ) -> anyhow::Result<()> {
         let doubt = match self.trust {
@@ -94,12 +94,14 @@ impl Home {
             Trust::Empty => "is empty",
         };
         let (dir, mut reported) = (self.dir.display(), Instant::now());
-        let grounds = loop {
-            if self.trust != Trust::Empty && fs::remove_file(self.dir.join(VOUCHED)).is_ok() {
-                break Grounds::Vouched;
+        let start_reason = loop {
+            if self.trust != Trust::Empty
+                && fs::remove_file(self.dir.join(FORCE_TRUST_FILE)).is_ok()
+            {
+                break StartReason::ForcedByOperator;
             }
             match decide() {
-                Ok(grounds) => break grounds,
+                Ok(start_reason) => break start_reason,
                 Err(reason) if reported.elapsed() > REPORT_EVERY => {
                     warn!("{dir} {doubt}, and may lack confirmed data, so it waits: {reason:#}");
                     reported = Instant::now();
@@ -107,15 +109,15 @@ impl Home {
                 Err(_) => {}
             }
         };
-        info!(?grounds, "{dir} {doubt}, but may start");
-        if (self.trust, grounds) == (Trust::Copied, Grounds::OthersHoldEverything) {
+        info!(?start_reason, "{dir} {doubt}, but may start");
+        if (self.trust, start_reason) == (Trust::Copied, StartReason::OthersHoldEverything) {
             discard(self.data())?;
         }
         Ok(())
     }
 
     /// Records that the disk was admitted. Call it last, when `data` is ready for the daemon.
-    pub(crate) fn seal(&self) -> anyhow::Result<()> {
-        if self.trust == Trust::Intact { Ok(()) } else { seal::apply(&self.data()) }
+    pub(crate) fn write_marker(&self) -> anyhow::Result<()> {
+        if self.trust == Trust::Intact { Ok(()) } else { marker::apply(&self.data()) }
     }
 }

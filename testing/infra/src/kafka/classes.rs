@@ -43,7 +43,7 @@ pub(super) fn archive(args: &KafkaArgs) -> anyhow::Result<()> {
         let classes = fs::read_to_string(args.dir.join(LIST))?;
         fs::write(staging.join(LIST), classes.rsplit_once('\n').unwrap_or_default().0)?;
         let mut dump = kafka.java();
-        dump.args([super::COLLECTOR, "-Xshare:dump", "-Xlog:disable", "-XX:-UsePerfData"]);
+        dump.args([super::GARBAGE_COLLECTOR, "-Xshare:dump", "-Xlog:disable", "-XX:-UsePerfData"]);
         dump.arg(format!("-XX:SharedClassListFile={}", staging.join(LIST).display()));
         dump.arg(format!("-XX:SharedArchiveFile={}", staging.join(ARCHIVE).display()));
         // SAFETY: between fork and exec this makes only system calls, and allocates nothing.

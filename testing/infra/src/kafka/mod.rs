@@ -1,31 +1,31 @@
 //! One node of a three-node Kafka cluster: broker and controller in one JVM.
 //!
-//! The launcher installs Kafka, waits for its peers if its disk may be out of date (`admission`),
+//! The launcher installs Kafka, waits for its peers if its disk may be out of date (`startup`),
 //! formats its folder if that is empty, and becomes the JVM. Its companion stays beside it, as its
-//! `lookout` and `lender`.
+//! `watchdog` and `log_server`.
 //!
 //! Invariants:
 //! - An empty node founds a cluster only together with both others. Otherwise it is mended, or
 //!   formatted as a stranger, whom Kafka makes a voter in place of its old self once it has caught up.
 //! - A node that may have forgotten a record starts only once both others hold it, or once it has
-//!   it again (`mending`). So Kafka may elect whom it likes, and the launcher orders no election.
+//!   it again (`reconcile`). So Kafka may elect whom it likes, and the launcher orders no election.
 //! - A node that has forgotten nothing stays eligible to lead through a crash (`registration`).
 //!
 //! Left out: changing the nodes' number or addresses. TLS and authentication on the listeners that
 //! the launcher and the nodes themselves use.
 
-mod admission;
 mod broker;
 mod classes;
 mod controller;
 mod install;
 mod leadership;
-mod lender;
 mod log;
-mod lookout;
-mod mending;
+mod log_server;
 mod peer;
+mod reconcile;
 mod registration;
+mod startup;
+mod watchdog;
 
 use std::convert::Infallible;
 use std::fs::{self, File};
@@ -38,26 +38,26 @@ use epochwright_local::folder::{read_json, write_json};
 use tracing::{info, warn};
 
 use crate::daemon::{Daemon, Lifetime};
-use crate::disk::{Home, Trust};
+use crate::disk::{NodeDir, Trust};
 use crate::tools::Tools;
-use admission::Admission;
 pub use install::{Installation, install};
-use lender::Lender;
+use log_server::LogServer;
 pub use peer::Peer;
+use startup::StartupMode;
 
 /// Sixteen bytes in base64. It is fixed because a node that lost its disk must still know it.
 const CLUSTER_ID: &str = "epochwright-kafka-logA";
 
 const IDENTITY: &str = "meta.properties";
-const ADMISSION: &str = "admission.json";
+const STARTUP_FILE: &str = "admission.json";
 
-const COLLECTOR: &str = "-XX:+UseZGC";
+const GARBAGE_COLLECTOR: &str = "-XX:+UseZGC";
 const JVM_OPTIONS: [&str; 7] = [
     "-Xms512m",
     "-Xmx1g",
     "-XX:SoftMaxHeapSize=512m",
     "-XX:+AlwaysPreTouch",
-    COLLECTOR,
+    GARBAGE_COLLECTOR,
     "-XX:-UsePerfData",
     "-XX:+ExitOnOutOfMemoryError",
 ];
@@ -89,11 +89,13 @@ pub struct KafkaArgs {
 pub fn run(args: KafkaArgs) -> anyhow::Result<Infallible> {
     let mut node = prepare(&args)?;
     let archivist = args.clone();
-    node.accompany(move |_| {
+    node.add_sidecar_task(move |_| {
         classes::archive(&archivist).unwrap_or_else(|error| warn!("{error:#}"))
     });
     if !args.no_watchdog {
-        node.accompany(move |_| lookout::keep(&args).unwrap_or_else(|error| warn!("{error}")));
+        node.add_sidecar_task(move |_| {
+            watchdog::keep(&args).unwrap_or_else(|error| warn!("{error}"))
+        });
     }
     Err(node.exec()).context("cannot start Java")
 }
@@ -114,34 +116,35 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Daemon> {
         bail!("Kafka's controllers cannot move: {} needs them at {peers}", dir.display());
     }
 
-    let home = Home::inspect(&dir)?;
-    let lender = Lender::open(args.me(), home.data())?;
-    let format = |admission| format(args, &kafka, &home, admission);
-    if home.trust == Trust::Empty
-        && let Some(founder @ Admission::Found(_)) = read_json(&home.draft().join(ADMISSION))?
+    let node_dir = NodeDir::inspect(&dir)?;
+    let log_server = LogServer::open(args.me(), node_dir.data())?;
+    let format = |startup| format(args, &kafka, &node_dir, startup);
+    if node_dir.trust == Trust::Empty
+        && let Some(founder @ StartupMode::Found(_)) =
+            read_json(&node_dir.draft().join(STARTUP_FILE))?
     {
         // The peers count on this founder, so it carries on where it was interrupted.
         format(founder)?;
-    } else if home.trust != Trust::Intact {
-        Lifetime::during(|wait| lender.serve(wait), || admission::wait(args, &home, format))?;
+    } else if node_dir.trust != Trust::Intact {
+        Lifetime::during(|wait| log_server.serve(wait), || startup::wait(args, &node_dir, format))?;
     }
-    if home.draft().try_exists()? {
-        fs::remove_dir_all(home.draft())?;
+    if node_dir.draft().try_exists()? {
+        fs::remove_dir_all(node_dir.draft())?;
     }
     if founded_with.is_none() {
         write_json(&dir.join("peers.json"), &args.controllers())?;
     }
     let (logging, properties) = (dir.join("log4j2.properties"), args.write_properties(&dir)?);
     fs::write(&logging, include_str!("log4j2.properties"))?;
-    home.seal()?;
+    node_dir.write_marker()?;
 
     let mut java = kafka.java();
     java.args(JVM_OPTIONS).arg(format!("-Dlog4j2.configurationFile={}", logging.display()));
     java.arg(format!("-Dregistrations={}", registration::file(&dir).display()));
     java.arg(classes::option(args, &kafka, &dir)?).arg("kafka.Kafka").arg(properties);
     let mut node = Daemon::new(java);
-    node.accompany(move |lifetime| lender.serve(lifetime));
-    registration::resume(&mut node, &dir, &home.data())?;
+    node.add_sidecar_task(move |lifetime| log_server.serve(lifetime));
+    registration::resume(&mut node, &dir, &node_dir.data())?;
     Ok(node)
 }
 
@@ -149,12 +152,12 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Daemon> {
 fn format(
     args: &KafkaArgs,
     kafka: &Installation,
-    home: &Home,
-    admission: Admission,
+    node_dir: &NodeDir,
+    startup: StartupMode,
 ) -> anyhow::Result<()> {
-    let (dir, draft) = (&home.dir, home.draft());
+    let (dir, draft) = (&node_dir.dir, node_dir.draft());
     fs::create_dir_all(&draft)?;
-    write_json(&draft.join(ADMISSION), &admission)?;
+    write_json(&draft.join(STARTUP_FILE), &startup)?;
     if draft.join("data").try_exists()? {
         fs::remove_dir_all(draft.join("data"))?;
     }
@@ -162,14 +165,14 @@ fn format(
     tool.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-UsePerfData"]);
     tool.args(["kafka.tools.StorageTool", "format", "--cluster-id", CLUSTER_ID, "--config"]);
     tool.arg(args.write_properties(&draft)?);
-    match admission {
-        Admission::Found(directories) => {
+    match startup {
+        StartupMode::Found(directories) => {
             info!("all nodes are empty; founding a new cluster");
             let voters = (args.peers.iter().zip(directories).enumerate())
                 .map(|(id, (peer, directory))| format!("{id}@{}:{directory}", peer.controller()));
             tool.arg("--initial-controllers").arg(voters.collect::<Vec<_>>().join(","));
         }
-        Admission::Join => {
+        StartupMode::Join => {
             info!("the cluster exists; joining it with a new disk");
             tool.arg("--no-initial-controllers");
         }

@@ -21,7 +21,7 @@ impl Peer {
         Peer { host: self.host.clone(), port: self.port + 1 }
     }
 
-    pub(super) fn lender(&self) -> Peer {
+    pub(super) fn log_server(&self) -> Peer {
         Peer { host: self.host.clone(), port: self.port + 2 }
     }
 

@@ -45,7 +45,7 @@ pub(super) fn resume(broker: &mut Daemon, dir: &Path, data: &Path) -> io::Result
     }
     let (Some(epoch), false) = (last(dir), mark.try_exists()?) else { return Ok(()) };
     mkfifo(&mark, Mode::S_IRUSR | Mode::S_IWUSR)?;
-    broker.accompany(move |lifetime| {
+    broker.add_sidecar_task(move |lifetime| {
         while lifetime.lasts() && show(&mark, epoch).is_err() {
             std::thread::sleep(Duration::from_millis(10));
         }

@@ -53,7 +53,8 @@ impl Errands {
                 let checkpoint = from.epoch;
                 host.world.count("loads");
                 let progress = LoadProgress::new(&host.process.liveness.borrow().progress());
-                let load = async || progress.attempt(&snapshots).load_lean(&from, &share).await;
+                let load =
+                    async || progress.attempt(&snapshots).load_without_values(&from, &share).await;
                 host.tell(match persist(&host, load).await {
                     Ok(partitions) => Event::Loaded { checkpoint, partitions },
                     Err(error) => Event::LoadFailed { checkpoint, detail: error.to_string() },
@@ -79,7 +80,8 @@ impl Errands {
             if host.world.one_in(3) {
                 host.world.linger(0..1500).await;
             }
-            let loaded = persist(&host, async || snapshots.load_lean(&from, &ids).await).await;
+            let loaded =
+                persist(&host, async || snapshots.load_without_values(&from, &ids).await).await;
             preloaded(&host, ticket, loaded);
         });
     }

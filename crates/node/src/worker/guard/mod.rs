@@ -1,16 +1,16 @@
 //! Outliving application code.
 //!
 //! The engine thread notes which call it is running (`monitor`). If that call runs too long or takes
-//! too much memory, the `watchdog` sees it; if it faults, aborts or exits, a trap (`traps`) holds the
+//! too much memory, the `watchdog` sees it; if it faults, aborts or exits, a trap (`crash_handlers`) holds the
 //! thread and tells the watchdog. The watchdog appends an accusation to the control log, and only
 //! then starts the program afresh in the same process, so the next view already has a ruling.
-//! Nothing can catch SIGKILL, so for that the next start finds a `breadcrumb`.
+//! Nothing can catch SIGKILL, so for that the next start finds a `crash_marker`.
 //!
 //! Left out: isolation. Code that corrupts the worker's memory without faulting is not caught.
 
-mod breadcrumb;
+mod crash_handlers;
+mod crash_marker;
 mod monitor;
-mod traps;
 mod watchdog;
 
 use std::path::Path;
@@ -26,8 +26,8 @@ use epochwright_log::{Log, Stream};
 use tokio::runtime::Handle;
 pub(super) use watchdog::replace_process;
 
-use self::breadcrumb::Breadcrumb;
-use self::monitor::Watch;
+use self::crash_marker::CrashMarker;
+use self::monitor::CallMonitor;
 use super::metrics::Metrics;
 
 /// A call that kills its worker does so again just after the recovery. So breadcrumbs are left only
@@ -51,7 +51,7 @@ pub(super) struct Limits {
 /// The call that is running. Only the engine thread writes it, so plain stores do.
 #[derive(Default)]
 #[repr(C)]
-struct Slot {
+struct CallSlot {
     /// The low half, then the high one.
     request: [AtomicU64; 2],
     /// Out of range if it is unknown.
@@ -61,7 +61,7 @@ struct Slot {
     run: AtomicU64,
 }
 
-impl Slot {
+impl CallSlot {
     fn read(&self) -> Option<(u64, Running)> {
         let run = Some(self.run.load(Relaxed)).filter(|run| *run != 0)?;
         let [low, high] = self.request.each_ref().map(|half| u128::from(half.load(Relaxed)));
@@ -89,17 +89,17 @@ impl Slot {
     }
 }
 
-pub(super) struct Guard {
+pub(super) struct CallGuard {
     worker: String,
     limits: Limits,
     log: Arc<dyn Log>,
     runtime: Handle,
-    slot: Slot,
-    breadcrumb: Breadcrumb,
-    wary_epochs: AtomicU32,
+    slot: CallSlot,
+    crash_marker: CrashMarker,
+    crash_marker_epochs: AtomicU32,
 }
 
-impl Guard {
+impl CallGuard {
     /// First reports the call, if any, that was running when the last process here was killed.
     pub(super) async fn new(
         worker: String,
@@ -107,23 +107,23 @@ impl Guard {
         folder: &Path,
         log: Arc<dyn Log>,
     ) -> Arc<Self> {
-        let breadcrumb = Breadcrumb::open(folder);
-        if let Some((_, running)) = breadcrumb.read() {
-            accuse(&*log, breadcrumb.accusation(running, Offence::Killed, &worker)).await;
-            breadcrumb.leave();
+        let crash_marker = CrashMarker::open(folder);
+        if let Some((_, running)) = crash_marker.read() {
+            accuse(&*log, crash_marker.accusation(running, Offence::Killed, &worker)).await;
+            crash_marker.leave();
         }
-        let (slot, wary_epochs) = Default::default();
+        let (slot, crash_marker_epochs) = Default::default();
         let runtime = Handle::current();
-        Arc::new(Self { worker, limits, log, runtime, slot, breadcrumb, wary_epochs })
+        Arc::new(Self { worker, limits, log, runtime, slot, crash_marker, crash_marker_epochs })
     }
 
     pub(super) fn monitor(self: &Arc<Self>, metrics: Metrics) -> Box<dyn Monitor> {
-        Box::new(Watch::install(Arc::clone(self), metrics))
+        Box::new(CallMonitor::install(Arc::clone(self), metrics))
     }
 
     /// Must be called on the engine's thread.
     pub(super) fn start(self: &Arc<Self>) -> anyhow::Result<()> {
-        traps::set()?;
+        crash_handlers::set()?;
         watchdog::start(Arc::clone(self))
     }
 
@@ -131,11 +131,12 @@ impl Guard {
         match observation {
             Observation::View(view) => {
                 self.slot.view.store(view.number, Relaxed);
-                self.breadcrumb.view.store(view.number, Relaxed);
-                self.wary_epochs.store(WARY_EPOCHS, Relaxed);
+                self.crash_marker.view.store(view.number, Relaxed);
+                self.crash_marker_epochs.store(WARY_EPOCHS, Relaxed);
             }
             Observation::Epoch { .. } => {
-                self.wary_epochs.store(self.wary_epochs.load(Relaxed).saturating_sub(1), Relaxed);
+                self.crash_marker_epochs
+                    .store(self.crash_marker_epochs.load(Relaxed).saturating_sub(1), Relaxed);
             }
             _ => {}
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use epochwright_engine::{Function, Monitor, Running};
 
-use super::{Guard, Metrics};
+use super::{CallGuard, Metrics};
 
 const PANIC_REPORT_GAP: Duration = Duration::from_secs(1);
 
@@ -17,17 +17,17 @@ thread_local! {
     static LAST_REPORT: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
-pub(super) struct Watch {
-    guard: Arc<Guard>,
+pub(super) struct CallMonitor {
+    guard: Arc<CallGuard>,
     metrics: Metrics,
     started: Instant,
     runs: Cell<u64>,
-    has_left_breadcrumb: Cell<bool>,
+    has_left_crash_marker: Cell<bool>,
 }
 
-impl Watch {
+impl CallMonitor {
     /// Also installs the panic hook. Panics of the runtime itself are reported as usual.
-    pub(super) fn install(guard: Arc<Guard>, metrics: Metrics) -> Self {
+    pub(super) fn install(guard: Arc<CallGuard>, metrics: Metrics) -> Self {
         let usual = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             if !IN_APPLICATION.get() {
@@ -39,21 +39,21 @@ impl Watch {
                 );
             }
         }));
-        let (runs, has_left_breadcrumb) = Default::default();
-        Self { guard, metrics, started: Instant::now(), runs, has_left_breadcrumb }
+        let (runs, has_left_crash_marker) = Default::default();
+        Self { guard, metrics, started: Instant::now(), runs, has_left_crash_marker }
     }
 }
 
-impl Monitor for Watch {
+impl Monitor for CallMonitor {
     fn elapsed(&self) -> Duration {
         self.started.elapsed()
     }
 
     fn enter(&self, running: Running) {
         self.runs.update(|runs| runs + 1);
-        if running.suspect || self.guard.wary_epochs.load(Relaxed) > 0 {
-            self.guard.breadcrumb.enter(self.runs.get(), running);
-            self.has_left_breadcrumb.set(true);
+        if running.suspect || self.guard.crash_marker_epochs.load(Relaxed) > 0 {
+            self.guard.crash_marker.enter(self.runs.get(), running);
+            self.has_left_crash_marker.set(true);
         }
         self.guard.slot.enter(self.runs.get(), running);
         IN_APPLICATION.set(true);
@@ -62,8 +62,8 @@ impl Monitor for Watch {
     fn leave(&self) {
         IN_APPLICATION.set(false);
         self.guard.slot.leave();
-        if self.has_left_breadcrumb.take() {
-            self.guard.breadcrumb.leave();
+        if self.has_left_crash_marker.take() {
+            self.guard.crash_marker.leave();
         }
     }
 

@@ -17,7 +17,7 @@ use epochwright_cluster::Offence;
 use epochwright_engine::Running;
 use nix::unistd::{SysconfVar, sysconf};
 
-use super::{Guard, accuse, traps};
+use super::{CallGuard, accuse, crash_handlers};
 
 const TICK: Duration = Duration::from_millis(25);
 /// An accusation that is lost is made again by the call's next victim.
@@ -33,26 +33,26 @@ struct Usage {
 }
 
 /// A run that has lasted for more than a tick.
-struct Account {
+struct SlowRun {
     opening: Usage,
     slept: Duration,
     is_reported: bool,
 }
 
-pub(super) fn start(guard: Arc<Guard>) -> anyhow::Result<()> {
+pub(super) fn start(guard: Arc<CallGuard>) -> anyhow::Result<()> {
     let stat = File::open("/proc/thread-self/stat").context("a worker needs Linux's /proc")?;
     thread::Builder::new().name("watchdog".into()).spawn(move || {
         let (running, offence) = watch(&guard, &stat);
-        start_afresh(guard, running, offence)
+        report_and_restart(guard, running, offence)
     })?;
     Ok(())
 }
 
-fn watch(guard: &Guard, stat: &File) -> (Running, Offence) {
-    let (mut last_run, mut account) = (0, None);
+fn watch(guard: &CallGuard, stat: &File) -> (Running, Offence) {
+    let (mut last_run, mut slow_run) = (0, None);
     loop {
         thread::sleep(TICK);
-        let has_crashed = traps::has_sprung();
+        let has_crashed = crash_handlers::has_crashed();
         let present = guard.slot.read();
         crate::heap::pause_reserve(present.is_some_and(|(run, _)| run == last_run));
         let Some((run, running)) = present else { continue };
@@ -60,13 +60,13 @@ fn watch(guard: &Guard, stat: &File) -> (Running, Offence) {
             return (running, Offence::Crashed);
         }
         if std::mem::replace(&mut last_run, run) != run {
-            account = None;
+            slow_run = None;
             continue;
         }
         // The reading is this run's only if the run is still going on afterwards.
         let usage = Usage::read(stat).filter(|_| guard.slot.read() == Some((run, running)));
         let Some(usage) = usage else { continue };
-        let Account { opening, slept, is_reported } = account.get_or_insert(Account {
+        let SlowRun { opening, slept, is_reported } = slow_run.get_or_insert(SlowRun {
             opening: usage,
             slept: Duration::ZERO,
             is_reported: false,
@@ -95,7 +95,7 @@ fn watch(guard: &Guard, stat: &File) -> (Running, Offence) {
 
 /// A thread cannot be stopped from outside, but the whole program can be replaced. The process ID
 /// stays, so this needs no supervisor.
-fn start_afresh(guard: Arc<Guard>, running: Running, offence: Offence) {
+fn report_and_restart(guard: Arc<CallGuard>, running: Running, offence: Offence) {
     let accusation = guard.slot.accusation(running, offence, &guard.worker);
     let (done, accused) = mpsc::channel();
     // On a thread of its own, since the call may hold any lock.
@@ -105,7 +105,7 @@ fn start_afresh(guard: Arc<Guard>, running: Running, offence: Offence) {
         done.send(())
     });
     let _ = accused.recv_timeout(ACCUSATION_PATIENCE);
-    guard.breadcrumb.leave();
+    guard.crash_marker.leave();
     replace_process()
 }
 

@@ -1,8 +1,8 @@
 //! A worker's dealings with the snapshot store: loads, saves, old replies, large values, compaction and clean-up.
 
-mod pace;
 mod paced_store;
-mod patience;
+mod pacer;
+mod retry;
 mod saver;
 mod shared_reads;
 
@@ -17,9 +17,9 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc};
 
-use self::pace::Pace;
 use self::paced_store::PacedStore;
-use self::patience::Patience;
+use self::pacer::Pacer;
+use self::retry::Retry;
 use self::saver::Saver;
 use self::shared_reads::Peers;
 pub(super) use self::shared_reads::SpanCache;
@@ -32,12 +32,12 @@ const PARTS_AT_ONCE: usize = 2;
 
 pub(super) struct Storage {
     store: Arc<dyn ObjectStore>,
-    snapshots: Checked,
+    snapshots: VerifiedSnapshots,
     links: Links,
     /// Of the newest view.
     members: Arc<[Member]>,
     inbox: Inbox,
-    patience: Patience,
+    retry: Retry,
     compaction_rate: f64,
     preload_rate: f64,
     metrics: Metrics,
@@ -64,12 +64,12 @@ impl Storage {
         metrics: Metrics,
         progress: ProgressCounter,
     ) -> Self {
-        let mut sizes = epochwright_snapshot::Settings::default();
+        let mut sizes = epochwright_snapshot::Tuning::default();
         let slices = settings.load_bytes / sizes.slice_bytes as usize;
         sizes.parallel_groups = (slices / PARTS_AT_ONCE).max(1);
         let snapshots = Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), sizes);
-        let snapshots = Checked { snapshots, checked: Arc::default() };
-        let patience = Patience(settings.retry_pause);
+        let snapshots = VerifiedSnapshots { snapshots, checked: Arc::default() };
+        let retry = Retry(settings.retry_pause);
         let (saver, recalls, fetches, loads, preload, clean) = Default::default();
         Self {
             store,
@@ -77,7 +77,7 @@ impl Storage {
             links,
             members: Arc::default(),
             inbox,
-            patience,
+            retry,
             compaction_rate: settings.compaction_rate,
             preload_rate: settings.preload_rate,
             metrics,
@@ -113,9 +113,9 @@ impl Storage {
     }
 
     pub(super) fn claim(&mut self, secret: Secret) {
-        let (snapshots, patience) = (self.snapshots.snapshots.clone(), self.patience);
+        let (snapshots, retry) = (self.snapshots.snapshots.clone(), self.retry);
         self.inbox.detach(|inbox| async move {
-            let claimed = patience.insist(|| snapshots.claim(secret)).await;
+            let claimed = retry.until_available(|| snapshots.claim(secret)).await;
             inbox.tell(Event::Claimed(claimed.map(|()| secret).map_err(|e| e.to_string()))).await;
         });
     }
@@ -127,16 +127,16 @@ impl Storage {
         (self.recalls, self.fetches, self.needed) = (Some(recalls), Some(fetches), Arc::default());
         let needed = Arc::clone(&self.needed);
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
-        let (patience, compaction_rate) = (self.patience, self.compaction_rate);
+        let (retry, compaction_rate) = (self.retry, self.compaction_rate);
         let saver = self.inbox.spawn(|inbox| async move {
-            let pace = Pace::new(me, view.placement.workers, compaction_rate);
-            let saver = Saver { view, pace, patience, metrics, inbox };
+            let pacer = Pacer::new(me, view.placement.workers, compaction_rate);
+            let saver = Saver { view, pacer, retry, metrics, inbox };
             let serving = async {
-                let snapshots = patience.insist(|| snapshots.get(&saver.view)).await?;
+                let snapshots = retry.until_available(|| snapshots.get(&saver.view)).await?;
                 // Every member reads manifests to resume, which would delay the loads that all wait for.
                 needed.notified().await;
                 let resume = || snapshots.resume(&saver.view, me, from.as_ref());
-                let writer = patience.insist(resume).await?;
+                let writer = retry.until_available(resume).await?;
                 let fetching = saver.fetch(&writer, wanted).map(Ok);
                 tokio::try_join!(saver.run(&writer, queued), saver.recall(&writer, asked), fetching)
             };
@@ -173,7 +173,7 @@ impl Storage {
     }
 
     pub(super) fn load(&mut self, checkpoint: Checkpoint, partitions: Vec<PartitionId>) {
-        let (snapshots, patience) = (self.snapshots.clone(), self.patience);
+        let (snapshots, retry) = (self.snapshots.clone(), self.retry);
         let counter = self.progress.clone();
         let peers = Arc::new(Peers::new(self.links.clone(), Arc::clone(&self.members)));
         self.loads.retain(|load| !load.is_finished());
@@ -187,13 +187,13 @@ impl Storage {
                 let (inbox, progress) = (&inbox, LoadProgress::new(&counter));
                 async move {
                     let load = async |snapshots: Snapshots| {
-                        progress.attempt(&snapshots).load_lean(from, &part).await
+                        progress.attempt(&snapshots).load_without_values(from, &part).await
                     };
                     let direct = || async { load(snapshots.get(&from.view).await?.clone()).await };
                     // Only what the store itself says can show that a snapshot is damaged.
                     let loaded = match OptionFuture::from(sharing.clone().map(&load)).await {
                         Some(Ok(partitions)) => Ok(partitions),
-                        _ => patience.insist(direct).await,
+                        _ => retry.until_available(direct).await,
                     };
                     let event = match loaded {
                         Ok(partitions) => Event::Loaded { checkpoint, partitions },
@@ -211,24 +211,24 @@ impl Storage {
     }
 
     pub(super) fn preload(&mut self, ticket: u64, from: Checkpoint, ids: Vec<PartitionId>) {
-        let (snapshots, patience) = (self.snapshots.clone(), self.patience);
+        let (snapshots, retry) = (self.snapshots.clone(), self.retry);
         let paced = Arc::new(PacedStore::new(Arc::clone(&self.store), self.preload_rate));
         let slow = Snapshots::new(paced, Arc::new(TokioSpawner), Default::default());
         self.prepare(ticket, async move {
-            patience.insist(|| snapshots.get(&from.view)).await?;
-            patience.insist(|| slow.load_lean(&from, &ids)).await
+            retry.until_available(|| snapshots.get(&from.view)).await?;
+            retry.until_available(|| slow.load_without_values(&from, &ids)).await
         });
     }
 
     pub(super) fn catch_up(&mut self, ticket: u64, to: Vec<Checkpoint>, held: Vec<Partition>) {
-        let (snapshots, patience) = (self.snapshots.clone(), self.patience);
+        let (snapshots, retry) = (self.snapshots.clone(), self.retry);
         // A view may have claimed the preload, and be waiting for this.
         let progress = LoadProgress::new(&self.progress);
         self.prepare(ticket, async move {
             let ids = Vec::from_iter(held.iter().map(Partition::id));
-            let snapshots = patience.insist(|| snapshots.get(&to[0].view)).await?;
-            let delta = patience
-                .insist(|| async { progress.attempt(snapshots).delta(&to, &ids).await })
+            let snapshots = retry.until_available(|| snapshots.get(&to[0].view)).await?;
+            let delta = retry
+                .until_available(|| async { progress.attempt(snapshots).delta(&to, &ids).await })
                 .await?;
             snapshots.apply(delta, held).await
         });
@@ -270,12 +270,12 @@ impl Storage {
 
 /// Snapshots that cannot be used until the store is known to be this cluster's.
 #[derive(Clone)]
-struct Checked {
+struct VerifiedSnapshots {
     snapshots: Snapshots,
     checked: Arc<OnceCell<Secret>>,
 }
 
-impl Checked {
+impl VerifiedSnapshots {
     async fn get(&self, view: &View) -> Result<&Snapshots, Error> {
         let ours = view.secret;
         let check = || async { self.snapshots.check_claim(ours).await.map(|()| ours) };

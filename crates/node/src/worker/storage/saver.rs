@@ -12,8 +12,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
-use super::pace::Pace;
-use super::patience::Patience;
+use super::pacer::Pacer;
+use super::retry::Retry;
 use crate::worker::inbox::Inbox;
 use crate::worker::metrics::Metrics;
 
@@ -25,8 +25,8 @@ const LATE_CHECKPOINT: Duration = Duration::from_secs(1);
 
 pub(super) struct Saver {
     pub(super) view: View,
-    pub(super) pace: Pace,
-    pub(super) patience: Patience,
+    pub(super) pacer: Pacer,
+    pub(super) retry: Retry,
     pub(super) metrics: Metrics,
     pub(super) inbox: Inbox,
 }
@@ -39,7 +39,7 @@ impl Saver {
     ) -> Result<(), Error> {
         let batches = stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(RECALLS_IN_A_BATCH);
         let seek = async |batch: Vec<Recall>| {
-            let answers = self.patience.insist(|| writer.recall(batch.clone())).await?;
+            let answers = self.retry.until_available(|| writer.recall(batch.clone())).await?;
             self.inbox.tell(Event::Recalled { view: self.view.number, answers }).await;
             Ok(())
         };
@@ -54,7 +54,8 @@ impl Saver {
     ) {
         let fetch = async |(wanted, with_neighbours): (Absent, bool)| {
             let began = Instant::now();
-            let found = self.patience.insist(|| writer.fetch_value(&wanted, with_neighbours)).await;
+            let found =
+                self.retry.until_available(|| writer.fetch_value(&wanted, with_neighbours)).await;
             let bytes = found.iter().flatten().map(Found::bytes).sum();
             self.metrics.fetched(bytes, began.elapsed());
             let (view, found) = (self.view.number, found.map_err(|damage| damage.to_string()));
@@ -76,12 +77,12 @@ impl Saver {
                     let (epoch, began) = (snapshot.epoch(), Instant::now());
                     let (leeway, changes) = (snapshot.leeway(), snapshot.into_changes());
                     let bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
-                    sleep(self.pace.before_encoding(bytes, leeway)).await;
+                    sleep(self.pacer.before_encoding(bytes, leeway)).await;
                     let staged = writer.stage(epoch, changes).await;
-                    sleep(self.pace.before_checkpoint(staged.bytes())).await;
+                    sleep(self.pacer.before_checkpoint(staged.bytes())).await;
                     let sent = Instant::now();
-                    self.patience.insist(|| staged.store()).await?;
-                    self.pace.after_checkpoint(sent.elapsed());
+                    self.retry.until_available(|| staged.store()).await?;
+                    self.pacer.after_checkpoint(sent.elapsed());
                     if began.elapsed() > LATE_CHECKPOINT {
                         let (bytes, encoding, storing) = (staged.bytes(), sent - began, sent.elapsed());
                         tracing::info!(epoch, bytes, ?encoding, ?storing, "stored a checkpoint late");
@@ -91,11 +92,11 @@ impl Saver {
                 }
                 Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked")?,
             }
-            while self.pace.allows_merging()
+            while self.pacer.allows_merging()
                 && let Some(compaction) = writer.compaction()
             {
-                let (pace, metrics) = (self.pace.for_job(&compaction), self.metrics.clone());
-                compactions.spawn(compact(compaction, pace, self.patience, metrics));
+                let (pacer, metrics) = (self.pacer.for_job(&compaction), self.metrics.clone());
+                compactions.spawn(compact(compaction, pacer, self.retry, metrics));
             }
         }
     }
@@ -103,19 +104,19 @@ impl Saver {
 
 async fn compact(
     mut job: Compaction,
-    pace: Pace,
-    patience: Patience,
+    pacer: Pacer,
+    retry: Retry,
     metrics: Metrics,
 ) -> Result<(), Error> {
-    sleep_until(pace.before_merging(job.step_bytes())).await;
+    sleep_until(pacer.before_merging(job.step_bytes())).await;
     loop {
         match job.step().await {
             Ok(None) => return Ok(()),
             Ok(Some(bytes)) => {
                 metrics.compacted(bytes);
-                sleep_until(pace.after_merging(bytes)).await;
+                sleep_until(pacer.after_merging(bytes)).await;
             }
-            Err(error) if error.is_transient() => sleep(patience.0).await,
+            Err(error) if error.is_transient() => sleep(retry.0).await,
             Err(damage) => return Err(damage),
         }
     }

@@ -116,13 +116,13 @@ pub(in crate::worker) struct SpanCache {
     runtime: Handle,
     spans: Arc<Mutex<HashMap<(String, Part), Span>>>,
     /// In bytes.
-    room: Arc<Semaphore>,
+    permits: Arc<Semaphore>,
 }
 
 impl SpanCache {
     pub(in crate::worker) fn new(store: Arc<dyn ObjectStore>, runtime: Handle) -> Self {
-        let room = Arc::new(Semaphore::new(MAX_CACHED_BYTES));
-        Self { store, runtime, spans: Arc::default(), room }
+        let permits = Arc::new(Semaphore::new(MAX_CACHED_BYTES));
+        Self { store, runtime, spans: Arc::default(), permits }
     }
 
     /// Lasts until the other worker's load is over.
@@ -149,7 +149,7 @@ impl SpanCache {
         let range = read.span.within(u64::MAX);
         let bytes =
             range.end.checked_sub(range.start).filter(|it| (1..=MAX_SPAN_BYTES).contains(it))?;
-        let room = Arc::clone(&self.room).try_acquire_many_owned(bytes as u32).ok()?;
+        let permits = Arc::clone(&self.permits).try_acquire_many_owned(bytes as u32).ok()?;
         let (sender, receiver) = oneshot::channel();
         let span = receiver.map(Result::ok).boxed().shared();
         spans.insert(key.clone(), span.clone());
@@ -159,7 +159,7 @@ impl SpanCache {
             let _ = sender.send(read.unwrap_or_default());
             sleep(SPAN_LIFE).await;
             cache.spans.lock().remove(&key);
-            drop(room);
+            drop(permits);
         });
         Some(span)
     }

@@ -28,7 +28,7 @@ use real_time::RealTime;
 pub use verdict::{Verdict, Violation};
 
 use crate::call::{Answer, Call};
-use crate::history::{Ask, Micros, Record, Reply};
+use crate::history::{Micros, Record, Reply, RequestKind};
 
 pub(crate) struct Checker {
     model: Model,
@@ -67,7 +67,7 @@ impl Checker {
                 if last.is_some_and(|(_, last)| last.position() != &position[..]) {
                     self.close_position();
                 }
-                let is_read = matches!(ask, Ask::Read(_));
+                let is_read = matches!(ask, RequestKind::Read(_));
                 if is_read { &mut self.tied_reads } else { &mut self.tied }.push((part, record));
             }
             Reply::IdReused | Reply::NotFound => self.denials.entry(id).or_default().push(record),
@@ -99,7 +99,7 @@ impl Checker {
 
     fn close_position(&mut self) {
         let mut tied = mem::take(&mut self.tied);
-        tied.sort_unstable_by_key(|(_, record)| (record.id, record.ask == Ask::Lookup));
+        tied.sort_unstable_by_key(|(_, record)| (record.id, record.ask == RequestKind::Lookup));
         for (nth, uses) in tied.chunk_by(|(_, a), (_, b)| a.id == b.id).enumerate() {
             if nth > 0 {
                 let (a, b) = (&tied[0].1, &uses[0].1);
@@ -118,7 +118,8 @@ impl Checker {
     fn check_reads(&mut self) {
         let reads = mem::take(&mut self.tied_reads);
         for (part, read) in &reads {
-            let (Ask::Read(call), Reply::Final { answer, .. }) = (read.ask, &read.reply) else {
+            let (RequestKind::Read(call), Reply::Final { answer, .. }) = (read.ask, &read.reply)
+            else {
                 unreachable!("only final replies to reads are kept here")
             };
             let (id, position, expected) = (read.id, read.position(), self.model.apply(call));
@@ -143,7 +144,7 @@ impl Checker {
     fn check_request(&mut self, uses: &[(usize, Record)]) {
         let (part, first @ Record { id, reply, .. }) = &uses[0];
         let (id, position) = (*id, first.position());
-        let (Ask::Call(call), Reply::Final { answer, .. }) = (first.ask, reply) else {
+        let (RequestKind::Call(call), Reply::Final { answer, .. }) = (first.ask, reply) else {
             let details = format_args!("only a lookup saw request {id} at {position:?}");
             return self.verdict.flag(Violation::DuplicateDiffers, details);
         };
@@ -157,7 +158,7 @@ impl Checker {
         for (_, other) in &uses[1..] {
             self.compare_duplicate(first, other);
             received = received.min(other.received());
-            if other.ask != Ask::Lookup {
+            if other.ask != RequestKind::Lookup {
                 sent = sent.min(other.sent);
             }
         }
@@ -174,7 +175,7 @@ impl Checker {
     fn compare_duplicate(&mut self, first: &Record, other: &Record) {
         self.verdict.duplicates += 1;
         let id = first.id;
-        if other.ask != first.ask && other.ask != Ask::Lookup {
+        if other.ask != first.ask && other.ask != RequestKind::Lookup {
             let details = format_args!("request {id} was both {:?} and {:?}", first.ask, other.ask);
             self.verdict.flag(Violation::IdReuse, details);
         } else if other.reply != first.reply {

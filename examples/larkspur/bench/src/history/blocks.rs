@@ -110,7 +110,7 @@ impl Recorder {
     }
 
     pub(crate) fn write(&mut self, record: Record) {
-        let straggles = record.purpose == Purpose::Echo || record.position().is_empty();
+        let straggles = record.purpose == Purpose::Duplicate || record.position().is_empty();
         let lot = if straggles { &mut self.stragglers } else { &mut self.recent };
         lot.push(record);
         if lot.len() == RECORDS_PER_BLOCK {

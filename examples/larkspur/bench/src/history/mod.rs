@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use blocks::{Blocks, Recorder, record};
 pub(crate) use merge::merge;
-pub(crate) use record::{Ask, Attempts, Micros, Position, Purpose, Record, Reply};
+pub(crate) use record::{Attempts, Micros, Position, Purpose, Record, Reply, RequestKind};
 
 use crate::options::Part;
 use crate::workload::Workload;

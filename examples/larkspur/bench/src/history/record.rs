@@ -11,7 +11,7 @@ pub(crate) type Position = SmallVec<[i64; 3]>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub id: u64,
-    pub ask: Ask,
+    pub ask: RequestKind,
     pub purpose: Purpose,
     /// Read from a monotonic clock before the first attempt was written.
     pub sent: Micros,
@@ -38,7 +38,7 @@ impl Record {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Ask {
+pub(crate) enum RequestKind {
     Call(Call),
     /// `GET /v1/requests/{id}`
     Lookup,
@@ -50,12 +50,12 @@ pub(crate) enum Ask {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// Set-up and closing reads.
-    Chore,
+    Untimed,
     Load,
     /// Load that was refused, and then held back until the end.
     Deferred,
     /// Another use of an ID of the load.
-    Echo,
+    Duplicate,
     /// A read beside the load, which is timed apart.
     Read,
 }

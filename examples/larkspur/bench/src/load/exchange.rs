@@ -9,16 +9,16 @@ use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, HOST, HeaderName};
 use hyper::{Method, Request, Response, StatusCode};
 
-use super::gateways::Way;
-use super::lane::{Failure, Lane, Open};
+use super::gateways::Protocol;
 use super::pool::Connection;
-use crate::history::{Ask, Reply};
-use crate::wire::Heard;
+use super::send_loop::{Failure, Open, SendLoop};
+use crate::history::{Reply, RequestKind};
+use crate::wire::ParsedReply;
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 
 pub(super) struct Exchange {
-    lane: Rc<Lane>,
+    send_loop: Rc<SendLoop>,
     route: usize,
     connection: Option<Connection>,
     /// Sorted by ID. A call is taken out when its reply has been read.
@@ -27,44 +27,53 @@ pub(super) struct Exchange {
 }
 
 impl Exchange {
-    pub(super) fn new(lane: Rc<Lane>, calls: impl IntoIterator<Item = Open>) -> Self {
-        let route = lane.gateways.take(lane.sender.clock.now());
+    pub(super) fn new(send_loop: Rc<SendLoop>, calls: impl IntoIterator<Item = Open>) -> Self {
+        let route = send_loop.gateways.take(send_loop.sender.clock.now());
         let mut calls: Vec<_> = calls.into_iter().map(|open| (open.task.id, Some(open))).collect();
         calls.sort_by_key(|&(id, _)| id);
-        Self { lane, route, connection: None, calls, gateway_failed: false }
+        Self { send_loop, route, connection: None, calls, gateway_failed: false }
     }
 
     /// Every call ends up settled, or back with the lane for another attempt.
     pub(super) async fn run(mut self, batched: bool) {
-        let timeout = self.lane.sender.options.timeout;
-        let (lane, gateway) = (self.lane.clone(), self.gateway());
+        let timeout = self.send_loop.sender.options.timeout;
+        let (send_loop, gateway) = (self.send_loop.clone(), self.gateway());
         let attempt =
             async { if batched { Box::pin(self.batch()).await } else { self.single().await } };
         let attempt = async {
-            lane.gateways.liveness.unless_silent(gateway, attempt).await.context("it is silent")?
+            send_loop
+                .gateways
+                .liveness
+                .unless_silent(gateway, attempt)
+                .await
+                .context("it is silent")?
         };
         let outcome = tokio::time::timeout(timeout, attempt).await.context("no reply in time");
         if let Err(error) = outcome.flatten() {
-            let url = &self.lane.gateways.route(self.route).url;
-            self.lane.complain(format!("{url}: {}", error.root_cause()));
+            let url = &self.send_loop.gateways.route(self.route).url;
+            self.send_loop.complain(format!("{url}: {}", error.root_cause()));
             self.gateway_failed = true;
             self.retry_the_rest(Failure::Lost);
         } else if let Some(connection) = self.connection
-            && let Some(pool) = self.lane.gateways.route(self.route).pool()
+            && let Some(pool) = self.send_loop.gateways.route(self.route).pool()
         {
             pool.give_back(connection);
         }
-        self.lane.gateways.release(self.route, self.gateway_failed, self.lane.sender.clock.now());
+        self.send_loop.gateways.release(
+            self.route,
+            self.gateway_failed,
+            self.send_loop.sender.clock.now(),
+        );
     }
 
     fn gateway(&self) -> usize {
-        self.lane.gateways.route(self.route).gateway
+        self.send_loop.gateways.route(self.route).gateway
     }
 
     async fn batch(&mut self) -> anyhow::Result<()> {
         let mut lines = Vec::with_capacity(self.calls.len() * 128);
         for open in self.calls.iter().filter_map(|(_, open)| open.as_ref()) {
-            self.lane.sender.wire.write_line(
+            self.send_loop.sender.wire.write_line(
                 open.task.id,
                 open.task.until,
                 open.task.ask,
@@ -74,16 +83,16 @@ impl Exchange {
         let response = self.send(Method::POST, "/v1/batch".into(), None, lines).await?;
         let (status, mut body) = (response.status(), response.into_body());
         if status != StatusCode::OK {
-            return self.turned_away(status, &body.collect().await?.to_bytes());
+            return self.handle_http_error(status, &body.collect().await?.to_bytes());
         }
 
         // Lines are timed as they arrive, which may be long before the response ends.
         let mut partial = Vec::new();
         while let Some(frame) = body.frame().await {
             let Ok(data) = frame?.into_data() else { continue };
-            self.lane.gateways.liveness.heard(self.gateway());
+            self.send_loop.gateways.liveness.heard(self.gateway());
             let mut start = 0;
-            let now = self.lane.sender.clock.now();
+            let now = self.send_loop.sender.clock.now();
             for end in memchr::memchr_iter(b'\n', &data) {
                 if partial.is_empty() {
                     self.read_line(&data[start..end], now);
@@ -95,7 +104,7 @@ impl Exchange {
             }
             partial.extend_from_slice(&data[start..]);
         }
-        self.read_line(&partial, self.lane.sender.clock.now());
+        self.read_line(&partial, self.send_loop.sender.clock.now());
         if self.calls.iter().any(|(_, open)| open.is_some()) {
             self.settle_the_rest(Reply::Improper("no line in its batch's response".into()));
         }
@@ -106,32 +115,32 @@ impl Exchange {
         if line.is_empty() {
             return;
         }
-        let matched = self.lane.sender.wire.read_reply(line).and_then(|(id, heard)| {
+        let matched = self.send_loop.sender.wire.read_reply(line).and_then(|(id, heard)| {
             let first = self.calls.partition_point(|&(other, _)| other < id);
             let mut same_id = self.calls[first..].iter_mut().take_while(|(other, _)| *other == id);
             Some((same_id.find_map(|(_, open)| open.take())?, heard))
         });
         match matched {
             Some((open, heard)) => self.hear(open, heard, now),
-            None => self.lane.record_stray_line(line),
+            None => self.send_loop.record_stray_line(line),
         }
     }
 
     async fn single(&mut self) -> anyhow::Result<()> {
         let task = self.calls[0].1.as_ref().expect("the call has no reply yet").task;
-        let lane = self.lane.clone();
-        let wire = &lane.sender.wire;
+        let send_loop = self.send_loop.clone();
+        let wire = &send_loop.sender.wire;
         let id = wire.request_id(task.id, task.until);
         let response = match task.ask {
-            Ask::Lookup => {
+            RequestKind::Lookup => {
                 self.send(Method::GET, format!("/v1/requests/{id}"), None, Vec::new()).await?
             }
-            Ask::Call(call) | Ask::Read(call) => {
+            RequestKind::Call(call) | RequestKind::Read(call) => {
                 let mut arguments = Vec::with_capacity(64);
                 wire.write_arguments(call, &mut arguments);
                 self.send(
                     Method::POST,
-                    wire.path(call, matches!(task.ask, Ask::Read(_))),
+                    wire.path(call, matches!(task.ask, RequestKind::Read(_))),
                     Some(id),
                     arguments,
                 )
@@ -140,7 +149,7 @@ impl Exchange {
         };
         let status = response.status();
         let body = response.into_body().collect().await?.to_bytes();
-        if task.ask == Ask::Lookup && status == StatusCode::NOT_FOUND {
+        if task.ask == RequestKind::Lookup && status == StatusCode::NOT_FOUND {
             self.settle_the_rest(Reply::NotFound);
             return Ok(());
         }
@@ -149,10 +158,10 @@ impl Exchange {
                 if id == task.id && heard.status().is_none_or(|due| due == status) =>
             {
                 let open = self.calls[0].1.take().expect("the call has no reply yet");
-                self.hear(open, heard, self.lane.sender.clock.now());
+                self.hear(open, heard, self.send_loop.sender.clock.now());
                 Ok(())
             }
-            _ => self.turned_away(status, &body),
+            _ => self.handle_http_error(status, &body),
         }
     }
 
@@ -163,42 +172,42 @@ impl Exchange {
         id: Option<String>,
         body: Vec<u8>,
     ) -> anyhow::Result<Response<Incoming>> {
-        let route = self.lane.gateways.route(self.route);
+        let route = self.send_loop.gateways.route(self.route);
         let mut request = Request::builder().method(method);
         if let Some(id) = id {
             request = request.header(IDEMPOTENCY_KEY, id);
         }
-        if let Some(token) = &self.lane.sender.target.token {
+        if let Some(token) = &self.send_loop.sender.target.token {
             request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
         let body = Full::new(Bytes::from(body));
-        Ok(match &route.way {
-            Way::Http1(pool) => {
+        Ok(match &route.protocol {
+            Protocol::Http1(pool) => {
                 let request = request.uri(path).header(HOST, &pool.host).body(body)?;
                 self.connection.insert(pool.take().await?).send_request(request).await?
             }
-            Way::Http2(client) => {
+            Protocol::Http2(client) => {
                 client.request(request.uri([&*route.url, &path].concat()).body(body)?).await?
             }
         })
     }
 
-    fn hear(&mut self, open: Open, heard: Heard, now: u64) {
+    fn hear(&mut self, open: Open, heard: ParsedReply, now: u64) {
         match heard {
-            Heard::Settled(reply) => self.lane.settle(open, reply, now),
-            Heard::Retry { overloaded } => {
+            ParsedReply::Settled(reply) => self.send_loop.settle(open, reply, now),
+            ParsedReply::Retry { overloaded } => {
                 self.gateway_failed |= !overloaded;
-                self.lane.retry(open, Failure::Refused, now);
+                self.send_loop.retry(open, Failure::Refused, now);
             }
         }
     }
 
     /// Handles a response that speaks of the HTTP request as a whole.
-    fn turned_away(&mut self, status: StatusCode, body: &[u8]) -> anyhow::Result<()> {
+    fn handle_http_error(&mut self, status: StatusCode, body: &[u8]) -> anyhow::Result<()> {
         let response = format!("{status} {}", Reply::excerpt(body));
         match status {
             StatusCode::SERVICE_UNAVAILABLE => {
-                self.lane.complain(response);
+                self.send_loop.complain(response);
                 self.gateway_failed = true;
                 self.retry_the_rest(Failure::Refused);
             }
@@ -210,16 +219,16 @@ impl Exchange {
     }
 
     fn settle_the_rest(&mut self, reply: Reply) {
-        let now = self.lane.sender.clock.now();
+        let now = self.send_loop.sender.clock.now();
         for open in self.calls.drain(..).filter_map(|(_, open)| open) {
-            self.lane.settle(open, reply.clone(), now);
+            self.send_loop.settle(open, reply.clone(), now);
         }
     }
 
     fn retry_the_rest(&mut self, failure: Failure) {
-        let now = self.lane.sender.clock.now();
+        let now = self.send_loop.sender.clock.now();
         for open in self.calls.drain(..).filter_map(|(_, open)| open) {
-            self.lane.retry(open, failure, now);
+            self.send_loop.retry(open, failure, now);
         }
     }
 }

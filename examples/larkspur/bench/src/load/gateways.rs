@@ -15,7 +15,7 @@ use crate::options::Transport;
 use crate::target::{Connector, Target};
 
 /// How long a gateway is passed over after it fails.
-const SHUNNED: Micros = 200_000;
+const AVOID_FOR: Micros = 200_000;
 /// Servers limit the streams of one HTTP/2 connection, often to 200.
 const HTTP2_CONNECTIONS: usize = 8;
 
@@ -28,7 +28,7 @@ pub(super) struct Gateways {
     most_connections: usize,
 }
 
-pub(super) enum Way {
+pub(super) enum Protocol {
     Http1(Pool),
     /// One connection.
     Http2(Box<Client<Connector, Full<Bytes>>>),
@@ -37,35 +37,35 @@ pub(super) enum Way {
 pub(super) struct Route {
     pub gateway: usize,
     pub url: String,
-    pub way: Way,
+    pub protocol: Protocol,
     in_flight: Cell<usize>,
-    shunned_until: Cell<Micros>,
+    avoid_until: Cell<Micros>,
 }
 
 impl Route {
     pub(super) fn pool(&self) -> Option<&Pool> {
-        if let Way::Http1(pool) = &self.way { Some(pool) } else { None }
+        if let Protocol::Http1(pool) = &self.protocol { Some(pool) } else { None }
     }
 }
 
 impl Gateways {
     pub(super) fn new(target: &Target, transport: Transport, most_connections: usize) -> Self {
         let http2 = transport == Transport::Http2;
-        let way = |url| {
+        let protocol = |url| {
             if !http2 {
-                return Way::Http1(Pool::new(url, target.http1.clone()));
+                return Protocol::Http1(Pool::new(url, target.http1.clone()));
             }
             let mut client = Client::builder(TokioExecutor::new());
-            Way::Http2(client.http2_only(true).build(target.http2.clone()).into())
+            Protocol::Http2(client.http2_only(true).build(target.http2.clone()).into())
         };
         let urls = &target.urls;
         let each = if http2 { HTTP2_CONNECTIONS } else { 1 };
         let routes = (0..each).flat_map(|_| urls.iter().enumerate()).map(|(gateway, url)| Route {
             gateway,
             url: url.clone(),
-            way: way(url),
+            protocol: protocol(url),
             in_flight: Cell::new(0),
-            shunned_until: Cell::new(0),
+            avoid_until: Cell::new(0),
         });
         Self {
             liveness: Liveness::new(urls.len()),
@@ -93,7 +93,7 @@ impl Gateways {
         let cost = |route: &Route| {
             (
                 self.liveness.is_silent(route.gateway),
-                route.shunned_until.get() > now,
+                route.avoid_until.get() > now,
                 route.in_flight.get(),
             )
         };
@@ -121,7 +121,7 @@ impl Gateways {
     pub(super) fn release(&self, index: usize, failed: bool, now: Micros) {
         self.routes[index].in_flight.update(|count| count - 1);
         if failed {
-            self.routes[index].shunned_until.set(now + SHUNNED);
+            self.routes[index].avoid_until.set(now + AVOID_FOR);
         }
     }
 

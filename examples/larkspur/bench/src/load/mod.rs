@@ -9,13 +9,13 @@
 
 mod exchange;
 mod gateways;
-mod lane;
 mod pool;
+mod send_loop;
 mod tally;
 
 use std::time::{Instant, SystemTime};
 
-pub(crate) use lane::{Keep, Pace, Task, drive};
+pub(crate) use send_loop::{Keep, Pace, Task, drive};
 pub(crate) use tally::Tally;
 
 use crate::history::Micros;

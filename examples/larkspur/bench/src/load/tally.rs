@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 pub(crate) struct Tally {
     pub counts: Mutex<Counts>,
     /// The latest failure of a connection or a call.
-    pub trouble: Mutex<Option<String>>,
+    pub last_error: Mutex<Option<String>>,
     halted: AtomicBool,
 }
 
@@ -37,14 +37,14 @@ impl Tally {
 
 impl Counts {
     /// Moves a lane's counts into these.
-    pub(super) fn absorb(&mut self, lane: &mut Self) {
-        self.settled += std::mem::take(&mut lane.settled);
-        self.failed += std::mem::take(&mut lane.failed);
-        self.committed += std::mem::take(&mut lane.committed);
-        self.aborted += std::mem::take(&mut lane.aborted);
-        self.refused += std::mem::take(&mut lane.refused);
-        self.commit_latency += &lane.commit_latency;
-        lane.commit_latency.reset();
+    pub(super) fn absorb(&mut self, send_loop: &mut Self) {
+        self.settled += std::mem::take(&mut send_loop.settled);
+        self.failed += std::mem::take(&mut send_loop.failed);
+        self.committed += std::mem::take(&mut send_loop.committed);
+        self.aborted += std::mem::take(&mut send_loop.aborted);
+        self.refused += std::mem::take(&mut send_loop.refused);
+        self.commit_latency += &send_loop.commit_latency;
+        send_loop.commit_latency.reset();
     }
 }
 

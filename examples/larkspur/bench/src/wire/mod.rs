@@ -6,7 +6,7 @@
 mod reply;
 mod request;
 
-pub(crate) use reply::Heard;
+pub(crate) use reply::ParsedReply;
 
 const WALLET: &str = "w";
 const PROMOTER: &str = "p";

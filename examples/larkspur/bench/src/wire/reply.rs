@@ -15,12 +15,12 @@ use crate::call::{Answer, Ticket};
 use crate::history::{Position, Reply};
 
 /// What a gateway said about one call.
-pub(crate) enum Heard {
+pub(crate) enum ParsedReply {
     Settled(Reply),
     Retry { overloaded: bool },
 }
 
-impl Heard {
+impl ParsedReply {
     /// The HTTP status that goes with this reply to a single call, if only one does.
     pub(crate) fn status(&self) -> Option<u16> {
         match self {
@@ -56,7 +56,7 @@ struct Refusal<'a> {
 
 impl Wire {
     /// Returns the request's number and its reply, or `None` if the text is not a reply.
-    pub(crate) fn read_reply(&self, text: &[u8]) -> Option<(u64, Heard)> {
+    pub(crate) fn read_reply(&self, text: &[u8]) -> Option<(u64, ParsedReply)> {
         let text = str::from_utf8(text).ok()?;
         let Envelope { id, outcome, result, error, position } = serde_json::from_str(text).ok()?;
         let foreign = || Answer::Foreign(Reply::excerpt(text.as_bytes()));
@@ -64,20 +64,20 @@ impl Wire {
         let heard = match (outcome, result, error, position) {
             ("committed", Some(result), None, Some(position)) => {
                 let answer = self.read_result(result.get()).unwrap_or_else(foreign);
-                Heard::Settled(Reply::Final { position, answer, message_digest: 0 })
+                ParsedReply::Settled(Reply::Final { position, answer, message_digest: 0 })
             }
             ("aborted", None, Some(Refusal { code, message }), Some(position)) => {
                 let answer = parse(code.get()).map_or_else(foreign, Answer::Aborted);
                 let message_digest = xxhash_rust::xxh3::xxh3_64(message.get().as_bytes()) as u16;
-                Heard::Settled(Reply::Final { position, answer, message_digest })
+                ParsedReply::Settled(Reply::Final { position, answer, message_digest })
             }
             ("retry", None, Some(Refusal { code, .. }), None) => {
-                Heard::Retry { overloaded: unquote(code.get())? == "overloaded" }
+                ParsedReply::Retry { overloaded: unquote(code.get())? == "overloaded" }
             }
             ("rejected", None, Some(Refusal { code, .. }), None) => match unquote(code.get())? {
-                "id_reused" => Heard::Settled(Reply::IdReused),
-                "id_expired" => Heard::Settled(Reply::Expired),
-                _ => Heard::Settled(Reply::Improper(Reply::excerpt(text.as_bytes()))),
+                "id_reused" => ParsedReply::Settled(Reply::IdReused),
+                "id_expired" => ParsedReply::Settled(Reply::Expired),
+                _ => ParsedReply::Settled(Reply::Improper(Reply::excerpt(text.as_bytes()))),
             },
             _ => return None,
         };

@@ -2,7 +2,7 @@
 
 use super::{FLOOR, PROMOTER, REQUEST, SEAT, SECTION, WALLET, Wire};
 use crate::call::{Call, Profile, Span, Ticket};
-use crate::history::Ask;
+use crate::history::RequestKind;
 
 #[derive(Clone, Copy)]
 enum Key {
@@ -19,8 +19,14 @@ enum Argument {
 
 impl Wire {
     /// Appends one line of a batch. A lookup has none.
-    pub(crate) fn write_line(&self, id: u64, until: Option<u32>, ask: Ask, out: &mut Vec<u8>) {
-        let (Ask::Call(call) | Ask::Read(call)) = ask else { return };
+    pub(crate) fn write_line(
+        &self,
+        id: u64,
+        until: Option<u32>,
+        ask: RequestKind,
+        out: &mut Vec<u8>,
+    ) {
+        let (RequestKind::Call(call) | RequestKind::Read(call)) = ask else { return };
         let (entity, key, function) = route(call);
         out.extend_from_slice(b"{\"id\":\"");
         self.write_id(id, until, out);
@@ -32,7 +38,11 @@ impl Wire {
         out.extend_from_slice(function.as_bytes());
         out.extend_from_slice(b"\",\"args\":");
         self.write_arguments(call, out);
-        out.extend_from_slice(if ask == Ask::Call(call) { b"}\n" } else { b",\"read\":true}\n" });
+        out.extend_from_slice(if ask == RequestKind::Call(call) {
+            b"}\n"
+        } else {
+            b",\"read\":true}\n"
+        });
     }
 
     pub(crate) fn request_id(&self, id: u64, until: Option<u32>) -> String {

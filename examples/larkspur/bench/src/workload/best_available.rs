@@ -33,21 +33,21 @@ impl Traffic for BestAvailable {
         self.fans
     }
 
-    fn call(&self, number: u64, dice: &mut SmallRng) -> Call {
+    fn call(&self, number: u64, rng: &mut SmallRng) -> Call {
         let (turn, place) = (number as u32 / self.sections, number as u32 % self.sections);
         let section = turn / FREE_SEATS * self.sections + place;
-        Call::BestAvailable { section, fan: dice.random_range(0..self.fans) }
+        Call::BestAvailable { section, fan: rng.random_range(0..self.fans) }
     }
 
     fn openings(&self) -> Vec<Call> {
         self.layout().map(|(section, seats)| Call::OpenSection { section, seats }).collect()
     }
 
-    fn presales(&self, dice: &mut SmallRng) -> Vec<Call> {
+    fn presales(&self, rng: &mut SmallRng) -> Vec<Call> {
         let tens = self.layout().flat_map(|(_, seats)| seats.iter().step_by(10));
         tens.map(|first| Call::Purchase {
-            seat: first + dice.random_range(0..10),
-            fan: dice.random_range(0..self.fans),
+            seat: first + rng.random_range(0..10),
+            fan: rng.random_range(0..self.fans),
         })
         .collect()
     }

@@ -25,7 +25,7 @@ pub(crate) struct Footprint<'a> {
 impl<'a> Footprint<'a> {
     pub(crate) fn of(script: &'a Script) -> Self {
         let openings = script.traffic.openings();
-        let presales = script.traffic.presales(&mut script.dice(0, 2));
+        let presales = script.traffic.presales(&mut script.rng(0, 2));
         let [mut wallets, mut seats, mut floors, mut sections] = [const { FixedBitSet::new() }; 4];
         let load = (0..script.calls).map(|number| script.call(number));
         for call in openings.iter().chain(&presales).copied().chain(load) {

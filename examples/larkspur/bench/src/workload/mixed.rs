@@ -6,7 +6,7 @@
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::{Echo, Traffic, price};
+use super::{Duplicate, Traffic, price};
 use crate::call::{Call, Profile, Span, Ticket};
 use crate::options::Scale;
 
@@ -43,19 +43,19 @@ impl Traffic for Mixed {
         self.fans
     }
 
-    fn call(&self, number: u64, dice: &mut SmallRng) -> Call {
+    fn call(&self, number: u64, rng: &mut SmallRng) -> Call {
         let show = (number / SHOW_CALLS) as u32;
-        let seat = show * SHOW_SEATS + dice.random_range(0..SHOW_SEATS);
-        let [wallet, to] = [(); 2].map(|()| dice.random_range(0..self.fans));
+        let seat = show * SHOW_SEATS + rng.random_range(0..SHOW_SEATS);
+        let [wallet, to] = [(); 2].map(|()| rng.random_range(0..self.fans));
         // Two fans compete for each seat, so that a refund often comes from its owner.
-        let fan = (seat + dice.random_range(0..2)) % self.fans;
-        let promoter = dice.random_range(0..self.promoters);
-        let amount = match dice.random_range(0..40) {
-            0 => [0, -5, 1_000_000_000_001][dice.random_range(0..3)],
-            _ => dice.random_range(1..20_000),
+        let fan = (seat + rng.random_range(0..2)) % self.fans;
+        let promoter = rng.random_range(0..self.promoters);
+        let amount = match rng.random_range(0..40) {
+            0 => [0, -5, 1_000_000_000_001][rng.random_range(0..3)],
+            _ => rng.random_range(1..20_000),
         };
-        let sale = dice.random_range(1..=3);
-        match dice.random_range(0..100) {
+        let sale = rng.random_range(1..=3);
+        match rng.random_range(0..100) {
             0..20 => Call::Purchase { seat, fan },
             20..34 => Call::Refund { seat, fan },
             34..44 => Call::Transfer { wallet, to, amount },
@@ -66,18 +66,18 @@ impl Traffic for Mixed {
             55..60 => Call::PurchaseFloor { floor: show, fan: wallet },
             60..65 => Call::BestAvailable { section: show, fan: wallet },
             65..70 => {
-                let (count, step) = (dice.random_range(0..=4), dice.random_range(0..4));
+                let (count, step) = (rng.random_range(0..=4), rng.random_range(0..4));
                 Call::Order { fan, seats: Span { first: seat, count, step } }
             }
             70..73 => {
-                let count = dice.random_range(0..=(self.fans - wallet).min(30)) as u16;
+                let count = rng.random_range(0..=(self.fans - wallet).min(30)) as u16;
                 let promoters = Span::consecutive(0, self.promoters.min(4) as u16);
                 Call::Report { wallets: Span::consecutive(wallet, count), promoters }
             }
             73..76 => {
-                let most = if dice.random_ratio(1, 200) { 256 * 1024 + 1 } else { 2_000 };
-                let bytes = most - dice.random_range(0..2) * dice.random_range(0..2_000);
-                Call::SetProfile { wallet, profile: Profile { seed: dice.random(), bytes } }
+                let most = if rng.random_ratio(1, 200) { 256 * 1024 + 1 } else { 2_000 };
+                let bytes = most - rng.random_range(0..2) * rng.random_range(0..2_000);
+                Call::SetProfile { wallet, profile: Profile { seed: rng.random(), bytes } }
             }
             76..78 => Call::GetProfile { wallet },
             78..82 => Call::GetWallet { wallet },
@@ -87,17 +87,17 @@ impl Traffic for Mixed {
             90 => Call::GetTicket { ticket: Ticket::Floor { floor: show, sale: sale * 5 } },
             91 => Call::GetFloor { floor: show },
             92 => Call::GetSection { section: show },
-            93 => self.open_floor(show, dice.random_range(0..FLOOR_CAPACITY)),
+            93 => self.open_floor(show, rng.random_range(0..FLOOR_CAPACITY)),
             94 => Self::open_section(show),
-            _ => Call::List { seat, price: dice.random_range(0..10) * 500, promoter },
+            _ => Call::List { seat, price: rng.random_range(0..10) * 500, promoter },
         }
     }
 
-    fn echo(&self, dice: &mut SmallRng) -> Option<Echo> {
-        match dice.random_range(0..100) {
-            0..5 => Some(Echo::Repeat),
-            5..7 => Some(Echo::Lookup),
-            7 => Some(Echo::Reuse),
+    fn duplicate(&self, rng: &mut SmallRng) -> Option<Duplicate> {
+        match rng.random_range(0..100) {
+            0..5 => Some(Duplicate::Repeat),
+            5..7 => Some(Duplicate::Lookup),
+            7 => Some(Duplicate::Reuse),
             _ => None,
         }
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use footprint::{Calls, Footprint};
 
 use crate::call::{Call, Span};
-use crate::history::Ask;
+use crate::history::RequestKind;
 use crate::options::Scale;
 
 const FANS: u32 = 9_000_000;
@@ -40,10 +40,10 @@ pub enum Workload {
 trait Traffic: Sync {
     fn fans(&self) -> u32;
 
-    fn call(&self, number: u64, dice: &mut SmallRng) -> Call;
+    fn call(&self, number: u64, rng: &mut SmallRng) -> Call;
 
     /// A further use of an ID, to be sent along with a call.
-    fn echo(&self, _dice: &mut SmallRng) -> Option<Echo> {
+    fn duplicate(&self, _rng: &mut SmallRng) -> Option<Duplicate> {
         None
     }
 
@@ -62,12 +62,12 @@ trait Traffic: Sync {
     }
 
     /// Purchases made between the rest of the set-up and the load.
-    fn presales(&self, _dice: &mut SmallRng) -> Vec<Call> {
+    fn presales(&self, _rng: &mut SmallRng) -> Vec<Call> {
         Vec::new()
     }
 }
 
-enum Echo {
+enum Duplicate {
     Repeat,
     /// The same ID with another call. If it overtakes the original, it is the one that counts.
     Reuse,
@@ -101,25 +101,27 @@ impl Script {
     }
 
     pub(crate) fn call(&self, number: u64) -> Call {
-        self.traffic.call(number, &mut self.dice(number, 0))
+        self.traffic.call(number, &mut self.rng(number, 0))
     }
 
     /// The ID to use again along with this call, and how. It goes back a whole number of `parts`,
     /// so that one clock times all the uses of an ID.
-    pub(crate) fn echo(&self, number: u64, parts: u64) -> Option<(u64, Ask)> {
-        let dice = &mut self.dice(number, 1);
-        let echo = self.traffic.echo(dice)?;
+    pub(crate) fn duplicate(&self, number: u64, parts: u64) -> Option<(u64, RequestKind)> {
+        let rng = &mut self.rng(number, 1);
+        let duplicate = self.traffic.duplicate(rng)?;
         // Every order of magnitude is as likely, from "still running" to "before the last crash".
-        let age = ((number / parts + 2) as f64).powf(dice.random()) as u64 - 1;
+        let age = ((number / parts + 2) as f64).powf(rng.random()) as u64 - 1;
         let id = number - age.min(number / parts) * parts;
-        let ask = match (echo, self.call(id)) {
-            (Echo::Lookup, _) => Ask::Lookup,
-            (Echo::Repeat, call) => Ask::Call(call),
-            (Echo::Reuse, Call::Transfer { wallet, to, amount }) => {
-                Ask::Call(Call::Transfer { wallet, to, amount: amount + 1 })
+        let ask = match (duplicate, self.call(id)) {
+            (Duplicate::Lookup, _) => RequestKind::Lookup,
+            (Duplicate::Repeat, call) => RequestKind::Call(call),
+            (Duplicate::Reuse, Call::Transfer { wallet, to, amount }) => {
+                RequestKind::Call(Call::Transfer { wallet, to, amount: amount + 1 })
             }
-            (Echo::Reuse, Call::Purchase { seat, fan }) => Ask::Call(Call::Refund { seat, fan }),
-            (Echo::Reuse, _) => Ask::Call(Call::GetWallet { wallet: 0 }),
+            (Duplicate::Reuse, Call::Purchase { seat, fan }) => {
+                RequestKind::Call(Call::Refund { seat, fan })
+            }
+            (Duplicate::Reuse, _) => RequestKind::Call(Call::GetWallet { wallet: 0 }),
         };
         Some((id, ask))
     }
@@ -127,7 +129,7 @@ impl Script {
     /// The read with this number. It is due when call number `near` is, and looks at what a call
     /// around that one changes, so that a stale answer would be a wrong one.
     pub(crate) fn read(&self, number: u64, near: u64) -> Call {
-        let shift = self.dice(number, 3).random_range(0..NEARBY_CALLS);
+        let shift = self.rng(number, 3).random_range(0..NEARBY_CALLS);
         match self.call((near + NEARBY_CALLS / 4).saturating_sub(shift).min(self.calls - 1)) {
             Call::Purchase { seat, .. } | Call::Refund { seat, .. } | Call::List { seat, .. } => {
                 Call::GetSeat { seat }
@@ -163,7 +165,7 @@ impl Script {
         self.traffic.fans()
     }
 
-    fn dice(&self, number: u64, stream: u64) -> SmallRng {
+    fn rng(&self, number: u64, stream: u64) -> SmallRng {
         let key = (number * 4 + stream).to_le_bytes();
         SmallRng::seed_from_u64(xxhash_rust::xxh3::xxh3_64_with_seed(&key, self.seed))
     }

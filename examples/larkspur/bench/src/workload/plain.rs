@@ -18,8 +18,8 @@ impl Traffic for AllBuy {
         self.fans
     }
 
-    fn call(&self, number: u64, dice: &mut SmallRng) -> Call {
-        Call::Purchase { seat: number as u32, fan: dice.random_range(0..self.fans) }
+    fn call(&self, number: u64, rng: &mut SmallRng) -> Call {
+        Call::Purchase { seat: number as u32, fan: rng.random_range(0..self.fans) }
     }
 }
 
@@ -34,8 +34,8 @@ impl Traffic for Floor {
         self.fans
     }
 
-    fn call(&self, _number: u64, dice: &mut SmallRng) -> Call {
-        Call::PurchaseFloor { floor: 0, fan: dice.random_range(0..self.fans) }
+    fn call(&self, _number: u64, rng: &mut SmallRng) -> Call {
+        Call::PurchaseFloor { floor: 0, fan: rng.random_range(0..self.fans) }
     }
 
     fn openings(&self) -> Vec<Call> {
@@ -63,9 +63,9 @@ impl Traffic for Transfer {
         self.wallets
     }
 
-    fn call(&self, _number: u64, dice: &mut SmallRng) -> Call {
-        let [wallet, to] = [(); 2].map(|()| dice.sample(self.ranks) as u32 - 1);
-        Call::Transfer { wallet, to, amount: dice.random_range(1..=100) }
+    fn call(&self, _number: u64, rng: &mut SmallRng) -> Call {
+        let [wallet, to] = [(); 2].map(|()| rng.sample(self.ranks) as u32 - 1);
+        Call::Transfer { wallet, to, amount: rng.random_range(1..=100) }
     }
 
     fn funds(&self, _wallet: u32) -> i64 {
@@ -92,12 +92,12 @@ impl Traffic for Profiles {
         self.wallets
     }
 
-    fn call(&self, number: u64, dice: &mut SmallRng) -> Call {
-        let wallet = dice.sample(self.ranks) as u32 - 1;
+    fn call(&self, number: u64, rng: &mut SmallRng) -> Call {
+        let wallet = rng.sample(self.ranks) as u32 - 1;
         if number.is_multiple_of(2) {
             return Call::GetProfile { wallet };
         }
-        Call::SetProfile { wallet, profile: Profile { seed: dice.random(), bytes: self.bytes } }
+        Call::SetProfile { wallet, profile: Profile { seed: rng.random(), bytes: self.bytes } }
     }
 }
 
@@ -111,7 +111,7 @@ impl Traffic for Reports {
         self.wallets.into()
     }
 
-    fn call(&self, _number: u64, _dice: &mut SmallRng) -> Call {
+    fn call(&self, _number: u64, _rng: &mut SmallRng) -> Call {
         Call::Report { wallets: Span::consecutive(0, self.wallets), promoters: Span::default() }
     }
 }

@@ -8,7 +8,7 @@
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::{AMPLE_FUNDS, Echo, TOP_PRICE, Traffic};
+use super::{AMPLE_FUNDS, Duplicate, TOP_PRICE, Traffic};
 use crate::call::Call;
 
 /// A round is 25 calls. Its 15 hot ones move the window by 6 seats, and the rest take 10 seats.
@@ -37,11 +37,11 @@ impl Traffic for Sale {
         self.fans
     }
 
-    fn call(&self, number: u64, dice: &mut SmallRng) -> Call {
+    fn call(&self, number: u64, rng: &mut SmallRng) -> Call {
         let (show, place) = match number % 5 {
             0 | 2 | 4 => {
                 let window_start = number * ROUND_HOT_SEATS / ROUND_CALLS;
-                let nth = window_start + dice.random_range(0..self.window);
+                let nth = window_start + rng.random_range(0..self.window);
                 (nth / self.hot_seats, nth % self.hot_seats)
             }
             _ => {
@@ -50,11 +50,11 @@ impl Traffic for Sale {
             }
         };
         let seat = show * (self.hot_seats + self.quiet_seats) + place;
-        Call::Purchase { seat: seat as u32, fan: dice.random_range(0..self.fans) }
+        Call::Purchase { seat: seat as u32, fan: rng.random_range(0..self.fans) }
     }
 
-    fn echo(&self, dice: &mut SmallRng) -> Option<Echo> {
-        dice.random_ratio(1, 100).then_some(Echo::Repeat)
+    fn duplicate(&self, rng: &mut SmallRng) -> Option<Duplicate> {
+        rng.random_ratio(1, 100).then_some(Duplicate::Repeat)
     }
 
     /// Of a hundred fans, three can afford no seat, and two can afford one or so.
@@ -78,12 +78,12 @@ mod tests {
     #[test]
     fn most_calls_can_commit_in_every_stretch_of_several_shows() {
         let sale = Sale::new(10_000, 140_000);
-        let mut dice = SmallRng::seed_from_u64(1);
+        let mut rng = SmallRng::seed_from_u64(1);
         let mut sold = HashSet::new();
         for stretch in 0..100 {
             let sold_before = sold.len();
             for number in stretch * 10_000..(stretch + 1) * 10_000 {
-                let Call::Purchase { seat, fan } = sale.call(number, &mut dice) else { panic!() };
+                let Call::Purchase { seat, fan } = sale.call(number, &mut rng) else { panic!() };
                 if sale.funds(fan) == AMPLE_FUNDS {
                     sold.insert(seat);
                 }

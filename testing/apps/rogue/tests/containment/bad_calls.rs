@@ -31,7 +31,7 @@ fn contain(rig: &Rig, vices: &[&str]) -> Vec<Value> {
 }
 
 /// The workers whose logs have these words.
-fn witnesses(rig: &Rig, words: &str) -> Vec<String> {
+fn workers_that_logged(rig: &Rig, words: &str) -> Vec<String> {
     let workers = rig.cluster.manifest().with_role(Role::Worker).map(|worker| worker.name.clone());
     workers.filter(|name| rig.log(name).contains(words)).collect()
 }
@@ -39,8 +39,8 @@ fn witnesses(rig: &Rig, words: &str) -> Vec<String> {
 fn is_set_aside_after_a_trial_elsewhere(vice: &str, offence: &str) {
     let rig = Rig::start(3);
     contain(&rig, &[vice]);
-    let accusers = witnesses(&rig, &format!("offence={offence} on_trial=false"));
-    let judges = witnesses(&rig, &format!("offence={offence} on_trial=true"));
+    let accusers = workers_that_logged(&rig, &format!("offence={offence} on_trial=false"));
+    let judges = workers_that_logged(&rig, &format!("offence={offence} on_trial=true"));
     assert!(
         accusers.len() == 1 && judges.len() == 1 && accusers != judges,
         "{accusers:?} {judges:?}"
@@ -93,7 +93,7 @@ fn other_calls_commit_while_hundreds_hang() {
     let spin = |n| line(&format!("bad-{n}"), &format!("{n}"), "commit", json!({"vice": "spin"}));
     let (bad, is_over) = (Vec::from_iter((0..300).map(spin)), AtomicBool::new(false));
     let accused = || {
-        let logs = witnesses(&rig, "accused").into_iter().map(|name| rig.log(&name));
+        let logs = workers_that_logged(&rig, "accused").into_iter().map(|name| rig.log(&name));
         logs.map(|log| log.matches("accused").count()).sum::<usize>()
     };
     thread::scope(|scope| {

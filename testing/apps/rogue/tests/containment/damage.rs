@@ -44,7 +44,7 @@ fn a_corrupt_torn_or_missing_object_is_named_and_can_be_put_back() {
     ];
     for (harm, verdict) in harms {
         objects.iter().for_each(|path| harm(path));
-        let words = rig.last_words("worker-0", &mut rig.command("worker-0"));
+        let words = rig.final_output("worker-0", &mut rig.command("worker-0"));
         assert!(words.contains(&format!(".checkpoint is {verdict}")), "{words}");
         objects.iter().zip(&sound).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     }
@@ -73,7 +73,7 @@ fn a_damaged_log_record_stops_the_log() {
     let segments = files(&rig.path("log-0"), "segment");
     let longest = segments.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     flip(longest, |length| length / 3);
-    let words = rig.last_words("log-0", &mut rig.command("log-0"));
+    let words = rig.final_output("log-0", &mut rig.command("log-0"));
     assert!(words.contains("is bad or missing"), "{words}");
 }
 
@@ -92,7 +92,7 @@ fn a_store_is_never_used_with_another_log() {
         [&ours, &theirs].map(|rig| fs::read_to_string(rig.path("store/cluster")).unwrap());
     fs::remove_dir_all(ours.path("store")).unwrap();
     std::os::unix::fs::symlink(theirs.path("store"), ours.path("store")).unwrap();
-    let words = ours.last_words("worker-0", &mut ours.command("worker-0"));
+    let words = ours.final_output("worker-0", &mut ours.command("worker-0"));
     assert!(words.contains("but the log is that of cluster"), "{words}");
     assert_eq!(listing(), before);
 
@@ -105,7 +105,7 @@ fn a_store_is_never_used_with_another_log() {
 
     // Nor does a log that has had a store take an empty one.
     fs::remove_file(ours.path("store")).unwrap();
-    let words = ours.last_words("worker-0", &mut ours.command("worker-0"));
+    let words = ours.final_output("worker-0", &mut ours.command("worker-0"));
     assert!(words.contains("object cluster is missing"), "{words}");
     assert!(!ours.path("store/cluster").exists());
 }

@@ -25,7 +25,7 @@ fn die_after(function: &str) -> Rig {
 
 /// Follows the advice in the worker's last words, and then does without it again.
 fn take_the_way_out(rig: &Rig, worker: impl Fn() -> Command, cause: &str) {
-    let words = rig.last_words("worker-0", &mut worker());
+    let words = rig.final_output("worker-0", &mut worker());
     assert!(words.contains(cause), "{words}");
     let advice = words.split('`').nth(1).unwrap();
 

@@ -53,7 +53,7 @@ impl Rig {
     }
 
     /// Starts a node that must stop by itself, and returns its last words.
-    pub(crate) fn last_words(&self, name: &str, command: &mut Command) -> String {
+    pub(crate) fn final_output(&self, name: &str, command: &mut Command) -> String {
         let (before, mut node) = (self.log(name).len(), Started::by(command));
         assert!(!eventually("it to stop", || node.0.try_wait().unwrap()).success());
         self.log(name)[before..].split_once("error: ").unwrap().1.into()

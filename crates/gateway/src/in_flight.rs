@@ -1,0 +1,424 @@
+//! Every submission that is not yet answered, and what to do next about each. No IO, and no clock.
+//!
+//! ```text
+//! Queued ─▶ Appending ─▶ Logged ─▶ Executed        a reply to its last call ends it at any stage
+//!    ▲          │           │          │
+//!    └──────────┴───────────┴──────────┘           failed or stalled; passed over; replies overdue
+//! ```
+//!
+//! At the deadline the client is told `retry`. A submission that is then waiting in the log stays
+//! here until it is executed, because it is still work that newer calls must wait behind.
+
+mod shedding;
+
+use std::cmp::max_by_key;
+use std::collections::BTreeMap;
+use std::ptr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use epochwright_cluster::overload::Tuning;
+use epochwright_cluster::{Cut, EpochTimes};
+use epochwright_engine::{Answer, Application, Backlog, BatchWriter, GatewayId, Reply};
+use epochwright_log::Offset;
+
+use crate::backpressure::Backpressure;
+use crate::latency::{CallTimer, SubmissionTimes};
+use crate::limits;
+use crate::metrics::Metrics;
+use crate::outcome::{Refusal, write_answer};
+use crate::shards::{RecordLocation, RecordStatus, Shards};
+use crate::submission::{SharedLine, Submission};
+use crate::throttle::Rates;
+
+/// A ticket is a submission's number times this, plus the call's index in it.
+pub(crate) const TICKETS_EACH: u64 = limits::SUBMISSION_CALLS as u64;
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Queued,
+    Appending,
+    Logged(RecordLocation),
+    Executed(Instant),
+}
+
+/// Whether workers have asked for a submission's calls again. They ask once for each call of each
+/// copy, so after the first time, a copy is sent only when the last has been executed.
+#[derive(Clone, Copy, PartialEq)]
+enum Resend {
+    Unasked,
+    Done,
+    Due,
+}
+
+struct Pending {
+    submission: Submission,
+    stage: Stage,
+    resend: Resend,
+    unanswered: usize,
+    arrived: Instant,
+    /// When it arrived, or was last known to have been executed. Calls that are sent
+    /// again after that were waiting for the store or for a link, which is no sign of overload.
+    entered: Instant,
+    /// When it was last put in a record.
+    sent: Instant,
+    /// Nobody is waiting for its replies any more.
+    abandoned: bool,
+    times: SubmissionTimes,
+}
+
+/// The submissions that wait for a record, oldest first, with the size of each.
+#[derive(Default)]
+struct Queue {
+    sizes: BTreeMap<u64, usize>,
+    bytes: usize,
+}
+
+impl Queue {
+    fn push(&mut self, number: u64, pending: &mut Pending) {
+        let size = pending.submission.calls.text_bytes();
+        pending.stage = Stage::Queued;
+        self.bytes += size - self.sizes.insert(number, size).unwrap_or(0);
+    }
+
+    fn pop(&mut self) -> Option<u64> {
+        let (number, size) = self.sizes.pop_first()?;
+        self.bytes -= size;
+        Some(number)
+    }
+
+    fn remove(&mut self, number: u64) {
+        self.bytes -= self.sizes.remove(&number).unwrap_or(0);
+    }
+}
+
+pub(crate) struct TimedReply<'a> {
+    pub(crate) reply: Reply<'a>,
+    /// Of the epoch that gave it, if its worker said.
+    pub(crate) times: Option<&'a EpochTimes<Instant>>,
+}
+
+impl<'a> From<Reply<'a>> for TimedReply<'a> {
+    fn from(reply: Reply<'a>) -> Self {
+        Self { reply, times: None }
+    }
+}
+
+pub(crate) struct InFlight {
+    gateway: GatewayId,
+    application: Arc<dyn Application>,
+    backpressure: Arc<Backpressure>,
+    metrics: Arc<Metrics>,
+    rates: Rates,
+    growth: shedding::QueueGrowth,
+    /// The age of the oldest submission that has not been executed, as of the last sweep.
+    longest_wait: Duration,
+    out_of_memory_until: Instant,
+    pub(crate) timer: CallTimer,
+    pub(crate) shards: Shards,
+    pending: BTreeMap<u64, Pending>,
+    next_number: u64,
+    queue: Queue,
+    /// Submissions that have been given some of their reply lines since the last flush.
+    unflushed: Vec<u64>,
+    sweep_at: Instant,
+    /// Replies to anything sent before this may have been lost.
+    last_break: Instant,
+}
+
+impl InFlight {
+    pub(crate) fn new(
+        gateway: GatewayId,
+        application: Arc<dyn Application>,
+        shards: u16,
+        backpressure: Arc<Backpressure>,
+        metrics: Arc<Metrics>,
+        now: Instant,
+    ) -> Self {
+        Self {
+            gateway,
+            application,
+            backpressure,
+            metrics,
+            rates: Rates::default(),
+            growth: Default::default(),
+            longest_wait: Duration::ZERO,
+            out_of_memory_until: now,
+            timer: CallTimer::default(),
+            shards: Shards::new(shards, gateway.0 as usize, now),
+            pending: BTreeMap::new(),
+            next_number: 0,
+            queue: Queue::default(),
+            unflushed: Vec::new(),
+            sweep_at: now,
+            last_break: now,
+        }
+    }
+
+    pub(crate) fn submit(&mut self, submission: Submission, now: Instant) {
+        if submission.calls.len() == 0 {
+            return;
+        }
+        let mut pending = Pending {
+            unanswered: submission.calls.len(),
+            times: SubmissionTimes::new(submission.received, now),
+            submission,
+            stage: Stage::Queued,
+            resend: Resend::Unasked,
+            arrived: now,
+            entered: now,
+            sent: now,
+            abandoned: false,
+        };
+        self.queue.push(self.next_number, &mut pending);
+        self.pending.insert(self.next_number, pending);
+        self.next_number += 1;
+    }
+
+    /// A record to append now, and its shard. The outcome goes to [`appended`](Self::appended).
+    pub(crate) fn next_record(&mut self, now: Instant) -> Option<(u16, Vec<u8>)> {
+        let full = self.queue.bytes >= limits::RECORD_BYTES;
+        if self.queue.sizes.is_empty() || (!full && self.shards.spaced_until(now).is_some()) {
+            return None;
+        }
+        let shard = self.shards.choose(now)?;
+        let (mut record, mut numbers) = (BatchWriter::new(self.gateway), Vec::new());
+        // Twice as much as is called full, so that a full queue leaves no remnant behind.
+        while record.bytes() < 2 * limits::RECORD_BYTES
+            && let Some(number) = self.queue.pop()
+        {
+            let pending = self.pending.get_mut(&number).expect("what is queued is pending");
+            let (calls, functions) = (&pending.submission.calls, self.application.functions());
+            calls.unanswered(number * TICKETS_EACH, functions).for_each(|call| record.push(&call));
+            (pending.stage, pending.sent) = (Stage::Appending, now);
+            numbers.push(number);
+            pending.times.sent(numbers[0], now);
+        }
+        let held = now - self.pending[&numbers[0]].arrived;
+        let throttled = self.backpressure.throttle.take_refusals();
+        record.set_backlog(Backlog { age: self.longest_wait, held, throttled });
+        self.shards.begin(shard, numbers, now);
+        self.metrics.appended_calls.inc_by(record.requests() as u64);
+        self.metrics.appended_bytes.inc_by(record.bytes() as u64);
+        Some((shard, record.finish()))
+    }
+
+    /// Takes the outcome of an append: its offset, or `None` if that is unknown.
+    pub(crate) fn appended(&mut self, shard: u16, offset: Option<Offset>, now: Instant) {
+        let (numbers, place) = self.shards.finish(shard, offset, now);
+        let Some(place) = place else { return self.send_again(numbers, "append_failed") };
+        self.growth.last_append = Some(now);
+        for number in numbers {
+            if let Some(pending) = self.pending.get_mut(&number)
+                && matches!(pending.stage, Stage::Queued | Stage::Appending)
+            {
+                pending.stage = Stage::Logged(place);
+                pending.times.appended(now);
+                self.queue.remove(number);
+            }
+        }
+    }
+
+    fn send_again(&mut self, numbers: Vec<u64>, reason: &'static str) {
+        for number in numbers {
+            if let Some(pending) = self.pending.get_mut(&number)
+                && matches!(pending.stage, Stage::Appending)
+            {
+                self.metrics.resent(reason, pending.unanswered);
+                self.queue.push(number, pending);
+            }
+        }
+    }
+
+    /// Says that replies may have been lost up to now, and that a new attempt would fare better.
+    pub(crate) fn links_changed(&mut self, now: Instant) {
+        self.last_break = now;
+    }
+
+    /// Passes workers' replies on, each submission's together. Repeated ones are ignored.
+    pub(crate) fn replied<'a>(
+        &mut self,
+        replies: impl Iterator<Item: Into<TimedReply<'a>>>,
+        now: Instant,
+    ) {
+        if self.pass_on(replies, now) > 0 {
+            *self.backpressure.last_reply.lock() = Some(now);
+        }
+    }
+
+    /// Returns how many calls the replies answered.
+    fn pass_on<'a>(
+        &mut self,
+        replies: impl Iterator<Item: Into<TimedReply<'a>>>,
+        now: Instant,
+    ) -> usize {
+        let mut last = None;
+        let answered =
+            replies.map(Into::into).filter(|reply| self.answer(reply, &mut last, now)).count();
+        for number in self.unflushed.drain(..) {
+            if let Some(pending) = self.pending.get_mut(&number) {
+                pending.submission.client.flush();
+                pending.submission.backlog.set(pending.unanswered);
+            }
+        }
+        answered
+    }
+
+    /// `last` is the last large answer and its line, which the repeats that follow it share.
+    fn answer<'a>(
+        &mut self,
+        TimedReply { reply, times }: &TimedReply<'a>,
+        last: &mut Option<(&'a [u8], SharedLine)>,
+        now: Instant,
+    ) -> bool {
+        if *reply == Reply::CRAMPED {
+            self.out_of_memory_until = now + limits::CRAMPED;
+        }
+        let (number, index) = (reply.ticket / TICKETS_EACH, reply.ticket % TICKETS_EACH);
+        let Some(pending) = self.pending.get_mut(&number) else { return false };
+        if reply.answer == Answer::SendAgain {
+            self.metrics.resent("asked", 1);
+            pending.entered = now;
+            if pending.resend == Resend::Unasked {
+                pending.resend = Resend::Done;
+                self.queue.push(number, pending);
+            } else if !matches!(pending.stage, Stage::Queued) {
+                pending.resend = Resend::Due;
+            }
+            return false;
+        }
+        let Submission { calls, client, .. } = &mut pending.submission;
+        let is_unknown = reply.answer == Answer::NotFound;
+        let rejection = is_unknown.then(|| calls.rejection(index as usize).cloned()).flatten();
+        let Some((id, flows, tag)) = calls.answer(index as usize) else { return false };
+        self.rates.count(flows, &reply.answer, now);
+        if !pending.abandoned {
+            if let Some(times) = times {
+                self.timer.answered(number, &pending.times, times);
+            }
+            let (backpressure, answer) = (&self.backpressure, reply.answer);
+            let large = large_part(answer);
+            let is_repeat = matches!((large, &*last), (Some(a), Some((b, _))) if ptr::eq(a, *b));
+            // Small calls can ask for any amount of large replies, so admission cannot bound those.
+            if let Some(large) = large.filter(|_| !is_repeat) {
+                let fits = backpressure.unread_bytes.used() < limits::UNREAD_BYTES / 2;
+                let line = || SharedLine::new(backpressure, |out| write_answer(id, answer, out));
+                *last = fits.then(|| (large, line()));
+            }
+            if let Some((_, line)) = large.and(last.as_ref()) {
+                client.share(tag, &self.metrics, line);
+            } else {
+                if !client.has_lines() {
+                    client.expect(pending.unanswered);
+                    if pending.unanswered > 1 {
+                        self.unflushed.push(number);
+                    }
+                }
+                client.write(tag, &self.metrics, |out| match (rejection, large) {
+                    (Some(rejection), _) => rejection.write(Some(id), out),
+                    (None, Some(_)) => Refusal::OVERLOADED.write(Some(id), out),
+                    (None, None) => write_answer(id, answer, out),
+                });
+            }
+        }
+        pending.unanswered -= 1;
+        if pending.unanswered == 0 {
+            client.flush();
+            self.metrics.submission_seconds.observe((now - pending.arrived).as_secs_f64());
+            self.pending.remove(&number);
+            self.queue.remove(number);
+        }
+        true
+    }
+
+    /// When [`advance`](Self::advance) or [`next_record`](Self::next_record) next has work.
+    pub(crate) fn wake_at(&self, now: Instant) -> Instant {
+        let append_at = self.shards.spaced_until(now).filter(|_| !self.queue.sizes.is_empty());
+        append_at.into_iter().fold(self.sweep_at, Instant::min)
+    }
+
+    /// Does what is due, given the newest cut.
+    pub(crate) fn advance(&mut self, cut: Option<&Cut>, now: Instant) {
+        if self.sweep_at <= now {
+            // Time in which this process did not run says nothing about the cluster.
+            let stopped = (now - self.sweep_at).saturating_sub(limits::LATE_SWEEP);
+            if !stopped.is_zero() {
+                self.pending.values_mut().for_each(|it| it.entered = now.min(it.entered + stopped));
+            }
+            self.sweep_at = now + limits::SWEEP;
+            if let Some(cut) = cut {
+                self.shards.observe(cut, now);
+            }
+            let stalled = self.shards.newly_stalled(now);
+            self.send_again(stalled, "append_stalled");
+            self.longest_wait = self.sweep(now);
+            let is_near_deadline = self.longest_wait > Tuning::DEFAULT.hopeless_wait;
+            self.backpressure.near_deadline.store(is_near_deadline, Relaxed);
+            self.shed_queued(now);
+            self.rates.adjust(&self.backpressure.throttle, now);
+            self.backpressure.out_of_memory.store(now < self.out_of_memory_until, Relaxed);
+        }
+    }
+
+    /// Moves every submission on. Returns the age of the oldest that has not been executed.
+    fn sweep(&mut self, now: Instant) -> Duration {
+        let mut longest_wait = Duration::ZERO;
+        self.pending.retain(|number, pending| {
+            if matches!(pending.stage, Stage::Executed(_)) {
+                pending.entered = now;
+            }
+            let resend_reason = match pending.stage {
+                Stage::Queued | Stage::Appending => None,
+                Stage::Logged(place) => match self.shards.record_status(place, now) {
+                    RecordStatus::Waiting => None,
+                    RecordStatus::Skipped => Some("shard_unread"),
+                    RecordStatus::Executed => {
+                        pending.stage = Stage::Executed(now);
+                        None
+                    }
+                },
+                Stage::Executed(at) if pending.sent < self.last_break => {
+                    (now - at >= limits::REPLY_OVERDUE_AFTER_BREAK).then_some("link_changed")
+                }
+                Stage::Executed(at) => (now - at >= limits::REPLY_OVERDUE).then_some("overdue"),
+            };
+            if let Some(reason) = resend_reason {
+                self.metrics.resent(reason, pending.unanswered);
+                self.queue.push(*number, pending);
+            } else if pending.resend == Resend::Due && matches!(pending.stage, Stage::Executed(_)) {
+                pending.resend = Resend::Done;
+                self.queue.push(*number, pending);
+            }
+            if !matches!(pending.stage, Stage::Executed(_)) {
+                longest_wait = longest_wait.max(now - pending.entered);
+            }
+            if !pending.abandoned && now - pending.arrived >= limits::DEADLINE {
+                pending.submission.refuse(&Refusal::UNAVAILABLE, &self.metrics);
+                pending.abandoned = true;
+            }
+            pending.abandoned |= pending.submission.client.is_gone();
+            let over = pending.abandoned && !matches!(pending.stage, Stage::Logged(_));
+            if over {
+                self.queue.remove(*number);
+            }
+            !over
+        });
+        longest_wait
+    }
+}
+
+/// The result, or the longer part of the error, if it is large.
+pub(crate) fn large_part(answer: Answer<'_>) -> Option<&[u8]> {
+    let part = match answer {
+        Answer::Committed { result, .. } => result,
+        Answer::Aborted { code, message, .. } => {
+            max_by_key(code, message, |it| it.len()).as_bytes()
+        }
+        _ => return None,
+    };
+    (part.len() > limits::SMALL_RESULT_BYTES).then_some(part)
+}
+
+#[cfg(test)]
+mod tests;

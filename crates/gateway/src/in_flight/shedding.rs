@@ -1,0 +1,74 @@
+//! Sheds the calls that queue for the log, which workers cannot see.
+//!
+//! A flood fills that queue before the first reply says so, and everybody's calls wait behind it.
+//! So the calls of throttled flows may not wait long here. And if the log itself is the limit, no
+//! worker ever sheds a call. A queue that grows while appends succeed has its largest flow throttled.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use epochwright_cluster::overload::{Flow, Flows, Tuning};
+use epochwright_engine::{Answer, Reply};
+
+use super::{InFlight, TICKETS_EACH};
+use crate::limits;
+
+const TUNING: Tuning = Tuning::DEFAULT;
+/// The calls that are counted to find the largest flow.
+const SAMPLES: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct QueueGrowth {
+    pub(super) last_append: Option<Instant>,
+    /// The queue's size at each sweep, since it last was empty or the log paused.
+    bytes: Vec<usize>,
+}
+
+impl InFlight {
+    pub(super) fn shed_queued(&mut self, now: Instant) {
+        let queued = self.queue.sizes.keys().map(|number| (*number, &self.pending[number]));
+        let waited = queued.clone().next().map(|(_, oldest)| now - oldest.entered);
+        let QueueGrowth { last_append, bytes } = &mut self.growth;
+        let is_working = last_append.is_some_and(|at| now - at < TUNING.overload_wait);
+        let Some(waited) = waited.filter(|_| is_working) else { return bytes.clear() };
+        bytes.push(self.queue.bytes);
+        let sweeps = (waited.div_duration_f64(limits::SWEEP) * 2.0 / 3.0) as usize;
+        bytes.drain(..bytes.len().saturating_sub(sweeps + 1));
+        // Once a flow is throttled, it is the likely cause of whatever else waits.
+        let timeout = if self.rates.is_empty() { 2 * TUNING.overload_wait } else { TUNING.hold };
+        if waited > timeout && bytes.len() > sweeps && self.queue.bytes > bytes[sweeps / 2] * 5 / 4
+        {
+            let calls = queued.clone().flat_map(|(_, it)| it.submission.calls.flows());
+            let flows = calls.take(SAMPLES).map(|(_, flows)| flows);
+            if let Some(flow) = largest(flows) {
+                self.rates.count(Flows::default(), &Answer::Overloaded(flow), now);
+            }
+        }
+        if self.rates.is_empty() {
+            return;
+        }
+        let late = queued.take_while(|(_, it)| now - it.entered > TUNING.queue_wait);
+        let replies = Vec::from_iter(late.flat_map(|(number, it)| {
+            let rates = &self.rates;
+            it.submission.calls.flows().filter_map(move |(index, flows)| {
+                let answer = Answer::Overloaded(rates.throttled(flows)?);
+                Some(Reply { ticket: number * TICKETS_EACH + index as u64, answer })
+            })
+        }));
+        self.backpressure.throttle.refused(replies.len());
+        self.pass_on(replies.into_iter(), now);
+    }
+}
+
+/// The hottest entity if that is a flow of its own, or else the commonest function.
+fn largest(calls: impl Iterator<Item = Flows>) -> Option<Flow> {
+    let (mut entities, mut functions) = <(BTreeMap<_, f64>, BTreeMap<_, f64>)>::default();
+    for flows in calls {
+        *entities.entry(flows.entity).or_default() += 1.0;
+        *functions.entry(flows.function).or_default() += 1.0;
+    }
+    let hot = functions.values().sum::<f64>() * TUNING.hot_share;
+    entities.retain(|_, calls| *calls > hot);
+    let flows = if entities.is_empty() { functions } else { entities };
+    flows.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map(|(flow, _)| flow)
+}

@@ -1,0 +1,118 @@
+//! How many workers a cluster should have, when that follows the load.
+//!
+//! The signal is the cluster's `busy_workers`: the time that all engines together spend on calls,
+//! in seconds a second. It depends on the load and hardly on the number of workers, so it says at
+//! once how many are needed. Growing is quick and shrinking slow, and the size that either chooses
+//! is well inside the band that leaves it alone.
+
+use std::cmp::Ordering;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::ensure;
+
+pub(crate) const MOST_WORKERS: u16 = 900;
+
+// Shares of a worker's time. Workers wait for each other at every step and serve sockets too, so
+// they are saturated long before 1.
+const TOO_BUSY: f64 = 0.35;
+const TARGET: f64 = 0.25;
+const TOO_IDLE: f64 = 0.12;
+
+const GROW_AFTER: Duration = Duration::from_secs(5);
+const SHRINK_AFTER: Duration = Duration::from_secs(20);
+
+/// `N`, or `FEWEST..MOST`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct WorkerRange {
+    pub min: u16,
+    pub max: u16,
+}
+
+impl FromStr for WorkerRange {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (min, max) = text.split_once("..").unwrap_or((text, text));
+        let (min, max) = (min.parse()?, max.parse()?);
+        ensure!(
+            1 <= min && min <= max && max <= MOST_WORKERS,
+            "expected a number from 1 to {MOST_WORKERS}, or a range of them such as 4..12"
+        );
+        Ok(Self { min, max })
+    }
+}
+
+pub(crate) struct Autoscaler {
+    size: WorkerRange,
+    trend: Option<Trend>,
+}
+
+/// An unbroken run of readings that all ask for more workers, or all for fewer.
+struct Trend {
+    direction: Ordering,
+    since: Duration,
+    /// The smallest change that any of them asked for.
+    workers: u16,
+}
+
+impl Autoscaler {
+    pub(crate) fn within(size: WorkerRange) -> Option<Self> {
+        (size.min < size.max).then_some(Self { size, trend: None })
+    }
+
+    /// Takes a reading, and returns the number of workers to change to, if it is time to.
+    pub(crate) fn read(&mut self, now: Duration, workers: u16, busy: f64) -> Option<u16> {
+        let is_comfortable = (TOO_IDLE..=TOO_BUSY).contains(&(busy / f64::from(workers)));
+        let needed = if is_comfortable { workers } else { (busy / TARGET).ceil() as u16 };
+        let needed = needed.clamp(self.size.min, self.size.max);
+        let direction = needed.cmp(&workers);
+
+        self.trend.take_if(|trend| trend.direction != direction);
+        let trend = self.trend.get_or_insert(Trend { direction, since: now, workers: needed });
+        let (modest, wait) = match direction {
+            Ordering::Greater => (trend.workers.min(needed), GROW_AFTER),
+            Ordering::Less => (trend.workers.max(needed), SHRINK_AFTER),
+            Ordering::Equal => return None,
+        };
+        trend.workers = modest;
+        self.trend.take_if(|trend| now - trend.since >= wait).map(|trend| trend.workers)
+    }
+
+    /// Forgets the readings so far.
+    pub(crate) fn reset(&mut self) {
+        self.trend = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The sizes that a cluster of 4 to 12 goes through, given seconds of each load.
+    fn sizes(loads: &[(usize, f64)]) -> Vec<u16> {
+        let mut autoscaler = Autoscaler::within("4..12".parse().unwrap()).unwrap();
+        let readings = loads.iter().flat_map(|&(seconds, busy)| [busy].repeat(seconds));
+        let mut sizes = vec![4];
+        for (second, busy) in (0..).zip(readings) {
+            let workers = sizes[sizes.len() - 1];
+            sizes.extend(autoscaler.read(Duration::from_secs(second), workers, busy));
+        }
+        sizes
+    }
+
+    #[test]
+    fn only_sustained_load_changes_the_size() {
+        assert_eq!(sizes(&[(3, 3.9), (1, 1.0), (3, 3.9), (100, 0.0)]), [4]);
+        assert_eq!(sizes(&[(100, 1.9), (15, 0.0), (100, 1.9)]), [4, 8]);
+        assert_eq!(sizes(&[(10, 1.9), (10, 7.0), (100, 1.2), (100, 0.0)]), [4, 8, 12, 5, 4]);
+    }
+
+    #[test]
+    fn a_size_is_a_number_or_a_rising_range() {
+        assert_eq!("3".parse::<WorkerRange>().unwrap(), WorkerRange { min: 3, max: 3 });
+        for bad in ["0", "5..4", "..4", "4..", "4..901", "x"] {
+            assert!(bad.parse::<WorkerRange>().is_err(), "{bad}");
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Changing the number of workers of a running cluster, when asked to or when the load says so, or
+//! their program.
+//!
+//! All that the first takes is to start workers, or to send them SIGTERM. The cluster moves the partitions
+//! by itself, and the gateways' status shows when it has. One change is made at a time.
+
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+use tracing::{info, warn};
+
+use crate::Interrupt;
+use crate::autoscaler::Autoscaler;
+use crate::readiness::Status;
+use crate::relaunch::Relaunch;
+use crate::requests::{Caller, Request, Requests};
+use crate::supervisor::Supervisor;
+use crate::topology::WorkerFactory;
+
+const READING_GAP: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(300);
+
+pub(crate) struct WorkerManager<'a> {
+    worker_factory: WorkerFactory<'a>,
+    requests: Requests,
+    autoscaler: Option<Autoscaler>,
+    gateways: Vec<String>,
+    restart: bool,
+    origin: Instant,
+    last_reading: Instant,
+    resizing: Option<Resizing>,
+    /// Kept back until `cluster.json` shows the new processes.
+    upgraded: Option<(Caller, anyhow::Result<()>)>,
+}
+
+struct Resizing {
+    caller: Option<Caller>,
+    began: Instant,
+    /// The epoch at which the right workers were first seen to own the partitions.
+    moved_at: Option<u64>,
+}
+
+impl<'a> WorkerManager<'a> {
+    pub(crate) fn new(
+        worker_factory: WorkerFactory<'a>,
+        requests: Requests,
+        autoscaler: Option<Autoscaler>,
+        gateways: Vec<String>,
+        restart: bool,
+    ) -> Self {
+        let (origin, last_reading, resizing) = (Instant::now(), Instant::now(), None);
+        Self {
+            worker_factory,
+            requests,
+            autoscaler,
+            gateways,
+            restart,
+            origin,
+            last_reading,
+            resizing,
+            upgraded: None,
+        }
+    }
+
+    /// Call it only while `cluster.json` is up to date, since it may tell a caller so.
+    pub(crate) fn poll(&mut self, supervisor: &mut Supervisor, interrupt: &Interrupt) {
+        if let Some((caller, outcome)) = self.upgraded.take() {
+            caller.answer(&outcome);
+        } else if let Some(mut resizing) = self.resizing.take() {
+            if self.has_moved(&mut resizing, supervisor) {
+                resizing.end(&Ok(()));
+            } else if resizing.began.elapsed() > PATIENCE {
+                let error = anyhow!("the partitions have not moved; see the coordinators' logs");
+                resizing.end(&Err(error));
+            } else {
+                self.resizing = Some(resizing);
+            }
+        } else if let Some((request, caller)) = self.requests.take() {
+            match request {
+                Request::Scale(workers) => self.begin(supervisor, workers, Some(caller)),
+                // The workers rest only for as long as the caller lives.
+                Request::Upgrade(_) if !caller.is_connected() => {}
+                Request::Upgrade(next) => {
+                    let (gateways, workers) = (&self.gateways, supervisor.workers(self.restart));
+                    let mut relaunch = Relaunch {
+                        status_client: self.worker_factory.status_client().clone(),
+                        supervisor,
+                        gateways,
+                        interrupt,
+                        workers,
+                    };
+                    self.upgraded =
+                        Some((caller, relaunch.run(self.worker_factory.program(), next)));
+                }
+            }
+        } else if let Some(workers) = self.size_for_the_load(supervisor) {
+            self.begin(supervisor, workers, None);
+        }
+    }
+
+    fn size_for_the_load(&mut self, supervisor: &Supervisor) -> Option<u16> {
+        let is_due = self.last_reading.elapsed() >= READING_GAP;
+        let autoscaler = self.autoscaler.as_mut().filter(|_| is_due)?;
+        self.last_reading = Instant::now();
+        let status =
+            self.gateways.iter().find_map(|url| self.worker_factory.status_client().status(url))?;
+        let workers = supervisor.workers(self.restart).len().max(1) as u16;
+        autoscaler.read(self.origin.elapsed(), workers, status.busy_workers)
+    }
+
+    fn begin(&mut self, supervisor: &mut Supervisor, workers: u16, caller: Option<Caller>) {
+        info!("changing to {workers} workers");
+        self.autoscaler.iter_mut().for_each(Autoscaler::reset);
+        let resizing = Resizing { caller, began: Instant::now(), moved_at: None };
+        match self.resize(supervisor, workers.into()) {
+            Ok(()) => self.resizing = Some(resizing),
+            error => resizing.end(&error),
+        }
+    }
+
+    fn resize(&mut self, supervisor: &mut Supervisor, workers: usize) -> anyhow::Result<()> {
+        if !self.restart {
+            supervisor.mark_dead_workers_replaced();
+        }
+        let present = supervisor.workers(true);
+        present.iter().skip(workers).for_each(|name| supervisor.stop_worker(name));
+        for _ in present.len()..workers {
+            if !supervisor.restart_stopped_worker() {
+                supervisor.start(self.worker_factory.next_worker()?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A worker that dies meanwhile, and will not be restarted, is not waited for.
+    fn has_moved(&self, resizing: &mut Resizing, supervisor: &Supervisor) -> bool {
+        if supervisor.is_anyone_leaving() {
+            return false;
+        }
+        let expected = supervisor.workers(self.restart);
+        let statuses = Vec::from_iter(
+            self.gateways.iter().filter_map(|url| self.worker_factory.status_client().status(url)),
+        );
+        let is_right = |status: &Status| {
+            let owners = expected.iter().filter(|name| status.has_worker(name)).count();
+            owners == expected.len().min(status.partitions) && owners == status.workers.len()
+        };
+        let epoch = statuses.iter().map(|status| status.epoch).max();
+        let epoch = epoch.filter(|_| statuses.iter().all(is_right));
+        resizing.moved_at = epoch.map(|epoch| resizing.moved_at.unwrap_or(epoch));
+        // Only a new epoch shows that the new owners have their partitions.
+        epoch > resizing.moved_at
+    }
+}
+
+impl Resizing {
+    fn end(self, outcome: &anyhow::Result<()>) {
+        match outcome {
+            Ok(()) => info!("the partitions have moved, after {:.1?}", self.began.elapsed()),
+            Err(error) => warn!("{error:#}"),
+        }
+        if let Some(caller) = self.caller {
+            caller.answer(outcome);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Finding a lost broker's successor.
+//!
+//! librdkafka asks for the leaders every 500 ms, and always asks the broker that it used last. If that
+//! one is frozen, nothing is learned until a request times out, one or two seconds later. A new client
+//! never asks it, since it cannot finish connecting. So while any client of this process has lost a
+//! connection or has a late record, a separate one asks for the leaders. A client whose stream has
+//! changed leader is then replaced.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rdkafka::ClientContext;
+use rdkafka::client::Client;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+
+use super::brokers::Brokers;
+use super::{TopicPartition, admin};
+
+pub(super) const INTERVAL: Duration = Duration::from_millis(25);
+/// An append that has taken this long is late, and so is the next record of a busy stream.
+pub(super) const LATE: Duration = Duration::from_millis(200);
+/// For how long to ask, where nothing shows that the search is over.
+pub(super) const LENGTH: Duration = Duration::from_secs(3);
+const QUESTION_TIMEOUT: Duration = Duration::from_millis(100);
+/// The questions that may fail in a row before the client that asks them is replaced.
+const MAX_FAILURES_AT_START: u32 = 10;
+const MAX_FAILURES: u32 = 2;
+
+/// The broker that leads each partition of a topic, by their numbers.
+type Leaders = BTreeMap<i32, i32>;
+
+/// One client's part in the search.
+#[derive(Default)]
+pub(super) struct LeaderSearch(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// The leader that the client started with, and when it had heard of it.
+    leader: Option<(i32, Instant)>,
+    lost_at: Option<Instant>,
+}
+
+impl LeaderSearch {
+    /// A new client drops its first connections once it learns the brokers' names, and what it had
+    /// asked on them, a leader or a producer ID, then waits for a 500 ms timer or for more metadata.
+    pub(super) fn start(&self, client: &Client<impl ClientContext>, place: &TopicPartition) {
+        for _ in 0..2 {
+            if let Some(leaders) = ask(client, &place.topic) {
+                self.0.lock().leader =
+                    leaders.get(&place.partition).map(|it| (*it, Instant::now()));
+            }
+        }
+    }
+
+    /// Now and then, two answers are not enough for that.
+    pub(super) fn refresh_metadata(
+        &self,
+        client: &Client<impl ClientContext>,
+        place: &TopicPartition,
+    ) {
+        if self.0.lock().leader.is_some_and(|(_, since)| since.elapsed() < LATE) {
+            let _ = client.fetch_metadata(Some(&place.topic), Duration::from_millis(1));
+        }
+    }
+
+    pub(super) fn note(&self, error: &KafkaError) {
+        if error.rdkafka_error_code() == Some(RDKafkaErrorCode::BrokerTransportFailure) {
+            self.0.lock().lost_at.get_or_insert_with(Instant::now);
+        }
+    }
+
+    pub(super) fn has_lost_a_broker(&self) -> bool {
+        let lost_at = &mut self.0.lock().lost_at;
+        lost_at.take_if(|at| at.elapsed() >= LENGTH);
+        lost_at.is_some()
+    }
+
+    /// Whether another broker is known to lead now.
+    pub(super) fn has_successor(&self, place: &TopicPartition) -> bool {
+        let Some((leader, asked_at)) = place.leaders.of(place.partition) else { return false };
+        let (first, since) = *self.0.lock().leader.get_or_insert((leader, asked_at));
+        leader != first && asked_at > since
+    }
+}
+
+/// The leaders of one topic, which a thread keeps asking for while they are wanted.
+#[derive(Clone, Default)]
+pub(super) struct LeaderCache(Arc<Mutex<Cached>>);
+
+#[derive(Default)]
+struct Cached {
+    /// With the time at which they were asked for.
+    leaders: Option<(Leaders, Instant)>,
+    /// `None` while there is no thread.
+    wanted_at: Option<Instant>,
+}
+
+impl LeaderCache {
+    pub(super) fn want(&self, place: &TopicPartition) {
+        if self.0.lock().wanted_at.replace(Instant::now()).is_none() {
+            let place = place.clone();
+            thread::spawn(move || place.leaders.refresh(&place.brokers, &place.topic));
+        }
+    }
+
+    fn of(&self, partition: i32) -> Option<(i32, Instant)> {
+        let cached = self.0.lock();
+        let (leaders, asked_at) = cached.leaders.as_ref()?;
+        Some((*leaders.get(&partition)?, *asked_at))
+    }
+
+    fn refresh(&self, brokers: &Brokers, topic: &str) {
+        let (mut client, mut failures_left) = (None, 0);
+        while let Some(unwanted) = self.unwanted_for() {
+            if unwanted < QUESTION_TIMEOUT {
+                if failures_left == 0 {
+                    (client, failures_left) = (admin::create(brokers).ok(), MAX_FAILURES_AT_START);
+                }
+                let asked_at = Instant::now();
+                let leaders = client.as_ref().and_then(|client| ask(client.inner(), topic));
+                failures_left = if leaders.is_some() { MAX_FAILURES } else { failures_left - 1 };
+                self.0.lock().leaders = leaders.map(|leaders| (leaders, asked_at));
+            }
+            thread::sleep(INTERVAL);
+        }
+    }
+
+    /// `None` ends the thread.
+    fn unwanted_for(&self) -> Option<Duration> {
+        let wanted_at = &mut self.0.lock().wanted_at;
+        wanted_at.take_if(|at| at.elapsed() > LENGTH);
+        wanted_at.map(|at| at.elapsed())
+    }
+}
+
+fn ask(client: &Client<impl ClientContext>, topic: &str) -> Option<Leaders> {
+    let metadata = client.fetch_metadata(Some(topic), QUESTION_TIMEOUT).ok()?;
+    let led = metadata.topics().first()?.partitions().iter().filter(|it| it.leader() >= 0);
+    Some(led.map(|partition| (partition.id(), partition.leader())).collect())
+}

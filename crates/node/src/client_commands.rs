@@ -1,0 +1,165 @@
+//! The subcommands with which a person asks a running cluster: `call`, `request` and `status`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use epochwright_client::{Call, Client, Error, Options, Reply};
+use epochwright_local::Manifest;
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum ClientCommand {
+    /// Call a function, and print its result
+    #[command(after_help = "Example: call wallet ada transfer to=bo amount=30")]
+    Call {
+        entity: String,
+        key: String,
+        function: String,
+        /// One JSON object, or NAME=VALUE for each. A value that is not JSON is a string
+        arguments: Vec<String>,
+        /// The request ID; calls with the same one take effect once [default: a new one]
+        #[arg(long)]
+        id: Option<String>,
+        /// Send it as a read, which must change nothing and is not remembered
+        #[arg(long, conflicts_with = "id")]
+        read: bool,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Look up what became of a request
+    Request {
+        id: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Show a cluster's progress and its workers
+    Status {
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Cluster {
+    /// The gateways' URLs
+    #[arg(long, env = "EPOCHWRIGHT_GATEWAYS", value_name = "URL,...", value_delimiter = ',')]
+    #[arg(default_value = "http://127.0.0.1:7400")]
+    gateways: Vec<String>,
+    /// Use the gateways of the cluster that `up` runs in this folder
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// A file with the bearer token, if the cluster wants one [default: $EPOCHWRIGHT_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The certificate to trust for https [default: that of --dir, or the system's]
+    #[arg(long, env = "EPOCHWRIGHT_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// How long to keep trying
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// Print the gateway's whole answer, as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl ClientCommand {
+    /// Fails unless the call committed, so that scripts can tell.
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(self.ask()).map_err(|error| match error.downcast_ref() {
+            Some(expired) if Error::is_id_expired(expired) => error,
+            Some(Error::Unknown { .. } | Error::Unreachable(_)) => anyhow!(
+                "{error:#}\nIs the cluster running? Start it with `up`, or say where it is with \
+                 --dir or --gateways"
+            ),
+            _ => error,
+        })
+    }
+
+    async fn ask(self) -> anyhow::Result<()> {
+        match self {
+            Self::Call { entity, key, function, arguments, id, read, cluster } => {
+                let call = Call::new(&entity, &key, &function, &object(&arguments)?)?;
+                let call = id.into_iter().fold(call, Call::with_id);
+                let call = if read { call.into_read() } else { call };
+                show_reply(cluster.client()?.send(call).await?, cluster.json)
+            }
+            Self::Request { id, cluster } => match cluster.client()?.request(&id).await? {
+                Some(reply) => show_reply(reply, cluster.json),
+                None => bail!("no request with the ID `{id}` has been run"),
+            },
+            Self::Status { cluster } => {
+                let status = cluster.client()?.status().await?;
+                println!("{}", if cluster.json { status.to_string() } else { table(&status) });
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Cluster {
+    fn client(&self) -> anyhow::Result<Client> {
+        let (gateways, ca) = match &self.dir {
+            None => (self.gateways.clone(), self.ca.clone()),
+            Some(dir) => {
+                let missing = || format!("no cluster is running in {}; see `up`", dir.display());
+                let manifest = Manifest::read(dir)?.with_context(missing)?;
+                (manifest.gateways, self.ca.clone().or(manifest.ca))
+            }
+        };
+        let token = epochwright_link::client_token(self.token_file.as_deref())?;
+        Ok(Client::with_options(
+            gateways,
+            Options { token, ca, timeout: self.timeout, ..Options::default() },
+        )?)
+    }
+}
+
+/// Values stay text throughout, so that a number of any size arrives as it was typed.
+fn object(words: &[String]) -> anyhow::Result<Box<RawValue>> {
+    if let [whole] = words
+        && whole.trim_start().starts_with('{')
+    {
+        return RawValue::from_string(whole.clone()).context("the arguments are not JSON");
+    }
+    let mut members = Vec::new();
+    for word in words {
+        let Some((name, value)) = word.split_once('=') else {
+            bail!("write the argument `{word}` as NAME=VALUE");
+        };
+        let is_json = serde_json::from_str::<&RawValue>(value).is_ok();
+        let value = if is_json { value.to_owned() } else { Value::from(value).to_string() };
+        members.push(format!("{}:{value}", Value::from(name)));
+    }
+    Ok(RawValue::from_string(format!("{{{}}}", members.join(",")))?)
+}
+
+fn show_reply(reply: Reply, json: bool) -> anyhow::Result<()> {
+    if json {
+        println!("{}", serde_json::to_string(&reply)?);
+    }
+    let (id, position) = (reply.id.clone().unwrap_or_default(), reply.position.clone());
+    let result: Box<RawValue> = reply.into_result().with_context(|| format!("request {id}"))?;
+    if !json {
+        eprintln!("request {id} committed at {:?}", position.unwrap_or_default());
+        println!("{result}");
+    }
+    Ok(())
+}
+
+fn table(status: &Value) -> String {
+    let workers = status["workers"].as_array().map_or(&[][..], Vec::as_slice);
+    let mut lines = vec![
+        format!("epoch       {}", status["epoch"]),
+        format!("checkpoint  {}", status["checkpoint_epoch"]),
+        format!("partitions  {}", status["partitions"]),
+        format!("workers     {}", workers.len()),
+    ];
+    lines.extend(workers.iter().map(|worker| {
+        let name = worker["name"].as_str().unwrap_or_default();
+        format!("  {name:<12} {} partitions", worker["partitions"])
+    }));
+    lines.join("\n")
+}

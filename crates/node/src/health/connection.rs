@@ -1,0 +1,71 @@
+//! A connection for one question at a time, which is made again whenever it fails.
+
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use epochwright_cluster::TUNING;
+use epochwright_link::{Link, Links};
+use futures::future::{Either, select};
+use futures::{SinkExt, StreamExt};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::codec::{Framed, LengthDelimitedCodec};
+
+type Frames = Framed<Link, LengthDelimitedCodec>;
+
+pub(super) fn framed(link: Link) -> Frames {
+    Framed::new(link, LengthDelimitedCodec::new())
+}
+
+pub(super) struct Connection {
+    links: Links,
+    address: String,
+    /// Sent, and answered, before the first question on each connection.
+    greeting: Option<Bytes>,
+    frames: Option<Frames>,
+}
+
+impl Connection {
+    pub(super) fn to(links: Links, address: String, greeting: Option<Bytes>) -> Self {
+        Self { links, address, greeting, frames: None }
+    }
+
+    /// Returns the answer, and how long it took.
+    pub(super) async fn request(&mut self, question: Bytes) -> io::Result<(BytesMut, Duration)> {
+        let mut frames = match self.frames.take() {
+            Some(frames) => frames,
+            None => self.connect().await?,
+        };
+        let asked = Instant::now();
+        let answer = exchange(&mut frames, question).await?;
+        self.frames = Some(frames);
+        Ok((answer, asked.elapsed()))
+    }
+
+    /// Waits for `until`, but not once the other end has closed the connection.
+    pub(super) async fn idle_until(&mut self, until: impl Future) {
+        let Some(frames) = &mut self.frames else { return drop(until.await) };
+        if let Either::Left(_) = select(frames.next(), pin!(until)).await {
+            self.frames = None;
+            // A dying process closes its sockets one by one, and its listener may be the last.
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    async fn connect(&self) -> io::Result<Frames> {
+        let mut frames = framed(timeout(TUNING.reconnect, self.links.dial(&self.address)).await??);
+        if let Some(greeting) = &self.greeting {
+            exchange(&mut frames, greeting.clone()).await?;
+        }
+        Ok(frames)
+    }
+}
+
+async fn exchange(frames: &mut Frames, question: Bytes) -> io::Result<BytesMut> {
+    let round_trip = async {
+        frames.send(question).await?;
+        frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)?
+    };
+    timeout(TUNING.reconnect, round_trip).await?
+}

@@ -1,0 +1,237 @@
+//! A worker's signs of life: pings, probes and heartbeats.
+//!
+//! They have a thread and connections of their own, so that neither a long step nor a queue of
+//! frames makes a worker look dead. What they mean is up to [`Liveness`] and the coordinators.
+
+mod connection;
+mod cpu;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_cluster::{
+    Condition, Greeting, Liveness, Load, Member, ProgressCounter, Service, TUNING, View,
+};
+use epochwright_link::{Link, Links};
+use futures::{SinkExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, broadcast, oneshot, watch};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use self::connection::Connection;
+
+/// Stops when the last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct HealthReporter {
+    shared: Arc<Shared>,
+    runtime: Handle,
+    _running: Arc<oneshot::Sender<()>>,
+}
+
+struct Shared {
+    links: Links,
+    incarnation: u64,
+    started: Instant,
+    liveness: Mutex<Liveness>,
+    condition: Mutex<Condition>,
+    /// The kernel's statistics of the engine's thread.
+    schedstat: OnceLock<PathBuf>,
+    /// By the peer's incarnation.
+    pingers: Mutex<BTreeMap<u64, AbortHandle>>,
+    /// Changes when it is time to ping.
+    pings: watch::Sender<()>,
+    /// The incarnations of peers as they fall silent.
+    silent: broadcast::Sender<u64>,
+    /// There is something to say that should not wait for the next heartbeat.
+    urgent_update: Notify,
+}
+
+impl HealthReporter {
+    /// The worker must be listening already: a refused connection is taken for its death.
+    pub(crate) fn start(me: Member, links: Links, coordinators: Vec<String>) -> io::Result<Self> {
+        let shared = Arc::new(Shared {
+            links,
+            incarnation: me.incarnation,
+            started: Instant::now(),
+            liveness: Mutex::new(Liveness::new(me)),
+            condition: Mutex::default(),
+            schedstat: OnceLock::new(),
+            pingers: Mutex::default(),
+            pings: watch::Sender::default(),
+            silent: broadcast::Sender::new(64),
+            urgent_update: Notify::new(),
+        });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let heartbeats = watch::Sender::new(Bytes::new());
+        for address in coordinators {
+            runtime.spawn(Arc::clone(&shared).send_heartbeats(address, heartbeats.subscribe()));
+        }
+        runtime.spawn(Arc::clone(&shared).beat(heartbeats));
+        let (running, dropped) = oneshot::channel();
+        let handle = runtime.handle().clone();
+        std::thread::Builder::new()
+            .name("health".into())
+            .spawn(move || runtime.block_on(dropped))?;
+        Ok(Self { shared, runtime: handle, _running: Arc::new(running) })
+    }
+
+    /// Takes each view that counts, whether or not this worker is in it.
+    pub(crate) fn set_view(&self, view: &View) {
+        let mut liveness = self.shared.liveness.lock();
+        liveness.set_view(self.shared.started.elapsed(), view);
+        let mut pingers = self.shared.pingers.lock();
+        let mut former = std::mem::take(&mut *pingers);
+        for peer in liveness.watched() {
+            let pinger = former.remove(&peer.incarnation).unwrap_or_else(|| {
+                self.runtime.spawn(Arc::clone(&self.shared).ping(peer.clone())).abort_handle()
+            });
+            pingers.insert(peer.incarnation, pinger);
+        }
+        former.values().for_each(AbortHandle::abort);
+    }
+
+    pub(crate) fn set_load(&self, load: Load) {
+        self.shared.liveness.lock().set_load(load);
+    }
+
+    pub(crate) fn progress(&self) -> ProgressCounter {
+        self.shared.liveness.lock().progress()
+    }
+
+    pub(crate) fn silent_peers(&self) -> broadcast::Receiver<u64> {
+        self.shared.silent.subscribe()
+    }
+
+    pub(crate) fn condition(&self) -> Condition {
+        *self.shared.condition.lock()
+    }
+
+    pub(crate) fn report(&self, condition: Condition) {
+        let before = std::mem::replace(&mut *self.shared.condition.lock(), condition);
+        if (before.view, before.activity) != (condition.view, condition.activity) {
+            self.shared.urgent_update.notify_one();
+        }
+    }
+
+    /// Takes over a connection that began with [`Greeting::Probe`].
+    pub(crate) fn answer_probes(&self, mut link: Link) {
+        let answer = Bytes::copy_from_slice(&self.shared.incarnation.to_be_bytes());
+        // Moves it to this thread's reactor, because the one that it came from may be busy.
+        let moved = link.move_to(&self.runtime);
+        self.runtime.spawn(async move {
+            let mut frames = moved.map(|()| connection::framed(link)).ok()?;
+            loop {
+                frames.send(answer.clone()).await.ok()?;
+                if !matches!(timeout(TUNING.memory, frames.next()).await, Ok(Some(Ok(_)))) {
+                    return Some(());
+                }
+            }
+        });
+    }
+
+    /// The calling thread is the engine's.
+    pub(crate) fn watch_this_thread(&self) {
+        if let Ok(path) = std::fs::canonicalize("/proc/thread-self/schedstat") {
+            self.shared.schedstat.get_or_init(|| path);
+        }
+    }
+
+    /// `probe` makes any cheap request, and says whether the service answered. Probes overlap, so
+    /// that one that hangs does not hide the service's return.
+    pub(crate) fn watch<F>(&self, service: Service, probe: impl Fn() -> F + Send + 'static)
+    where
+        F: Future<Output = bool> + Send + 'static,
+    {
+        let (interval, limit) = service.interval_and_timeout();
+        let shared = Arc::clone(&self.shared);
+        self.runtime.spawn(async move {
+            loop {
+                let (shared, probe) = (Arc::clone(&shared), probe());
+                tokio::spawn(async move {
+                    if timeout(limit, probe).await == Ok(true) {
+                        shared.liveness.lock().service_answered(shared.started.elapsed(), service);
+                    }
+                });
+                sleep(interval).await;
+            }
+        });
+    }
+}
+
+impl Shared {
+    async fn beat(self: Arc<Self>, heartbeats: watch::Sender<Bytes>) {
+        let (mut is_urgent, mut engine) = (false, [Duration::ZERO; 2]);
+        loop {
+            let (condition, now) = (*self.condition.lock(), self.started.elapsed());
+            let tick = self.liveness.lock().tick(now, condition);
+            if tick.ping {
+                self.pings.send_replace(());
+            }
+            tick.fallen_silent.iter().for_each(|peer| _ = self.silent.send(*peer));
+            if tick.sprint {
+                let this = Arc::clone(&self);
+                tokio::task::spawn_blocking(move || {
+                    let slowdown = cpu::sprint();
+                    tracing::debug!(slowdown, "sprinted");
+                    this.liveness.lock().sprinted(slowdown);
+                    this.urgent_update.notify_one();
+                });
+            }
+            if tick.heartbeat || is_urgent {
+                let before = engine;
+                engine =
+                    self.schedstat.get().and_then(|it| cpu::ran_and_waited(it)).unwrap_or(before);
+                let mut liveness = self.liveness.lock();
+                liveness.worked(now, engine[0] - before[0], engine[1] - before[1]);
+                heartbeats.send_replace(liveness.heartbeat(now, condition).encode().into());
+            }
+            let due = Instant::now() + tick.sleep;
+            is_urgent = timeout_at(due, self.urgent_update.notified()).await.is_ok();
+            self.liveness.lock().overslept(self.started.elapsed(), due.elapsed());
+        }
+    }
+
+    /// Sends only the newest heartbeat, so none queue up for a coordinator that is frozen.
+    async fn send_heartbeats(
+        self: Arc<Self>,
+        address: String,
+        mut heartbeats: watch::Receiver<Bytes>,
+    ) {
+        let mut connection = Connection::to(self.links.clone(), address, None);
+        while heartbeats.changed().await.is_ok() {
+            let heartbeat = heartbeats.borrow_and_update().clone();
+            if let Ok((answer, round_trip)) = connection.request(heartbeat).await {
+                self.liveness.lock().coordinator_answered(round_trip, answer[..] == [1]);
+            }
+        }
+    }
+
+    async fn ping(self: Arc<Self>, peer: Member) {
+        let mut connection =
+            Connection::to(self.links.clone(), peer.address, Some(Greeting::Probe.encode().into()));
+        let mut pings = self.pings.subscribe();
+        loop {
+            let is_refused = match connection.request(Bytes::new()).await {
+                Ok((answer, round_trip)) if answer[..] == peer.incarnation.to_be_bytes() => {
+                    self.liveness.lock().peer_answered(peer.incarnation, round_trip);
+                    false
+                }
+                Ok(_) => true,
+                Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
+            };
+            if is_refused && self.liveness.lock().peer_refused(peer.incarnation) {
+                self.urgent_update.notify_one();
+            }
+            pings.mark_unchanged();
+            connection.idle_until(pings.changed()).await;
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Holds the engine thread when application code is about to end the process.
+//!
+//! A handler may do almost nothing, so it raises a flag and sleeps, and the watchdog does the rest.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{c_int, c_void};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use nix::errno::Errno;
+use nix::libc;
+use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
+
+use super::monitor::IN_APPLICATION;
+
+const FATAL: [Signal; 6] = {
+    use Signal::*;
+    [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGABRT]
+};
+const HANDLER_STACK_BYTES: usize = 128 << 10;
+/// The wreck may have taken the watchdog with it. Then the process ends as it would have.
+const HOLD_SECONDS: u32 = 10;
+
+static CRASHED: AtomicBool = AtomicBool::new(false);
+
+pub(super) fn has_crashed() -> bool {
+    CRASHED.load(Ordering::Acquire)
+}
+
+/// Must be called on the engine's thread, whose handlers need a stack for when its own is full.
+pub(super) fn set() -> nix::Result<()> {
+    let memory = vec![0u8; HANDLER_STACK_BYTES].leak();
+    let stack =
+        libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_flags: 0, ss_size: memory.len() };
+    let action =
+        SigAction::new(SigHandler::SigAction(on_signal), SaFlags::SA_ONSTACK, SigSet::empty());
+    // SAFETY: the stack is never freed, and both handlers are safe to run inside a signal.
+    unsafe {
+        Errno::result(libc::sigaltstack(&stack, std::ptr::null_mut()))?;
+        for signal in FATAL {
+            sigaction(signal, &action)?;
+        }
+        Errno::result(libc::atexit(hold)).map(drop)
+    }
+}
+
+extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
+    // SAFETY: the kernel passes a valid `info`, which has a sender if its code is not positive.
+    // The calls are all async-signal-safe.
+    unsafe {
+        // A signal from another process is no fault of the call.
+        if (*info).si_code > 0 || (*info).si_pid() == libc::getpid() {
+            hold();
+        }
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
+    }
+}
+
+extern "C" fn hold() {
+    if IN_APPLICATION.get() {
+        CRASHED.store(true, Ordering::Release);
+        nix::unistd::sleep(HOLD_SECONDS);
+    }
+}

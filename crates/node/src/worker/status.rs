@@ -1,0 +1,159 @@
+//! Keeps the [`Bulletin`] that the console asks for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use epochwright_cluster::worker::Observation;
+use epochwright_cluster::{Bulletin, ClosedSteps, HotEntity, Member, Recovery};
+use epochwright_engine::{Application, Sample};
+use parking_lot::Mutex;
+
+use super::timing::Straggler;
+
+const WINDOW: Duration = Duration::from_secs(2);
+/// A window stops taking samples at this many, and is then as long as that took.
+const WINDOW_SAMPLES: usize = 4096;
+const HOTTEST: usize = 8;
+const RECOVERIES: usize = 8;
+
+#[derive(Clone)]
+pub(super) struct StatusRecorder(Arc<Mutex<RecorderState>>);
+
+struct RecorderState {
+    application: Arc<dyn Application>,
+    started: Instant,
+    bulletin: Bulletin,
+    checkpoint: Option<Instant>,
+    /// Those of the last view in which this worker ran, and of the newest.
+    members: [Vec<Member>; 2],
+    /// The last whole one, and the one that is filling. They are counted only if someone asks.
+    windows: [Window; 2],
+}
+
+struct Window {
+    began: Instant,
+    length: Duration,
+    samples: Vec<Sample>,
+}
+
+impl Window {
+    fn open() -> Self {
+        Self { began: Instant::now(), length: Duration::ZERO, samples: Vec::new() }
+    }
+}
+
+impl StatusRecorder {
+    pub(super) fn new(application: Arc<dyn Application>) -> Self {
+        Self(Arc::new(Mutex::new(RecorderState {
+            application,
+            started: Instant::now(),
+            bulletin: Bulletin::default(),
+            checkpoint: None,
+            members: Default::default(),
+            windows: [Window::open(), Window::open()],
+        })))
+    }
+
+    /// Of the newest view.
+    pub(super) fn member(&self, incarnation: u64) -> Option<Member> {
+        let [_, newest] = &self.0.lock().members;
+        newest.iter().find(|member| member.incarnation == incarnation).cloned()
+    }
+
+    pub(super) fn worked(&self, time: Duration) {
+        self.0.lock().bulletin.busy_seconds += time.as_secs_f64();
+    }
+
+    pub(super) fn record_straggler(&self, straggler: &Straggler<'_>) {
+        let (step, peer) = (straggler.step.min(ClosedSteps::MAX_STEP), straggler.peer);
+        let all = &mut self.0.lock().bulletin.closed_steps;
+        let closed = match all.binary_search_by_key(&(step, peer), |it| (it.step, &it.peer)) {
+            Ok(index) => &mut all[index],
+            Err(index) => all
+                .insert_mut(index, ClosedSteps { step, peer: peer.into(), count: 0, seconds: 0.0 }),
+        };
+        closed.count += 1;
+        closed.seconds += straggler.margin.as_secs_f64();
+    }
+
+    pub(super) fn record(&self, observation: &Observation) {
+        let RecorderState {
+            started, bulletin, checkpoint, members: [ran, newest], windows, ..
+        } = &mut *self.0.lock();
+        match observation {
+            Observation::View(view) => {
+                newest.clone_from(&view.members);
+                bulletin
+                    .closed_steps
+                    .retain(|closed| newest.iter().any(|member| member.name == closed.peer));
+            }
+            Observation::Epoch { tally, .. } => {
+                bulletin.committed += tally.committed;
+                bulletin.aborted += tally.aborted;
+                bulletin.epochs += 1;
+                bulletin.steps += u64::from(tally.steps);
+                let steps = (tally.steps as usize).clamp(1, bulletin.epochs_by_steps.len());
+                bulletin.epochs_by_steps[steps - 1] += 1;
+                for (all, new) in bulletin.epochs_to_finish.iter_mut().zip(tally.epochs_to_finish) {
+                    *all += new;
+                }
+                let [whole, filling] = windows;
+                if filling.samples.len() < WINDOW_SAMPLES {
+                    filling.samples.extend_from_slice(&tally.samples);
+                    filling.length = filling.began.elapsed();
+                }
+                if filling.began.elapsed() > WINDOW {
+                    *whole = std::mem::replace(filling, Window::open());
+                }
+            }
+            Observation::Checkpoint(_) => *checkpoint = Some(Instant::now()),
+            Observation::Recovered(times) => {
+                // A worker's first view says nothing about who came or went.
+                let only_in = |these: &[Member], not: &[Member]| {
+                    let only =
+                        these.iter().filter(|member| !ran.is_empty() && !not.contains(member));
+                    only.map(|member| member.name.clone()).collect()
+                };
+                bulletin.recoveries.push(Recovery {
+                    view: times.view,
+                    at_seconds: started.elapsed().as_secs_f64(),
+                    left: only_in(ran, newest),
+                    joined: only_in(newest, ran),
+                    rollback: times.rollback,
+                    load: times.load,
+                    replay: times.replay,
+                });
+                bulletin.recoveries.drain(..bulletin.recoveries.len().saturating_sub(RECOVERIES));
+                ran.clone_from(newest);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn read(&self) -> Bulletin {
+        let notes = self.0.lock();
+        let mut bulletin = notes.bulletin.clone();
+        bulletin.uptime_seconds = notes.started.elapsed().as_secs_f64();
+        bulletin.checkpoint_age_seconds = notes.checkpoint.map(|at| at.elapsed().as_secs_f64());
+        let Window { length, samples, .. } = &notes.windows[0];
+        let (length, samples, application) = (*length, samples.clone(), notes.application.clone());
+        // The engine's thread must not wait for the counting.
+        drop(notes);
+
+        let mut counts = BTreeMap::<_, u32>::new();
+        for sample in &samples {
+            *counts.entry(sample.entity(&*application)).or_default() += 1;
+        }
+        let mut counts = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count > 2));
+        counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+        bulletin.hottest.extend(counts.into_iter().take(HOTTEST).map(|((entity, key), count)| {
+            HotEntity {
+                entity: entity.into(),
+                key: key.into(),
+                visits_per_second: f64::from(count * Sample::ONE_IN) / length.as_secs_f64(),
+            }
+        }));
+        bulletin
+    }
+}

@@ -1,0 +1,172 @@
+//! Spreads a cluster's writes to the store over time.
+//!
+//! Workers move in lockstep, so left alone they would all write at the same moment. Where the store
+//! shares disks or a network with the log, every append waits behind such a burst. So
+//! they take turns, without a word between them: first at a checkpoint, and then at merging.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use epochwright_engine::WorkerIndex;
+use epochwright_snapshot::Compaction;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// Workers take turns to store a checkpoint, as if the store took this many bytes a second.
+const TURN_BYTES: f64 = 100e6;
+/// All turns begin within this time, since what is not yet stored may have to be replayed.
+const TURNS: Duration = Duration::from_millis(250);
+/// A late checkpoint's turns take one part in this many, so each one after it is that much smaller.
+const LATE_TURNS_PART: u32 = 3;
+
+/// In each round a worker has one slot to begin a step of a merge. Checkpoints come before the first.
+const ROUND: Duration = Duration::from_millis(500);
+const FIRST_SLOT: Duration = Duration::from_millis(100);
+
+/// A compaction may read this many times as fast as checkpoints are written. One that falls behind
+/// merges more runs at once, and so needs less.
+const COMPACTION_FACTOR: f64 = 1.5;
+const LEAST_COMPACTION_BYTES: f64 = 2e6;
+const LEAST_COPYING_BYTES: f64 = 6e6;
+/// A sweep is paced to take no longer than this, however far behind it is. Every new view abandons
+/// the running one, so a longer one would never end while machines come and go.
+const MAX_SWEEP_TIME: Duration = Duration::from_secs(3);
+/// After this long without a checkpoint there are no calls to disturb.
+const IDLE: Duration = Duration::from_secs(2);
+const IDLE_COMPACTION_BYTES: f64 = 64e6;
+/// In a larger cluster those two rates are shared out, as the store is.
+const WORKERS_AT_FULL_RATE: f64 = 8.0;
+
+/// A store that takes longer over a checkpoint is busy. Compactions then slow down in proportion,
+/// because all that runs in the meantime would have to be replayed after a failure.
+const PROMPT_CHECKPOINT: Duration = Duration::from_millis(250);
+const MOST_SLOWDOWN: f64 = 2.0;
+
+#[derive(Clone)]
+pub(super) struct Pacer {
+    me: WorkerIndex,
+    workers: u16,
+    most_compaction_bytes: f64,
+    least_bytes: f64,
+    /// The rate that ends this job's sweep in time.
+    minor_rate: f64,
+    /// When the last checkpoint came, and the bytes a second that checkpoints have lately had.
+    recent: Arc<Mutex<(Instant, f64)>>,
+    slowdown: Arc<Mutex<f64>>,
+    /// The slots before this are taken.
+    free_from: Arc<Mutex<Instant>>,
+}
+
+impl Pacer {
+    pub(super) fn new(me: WorkerIndex, workers: u16, most_compaction_bytes: f64) -> Self {
+        Self {
+            me,
+            workers,
+            most_compaction_bytes,
+            least_bytes: LEAST_COMPACTION_BYTES,
+            minor_rate: 0.0,
+            recent: Arc::new(Mutex::new((Instant::now(), 0.0))),
+            slowdown: Arc::new(Mutex::new(1.0)),
+            free_from: Arc::new(Mutex::new(Instant::now())),
+        }
+    }
+
+    /// After a stall of the store, the next checkpoint holds all that ran meanwhile. Its turns then
+    /// include the encoding, and are spread over a part of the time that it covers. That is for
+    /// the sake of calls, so it must not bring their refusal nearer, or prolong it.
+    pub(super) fn before_encoding(&self, bytes: usize, leeway: Duration) -> Duration {
+        let covered = self.recent.lock().0.elapsed();
+        let turns = (covered.min(leeway) / LATE_TURNS_PART).saturating_sub(TURNS);
+        let turn = Duration::from_secs_f64(bytes as f64 / TURN_BYTES);
+        turn.min(turns / u32::from(self.workers)) * u32::from(self.me)
+    }
+
+    /// How long a checkpoint of this size waits for this worker's turn.
+    pub(super) fn before_checkpoint(&self, bytes: usize) -> Duration {
+        let (last, rate) = &mut *self.recent.lock();
+        let gap = std::mem::replace(last, Instant::now()).elapsed().max(TURNS);
+        *rate += (bytes as f64 / gap.as_secs_f64() - *rate) / 4.0;
+        let turn = Duration::from_secs_f64(bytes as f64 / TURN_BYTES);
+        turn.min(TURNS / u32::from(self.workers)) * u32::from(self.me)
+    }
+
+    pub(super) fn after_checkpoint(&self, took: Duration) {
+        *self.slowdown.lock() = took.div_duration_f64(PROMPT_CHECKPOINT).clamp(1.0, MOST_SLOWDOWN);
+    }
+
+    pub(super) fn allows_merging(&self) -> bool {
+        self.most_compaction_bytes > 0.0
+    }
+
+    pub(super) fn for_job(&self, job: &Compaction) -> Self {
+        let least_bytes = if job.mostly_copies() { LEAST_COPYING_BYTES } else { self.least_bytes };
+        Self { least_bytes, ..self.for_minor(job.minor_bytes()) }
+    }
+
+    fn for_minor(&self, bytes: u64) -> Self {
+        Self { minor_rate: bytes as f64 / MAX_SWEEP_TIME.as_secs_f64(), ..self.clone() }
+    }
+
+    /// When a compaction may begin. Every worker finds its own due at the same checkpoint.
+    pub(super) fn before_merging(&self, bytes: u64) -> Instant {
+        self.slot_after(self.rest(bytes).mul_f64(rand::random()))
+    }
+
+    /// When a compaction may go on, having read so much.
+    pub(super) fn after_merging(&self, bytes: u64) -> Instant {
+        let rest = self.rest(bytes).mul_f64(rand::random_range(0.5..1.5));
+        // Slots are half a round late on average, and too few for a rate above one step a round.
+        rest.checked_sub(ROUND / 2).map_or(Instant::now() + rest, |rest| self.slot_after(rest))
+    }
+
+    fn rest(&self, bytes: u64) -> Duration {
+        let (last, written) = *self.recent.lock();
+        let least = if last.elapsed() > IDLE { IDLE_COMPACTION_BYTES } else { self.least_bytes };
+        let least = least * (WORKERS_AT_FULL_RATE / f64::from(self.workers)).min(1.0);
+        let rate =
+            (written * COMPACTION_FACTOR).max(least).max(self.minor_rate) / *self.slowdown.lock();
+        Duration::from_secs_f64(bytes as f64 / rate.min(self.most_compaction_bytes))
+    }
+
+    /// Takes this worker's first free slot. Rounds are counted from the last checkpoint, which is
+    /// the one moment that all workers share.
+    fn slot_after(&self, rest: Duration) -> Instant {
+        let place = f64::from(self.me) / f64::from(self.workers);
+        let first = self.recent.lock().0 + FIRST_SLOT + (ROUND - FIRST_SLOT).mul_f64(place);
+        let mut free_from = self.free_from.lock();
+        let soonest = (Instant::now() + rest).max(*free_from);
+        let rounds = (soonest - first).div_duration_f64(ROUND).ceil();
+        let slot = first + ROUND.mul_f64(rounds);
+        *free_from = slot + ROUND / 2;
+        slot
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_checkpoint_takes_turns_only_within_its_leeway() {
+        let last = Pacer::new(7, 8, f64::INFINITY);
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        let wait = |leeway| last.before_encoding(1 << 30, Duration::from_secs(leeway)).as_secs();
+        assert_eq!([20, 6, 0].map(wait), [4, 1, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sweep_that_is_behind_takes_no_longer_unless_the_operator_limits_it() {
+        let rest = |limit| Pacer::new(0, 96, limit).for_minor(6_000_000).rest(6_000_000);
+        assert_eq!([f64::INFINITY, 1e6].map(rest), [MAX_SWEEP_TIME, Duration::from_secs(6)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn merges_that_are_due_together_never_begin_together() {
+        let paces = (0..8).map(|me| Pacer::new(me, 8, f64::INFINITY));
+        let lanes = paces.flat_map(|pacer| [(); 2].map(|()| pacer.before_merging(4 << 20)));
+        let mut starts = Vec::from_iter(lanes);
+        starts.sort();
+        assert!(starts[0] - Instant::now() >= FIRST_SLOT);
+        assert!(starts.windows(2).all(|pair| pair[1] - pair[0] >= Duration::from_millis(45)));
+    }
+}

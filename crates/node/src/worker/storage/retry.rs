@@ -1,0 +1,34 @@
+//! Waiting out a store that is away.
+
+use std::time::{Duration, Instant};
+
+use epochwright_snapshot::Error;
+use tokio::time::sleep;
+
+const COMPLAINT_GAP: Duration = Duration::from_secs(5);
+
+/// The pause between attempts.
+#[derive(Clone, Copy)]
+pub(super) struct Retry(pub(super) Duration);
+
+impl Retry {
+    /// Tries until the store gives an answer, good or bad.
+    pub(super) async fn until_available<T, F>(self, attempt: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut warned_at: Option<Instant> = None;
+        loop {
+            match attempt().await {
+                Err(error) if error.is_transient() => {
+                    if warned_at.is_none_or(|at| at.elapsed() > COMPLAINT_GAP) {
+                        tracing::warn!(%error, "waiting for the store");
+                        warned_at = Some(Instant::now());
+                    }
+                }
+                answer => return answer,
+            }
+            sleep(self.0).await;
+        }
+    }
+}

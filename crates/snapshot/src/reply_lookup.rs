@@ -1,0 +1,175 @@
+//! Finds old replies by their request IDs.
+//!
+//! A reply is in one of its partition's runs, and each run's index names the one block where it
+//! could be. The biggest runs are the likeliest, so many IDs are sought in those first, and in
+//! twice as many each round. A few IDs are sought everywhere at once.
+//!
+//! Replies can be large. So each question reserves the large blocks that are read for it, and then
+//! its reply, and is deferred if there is no room.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use epochwright_engine::{Recall, expiry};
+
+use crate::fetch::Extent;
+use crate::manifest::StackId;
+use crate::policy::runs;
+use crate::segment::{Blocks, Segment, block_bytes};
+use crate::{Error, Writer};
+
+/// About how many blocks the first round reads, unless there are more IDs.
+const FIRST_ROUND_BLOCKS: usize = 64;
+
+/// Each stack of replies: its runs, biggest first.
+type Runs = BTreeMap<StackId, Vec<Vec<Segment>>>;
+
+fn stack_of(recall: &Recall) -> StackId {
+    StackId { partition: recall.partition, kind: expiry::reply_kind(&recall.id) }
+}
+
+/// The indexes and blocks that were used lately, in two generations.
+#[derive(Default)]
+pub(crate) struct Cache {
+    young: BTreeMap<Extent, Bytes>,
+    young_bytes: u64,
+    old: BTreeMap<Extent, Bytes>,
+}
+
+impl Cache {
+    fn get(&mut self, extent: Extent, generation_bytes: u64) -> Option<Bytes> {
+        if let Some(bytes) = self.old.remove(&extent) {
+            self.insert(extent, bytes, generation_bytes);
+        }
+        self.young.get(&extent).cloned()
+    }
+
+    fn insert(&mut self, extent: Extent, bytes: Bytes, generation_bytes: u64) {
+        if self.young_bytes > generation_bytes {
+            (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
+        }
+        self.young_bytes += extent.bytes;
+        self.young.insert(extent, bytes);
+    }
+}
+
+impl Writer {
+    /// Fills in each reply that is in a checkpoint which this writer has inherited or stored.
+    pub async fn recall(&self, mut recalls: Vec<Recall>) -> Result<Vec<Recall>, Error> {
+        loop {
+            let runs = self.reply_runs(&recalls);
+            match self.search(&runs, &mut recalls).await {
+                // They were merged meanwhile, and clean-up has deleted the inputs.
+                Err(Error::Missing { object }) if !self.names(&object) => {}
+                outcome => return outcome.map(|()| recalls),
+            }
+        }
+    }
+
+    pub(crate) fn names(&self, object: &str) -> bool {
+        self.state.lock().manifest.objects.keys().any(|name| name.to_string() == object)
+    }
+
+    fn reply_runs(&self, recalls: &[Recall]) -> Runs {
+        let (state, mut all) = (self.state.lock(), Runs::new());
+        for id in recalls.iter().map(stack_of) {
+            all.entry(id).or_insert_with(|| {
+                let stack = state.manifest.partitions[&id.partition].get(&id.kind);
+                let mut runs =
+                    Vec::from_iter(stack.into_iter().flat_map(|s| runs(s).map(Vec::from)));
+                runs.sort_by_key(|run| Reverse(block_bytes(run)));
+                runs
+            });
+        }
+        all
+    }
+
+    async fn search(&self, runs: &Runs, recalls: &mut [Recall]) -> Result<(), Error> {
+        let (mut searched, mut width) = (0, FIRST_ROUND_BLOCKS.div_ceil(recalls.len().max(1)));
+        let is_open = |(_, it): &(usize, &Recall)| it.reply.is_none() && !it.is_deferred;
+        while runs.values().any(|runs| runs.len() > searched) {
+            let mut seekers: BTreeMap<Segment, Vec<usize>> = BTreeMap::new();
+            for (at, recall) in recalls.iter().enumerate().filter(is_open) {
+                let second = expiry::of(&recall.id);
+                for segment in runs[&stack_of(recall)].iter().skip(searched).take(width).flatten() {
+                    if segment.expiry.zip(second).is_none_or(|(it, second)| it.spans(second)) {
+                        seekers.entry(*segment).or_default().push(at);
+                    }
+                }
+            }
+            self.search_segments(&seekers, recalls).await?;
+            (searched, width) = (searched + width, 2 * width);
+        }
+        Ok(())
+    }
+
+    /// Each segment comes with the places in `recalls` of the IDs to seek in it.
+    async fn search_segments(
+        &self,
+        seekers: &BTreeMap<Segment, Vec<usize>>,
+        recalls: &mut [Recall],
+    ) -> Result<(), Error> {
+        let indexes = self.read(seekers.keys().map(Segment::index)).await?;
+        let mut candidates: BTreeMap<usize, Vec<Extent>> = BTreeMap::new();
+        for (segment, seekers) in seekers {
+            let index = segment.decode_index(&indexes[&segment.index()])?;
+            for &at in seekers {
+                let id = &recalls[at].id[..];
+                let block = index.get(index.partition_point(|block| &block.last[1..] < id));
+                if let Some(block) = block.filter(|block| &block.first[1..] <= id) {
+                    let (object, offset, bytes) = (segment.object, block.offset, block.bytes);
+                    candidates.entry(at).or_default().push(Extent { object, offset, bytes });
+                }
+            }
+        }
+        let usual = 2 * self.snapshots.tuning.block_bytes;
+        candidates.retain(|at, blocks| {
+            let large = blocks.iter().map(|block| block.bytes).filter(|bytes| *bytes > usual);
+            recalls[*at].reserve(large.sum::<u64>() as usize)
+        });
+        let blocks = self.read(candidates.values().flatten().copied()).await?;
+        for (at, extents) in candidates {
+            let (recall, mut found) = (&mut recalls[at], None);
+            for extent in extents {
+                let block = Blocks::open(extent, &blocks[&extent])?;
+                let mut entries = block.entries();
+                while let Some((key, reply)) =
+                    entries.next()?.filter(|(key, _)| key[1..] <= *recall.id)
+                {
+                    if key[1..] == recall.id {
+                        found = reply.map(Vec::from);
+                    }
+                }
+            }
+            if recall.reserve(found.as_ref().map_or(0, Vec::len)) {
+                recall.reply = found;
+            }
+        }
+        Ok(())
+    }
+
+    async fn read(
+        &self,
+        extents: impl Iterator<Item = Extent>,
+    ) -> Result<BTreeMap<Extent, Bytes>, Error> {
+        let tuning = &self.snapshots.tuning;
+        let (mut read, mut lacking) = (BTreeMap::new(), Vec::new());
+        for extent in extents {
+            match self.cache.lock().get(extent, tuning.slice_bytes) {
+                Some(bytes) => drop(read.insert(extent, bytes)),
+                None => lacking.push(extent),
+            }
+        }
+        lacking.sort_unstable();
+        lacking.dedup();
+        let fetched = self.snapshots.fetch_across(&lacking, 4 * tuning.block_bytes).await?;
+        for (extent, bytes) in lacking.into_iter().zip(fetched) {
+            // A copy, which does not keep the rest of its request alive.
+            let bytes = Bytes::copy_from_slice(&bytes);
+            self.cache.lock().insert(extent, bytes.clone(), tuning.slice_bytes);
+            read.insert(extent, bytes);
+        }
+        Ok(read)
+    }
+}

@@ -1,0 +1,144 @@
+//! The things that can be done to nodes, and which of them a cluster should survive.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use epochwright_local::{Manifest, Role};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Injection {
+    pub action: Action,
+    pub nodes: Vec<String>,
+    /// From the start of the round.
+    pub after: Duration,
+    /// If it is healed before the rest of the round is.
+    pub lasts: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Action {
+    Kill(Disk),
+    Freeze,
+    Throttle,
+    Delay,
+    Cut { peers: Vec<String>, loses: Direction },
+}
+
+/// What a killed node comes back with.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Disk {
+    Own,
+    Empty,
+    /// A copy from the start of the run.
+    Old,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Direction {
+    Both,
+    Outgoing,
+    Incoming,
+    /// Only what is sent to the ports on which it listens, so its own connections work.
+    Callers,
+}
+
+impl Injection {
+    pub(crate) fn loses_data(&self) -> bool {
+        matches!(self.action, Action::Kill(Disk::Empty | Disk::Old))
+    }
+
+    /// A replica that nobody can reach still fetches and stores records, and so helps make a majority.
+    fn leaves_a_follower(&self) -> bool {
+        matches!(self.action, Action::Cut { loses: Direction::Callers, .. })
+    }
+
+    pub(crate) fn needs_network(&self) -> bool {
+        matches!(self.action, Action::Delay | Action::Cut { .. })
+    }
+}
+
+/// What some harms, all in force at once, leave of a cluster.
+pub(crate) struct Damage<'a> {
+    manifest: &'a Manifest,
+    injections: &'a [Injection],
+}
+
+impl<'a> Damage<'a> {
+    pub(crate) fn of(injections: &'a [Injection], manifest: &'a Manifest) -> Self {
+        Self { manifest, injections }
+    }
+
+    /// Whether commits must resume without any healing.
+    pub(crate) fn is_survivable(&self) -> bool {
+        let can_move_partitions = self.spared(Role::Worker) > 0
+            && self.spared(Role::Coordinator) > 0
+            && self.hit(Role::Store) + self.hit(Role::Support) <= 1;
+        self.spared(Role::Log) > self.hit(Role::Log)
+            && self.spared(Role::Gateway) > 0
+            && (self.hit(Role::Worker) == 0 || can_move_partitions)
+    }
+
+    /// Whether the log has no majority, so that nothing may commit.
+    pub(crate) fn stops_the_log(&self) -> bool {
+        let gone = self.count(Role::Log, |injection| !injection.leaves_a_follower());
+        2 * gone >= self.manifest.with_role(Role::Log).count() || self.spared(Role::Log) == 0
+    }
+
+    pub(crate) fn touches_replicas(&self) -> bool {
+        [Role::Log, Role::Store, Role::Support].into_iter().any(|role| self.hit(role) > 0)
+    }
+
+    /// Whether no node is harmed twice, and no more data is lost than the contract allows.
+    pub(crate) fn is_fair(&self) -> bool {
+        let losses = |role| self.count(role, Injection::loses_data);
+        let mut seen = BTreeSet::new();
+        self.injections.iter().flat_map(|injection| &injection.nodes).all(|node| seen.insert(node))
+            && losses(Role::Log) <= self.manifest.with_role(Role::Log).count() / 2
+            && losses(Role::Store) <= 1
+    }
+
+    fn hit(&self, role: Role) -> usize {
+        self.count(role, |_| true)
+    }
+
+    fn spared(&self, role: Role) -> usize {
+        self.manifest.with_role(role).count() - self.hit(role)
+    }
+
+    fn count(&self, role: Role, counts: fn(&Injection) -> bool) -> usize {
+        let is_hit = |name| {
+            self.injections
+                .iter()
+                .any(|injection| counts(injection) && injection.nodes.contains(name))
+        };
+        self.manifest.with_role(role).filter(|node| is_hit(&node.name)).count()
+    }
+}
+
+impl fmt::Display for Injection {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let list = |nodes: &[String]| match nodes.len() {
+            ..=6 => nodes.join(" "),
+            many => format!("{many} nodes"),
+        };
+        let nodes = list(&self.nodes);
+        match &self.action {
+            Action::Kill(Disk::Own) => write!(f, "kill {nodes}"),
+            Action::Kill(Disk::Empty) => write!(f, "kill and wipe {nodes}"),
+            Action::Kill(Disk::Old) => write!(f, "kill {nodes}, to return with an old disk"),
+            Action::Freeze => write!(f, "freeze {nodes}"),
+            Action::Throttle => write!(f, "leave {nodes} a tenth of the processor"),
+            Action::Delay => write!(f, "delay the packets of {nodes}"),
+            Action::Cut { peers, loses } => {
+                let arrow = match loses {
+                    Direction::Both => "<->",
+                    Direction::Outgoing => "->",
+                    Direction::Incoming => "<-",
+                    Direction::Callers => "<- connections opened by",
+                };
+                write!(f, "cut {nodes} {arrow} {}", list(peers))
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Lets the other nodes read this one's disk and its lookout's report, while it waits and while Kafka runs.
+//!
+//! Kafka's own protocol would not do: a broker answers nothing until a majority of the controllers
+//! is up, and the one who asks is kept from making that majority.
+//!
+//! Invariant: a survey shows every confirmed record that the disk held when it was asked for, or
+//! fails. Files that change meanwhile can only make it fail.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use epochwright_local::folder::read_json;
+use epochwright_local::wait_until;
+use serde::{Deserialize, Serialize};
+
+use super::Peer;
+use super::leadership::Leadership;
+use super::log::{CONTROLLERS, Log, Part, is_part};
+use super::watchdog::{self, Report};
+use crate::daemon::Lifetime;
+
+/// How long either side may be silent.
+const TIMEOUT: Duration = Duration::from_secs(5);
+const REPORT_TIMEOUT: Duration = Duration::from_millis(100);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+const MAX_REQUEST_BYTES: u64 = 1024;
+
+/// Where a controller notes its epoch and its vote, beside its log.
+pub(super) const VOTE: &str = "quorum-state";
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Report,
+    DiskInventory,
+    File { log: String, file: String, size: u64 },
+}
+
+/// What a disk holds. Logs go by the names of their folders: `TOPIC-PARTITION`.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct DiskInventory {
+    pub(super) logs: BTreeMap<String, Log>,
+    pub(super) last_led: BTreeMap<String, i32>,
+    pub(super) voters: BTreeMap<usize, u128>,
+    pub(super) election: Option<Election>,
+}
+
+/// The latest that a controller has heard of, as it notes it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct Election {
+    pub(super) leader_epoch: i32,
+    pub(super) leader_id: i32,
+}
+
+pub(super) struct LogServer {
+    listener: TcpListener,
+    data: PathBuf,
+}
+
+impl LogServer {
+    pub(super) fn open(me: &Peer, data: PathBuf) -> anyhow::Result<LogServer> {
+        let address = me.log_server().resolve()?;
+        // The last one may outlive its node, by as long as it waits for a silent caller.
+        let mut bound = Err(io::ErrorKind::AddrInUse.into());
+        wait_until(3 * TIMEOUT, || {
+            bound = TcpListener::bind(address);
+            !bound.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
+        });
+        let listener = bound.with_context(|| format!("cannot listen on {address}"))?;
+        listener.set_nonblocking(true)?;
+        Ok(LogServer { listener, data })
+    }
+
+    pub(super) fn serve(&self, lifetime: &Lifetime) {
+        thread::scope(|scope| {
+            while lifetime.lasts() {
+                match self.listener.accept() {
+                    // After a failure, the one who asked will ask again.
+                    Ok((socket, _)) => _ = scope.spawn(move || self.answer(&socket)),
+                    Err(_) => thread::sleep(ACCEPT_PAUSE),
+                }
+            }
+        });
+    }
+
+    fn answer(&self, mut socket: &TcpStream) -> anyhow::Result<()> {
+        socket.set_read_timeout(Some(TIMEOUT))?;
+        socket.set_write_timeout(Some(TIMEOUT))?;
+        let mut request = String::new();
+        BufReader::new(socket.take(MAX_REQUEST_BYTES)).read_line(&mut request)?;
+        match serde_json::from_str(&request)? {
+            Request::Report => {
+                socket.write_all(&serde_json::to_vec(&watchdog::report().clone())?)?
+            }
+            Request::DiskInventory => {
+                // A large disk takes long to read. Spaces show progress, and JSON ignores them.
+                let inventory = DiskInventory::take(&self.data, || socket.write_all(b" "));
+                let inventory = inventory.map_err(|error| format!("{error:#}"));
+                socket.write_all(&serde_json::to_vec(&inventory)?)?;
+            }
+            Request::File { log, file, size } => {
+                ensure!(is_log(&log) && is_part(&file), "that is not for lending");
+                io::copy(&mut File::open(self.data.join(log).join(file))?.take(size), &mut socket)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl DiskInventory {
+    fn take(
+        data: &Path,
+        mut progress: impl FnMut() -> io::Result<()>,
+    ) -> anyhow::Result<DiskInventory> {
+        let (mut inventory, mut leadership) = (DiskInventory::default(), Leadership::default());
+        if !data.try_exists()? {
+            return Ok(inventory);
+        }
+        let high_watermarks = high_watermarks(data);
+        for entry in fs::read_dir(data)?.collect::<Result<Vec<_>, _>>()? {
+            let (folder, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
+            if !is_log(&name) {
+                continue;
+            }
+            let inode = folder.metadata()?.ino();
+            let confirmed = high_watermarks.get(&name).copied().unwrap_or(0);
+            let log = Log::read(&folder, confirmed, |file, bytes| {
+                progress()?;
+                if name == CONTROLLERS { leadership.learn(file, bytes) } else { Ok(()) }
+            });
+            ensure!(folder.metadata()?.ino() == inode, "{name} was just replaced");
+            let log = log.with_context(|| format!("cannot read {}", folder.display()))?;
+            inventory.logs.insert(name, log);
+        }
+        (inventory.last_led, inventory.voters) = (leadership.last_led(), leadership.voters);
+        inventory.election = read_json(&data.join(CONTROLLERS).join(VOTE))?;
+        Ok(inventory)
+    }
+}
+
+/// Kafka notes them every few seconds. Without them there is only less proof.
+fn high_watermarks(data: &Path) -> BTreeMap<String, i64> {
+    let notes = fs::read_to_string(data.join("replication-offset-checkpoint")).unwrap_or_default();
+    let entry = |line: &str| {
+        let (partition, offset) = line.rsplit_once(' ')?;
+        Some((partition.replace(' ', "-"), offset.parse().ok()?))
+    };
+    notes.lines().filter_map(entry).collect()
+}
+
+fn is_log(name: &str) -> bool {
+    let index = name.rsplit_once('-').map(|(_, index)| index.parse::<u32>());
+    !name.contains('/') && index.is_some_and(|index| index.is_ok())
+}
+
+pub(super) fn inventory(peer: &Peer) -> anyhow::Result<DiskInventory> {
+    let inventory: Result<DiskInventory, String> =
+        serde_json::from_slice(&ask(peer, &Request::DiskInventory, TIMEOUT)?)?;
+    let inventory = inventory.map_err(|error| anyhow!(error))?;
+    let is_sound = |(name, log): (&String, &Log)| {
+        is_log(name) && log.parts.iter().all(|part| is_part(&part.file))
+    };
+    ensure!(inventory.logs.iter().all(is_sound), "it names files that are no part of a log");
+    Ok(inventory)
+}
+
+pub(super) fn borrow(peer: &Peer, log: &str, part: &Part) -> anyhow::Result<Vec<u8>> {
+    let (file, size) = (part.file.clone(), part.size as u64);
+    let bytes =
+        ask(peer, &Request::File { log: log.to_owned(), file: file.clone(), size }, TIMEOUT)?;
+    ensure!(Part::new(file, &bytes) == *part, "{} has changed at {peer}", part.file);
+    Ok(bytes)
+}
+
+pub(super) fn report(peer: &Peer) -> Option<Report> {
+    serde_json::from_slice(&ask(peer, &Request::Report, REPORT_TIMEOUT).ok()?).ok()
+}
+
+fn ask(peer: &Peer, request: &Request, timeout: Duration) -> anyhow::Result<Vec<u8>> {
+    let mut socket = peer.log_server().connect(timeout)?;
+    socket.write_all((serde_json::to_string(request)? + "\n").as_bytes())?;
+    let mut answer = Vec::new();
+    socket.read_to_end(&mut answer)?;
+    Ok(answer)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+    use crate::daemon::kill_with_parent;
+
+    /// Until a new process becomes its program, it holds every socket of the one that started it.
+    #[test]
+    fn opens_while_other_threads_start_programs() {
+        let start_programs = |lifetime: &Lifetime| {
+            while lifetime.lasts() {
+                kill_with_parent(&mut Command::new("true")).status().unwrap();
+            }
+        };
+        Lifetime::during(start_programs, || {
+            for host in 0..50_000 {
+                let me = format!("127.{}.{}.3:12000", host / 256, host % 256).parse().unwrap();
+                LogServer::open(&me, PathBuf::new()).unwrap();
+            }
+        });
+    }
+}
