@@ -1,4 +1,4 @@
-//! Gathering calls into batches, and seeing each batch through.
+//! Groups calls into batches, and sends each batch until all its calls are answered.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,11 +19,11 @@ const LINGER: Duration = Duration::from_millis(1);
 
 type Answer = oneshot::Sender<Result<Reply, Error>>;
 
-/// A call whose caller is waiting.
+/// A call whose caller is waiting for the reply.
 pub(crate) struct PendingCall {
     call: Call,
     answer: Answer,
-    /// An attempt so far may take effect.
+    /// Whether an earlier attempt may have reached the cluster, and so may take effect.
     in_doubt: bool,
 }
 
@@ -39,7 +39,8 @@ impl PendingCall {
 
     fn finish(self, reply: Reply) {
         let id = self.call.id().to_owned();
-        // A rejection speaks only for its own attempt, unless the ID is known to be another call's.
+        // A rejection applies only to its own attempt, unless it says that the ID belongs to
+        // another call.
         let doubtful = self.in_doubt && !self.call.is_read && reply.outcome == Outcome::Rejected;
         let answer = if reply.has_expired() {
             Err(reply.rejection())
@@ -72,7 +73,7 @@ async fn make_batches(mut queue: mpsc::Receiver<PendingCall>, gateways: &Arc<Gat
         if !backlogged && slots.available_permits() < BATCHES_IN_FLIGHT {
             sleep(LINGER).await;
         }
-        let slot = slots.clone().acquire_owned().await.expect("it is never closed");
+        let slot = slots.clone().acquire_owned().await.expect("the semaphore is never closed");
 
         let mut batch = Batch::default();
         let mut calls = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
@@ -87,13 +88,13 @@ async fn make_batches(mut queue: mpsc::Receiver<PendingCall>, gateways: &Arc<Gat
 
 #[derive(Default)]
 struct Batch {
-    /// Those without an answer, by ID.
+    /// The calls that have no reply yet, by ID.
     calls: HashMap<String, PendingCall>,
     bytes: usize,
 }
 
 impl Batch {
-    /// Hands the call back if it must go in another batch.
+    /// Adds the call, or returns it if it must go in another batch.
     fn add(&mut self, pending: PendingCall) -> Option<PendingCall> {
         self.bytes += pending.call.bytes();
         let full = self.calls.len() == BATCH_CALLS || self.bytes > BATCH_BYTES;
@@ -127,7 +128,7 @@ impl Batch {
         let status = response.status();
         let parse = |line: &[u8]| {
             serde_json::from_slice::<Reply>(line)
-                .map_err(|_| format!("a {status} that does not come from a gateway"))
+                .map_err(|_| format!("got a {status} response that is not from a gateway"))
         };
 
         if status != StatusCode::OK {

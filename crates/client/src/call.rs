@@ -1,4 +1,4 @@
-//! A call, ready to be a line of a batch.
+//! A call, serialized as one line of a batch.
 
 use std::time::{Duration, SystemTime};
 
@@ -25,7 +25,7 @@ struct Rest<'a, A> {
 }
 
 impl Call {
-    /// It gets a random ID. `arguments` must serialize to a JSON object.
+    /// Creates a call with a random ID. `arguments` must serialize to a JSON object.
     pub fn new(
         entity: &str,
         key: &str,
@@ -39,21 +39,22 @@ impl Call {
         Ok(Self { id: random_id(), rest, yields_to_overload: false, is_read: false })
     }
 
-    /// Calls with the same ID take effect once, whoever sends them and whenever.
+    /// Sets the request ID. Calls with the same ID take effect once, whoever sends them and
+    /// whenever.
     #[must_use]
     pub fn with_id(self, id: impl Into<String>) -> Self {
         Self { id: id.into(), ..self }
     }
 
-    /// If the cluster says `overloaded`, that is this call's reply, and it is not sent again. As
-    /// after any `retry`, it may still take effect.
+    /// Turns off retries on overload: if the cluster answers `overloaded`, that is this call's
+    /// reply. As after any `retry`, the call may still take effect.
     #[must_use]
     pub fn unless_overloaded(self) -> Self {
         Self { yields_to_overload: true, ..self }
     }
 
-    /// Gives it a new ID that expires after `lifetime`, by this machine's clock. From then on the
-    /// cluster keeps nothing of the ID, and the call's outcome can no longer be asked for.
+    /// Gives the call a new ID that expires after `lifetime`, by this machine's clock. After that
+    /// the cluster forgets the ID, and the call's outcome can no longer be looked up.
     #[must_use]
     pub fn with_lifetime(self, lifetime: Duration) -> Self {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -61,14 +62,15 @@ impl Call {
         self.with_id(format!("until:{second}:{}", random_id()))
     }
 
-    /// Has it sent as a read, which is quicker and leaves nothing in the cluster. If the function would
-    /// change anything, it is rejected with `not_read_only`. Its ID is then only a label.
+    /// Sends the call as a read, which is faster and leaves nothing in the cluster. If the function
+    /// would change anything, the read is rejected with `not_read_only`. A read's ID is only a
+    /// label.
     #[must_use]
     pub fn into_read(self) -> Self {
         Self { is_read: true, ..self }
     }
 
-    /// The request ID that the call is sent with, however often that is.
+    /// The request ID, which is the same in every attempt.
     pub fn id(&self) -> &str {
         &self.id
     }
@@ -77,7 +79,8 @@ impl Call {
         self.id.len() + self.rest.len()
     }
 
-    /// The ID comes first, so that the gateway can name it whatever is wrong with the rest.
+    /// Writes the ID first, so that the gateway can name it even if the rest of the line is
+    /// invalid.
     pub(crate) fn write_line(&self, body: &mut Vec<u8>) {
         body.extend_from_slice(b"{\"id\":");
         serde_json::to_writer(&mut *body, &self.id).expect("a vector takes any write");

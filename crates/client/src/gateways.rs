@@ -1,4 +1,4 @@
-//! Which gateway to try next, and when.
+//! Chooses the gateway for each attempt, and the pause before it.
 
 use std::convert::Infallible;
 use std::error::Error as _;
@@ -60,7 +60,7 @@ impl Gateways {
         if let Some(file) = ca {
             http = http.tls_certs_only(certificates(file)?);
         } else if all.iter().all(|gateway| gateway.url.scheme() == "http") {
-            // The system's certificates take time to load, and a small container has none.
+            // Loading the system's certificates is slow, and a small container has none.
             http = http.tls_certs_only([]);
         }
         let http = http.pool_idle_timeout(IDLE_CONNECTION).build();
@@ -85,7 +85,8 @@ impl Gateways {
         self.liveness.watch(probe).await
     }
 
-    /// The first from `start` on that is not silent and, if possible, not shunned.
+    /// The first gateway from `start` on that is not silent and, if possible, has not failed
+    /// recently.
     fn usable_from(&self, start: usize) -> usize {
         let (count, now) = (self.all.len(), Instant::now());
         let is_avoided = |index: usize| *self.all[index].avoid_until.lock() > now;
@@ -109,7 +110,7 @@ impl Gateway {
     }
 }
 
-/// One request's way round the gateways.
+/// The attempts of one request, which go to each gateway in turn.
 pub(crate) struct Attempts<'a> {
     gateways: &'a Gateways,
     next: usize,
@@ -121,7 +122,7 @@ impl<'a> Attempts<'a> {
         Self { gateways, next: gateways.turn.fetch_add(1, Relaxed), made: 0 }
     }
 
-    /// Pauses first, unless this is the first, and longer each time.
+    /// Returns the next attempt. Retries wait first, with exponential backoff.
     pub(crate) async fn next(&mut self) -> Attempt<'a> {
         if self.made > 0 {
             let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.made - 1));
@@ -142,7 +143,7 @@ pub(crate) struct Attempt<'a> {
     silence: Duration,
 }
 
-/// Why an attempt broke off.
+/// Why an attempt failed.
 pub(crate) struct AttemptError {
     pub(crate) cause: String,
     pub(crate) may_have_arrived: bool,
@@ -170,16 +171,19 @@ impl Attempt<'_> {
         Ok((response.status(), self.await_part(response.bytes()).await?.into()))
     }
 
-    /// Waits for the next part of the response, for as long as a gateway may be silent.
+    /// Waits for the next part of the response, until the gateway has been silent for too long.
     pub(crate) async fn await_part<T>(
         &self,
         part: impl Future<Output = reqwest::Result<T>>,
     ) -> Result<T, AttemptError> {
         let part = timeout(self.silence, self.gateways.liveness.unless_silent(self.index, part));
-        let part = part.await.map_err(|_| format!("silent for {:?}", self.silence))?;
-        part.ok_or_else(|| "silent, while other gateways answer".to_owned())?.map_err(|error| {
-            AttemptError { cause: root_cause(&error), may_have_arrived: !error.is_connect() }
-        })
+        let part = part.await.map_err(|_| format!("no response for {:?}", self.silence))?;
+        part.ok_or_else(|| "no response, while other gateways answer".to_owned())?.map_err(
+            |error| AttemptError {
+                cause: root_cause(&error),
+                may_have_arrived: !error.is_connect(),
+            },
+        )
     }
 
     pub(crate) fn failed(&self, cause: &str) {
@@ -187,7 +191,7 @@ impl Attempt<'_> {
         self.note(cause);
     }
 
-    /// The gateway works, but said `retry`.
+    /// Records that the gateway works but answered `retry`.
     pub(crate) fn postponed(&self, problem: &Problem) {
         self.note(&problem.code);
     }

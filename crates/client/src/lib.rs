@@ -1,18 +1,18 @@
-//! A client that makes request IDs, batches and retries by itself.
+//! A client that generates request IDs, batches calls and retries them.
 //!
-//! Calls wait in one queue. A task cuts it into batches: at once while nothing is in flight, and
-//! otherwise after a moment, so that a lone call loses no time and a crowd shares requests. Each
-//! batch then goes from gateway to gateway until every call in it has an answer or has been given
-//! up on.
+//! Calls wait in one queue, and a background task takes batches from it. The task sends a batch at
+//! once if none is in flight, and otherwise waits briefly for more calls. A single call therefore
+//! loses no time, while concurrent calls share HTTP requests. Each batch is sent to one gateway
+//! after another until every call in it is answered or has timed out.
 //!
 //! Invariants:
 //!
-//! - A call keeps its ID through every attempt, so it takes effect at most once.
-//! - [`Error::Aborted`] and [`Error::Rejected`] mean that no attempt had any effect. Whenever one
-//!   may have had, the error is [`Error::Unknown`], with the ID to ask about.
-//! - No batch has an ID twice, since replies are told apart by ID alone.
+//! - A call keeps its ID in every attempt, so it takes effect at most once.
+//! - [`Error::Aborted`] and [`Error::Rejected`] mean that no attempt had any effect. If an attempt
+//!   may have had one, the error is [`Error::Unknown`], which contains the ID to look up.
+//! - No batch contains an ID twice, because replies are matched to calls by ID.
 //!
-//! Left out: calls that are in flight together have no order. Await one to have it before another.
+//! Calls that are in flight together are not ordered. To order two calls, await the first.
 
 #![warn(missing_docs)]
 
@@ -43,7 +43,7 @@ pub use crate::reply::{Error, Outcome, Problem, Reply};
 /// Beyond this many, a call waits for room in its caller's own task.
 const QUEUED_CALLS: usize = 10_000;
 
-/// All that can be chosen about a [`Client`], besides its gateways.
+/// The options of a [`Client`].
 #[derive(Clone)]
 pub struct Options {
     /// The cluster's bearer token, if it has one.
@@ -52,8 +52,8 @@ pub struct Options {
     pub ca: Option<PathBuf>,
     /// How long to keep trying before giving up with [`Error::Unknown`].
     pub timeout: Duration,
-    /// The request IDs that the client makes expire after this long, and the cluster then forgets
-    /// them. Without it, the cluster keeps every reply for ever.
+    /// If set, the request IDs that the client generates expire after this long, and the cluster
+    /// then forgets them. Otherwise the cluster keeps every reply forever.
     pub id_lifetime: Option<Duration>,
 }
 
@@ -63,7 +63,7 @@ impl Default for Options {
     }
 }
 
-/// A connection to one cluster. Clones share their batches, so make one and clone it.
+/// A connection to one cluster. Clones share their batches, so create one client and clone it.
 #[derive(Clone)]
 pub struct Client {
     gateways: Arc<Gateways>,
@@ -73,7 +73,8 @@ pub struct Client {
 }
 
 impl Client {
-    /// Takes base URLs, such as `http://127.0.0.1:7400`. It needs a tokio runtime, but no network yet.
+    /// Creates a client from base URLs, such as `http://127.0.0.1:7400`. It must be called inside a
+    /// tokio runtime, and does not connect yet.
     pub fn new(gateways: impl IntoIterator<Item: AsRef<str>>) -> Result<Self, Error> {
         Self::with_options(gateways, Options::default())
     }
@@ -111,7 +112,7 @@ impl Client {
         self.send(Call::new(entity, key, function, &arguments)?.into_read()).await?.into_result()
     }
 
-    /// Makes a call with a new request ID, which has the lifetime that the [`Options`] give.
+    /// Creates a call with a new request ID, which has the lifetime set in the [`Options`].
     pub fn prepare(
         &self,
         entity: &str,
@@ -123,7 +124,7 @@ impl Client {
         Ok(self.id_lifetime.into_iter().fold(call, Call::with_lifetime))
     }
 
-    /// Like [`call`](Self::call), with a choice of ID and the whole reply.
+    /// Like [`call`](Self::call), but sends a prepared call and returns the whole reply.
     ///
     /// Dropping the future stops the retries, but the call may still take effect.
     pub async fn send(&self, call: Call) -> Result<Reply, Error> {

@@ -1,12 +1,13 @@
-//! Telling a frozen gateway from a paused cluster.
+//! Distinguishes a frozen gateway from a paused cluster.
 //!
-//! To a waiting request both look the same. But sending every late call again would double the
-//! load of a cluster that is only slow. So a late request has its gateway probed, with a question
-//! that needs no cluster. The gateway is *silent* if nothing at all comes from it, while another
-//! answers a probe that was sent later. Its requests then move, and it gets no more until it
-//! answers. A slow network or a stalled client delays both probes, and blames nobody.
+//! Both look the same to a waiting request, but resending every late call would double the load on
+//! a cluster that is only slow. So when a request is late, the client probes its gateway with a
+//! health check that does not involve the cluster. The gateway counts as *silent* if nothing at all
+//! arrives from it while another gateway answers a later probe. Its requests then move to other
+//! gateways, and it gets no new ones until it answers. A slow network or a stalled client delays
+//! both probes, so no gateway is blamed.
 //!
-//! Invariant: the last gateway to have answered a probe is not silent, so one is always left.
+//! Invariant: the gateway that last answered a probe is not silent, so one is always usable.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -24,8 +25,8 @@ const HEAD_START: Duration = Duration::from_millis(140);
 /// The time that one probe may take, and the pause after one that failed.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Which of some gateways are silent. [`Client`](crate::Client) has its own; this is public for
-/// programs that make their own HTTP requests.
+/// Tracks which gateways are silent. [`Client`](crate::Client) uses one internally. It is public
+/// for programs that make their own HTTP requests.
 pub struct Liveness(Vec<Gateway>);
 
 #[derive(Default)]
@@ -36,7 +37,7 @@ struct Gateway {
 }
 
 impl Liveness {
-    /// For this many gateways, numbered from 0. None is silent at first.
+    /// Tracks this many gateways, numbered from 0. None is silent at first.
     pub fn new(gateways: usize) -> Self {
         Self((0..gateways).map(|_| Gateway::default()).collect())
     }
@@ -46,7 +47,7 @@ impl Liveness {
         *self.0[gateway].is_silent.borrow()
     }
 
-    /// Notes that some part of a response has come.
+    /// Records that part of a response has arrived from the gateway.
     pub fn heard(&self, gateway: usize) {
         self.0[gateway].was_heard.store(true, Relaxed);
     }
@@ -72,7 +73,8 @@ impl Liveness {
         }
     }
 
-    /// Sends the probes, until it is dropped. `probe` says whether `/healthz` gave any response.
+    /// Sends probes until the future is dropped. `probe` returns whether `/healthz` gave any
+    /// response.
     pub async fn watch<F: Future<Output = bool>>(&self, probe: impl Fn(usize) -> F) -> Infallible {
         if self.0.len() > 1 {
             join_all((0..self.0.len()).map(|index| self.watch_one(index, &probe))).await;

@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 
-/// A reply, as the HTTP API has it. A client hands out one that says `retry` only for
+/// A reply from the HTTP API. The client returns a `retry` reply only for
 /// [`Call::unless_overloaded`](crate::Call::unless_overloaded).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply {
@@ -20,7 +20,7 @@ pub struct Reply {
     /// The reason, if the call did not commit.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
-    /// Its place in the serial order, unless it was rejected.
+    /// The call's position in the serial order, unless it was rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub position: Option<Vec<i64>>,
 }
@@ -29,7 +29,7 @@ fn even_null<'a, D: Deserializer<'a>>(field: D) -> Result<Option<Box<RawValue>>,
     Box::deserialize(field).map(Some)
 }
 
-/// What became of a call.
+/// The outcome of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Outcome {
@@ -76,13 +76,13 @@ pub enum Error {
         /// What went wrong with the last attempt.
         cause: String,
     },
-    /// A read or a question, which has no effects, got no answer in time.
+    /// A read, lookup or status request got no answer in time. These have no effects.
     #[error("no gateway answered in time ({0})")]
     Unreachable(String),
     /// The call committed, but its result does not fit the type asked for.
     #[error("the call committed, but its result does not fit the type asked for: {0}")]
     UnreadableResult(String),
-    /// Nothing was sent.
+    /// The client was used incorrectly, and nothing was sent.
     #[error("{0}")]
     Usage(String),
 }

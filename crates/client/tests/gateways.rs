@@ -15,7 +15,7 @@ use tokio::net::TcpListener;
 
 type Batches = Arc<Mutex<Vec<Vec<Value>>>>;
 
-/// `answer` gets the number of the batch, and its lines.
+/// Starts a gateway whose `answer` function gets each batch's number and lines.
 async fn gateway(answer: fn(usize, &[Value]) -> (StatusCode, String)) -> (String, Batches) {
     let batches = Batches::default();
     let seen = batches.clone();
@@ -50,7 +50,7 @@ async fn call(client: &Client, n: u64) -> Result<u64, Error> {
 }
 
 #[tokio::test]
-async fn a_crowd_shares_batches_and_each_call_gets_its_own_reply() {
+async fn concurrent_calls_share_batches_and_each_gets_its_own_reply() {
     let (url, batches) = gateway(echo_all).await;
     let client = Client::new([url]).unwrap();
     let results = join_all((0..25_000).map(|n| call(&client, n))).await;
@@ -97,7 +97,7 @@ async fn a_call_may_ask_not_to_be_sent_again_to_an_overloaded_cluster() {
 }
 
 #[tokio::test]
-async fn dead_and_frozen_gateways_are_passed_over() {
+async fn dead_and_frozen_gateways_are_skipped() {
     let (live, _) = gateway(echo_all).await;
     let frozen = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let frozen_url = format!("http://{}", frozen.local_addr().unwrap());
@@ -107,7 +107,7 @@ async fn dead_and_frozen_gateways_are_passed_over() {
     }
 }
 
-/// Each call has less time than the client would give a gateway whose silence it could not explain.
+/// Each call's timeout is shorter than the client's response timeout, so only probing can save it.
 #[tokio::test]
 async fn calls_leave_a_frozen_gateway_without_waiting_for_a_timeout() {
     let (live, batches) = gateway(echo_all).await;

@@ -1,10 +1,12 @@
-//! Which requests get in: the bounds on all that a gateway holds for its clients.
+//! Bounds the calls and the memory that a gateway holds for its clients.
 //!
-//! The *backlog* is the calls that were let in and are not yet answered, including those whose
-//! clients gave up while they still lie in the log. Its bound is large, so that bursts and pauses
-//! cost only time. Overload is for the workers to find, and the [`Throttle`] follows what they say.
+//! The *backlog* is the calls that were accepted and are not yet answered. It includes calls that
+//! are still in the log after their clients gave up. Its limit is large, so that bursts and pauses
+//! only cost time. Detecting overload is the workers' job, and the [`Throttle`] acts on their
+//! replies.
 //!
-//! A request is let in whole if the backlog is below the bound, so the largest batch always fits.
+//! If the backlog is below its limit, a whole request is accepted, so the largest batch always
+//! fits.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,7 +19,7 @@ use crate::limits;
 use crate::outcome::Refusal;
 use crate::throttle::Throttle;
 
-/// A count of something that is held for clients.
+/// A count of calls or bytes that are held for clients.
 #[derive(Default)]
 pub(crate) struct Budget(Arc<AtomicUsize>);
 
@@ -32,7 +34,7 @@ impl Budget {
     }
 }
 
-/// A part of a [`Budget`], given back when it is dropped.
+/// A part of a [`Budget`], which is released when it is dropped.
 pub(crate) struct Charge {
     budget: Arc<AtomicUsize>,
     amount: usize,
@@ -40,7 +42,7 @@ pub(crate) struct Charge {
 
 impl Charge {
     pub(crate) fn set(&mut self, amount: usize) {
-        // Every thread reads the count, and a write takes it out of their caches.
+        // Skip needless writes: every thread reads the count, and a write invalidates their caches.
         if amount != self.amount {
             self.budget.fetch_add(amount.wrapping_sub(self.amount), Relaxed);
             self.amount = amount;
@@ -61,17 +63,18 @@ impl Drop for Charge {
 
 pub(crate) struct Backpressure {
     pub(crate) backlog_calls: Budget,
-    /// Those of them that are reads in batches. Single ones are bounded by their connections.
+    /// The part of the backlog that is batched reads. Single reads are bounded by their
+    /// connections.
     pub(crate) backlog_reads: Budget,
     pub(crate) backlog_bytes: Budget,
-    /// Request bodies that have not been checked yet.
+    /// The memory of request bodies that have not been validated yet.
     pub(crate) arriving_bytes: Budget,
-    /// Replies that clients have not taken yet.
+    /// The memory of replies that clients have not read yet.
     pub(crate) unread_bytes: Budget,
     pub(crate) throttle: Throttle,
-    /// A worker has lately said that it has no room for its partitions.
+    /// Whether a worker recently reported that its partitions do not fit in its memory.
     pub(crate) out_of_memory: AtomicBool,
-    /// A call has waited so long to be executed that those behind it will probably time out.
+    /// Whether a call has waited so long for execution that later calls will probably time out.
     pub(crate) near_deadline: AtomicBool,
     pub(crate) last_reply: Mutex<Option<Instant>>,
 }
@@ -113,7 +116,7 @@ impl Backpressure {
         self.check().map(|()| self.backlog_calls.charge(calls))
     }
 
-    /// Whether a worker has answered one of this gateway's calls so lately.
+    /// Whether a worker has answered one of this gateway's calls within `time`.
     pub(crate) fn answered_within(&self, time: Duration) -> bool {
         self.last_reply.lock().is_some_and(|at| at.elapsed() < time)
     }

@@ -27,19 +27,20 @@ pub(crate) struct Invalid {
 /// Scratch space, kept between calls so that they allocate nothing.
 #[derive(Default)]
 pub(crate) struct Canonicalizer {
-    /// The members of all objects that are open, outermost first.
+    /// The members of all open objects, outermost first.
     members: Vec<Member>,
     scratch: String,
 }
 
-/// Places in the output.
+/// The positions of an object's member in the output.
 struct Member {
     name: Range<usize>,
     end: usize,
 }
 
 impl Canonicalizer {
-    /// Adds the canonical form of the object `text` to `out`. After an error, what it added is junk.
+    /// Appends the canonical form of the object `text` to `out`. After an error, `out` ends in
+    /// garbage.
     pub(crate) fn write(&mut self, text: &str, out: &mut String) -> Result<(), Invalid> {
         self.members.clear();
         let Self { members, scratch } = self;
@@ -72,7 +73,7 @@ impl<'a> Pass<'a> {
         self.text.as_bytes().get(self.at).copied()
     }
 
-    /// The next byte that is not whitespace.
+    /// Skips whitespace and returns the next byte.
     fn peek(&mut self) -> Option<u8> {
         while let Some(b' ' | b'\t' | b'\r' | b'\n') = self.byte() {
             self.at += 1;

@@ -40,7 +40,7 @@ pub struct Args {
 }
 
 impl Args {
-    /// Serves until the process is ended. A gateway holds nothing that must be saved first.
+    /// Serves until the process is killed. A gateway has no state to save first.
     pub fn run(self, application: Arc<dyn Application>) -> anyhow::Result<()> {
         let tokens = self.tokens.read(self.security.credentials().as_ref())?;
         let links = self.security.links()?;
@@ -48,7 +48,8 @@ impl Args {
         if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files) {
             tracing::warn!(%error, "cannot raise the limit on open files; see `ulimit -n`");
         }
-        // The table of files grows by doubling, and each time every `accept` stops for a while.
+        // Grow the file table now. It grows by doubling, and each doubling briefly blocks every
+        // `accept`.
         let last_file = FcntlArg::F_DUPFD(http::max_connections() as i32);
         let _ = fcntl(std::io::stderr(), last_file).and_then(close);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);

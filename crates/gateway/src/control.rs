@@ -1,4 +1,4 @@
-//! Follows the control log, to learn who the workers are and how far they have come.
+//! Follows the control log, to learn the current workers and the newest epoch.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +12,12 @@ use tokio::sync::watch;
 
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(250);
 
-/// Keeps `control` up with the log, for ever.
+/// Keeps `control` up to date with the log. Never returns.
 pub async fn follow_control(log: Arc<dyn Log>, control: watch::Sender<ControlLog>) {
     follow(log, control, watch::Sender::default()).await;
 }
 
-/// `members` changes with each view, and `control` with each record that counts.
+/// Updates `members` with each view, and `control` with each record that the control log accepts.
 pub(crate) async fn follow(
     log: Arc<dyn Log>,
     control: watch::Sender<ControlLog>,
@@ -48,7 +48,8 @@ async fn read_from_start(
         Ok::<_, LogError>(Some((record.offset, decoded)))
     };
 
-    // History is read in private, so that nobody dials the workers of the past or reports them.
+    // Read the history into a private copy, so that former workers are neither dialled nor
+    // reported.
     let mut history = ControlLog::default();
     for _ in bounds {
         let Some((offset, record)) = next().await? else { return Ok(()) };

@@ -1,4 +1,4 @@
-//! The task that connects the [`InFlight`] to clients, the log, the workers and the clock.
+//! The task that connects the [`InFlight`] table to clients, the log, the workers and the clock.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -53,7 +53,8 @@ impl Dispatcher {
             }
 
             tokio::select! {
-                // Outcomes come before the timer, lest it take a finished append for a stalled one.
+                // Handle append outcomes before the timer, or a finished append could be taken for
+                // a stalled one.
                 biased;
                 Some((shard, began, outcome)) = appends.next() => {
                     let failed = outcome.is_err();
@@ -66,7 +67,8 @@ impl Dispatcher {
                     in_flight.appended(shard, outcome.ok(), Instant::now());
                 }
                 () = &mut timer => in_flight.advance(control.borrow().last_cut(), Instant::now()),
-                // Replies go before new calls, and those that have come leave in one write.
+                // Handle replies before new calls, and all waiting replies together, so that they
+                // share one write.
                 1.. = links.recv_many(&mut events, limits::QUEUED_FRAMES) => {
                     let now = Instant::now();
                     for event in &events {
@@ -96,12 +98,12 @@ fn replies(event: &LinkEvent) -> impl Iterator<Item = TimedReply<'_>> {
     };
     Reply::read_all(frame).filter_map(move |reply| {
         let reply =
-            reply.inspect_err(|error| tracing::error!(%error, "is a worker of another version?"));
+            reply.inspect_err(|error| tracing::error!(%error, "cannot decode a reply; the worker may run another version"));
         Some(TimedReply { reply: reply.ok()?, times })
     })
 }
 
-/// Answers every call with `retry` until the log is there.
+/// Answers every call with `retry` until the log is connected.
 pub(crate) async fn refuse_until(
     log: impl Future<Output = Arc<dyn Log>>,
     submissions: &mut mpsc::Receiver<Submission>,

@@ -1,4 +1,5 @@
-//! Every submission that is not yet answered, and what to do next about each. No IO, and no clock.
+//! The table of unanswered submissions, which decides what to do next with each. It has no IO and
+//! no clock.
 //!
 //! ```text
 //! Queued ─▶ Appending ─▶ Logged ─▶ Executed        a reply to its last call ends it at any stage
@@ -6,8 +7,8 @@
 //!    └──────────┴───────────┴──────────┘           failed or stalled; passed over; replies overdue
 //! ```
 //!
-//! At the deadline the client is told `retry`. A submission that is then waiting in the log stays
-//! here until it is executed, because it is still work that newer calls must wait behind.
+//! At the deadline the client gets `retry`. A submission that is still waiting in the log stays in
+//! the table until it is executed, because newer calls have to wait behind it.
 
 mod shedding;
 
@@ -32,7 +33,7 @@ use crate::shards::{RecordLocation, RecordStatus, Shards};
 use crate::submission::{SharedLine, Submission};
 use crate::throttle::Rates;
 
-/// A ticket is a submission's number times this, plus the call's index in it.
+/// A call's ticket is its submission's number times this, plus the call's index in the submission.
 pub(crate) const TICKETS_EACH: u64 = limits::SUBMISSION_CALLS as u64;
 
 #[derive(Clone, Copy)]
@@ -43,8 +44,9 @@ enum Stage {
     Executed(Instant),
 }
 
-/// Whether workers have asked for a submission's calls again. They ask once for each call of each
-/// copy, so after the first time, a copy is sent only when the last has been executed.
+/// Whether workers have asked for a submission's calls to be resent. They ask once for each call of
+/// each copy. So after the first request, a new copy is sent only when the previous one has been
+/// executed.
 #[derive(Clone, Copy, PartialEq)]
 enum Resend {
     Unasked,
@@ -58,12 +60,12 @@ struct Pending {
     resend: Resend,
     unanswered: usize,
     arrived: Instant,
-    /// When it arrived, or was last known to have been executed. Calls that are sent
-    /// again after that were waiting for the store or for a link, which is no sign of overload.
+    /// When the submission arrived, or was last known to have been executed. Calls that are resent
+    /// after execution were waiting for the store or for a link, which does not indicate overload.
     entered: Instant,
-    /// When it was last put in a record.
+    /// When the submission was last put in a record.
     sent: Instant,
-    /// Nobody is waiting for its replies any more.
+    /// Whether the client has stopped waiting for the replies.
     abandoned: bool,
     times: SubmissionTimes,
 }
@@ -95,7 +97,7 @@ impl Queue {
 
 pub(crate) struct TimedReply<'a> {
     pub(crate) reply: Reply<'a>,
-    /// Of the epoch that gave it, if its worker said.
+    /// The times of the epoch that produced the reply, if the worker sent them.
     pub(crate) times: Option<&'a EpochTimes<Instant>>,
 }
 
@@ -176,7 +178,8 @@ impl InFlight {
         self.next_number += 1;
     }
 
-    /// A record to append now, and its shard. The outcome goes to [`appended`](Self::appended).
+    /// Returns a record to append now, and its shard. Pass the outcome to
+    /// [`appended`](Self::appended).
     pub(crate) fn next_record(&mut self, now: Instant) -> Option<(u16, Vec<u8>)> {
         let full = self.queue.bytes >= limits::RECORD_BYTES;
         if self.queue.sizes.is_empty() || (!full && self.shards.spaced_until(now).is_some()) {
@@ -184,11 +187,13 @@ impl InFlight {
         }
         let shard = self.shards.choose(now)?;
         let (mut record, mut numbers) = (BatchWriter::new(self.gateway), Vec::new());
-        // Twice as much as is called full, so that a full queue leaves no remnant behind.
+        // Take up to twice the size of a full record, so that a full queue leaves no small
+        // remainder.
         while record.bytes() < 2 * limits::RECORD_BYTES
             && let Some(number) = self.queue.pop()
         {
-            let pending = self.pending.get_mut(&number).expect("what is queued is pending");
+            let pending =
+                self.pending.get_mut(&number).expect("every queued submission is pending");
             let (calls, functions) = (&pending.submission.calls, self.application.functions());
             calls.unanswered(number * TICKETS_EACH, functions).for_each(|call| record.push(&call));
             (pending.stage, pending.sent) = (Stage::Appending, now);
@@ -204,7 +209,7 @@ impl InFlight {
         Some((shard, record.finish()))
     }
 
-    /// Takes the outcome of an append: its offset, or `None` if that is unknown.
+    /// Records the outcome of an append: its offset, or `None` if the outcome is unknown.
     pub(crate) fn appended(&mut self, shard: u16, offset: Option<Offset>, now: Instant) {
         let (numbers, place) = self.shards.finish(shard, offset, now);
         let Some(place) = place else { return self.send_again(numbers, "append_failed") };
@@ -231,12 +236,13 @@ impl InFlight {
         }
     }
 
-    /// Says that replies may have been lost up to now, and that a new attempt would fare better.
+    /// Records that earlier replies may have been lost, and that a resend is now likely to succeed.
     pub(crate) fn links_changed(&mut self, now: Instant) {
         self.last_break = now;
     }
 
-    /// Passes workers' replies on, each submission's together. Repeated ones are ignored.
+    /// Forwards workers' replies to the clients, grouped by submission. Repeated replies are
+    /// ignored.
     pub(crate) fn replied<'a>(
         &mut self,
         replies: impl Iterator<Item: Into<TimedReply<'a>>>,
@@ -265,7 +271,7 @@ impl InFlight {
         answered
     }
 
-    /// `last` is the last large answer and its line, which the repeats that follow it share.
+    /// `last` is the most recent large answer and its line. Repeats that follow it share that line.
     fn answer<'a>(
         &mut self,
         TimedReply { reply, times }: &TimedReply<'a>,
@@ -300,7 +306,8 @@ impl InFlight {
             let (backpressure, answer) = (&self.backpressure, reply.answer);
             let large = large_part(answer);
             let is_repeat = matches!((large, &*last), (Some(a), Some((b, _))) if ptr::eq(a, *b));
-            // Small calls can ask for any amount of large replies, so admission cannot bound those.
+            // Small calls can ask for any amount of large replies, so limiting requests does not
+            // bound them.
             if let Some(large) = large.filter(|_| !is_repeat) {
                 let fits = backpressure.unread_bytes.used() < limits::UNREAD_BYTES / 2;
                 let line = || SharedLine::new(backpressure, |out| write_answer(id, answer, out));
@@ -338,10 +345,11 @@ impl InFlight {
         append_at.into_iter().fold(self.sweep_at, Instant::min)
     }
 
-    /// Does what is due, given the newest cut.
+    /// Runs the periodic checks if they are due. `cut` is the newest cut.
     pub(crate) fn advance(&mut self, cut: Option<&Cut>, now: Instant) {
         if self.sweep_at <= now {
-            // Time in which this process did not run says nothing about the cluster.
+            // Ignore time in which this process was stopped, because it says nothing about the
+            // cluster.
             let stopped = (now - self.sweep_at).saturating_sub(limits::LATE_SWEEP);
             if !stopped.is_zero() {
                 self.pending.values_mut().for_each(|it| it.entered = now.min(it.entered + stopped));
@@ -361,7 +369,8 @@ impl InFlight {
         }
     }
 
-    /// Moves every submission on. Returns the age of the oldest that has not been executed.
+    /// Resends or times out submissions as needed. Returns the age of the oldest that has not been
+    /// executed.
     fn sweep(&mut self, now: Instant) -> Duration {
         let mut longest_wait = Duration::ZERO;
         self.pending.retain(|number, pending| {

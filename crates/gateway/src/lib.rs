@@ -1,4 +1,4 @@
-//! The HTTP front door: it puts calls in the log, and hands the workers' replies back.
+//! The HTTP gateway: it appends calls to the log, and returns the workers' replies to the clients.
 //!
 //! ```text
 //! connection ─ validate ─▶ dispatcher ─ append ─▶ a shard of the log ─▶ workers
@@ -7,23 +7,25 @@
 //!                         control log: who the workers are, what has been executed
 //! ```
 //!
-//! A connection's task checks its calls and packs them into *submissions*: a batch into its own, and
-//! single calls into those of its thread's *collector*. One dispatcher, on a thread without clients, keeps
-//! the ledger of submissions: it packs them into records, appends those, and turns the workers'
-//! replies into response text. Only submissions pass between threads, never calls.
+//! A connection's task validates its calls and packs them into *submissions*. A batch request gets
+//! submissions of its own, while single calls share those of their thread's batcher. One
+//! dispatcher, on a thread without clients, keeps the table of in-flight submissions. It packs them
+//! into records, appends the records, and turns the workers' replies into response text. Threads
+//! exchange whole submissions, never single calls.
 //!
-//! Reads are checked and packed in the same way, but then go straight to the workers (`reads`).
+//! Reads are validated and packed in the same way, but then go straight to the workers (`reads`).
 //!
 //! Invariants:
 //!
-//! - A call is rejected before it can reach the log, or by a worker. Once it may be in the log, the
-//!   gateway itself says nothing but `retry`.
+//! - A call is rejected either before it can reach the log, or by a worker. Once a call may be in
+//!   the log, the only answer that the gateway itself gives is `retry`.
 //! - Every call gets exactly one reply, by its deadline.
-//! - Workers run an ID once, so appending a call again is always safe, and is the cure for every
-//!   doubt: a failed or slow append, a shard that nobody reads, a reply that was lost.
-//! - All that is held for clients is charged to a budget.
+//! - Workers run an ID once, so appending a call again is always safe. The gateway does so whenever
+//!   it is in doubt: after a failed or slow append, for a shard that nobody reads, and for a lost
+//!   reply.
+//! - All memory that is held for clients is charged to a budget.
 //!
-//! Left out: the gateway remembers no IDs and no replies, and so has nothing to recover.
+//! The gateway remembers no IDs and no replies, so it has nothing to recover after a crash.
 
 mod backpressure;
 mod canonical;
@@ -79,7 +81,7 @@ pub async fn serve(
     serve_on(threads, listener, application, log, access, workers).await;
 }
 
-/// The same, with the clients' connections spread over `threads`, and a thread for reads.
+/// Like [`serve`], with client connections spread over `threads`, and a separate thread for reads.
 async fn serve_on(
     (threads, read_thread): (Vec<Handle>, Handle),
     listener: TcpListener,
@@ -140,7 +142,7 @@ async fn serve_on(
     tasks
         .spawn(Dispatcher { in_flight, log, previews, submissions, links, control, metrics }.run());
 
-    // None of them ends by itself, and a gateway that lacks one must not look healthy.
+    // No task ends normally. If one panics, the gateway must stop instead of looking healthy.
     if let Some(Err(failure)) = tasks.join_next().await {
         std::panic::resume_unwind(failure.into_panic());
     }

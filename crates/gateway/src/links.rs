@@ -1,9 +1,9 @@
-//! A connection to each worker of the newest view, on which its replies arrive.
+//! Keeps a connection to each worker of the newest view, on which that worker's replies arrive.
 //!
-//! Workers send only what is final, so it does not matter which of them a reply comes from, nor
-//! whether that worker has been evicted since. Nor does the way matter: while a worker cannot be
-//! reached, its replies take a *detour* through another member. Members reach each other, or one of
-//! them is evicted, so a gateway that reaches any of them hears from all.
+//! Workers send only final replies, so it does not matter which worker a reply comes from, whether
+//! that worker has since been evicted, or which route the reply took. While a worker is
+//! unreachable, another member relays its replies. Members either reach each other or one of them
+//! is evicted, so a gateway that reaches any member gets the replies of all.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -30,7 +30,7 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 pub(crate) enum LinkEvent {
     Replies(Bytes, Option<EpochTimes<Instant>>),
     Timing(Timing<Instant>),
-    /// There is a new view or a new connection, so earlier replies may have gone astray.
+    /// There is a new view or a new connection, so earlier replies may have been lost.
     Changed,
 }
 
@@ -60,7 +60,7 @@ pub(crate) async fn maintain(
     }
 }
 
-/// The way from this gateway to one worker.
+/// This gateway's connection to one worker, either direct or relayed.
 struct WorkerLink {
     workers: Links,
     gateway: GatewayId,
@@ -75,7 +75,7 @@ impl WorkerLink {
             let greeting = Greeting::Gateway(self.gateway);
             let direct =
                 self.receive_replies(dial(&self.workers, &greeting, &self.member.address)).await;
-            // A worker that hung up can be reached.
+            // A worker that closed the connection is reachable, and needs no relay.
             if direct.kind() != io::ErrorKind::UnexpectedEof
                 && let Some(through) = self.choose_relay()
             {
@@ -88,7 +88,7 @@ impl WorkerLink {
         }
     }
 
-    /// Passes on the replies from one connection, and says how it failed.
+    /// Forwards the replies from one connection, and returns the error that ended it.
     async fn receive_replies(
         &self,
         dialling: impl Future<Output = io::Result<Frames>>,
@@ -108,7 +108,7 @@ impl WorkerLink {
         }
     }
 
-    /// Any other member, since that one may be out of reach too.
+    /// Picks another member at random, because any of them may be unreachable too.
     fn choose_relay(&self) -> Option<Member> {
         let members = self.view.borrow();
         let others = Vec::from_iter(members.iter().filter(|member| **member != self.member));
@@ -120,7 +120,7 @@ impl WorkerLink {
         let mut link = dial(&self.workers, &greeting, &through.address).await?;
         link.try_next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
         let (worker, through) = (&self.member.name, &through.name);
-        tracing::warn!(worker, through, "cannot reach a worker, so its replies take a detour");
+        tracing::warn!(worker, through, "cannot reach a worker; another worker relays its replies");
         Ok(link)
     }
 
@@ -152,7 +152,7 @@ pub(crate) async fn dial(
     Ok(link)
 }
 
-/// Passes frames on until the link fails, and says how it did.
+/// Forwards frames until the link fails, and returns the error.
 async fn forward_frames(mut link: Frames, events: &mpsc::Sender<LinkEvent>) -> io::Error {
     let (mut clock, mut times) = (WorkerClock::default(), None);
     loop {
@@ -177,7 +177,7 @@ async fn forward_frames(mut link: Frames, events: &mpsc::Sender<LinkEvent>) -> i
             }
             Ok(Ok(None)) => return io::ErrorKind::UnexpectedEof.into(),
             Ok(Err(error)) => return error,
-            // A long frame on a slow network is not silence.
+            // Part of a long frame has arrived, so the worker is not silent.
             Err(_) if link.read_buffer().len() > received => {}
             Err(_) => return io::ErrorKind::TimedOut.into(),
         }

@@ -1,4 +1,4 @@
-//! What `/metrics` shows.
+//! The gateway's Prometheus metrics. `docs/operations/metrics.md` describes each.
 
 use hyper::StatusCode;
 use prometheus_client::encoding::text::encode;
@@ -19,7 +19,7 @@ type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 
 pub(crate) struct Metrics {
     replies: Labelled,
-    /// The members of `replies`, so that counting one takes no lookup.
+    /// The series of `replies`, cached so that counting a reply needs no lookup.
     by_outcome: [Counter; 4],
     pub(crate) appended_calls: Counter,
     pub(crate) appended_bytes: Counter,
@@ -59,22 +59,34 @@ impl Metrics {
     pub(crate) fn render(&self, backpressure: &Backpressure, status: &Status) -> String {
         let mut registry = Registry::with_prefix("epochwright");
         for (name, help, value) in [
-            ("epoch", "The newest epoch", status.epoch),
-            ("checkpoint_epoch", "The newest complete checkpoint", status.checkpoint_epoch),
+            ("epoch", "The newest epoch in the control log", status.epoch),
+            (
+                "checkpoint_epoch",
+                "The epoch of the newest complete checkpoint",
+                status.checkpoint_epoch,
+            ),
             ("view", "The number of the newest view", status.view),
             ("workers", "Workers that own partitions", status.workers.len() as u64),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
-        let help = "Seconds a second that all engines together work: the signal to scale by";
+        let help = "Total busy time of all engines, in seconds per second; use it for autoscaling";
         registry.register("busy_workers", help, ConstGauge::new(status.busy_workers));
 
         let gateway = registry.sub_registry_with_prefix("gateway");
-        gateway.register("replies", "Replies; a batch refused whole is one", self.replies.clone());
-        gateway.register("resent_calls", "Calls queued again", self.resent_calls.clone());
-        gateway.register("stage_seconds", "Where each call's time went", self.stages.clone());
+        gateway.register(
+            "replies",
+            "Replies sent, by outcome; a batch that is refused whole counts once",
+            self.replies.clone(),
+        );
+        gateway.register(
+            "resent_calls",
+            "Calls queued for the log again, by reason",
+            self.resent_calls.clone(),
+        );
+        gateway.register("stage_seconds", "Call latency, by stage", self.stages.clone());
         for (name, help, counter) in [
-            ("appended_calls", "Calls sent to the log, repeats included", &self.appended_calls),
+            ("appended_calls", "Calls sent to the log, including resends", &self.appended_calls),
             ("appended_bytes", "Bytes sent to the log", &self.appended_bytes),
             ("append_failures", "Appends whose outcome is unknown", &self.failed_appends),
         ] {
@@ -84,15 +96,23 @@ impl Metrics {
             ("append_duration_seconds", "Time to append a record", &self.append_seconds),
             (
                 "request_duration_seconds",
-                "Time to a request's last reply",
+                "Time from the arrival of a group of calls to its last reply",
                 &self.submission_seconds,
             ),
         ] {
             gateway.register(name, help, histogram.clone());
         }
         for (name, help, value) in [
-            ("backlog_calls", "Calls let in and unanswered", backpressure.backlog_calls.used()),
-            ("throttled_flows", "Overloaded functions and entities", backpressure.throttle.flows()),
+            (
+                "backlog_calls",
+                "Calls that were accepted and are not yet answered",
+                backpressure.backlog_calls.used(),
+            ),
+            (
+                "throttled_flows",
+                "Functions and entities that are throttled because they are overloaded",
+                backpressure.throttle.flows(),
+            ),
             ("backlog_bytes", "Memory held by the backlog", backpressure.backlog_bytes.used()),
             ("arriving_bytes", "Memory held by request bodies", backpressure.arriving_bytes.used()),
             ("unread_bytes", "Memory held by unread replies", backpressure.unread_bytes.used()),

@@ -1,4 +1,5 @@
-//! The OpenAPI document: a path for each public function, added to those that every gateway has.
+//! Builds the OpenAPI document: the paths that every gateway has, plus one for each public
+//! function.
 
 use epochwright_engine::{Application, Function, Signature};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};

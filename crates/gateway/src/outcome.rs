@@ -1,11 +1,11 @@
-//! The four outcomes, and the line of JSON that tells a client about each.
+//! The four outcomes of a call, and the JSON reply line for each.
 
 use std::borrow::Cow;
 
 use epochwright_engine::{Answer, Position};
 use hyper::StatusCode;
 
-/// A message may quote the client's input, which may be huge.
+/// Messages are truncated to this length, because they may quote the client's input.
 const MESSAGE_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +80,7 @@ impl Refusal {
     pub(crate) const BODY_INCOMPLETE: Self = Self::fixed(
         StatusCode::SERVICE_UNAVAILABLE,
         "unavailable",
-        "the request's body broke off or came too slowly; send it again",
+        "the request's body was cut off or arrived too slowly; send it again",
     );
     const UNFINISHED: Self = Self::fixed(
         StatusCode::SERVICE_UNAVAILABLE,
@@ -184,7 +184,8 @@ fn write_opening(id: Option<&str>, outcome: Outcome, out: &mut Vec<u8>) {
     out.push(b'"');
 }
 
-/// A result is JSON already. A line break in it can only be whitespace, and would split the reply.
+/// A result is already JSON. A line break in it can only be whitespace, and is removed to keep the
+/// reply on one line.
 fn write_result(result: &[u8], out: &mut Vec<u8>) {
     if memchr::memchr2(b'\n', b'\r', result).is_none() {
         out.extend_from_slice(result);

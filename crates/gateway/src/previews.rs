@@ -1,5 +1,6 @@
-//! Sends a [`Preview`] of each record to its shard's reader, so that the record's epoch need not
-//! wait for its append. One that cannot leave at once is dropped, since the log brings the record too.
+//! Sends a [`Preview`] of each record to the worker that reads its shard, so that the epoch can
+//! start before the append finishes. A preview that cannot be sent at once is dropped, because the
+//! worker also gets the record from the log.
 
 use std::io;
 
@@ -66,7 +67,8 @@ async fn follow_reader(
     }
 }
 
-/// Dials only when there is something to send. That first preview would be late, and is dropped.
+/// Dials only when there is something to send. The first preview would arrive late, so it is
+/// dropped.
 async fn send_to(
     workers: &Links,
     reader: &Member,

@@ -1,9 +1,10 @@
-//! Which shard takes the next record, and when.
+//! Chooses the shard for the next record, and the time to append it.
 //!
-//! A shard has at most one of this gateway's appends in flight. So a slow log makes records larger,
-//! not more, and a frozen shard traps one record and is then passed over. With nothing in flight a
-//! record leaves at once; otherwise appends are spaced, because each costs the log an fsync:
-//! by half of what one takes, so that a log that is short of fsyncs is asked for fewer.
+//! Each shard has at most one of this gateway's appends in flight. So a slow log leads to larger
+//! records instead of more records, and a frozen shard blocks one record and is then skipped. If no
+//! append is in flight, a record leaves at once. Otherwise appends are spaced by half of the usual
+//! append latency, because each costs the log an fsync, and a log with slow fsyncs should get
+//! fewer.
 
 use std::time::{Duration, Instant};
 
@@ -18,7 +19,7 @@ const STALL_FACTOR: u32 = 4;
 /// Cuts that were under way when a record was appended cannot be blamed for leaving it out.
 const EPOCHS_UNDER_WAY: Epoch = 3;
 
-/// Where a record is in the log, and since when.
+/// Where a record is in the log, and when it was appended.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RecordLocation {
     shard: u16,
@@ -35,7 +36,7 @@ struct EpochInstant {
 pub(crate) enum RecordStatus {
     Waiting,
     Executed,
-    /// Epochs go by, and take nothing from its shard.
+    /// Epochs keep running, but take nothing from the record's shard.
     Skipped,
 }
 
@@ -48,10 +49,11 @@ struct Append {
 struct Shard {
     append: Option<Append>,
     unhealthy_at: Option<Instant>,
-    /// The offset after the last record that was executed, and when an epoch last took anything.
+    /// The offset after the last executed record, and when an epoch last took input from this
+    /// shard.
     end: Offset,
     advanced: EpochInstant,
-    /// The offset after the record of this gateway's last append, unless that failed or there is none.
+    /// The offset after this gateway's last append, or `None` if there was none or it failed.
     appended: Option<Offset>,
 }
 
@@ -88,14 +90,15 @@ impl Shards {
         Self { shards, turn, last_append: now, usual_latency: Duration::ZERO, epoch: 0 }
     }
 
-    /// When a record that is not full may leave, if that is not yet.
+    /// The earliest time at which a record that is not full may be appended, if that is in the
+    /// future.
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {
         let spacing = (self.usual_latency / 2).clamp(limits::LEAST_SPACING, limits::MOST_SPACING);
         let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
 
-    /// The next idle shard. A sick one is taken only when all are sick or stalled.
+    /// The next idle shard. An unhealthy shard is chosen only if all are unhealthy or stalled.
     pub(crate) fn choose(&self, now: Instant) -> Option<u16> {
         let any_healthy = self.shards.iter().any(|shard| shard.is_healthy(now));
         let rest = if any_healthy { limits::SICK_SHARD } else { limits::LEAST_STALL };
@@ -111,15 +114,16 @@ impl Shards {
         self.last_append = now;
     }
 
-    /// The least offset that the shard's next record can get, if it is to be previewed. All replies
-    /// wait for a previewed record, so none is previewed while there is any doubt about the log.
+    /// The lowest offset that the shard's next record can get, or `None` if it should not be
+    /// previewed. All replies of an epoch wait for a previewed record, so previews stop while any
+    /// shard is unhealthy.
     pub(crate) fn earliest_for_preview(&self, shard: u16, now: Instant) -> Option<Offset> {
         let Shard { appended, end, .. } = &self.shards[usize::from(shard)];
         let is_healthy = self.shards.iter().all(|shard| shard.is_healthy(now));
         appended.filter(|_| is_healthy).map(|appended| appended.max(*end))
     }
 
-    /// Ends an append. Returns its submissions, and their place if it succeeded.
+    /// Ends an append. Returns its submissions, and the record's location if it succeeded.
     pub(crate) fn finish(
         &mut self,
         shard: u16,
@@ -131,7 +135,7 @@ impl Shards {
         let append = state.append.take().expect("only an append that began can finish");
         state.appended = offset.map(|offset| offset + 1);
         match offset {
-            // Capped, so that one outage does not blunt the sense for the next.
+            // Cap the sample, so that one outage does not delay the detection of the next.
             Some(_) => {
                 self.usual_latency = (self.usual_latency * 7 + stall.min(now - append.began)) / 8;
             }
@@ -145,7 +149,7 @@ impl Shards {
         (self.usual_latency * STALL_FACTOR).clamp(limits::LEAST_STALL, limits::SICK_SHARD)
     }
 
-    /// The submissions of the appends that have stalled since this was last asked.
+    /// Returns the submissions of the appends that have stalled since the last call.
     pub(crate) fn newly_stalled(&mut self, now: Instant) -> Vec<u64> {
         let (stall, mut submissions) = (self.stall(), Vec::new());
         for append in self.shards.iter_mut().filter_map(|shard| shard.append.as_mut()) {
@@ -167,7 +171,7 @@ impl Shards {
         }
     }
 
-    /// What has become of a record. A shard that is being passed over is avoided from now on.
+    /// Returns the status of a record. A shard that epochs are skipping is marked as unhealthy.
     pub(crate) fn record_status(&mut self, place: RecordLocation, now: Instant) -> RecordStatus {
         let shard = &mut self.shards[usize::from(place.shard)];
         let long_ago = |moment: EpochInstant| {

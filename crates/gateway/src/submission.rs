@@ -1,4 +1,4 @@
-//! Checked calls on their way in, and reply lines on their way out.
+//! Submissions, which are groups of validated calls, and the buffers for their reply lines.
 
 use std::time::Instant;
 
@@ -13,10 +13,10 @@ use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::Refusal;
 
-/// Tells whose a reply is, where a submission has the calls of many clients.
+/// Identifies the client of a call, in a submission that holds the calls of many clients.
 pub(crate) type Tag = u32;
 
-/// Calls from one batch or one collector, packed into two allocations.
+/// The calls from one batch or one batcher, packed into two allocations.
 #[derive(Default)]
 pub(crate) struct Calls {
     /// Each call's ID, key and canonical arguments.
@@ -26,7 +26,7 @@ pub(crate) struct Calls {
     rejection_bytes: usize,
 }
 
-/// Why this version of the application rejects a call, which stands if the call's ID is unknown.
+/// Why this version of the application rejects a call. It applies only if the call's ID is unknown.
 #[derive(Clone)]
 pub(crate) struct Rejection {
     pub(crate) entity: String,
@@ -72,8 +72,9 @@ impl Calls {
         self.entries.push(Entry { bounds, target: Target::Lookup, flows, tag: 0, answered: false });
     }
 
-    /// Adds a call, unless `write_arguments` refuses it. That may only add to the text it is given,
-    /// and returns the function to run, or why the call may only have its ID checked.
+    /// Adds a call, unless `write_arguments` refuses it. `write_arguments` may only append to the
+    /// text. It returns the function to run, or a rejection if the workers should only check the
+    /// call's ID.
     pub(crate) fn push(
         &mut self,
         id: &str,
@@ -99,7 +100,7 @@ impl Calls {
         Target::Rejected(self.rejections.len() as u16 - 1)
     }
 
-    /// What to tell the client of a call whose ID turned out to be unknown.
+    /// The rejection to send if the call's ID turns out to be unknown.
     pub(crate) fn rejection(&self, index: usize) -> Option<&Refusal> {
         let Target::Rejected(at) = self.entries.get(index)?.target else { return None };
         Some(&self.rejections[usize::from(at)].refusal)
@@ -117,7 +118,7 @@ impl Calls {
         self.text.len() + self.rejection_bytes
     }
 
-    /// Marks a call as answered and returns its ID, flows and tag, the first time.
+    /// Marks a call as answered. Returns its ID, flows and tag, unless it was already answered.
     pub(crate) fn answer(&mut self, index: usize) -> Option<(&str, Flows, Tag)> {
         let entry = self.entries.get_mut(index).filter(|entry| !entry.answered)?;
         entry.answered = true;
@@ -164,7 +165,7 @@ impl Calls {
     }
 }
 
-/// Calls that were let in, and the way back to their client.
+/// A group of accepted calls, and the writer for their replies.
 pub(crate) struct Submission {
     pub(crate) calls: Calls,
     pub(crate) client: ReplyWriter,
@@ -176,7 +177,7 @@ pub(crate) struct Submission {
 }
 
 impl Submission {
-    /// Takes its share of `admitted`.
+    /// Moves this submission's share out of `admitted`.
     pub(crate) fn new(
         calls: Calls,
         client: ReplyWriter,
@@ -201,7 +202,7 @@ impl Submission {
         self.memory.set(self.calls.memory());
     }
 
-    /// Tells the client about every call that has no answer yet.
+    /// Answers every unanswered call with `refusal`.
     pub(crate) fn refuse(&mut self, refusal: &Refusal, metrics: &Metrics) {
         let Calls { text, entries, .. } = &self.calls;
         for entry in entries.iter().filter(|entry| !entry.answered) {
@@ -263,10 +264,11 @@ impl SharedLine {
     }
 }
 
-/// Chunks are bounded by [`Backpressure::unread_bytes`], so that nobody ever waits for a slow client.
+/// [`Backpressure::unread_bytes`] bounds the chunks, so the dispatcher never waits for a slow
+/// client.
 pub(crate) type Chunks = mpsc::UnboundedReceiver<Chunk>;
 
-/// Buffers reply lines for one batch or one collector.
+/// Buffers the reply lines for one batch or one batcher.
 pub(crate) struct ReplyWriter {
     sender: mpsc::UnboundedSender<Chunk>,
     text: Vec<u8>,
@@ -288,7 +290,7 @@ impl ReplyWriter {
         !self.lines.is_empty()
     }
 
-    /// Makes room for the given number of ordinary replies.
+    /// Reserves memory for this many replies of ordinary size.
     pub(crate) fn expect(&mut self, lines: usize) {
         self.text.reserve(lines * 128);
         self.lines.reserve(lines);
@@ -325,7 +327,7 @@ impl ReplyWriter {
             let bytes = text.capacity() + lines.capacity() * size_of::<Line>();
             self.memory.set(bytes);
             let _memory = self.memory.split_off(bytes);
-            // If the client has gone, so have its replies.
+            // If the client has disconnected, its replies are dropped.
             let _ = self.sender.unbounded_send(Chunk { text: text.into(), lines, _memory });
         }
     }

@@ -1,14 +1,14 @@
-//! The threads that serve clients' connections, and the one that dispatches reads.
+//! The threads that serve client connections, and the thread that dispatches reads.
 //!
-//! Each has an event loop of its own, and a connection stays where it began. So a reply is dealt
-//! out without waking another thread, and the dispatcher never stands in line behind connections.
+//! Each thread has its own event loop, and a connection never moves. So a reply is delivered
+//! without waking another thread, and the dispatcher never queues behind connections.
 
 use std::io;
 use std::thread;
 
 use tokio::runtime::{Builder, Handle};
 
-/// They last as long as the process.
+/// Starts `count` threads, which last as long as the process.
 pub(crate) fn start(name: &str, count: usize) -> io::Result<Vec<Handle>> {
     let start = |_| {
         let runtime = Builder::new_current_thread().enable_all().build()?;

@@ -1,9 +1,10 @@
-//! Refuses here the calls that workers would only shed.
+//! Refuses calls at the gateway that workers would only shed.
 //!
-//! A worker that sheds a call names its flow: see [`overload`](epochwright_cluster::overload). From
-//! then on this gateway passes a little more of that flow than has lately run, as in the client-side
-//! throttling of Google's SRE book (Beyer et al., 2016). The surplus finds any new room, and shows the
-//! workers that the overload goes on. Gateways need not agree, since each follows its own replies.
+//! A worker that sheds a call names the call's flow: see
+//! [`overload`](epochwright_cluster::overload). From then on this gateway passes slightly more
+//! calls of that flow than have recently run, as in the client-side throttling of Google's SRE book
+//! (Beyer et al., 2016). The surplus discovers any new capacity, and shows the workers that the
+//! overload continues. Gateways need not coordinate, because each follows its own replies.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,14 +18,15 @@ use epochwright_engine::Answer;
 
 const TUNING: Tuning = Tuning::DEFAULT;
 
-/// What the connections' threads ask about each call.
+/// The rate limiters, which the connection threads consult for each call.
 pub(crate) struct Throttle {
     origin: Instant,
     limiters: ArcSwap<BTreeMap<Flow, Arc<RateLimiter>>>,
     refusals: AtomicU32,
 }
 
-/// Spaces one flow's calls. Both are in nanoseconds, and `next` is from the throttle's origin.
+/// Spaces out one flow's calls. Both fields are in nanoseconds, and `next` counts from the
+/// throttle's origin.
 #[derive(Default)]
 struct RateLimiter {
     interval: AtomicU64,
@@ -70,13 +72,13 @@ impl Throttle {
     }
 }
 
-/// The rate at which each throttled flow's calls run, from their replies.
+/// The rate at which each throttled flow's calls run, measured from their replies.
 #[derive(Default)]
 pub(crate) struct Rates(BTreeMap<Flow, Rate>);
 
 struct Rate {
     limiter: Arc<RateLimiter>,
-    /// The calls that ran, and in how many seconds. Older ones fade.
+    /// The number of calls that ran, and the seconds in which they ran. Both decay over time.
     calls: f64,
     seconds: f64,
     updated: Instant,
@@ -107,10 +109,10 @@ impl Rates {
 
     pub(crate) fn adjust(&mut self, throttle: &Throttle, now: Instant) {
         self.0.retain(|_, rate| now - rate.last_shed < TUNING.hold);
-        // No news is a pause, which says nothing of the rate.
+        // No replies mean that the cluster is paused, which says nothing about the rate.
         self.0.values_mut().filter(|rate| rate.has_replies).for_each(|rate| rate.adjust(now));
         if !self.0.keys().eq(throttle.limiters.load().keys()) {
-            // A new pacer has saved nothing up.
+            // A new limiter starts without any saved-up allowance.
             self.0
                 .values()
                 .for_each(|rate| _ = rate.limiter.next.fetch_max(throttle.nanos(now), Relaxed));
@@ -122,7 +124,7 @@ impl Rates {
 
 impl Rate {
     fn new(now: Instant) -> Self {
-        // The first replies are those of a whole epoch.
+        // The first replies cover a whole epoch.
         let seconds = TUNING.min_work.as_secs_f64();
         let limiter = Arc::default();
         Self { limiter, calls: 0.0, seconds, updated: now, has_replies: false, last_shed: now }

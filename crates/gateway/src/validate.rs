@@ -1,8 +1,9 @@
-//! The checks that a call must pass before it may go to the log.
+//! Validates calls before they go to the log.
 //!
-//! Size and syntax are the same in every version of the application, so a call that fails those
-//! checks is rejected at once. Functions and their parameters are not: the call's ID may belong to
-//! a call that another version ran. So that rejection waits until a worker has checked the ID.
+//! The rules for size and syntax are the same in every version of the application, so a call that
+//! breaks them is rejected at once. Functions and their parameters differ between versions, and the
+//! call's ID may belong to a call that another version ran. So an unknown function or a wrong
+//! argument is rejected only after a worker has checked the ID.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -68,12 +69,12 @@ impl Catalog {
     }
 }
 
-/// A call as its client wrote it.
+/// A call as the client sent it.
 pub(crate) struct Unchecked<'a> {
     pub(crate) id: &'a str,
-    /// The client gave no ID, so this one cannot be known.
+    /// The gateway generated the ID, so the cluster cannot know it yet.
     pub(crate) id_is_new: bool,
-    /// Its ID is then only a label.
+    /// For a read, the ID is only a label.
     pub(crate) is_read: bool,
     pub(crate) entity: &'a str,
     pub(crate) key: &'a str,
@@ -92,7 +93,7 @@ impl<'a> Validator<'a> {
         Self { catalog, throttle, canonicalizer: Canonicalizer::default() }
     }
 
-    /// Adds the call to `calls` if it is good or its ID must be checked, and it is not throttled.
+    /// Adds the call to `calls` if it is valid or its ID must be checked, unless it is throttled.
     pub(crate) fn call(&mut self, call: &Unchecked<'_>, calls: &mut Calls) -> Result<(), Refusal> {
         let Unchecked { id, id_is_new, is_read, entity, key, function: name, arguments } = *call;
         check_id(id)?;
@@ -132,7 +133,7 @@ impl<'a> Validator<'a> {
         })
     }
 
-    /// Adds a line of a batch to `calls` or to `reads`, if it is good.
+    /// Adds a valid line of a batch to `calls` or to `reads`.
     pub(crate) fn line(
         &mut self,
         line: &[u8],
@@ -184,12 +185,12 @@ struct Line<'a> {
     read: bool,
 }
 
-/// Borrowed unless it has escapes.
+/// A string that is borrowed from the input unless it has escapes.
 #[derive(Deserialize)]
 #[serde(transparent)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
-/// Keeps `null` from being taken for a field that was left out.
+/// Deserializes an optional field, but does not treat `null` as absent.
 fn not_null<'a, D: Deserializer<'a>, T: Deserialize<'a>>(field: D) -> Result<Option<T>, D::Error> {
     T::deserialize(field).map(Some)
 }
@@ -207,7 +208,7 @@ impl<'a> Line<'a> {
     }
 }
 
-/// The ID of a bad line, if the line makes sense as far as that.
+/// The ID of an invalid line, if the line can be parsed that far.
 pub(crate) fn salvage_id(line: &[u8]) -> Option<String> {
     struct Finder<'a>(&'a mut Option<String>);
 
@@ -231,7 +232,7 @@ pub(crate) fn salvage_id(line: &[u8]) -> Option<String> {
     }
 
     let mut id = None;
-    // Whatever is wrong after the ID has been reported already.
+    // Any error after the ID has already been reported.
     let _ = serde_json::Deserializer::from_slice(line).deserialize_map(Finder(&mut id));
     id
 }

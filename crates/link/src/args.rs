@@ -1,4 +1,4 @@
-//! What a node is told about security, and where it may then listen.
+//! A node's security options, and the addresses on which they allow it to listen.
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
@@ -33,7 +33,7 @@ impl SecurityArgs {
         self.credentials().map_or(Ok(Links::default()), |credentials| Links::mutual(&credentials))
     }
 
-    /// The links of a node that is about to listen on `address`, if it may.
+    /// The links for a node that is about to listen on `address`. Fails if it may not listen there.
     pub fn links_listening_on(&self, address: &str) -> anyhow::Result<Links> {
         if self.credentials.is_none() {
             self.insecure.permit(address, Insecure::ADD_CREDENTIALS)?;
@@ -46,7 +46,8 @@ impl Insecure {
     pub const ADD_CREDENTIALS: &str =
         "make credentials with the `credentials` command, and pass --credentials DIR";
 
-    /// Fails, advising `remedy`, unless something that anyone can use may listen on `address`.
+    /// Checks that an unprotected service may listen on `address`. If not, the error advises
+    /// `remedy`.
     pub fn permit(self, address: &str, remedy: &str) -> anyhow::Result<()> {
         let is_loopback = |address: SocketAddr| address.ip().to_canonical().is_loopback();
         let mut resolved =

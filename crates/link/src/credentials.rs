@@ -12,7 +12,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore};
 
-/// The name in the node certificate. Nodes check it in place of a host's, so they can run anywhere.
+/// The name in the node certificate. Nodes check it instead of a host name, so they can run
+/// anywhere.
 pub(crate) const NODE_NAME: &str = "node.epochwright.invalid";
 
 /// A folder with `ca.pem`, `node.pem`, `node.key`, `gateway.pem`, `gateway.key`, `call.token` and
@@ -20,7 +21,7 @@ pub(crate) const NODE_NAME: &str = "node.epochwright.invalid";
 #[derive(Clone, Debug)]
 pub struct Credentials(PathBuf);
 
-/// A chain of certificates, and the key of its first.
+/// A certificate chain, and the private key of its first certificate.
 pub(crate) type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
 
 impl Credentials {
@@ -40,13 +41,13 @@ impl Credentials {
     pub(crate) fn identity(&self, of: &str) -> anyhow::Result<Identity> {
         let chain = certificates(&self.file(&format!("{of}.pem")))?;
         let file = self.file(&format!("{of}.key"));
-        // The parser's own error may quote a line of the key.
+        // Drop the parser's error, which may quote a line of the key.
         let key = PrivateKeyDer::from_pem_slice(&read(&file)?).ok();
         Ok((chain, key.with_context(|| format!("{} holds no PEM private key", file.display()))?))
     }
 }
 
-/// For a client of gateways that trusts only the certificates in `authority`, or none at all.
+/// The TLS settings for a gateway client that trusts only the certificates in `authority`, if any.
 pub fn trusting(authority: Option<&Path>) -> anyhow::Result<ClientConfig> {
     let roots = authority.map_or(Ok(RootCertStore::empty()), roots)?;
     let client =
@@ -54,7 +55,8 @@ pub fn trusting(authority: Option<&Path>) -> anyhow::Result<ClientConfig> {
     Ok(client.with_root_certificates(roots).with_no_client_auth())
 }
 
-/// Named, because rustls refuses to choose if an application links a second one.
+/// The provider is explicit, because rustls refuses to choose one if the application links a
+/// second.
 pub(crate) fn provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
 }
@@ -78,7 +80,7 @@ fn read(file: &Path) -> anyhow::Result<Vec<u8>> {
     fs::read(file).with_context(|| format!("cannot read {}", file.display()))
 }
 
-/// Replaces `file`, whole or not at all, with one that only its owner can read.
+/// Atomically replaces `file` with one that only its owner can read.
 pub fn write_secret(file: &Path, secret: &str) -> anyhow::Result<()> {
     let draft = file.with_added_extension("draft");
     let write = || {

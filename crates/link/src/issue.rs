@@ -1,4 +1,5 @@
-//! The `credentials` command: a new authority signs two certificates, and its key is thrown away.
+//! The `credentials` command. It creates a certificate authority, signs two certificates, and
+//! discards the authority's key.
 
 use std::fs;
 use std::path::PathBuf;
@@ -84,7 +85,7 @@ impl IssueArgs {
     fn certificate(&self, subject: &str, names: Vec<String>) -> anyhow::Result<CertificateParams> {
         let mut certificate = CertificateParams::new(names).context("--hosts must be ASCII")?;
         certificate.distinguished_name.push(DnType::CommonName, subject);
-        // Valid since yesterday, for machines whose clocks are behind.
+        // Make it valid from yesterday, for machines whose clocks are behind.
         let start = SystemTime::now() - DAY;
         certificate.not_before = start.into();
         certificate.not_after = (start + DAY * self.days).into();

@@ -1,18 +1,19 @@
-//! Connections between nodes, and the credentials that guard them.
+//! Connections between nodes, and the credentials that protect them.
 //!
-//! Every node dials and accepts through [`Links`], and gets a [`Link`]: plain TCP, or TLS 1.3 in
-//! which both ends have shown the cluster's node certificate. The engine's thread turns its links
-//! into [`PolledLink`]s. Certificates and tokens lie in one folder, the [`Credentials`].
+//! Every node dials and accepts through [`Links`], and gets a [`Link`]. That is either plain TCP,
+//! or TLS 1.3 in which both ends present the cluster's node certificate. The engine thread converts
+//! its links into [`PolledLink`]s. Certificates and tokens are kept in one folder, the
+//! [`Credentials`].
 //!
 //! Invariants:
 //!
-//! - With credentials, no byte from a connection reaches a decoder before its other end has proved
-//!   to be a node. There is no falling back to plain TCP.
-//! - A node listens beyond loopback only with credentials, or when told to be [`Insecure`].
-//! - Secrets are read from files or the environment, and no error quotes one.
+//! - With credentials, no byte from a connection is decoded before the other end has proved that it
+//!   is a node. There is no fallback to plain TCP.
+//! - A node listens beyond loopback only with credentials, or with the [`Insecure`] option.
+//! - Secrets are read from files or the environment, and no error message quotes one.
 //!
-//! Left out: nodes have no identities or roles of their own, so one that is taken over can act as
-//! any other. Credentials are read once, at the start.
+//! Nodes have no individual identities or roles, so a compromised node can act as any other.
+//! Credentials are read once, at startup.
 
 mod args;
 mod credentials;

@@ -23,7 +23,7 @@ const HANDSHAKE: Duration = Duration::from_secs(10);
 /// Nodes dial again many times a second, and strangers as often as they like.
 const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 
-/// How a node reaches the others, and is reached. The default is plain TCP.
+/// Dials other nodes and accepts their connections. The default is plain TCP.
 #[derive(Clone, Default)]
 pub struct Links(Option<Arc<MutualTls>>);
 
@@ -33,7 +33,7 @@ struct MutualTls {
     warned_at: Mutex<Option<Instant>>,
 }
 
-/// The serving end of TLS, or by default of plain TCP.
+/// The server side of TLS, or by default of plain TCP.
 #[derive(Clone, Default)]
 pub struct Acceptor(Option<TlsAcceptor>);
 
@@ -54,7 +54,8 @@ impl Links {
             )
             .with_single_cert(chain, key)
             .context(MISMATCH)?;
-        // Every node has the same name, so a ticket from one would be offered to all the others.
+        // Disable resumption: every node has the same name, so one node's ticket would be offered
+        // to all others.
         client.resumption = Resumption::disabled();
         server.send_tls13_tickets = 0;
         Ok(Self(Some(Arc::new(MutualTls {
@@ -64,7 +65,7 @@ impl Links {
         }))))
     }
 
-    /// It has no time limit of its own.
+    /// Connects to a node. The caller must apply a timeout.
     pub async fn dial(&self, address: &str) -> io::Result<Link> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
@@ -83,7 +84,8 @@ impl Links {
     }
 }
 
-/// An operator's own authority may have signed certificates for much else.
+/// Checks the name in the peer's certificate. An operator's own authority may also sign
+/// certificates for other services.
 fn require_node(link: Link) -> io::Result<Link> {
     let certificate = link.peer_certificate().ok_or(ErrorKind::PermissionDenied)?;
     ParsedCertificate::try_from(certificate)
@@ -97,7 +99,7 @@ fn node_name() -> ServerName<'static> {
 }
 
 impl MutualTls {
-    /// Says nothing of connections that merely broke.
+    /// Logs a TLS failure, with a rate limit. Connections that merely broke are not logged.
     fn warn_of_tls_error(&self, other: &str, error: &io::Error) {
         let mut last = self.warned_at.lock();
         if error.kind() == ErrorKind::InvalidData
@@ -110,7 +112,8 @@ impl MutualTls {
 }
 
 impl Acceptor {
-    /// For HTTP/2 and HTTP/1.1, with the gateway's certificate. Clients show none.
+    /// An acceptor for HTTP/2 and HTTP/1.1 with the gateway's certificate. Clients need no
+    /// certificate.
     pub fn https(credentials: &Credentials) -> anyhow::Result<Self> {
         let (chain, key) = credentials.identity("gateway")?;
         let server = ServerConfig::builder_with_provider(provider())

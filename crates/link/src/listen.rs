@@ -1,7 +1,7 @@
-//! Taking over a port from a predecessor.
+//! Binds a port that a previous process may still hold.
 //!
-//! A killed process keeps its sockets until the kernel has freed its memory, which can take seconds.
-//! A supervisor may start its successor sooner.
+//! A killed process keeps its sockets until the kernel has freed its memory, which can take
+//! seconds. A supervisor may start the next process sooner.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;

@@ -8,9 +8,9 @@ use rustls::Connection;
 /// By itself, rustls would ask the kernel for 4 KiB at a time.
 const CIPHERTEXT_BYTES: usize = 64 << 10;
 
-/// It behaves as a non-blocking socket does under an edge-triggered poll: a read that does not fill
-/// its buffer has left nothing behind. But it may begin with bytes already buffered, and what is
-/// written has left only once [`flush`](Write::flush) succeeds.
+/// A link that behaves like a non-blocking socket under an edge-triggered poll: a read that does
+/// not fill its buffer has consumed all input. There are two differences. The link may start with
+/// input already buffered, and written bytes are sent only once [`flush`](Write::flush) succeeds.
 #[derive(Debug)]
 pub struct PolledLink {
     socket: BufReader<TcpStream>,
@@ -23,7 +23,7 @@ impl PolledLink {
         Self { socket: BufReader::with_capacity(capacity, socket), session: session.map(Box::new) }
     }
 
-    /// To set options on, and to register with a poll.
+    /// The socket, for setting options and registering with a poll.
     pub fn socket(&self) -> &TcpStream {
         self.socket.get_ref()
     }
@@ -44,7 +44,7 @@ impl Read for PolledLink {
             match progress {
                 Ok(0) => session.process_new_packets().map(drop).map_err(io::Error::other)?,
                 Ok(count) => filled += count,
-                // An end or a failure shows again at the next read.
+                // The next read reports the end of the stream or the error again.
                 Err(_) if filled > 0 => break,
                 Err(error) => return Err(error),
             }

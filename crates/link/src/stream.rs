@@ -13,7 +13,7 @@ use tokio_rustls::TlsStream;
 
 use crate::PolledLink;
 
-/// What is written may stay in a buffer until it is flushed.
+/// A connection to another node. Written bytes may stay in a buffer until they are flushed.
 #[derive(Debug)]
 pub struct Link(Stream);
 
@@ -37,7 +37,7 @@ impl Link {
         stream.get_ref().1.peer_certificates()?.first()
     }
 
-    /// From now on, only `runtime` has to run for this link to be served.
+    /// Moves the link to `runtime`, so that it no longer depends on its previous runtime.
     pub fn move_to(&mut self, runtime: &Handle) -> io::Result<()> {
         let socket = match &mut self.0 {
             Stream::Plain(socket) => socket,
@@ -48,7 +48,7 @@ impl Link {
         Ok(())
     }
 
-    /// Takes it off its runtime, with whatever it has buffered.
+    /// Detaches the link from its runtime, keeping any buffered bytes.
     pub fn into_polled(self) -> io::Result<PolledLink> {
         let (socket, session) = match self.0 {
             Stream::Plain(socket) => return Ok(PolledLink::new(socket.into_std()?, None)),

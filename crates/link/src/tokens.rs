@@ -1,4 +1,4 @@
-//! Where bearer tokens come from. None is ever taken from a command line.
+//! Reads bearer tokens from files or the environment, never from the command line.
 
 use std::env::{self, VarError};
 use std::path::{Path, PathBuf};
@@ -49,7 +49,7 @@ impl TokenArgs {
     }
 }
 
-/// The token that a command sends: that in `file`, or else that in the environment.
+/// The token that a client command sends: from `file`, or else from the environment.
 pub fn client_token(file: Option<&Path>) -> anyhow::Result<Option<String>> {
     read(file, CALL_VARIABLE)
 }

@@ -1,4 +1,4 @@
-//! Who gets a link, and whether it carries what it is given.
+//! Which peers can connect, and whether a link delivers all its bytes.
 
 use std::fs;
 use std::io::{self, ErrorKind, Read, Write};
@@ -45,7 +45,7 @@ async fn only_a_node_of_the_same_cluster_is_accepted() {
     assert!(meet(&Links::default(), &node).await.1.is_err());
     assert!(meet(&node, &mutual(&theirs)).await.0.is_err());
 
-    // A stranger that is willing to trust us, and then one that has stolen the gateway's key.
+    // First an outsider that trusts our authority, and then one that has stolen the gateway's key.
     fs::copy(ours.authority(), theirs.authority()).unwrap();
     assert!(meet(&mutual(&theirs), &node).await.1.is_err());
     for kind in ["pem", "key"] {

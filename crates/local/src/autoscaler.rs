@@ -1,9 +1,9 @@
-//! How many workers a cluster should have, when that follows the load.
+//! Chooses the number of workers from the load.
 //!
-//! The signal is the cluster's `busy_workers`: the time that all engines together spend on calls,
-//! in seconds a second. It depends on the load and hardly on the number of workers, so it says at
-//! once how many are needed. Growing is quick and shrinking slow, and the size that either chooses
-//! is well inside the band that leaves it alone.
+//! The signal is the cluster's `busy_workers`: the total time that all engines spend on calls, in
+//! seconds per second. It depends on the load and hardly on the number of workers, so it shows
+//! directly how many are needed. The cluster grows quickly and shrinks slowly. Either way, the new
+//! size is well inside the band in which nothing changes.
 
 use std::cmp::Ordering;
 use std::str::FromStr;
@@ -22,7 +22,7 @@ const TOO_IDLE: f64 = 0.12;
 const GROW_AFTER: Duration = Duration::from_secs(5);
 const SHRINK_AFTER: Duration = Duration::from_secs(20);
 
-/// `N`, or `FEWEST..MOST`.
+/// A number of workers, `N`, or a range, `MIN..MAX`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct WorkerRange {
     pub min: u16,
@@ -48,11 +48,11 @@ pub(crate) struct Autoscaler {
     trend: Option<Trend>,
 }
 
-/// An unbroken run of readings that all ask for more workers, or all for fewer.
+/// A series of consecutive readings that all ask for more workers, or all for fewer.
 struct Trend {
     direction: Ordering,
     since: Duration,
-    /// The smallest change that any of them asked for.
+    /// The size closest to the current one that any of these readings asked for.
     workers: u16,
 }
 
@@ -61,7 +61,7 @@ impl Autoscaler {
         (size.min < size.max).then_some(Self { size, trend: None })
     }
 
-    /// Takes a reading, and returns the number of workers to change to, if it is time to.
+    /// Takes a reading. Returns the new number of workers if it is time to change.
     pub(crate) fn read(&mut self, now: Duration, workers: u16, busy: f64) -> Option<u16> {
         let is_comfortable = (TOO_IDLE..=TOO_BUSY).contains(&(busy / f64::from(workers)));
         let needed = if is_comfortable { workers } else { (busy / TARGET).ceil() as u16 };
@@ -89,7 +89,8 @@ impl Autoscaler {
 mod tests {
     use super::*;
 
-    /// The sizes that a cluster of 4 to 12 goes through, given seconds of each load.
+    /// The sizes that a cluster of 4 to 12 workers goes through, given the seconds and the level of
+    /// each load.
     fn sizes(loads: &[(usize, f64)]) -> Vec<u16> {
         let mut autoscaler = Autoscaler::within("4..12".parse().unwrap()).unwrap();
         let readings = loads.iter().flat_map(|&(seconds, busy)| [busy].repeat(seconds));

@@ -1,4 +1,4 @@
-//! A cluster's folder: its lock, its log files and what it remembers between runs.
+//! A cluster's folder: its lock, its log files and the settings that persist between runs.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -16,20 +16,21 @@ const LAYOUT_FILE: &str = "shape.json";
 /// How long an `up` that was just killed may take to let go of the lock.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
-/// A folder that this process alone runs a cluster in.
+/// A cluster's folder, locked by this process.
 pub(crate) struct Folder {
     path: PathBuf,
     _lock: File,
 }
 
-/// What the first run fixes for the life of the data.
+/// The settings that the first run fixes for the life of the data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DataLayout {
     pub partitions: u32,
     pub replicated: Option<QuorumPorts>,
 }
 
-/// Kafka's controllers and Ceph's monitors keep each other's addresses in their own data.
+/// These ports cannot change, because Kafka's controllers and Ceph's monitors store each other's
+/// addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct QuorumPorts {
     pub kafka: [u16; 3],
@@ -57,7 +58,7 @@ impl Folder {
         &self.path
     }
 
-    /// The shape of the data that is already here, if the options given do not contradict it.
+    /// The layout of the existing data, if any. Fails if the given options contradict it.
     pub(crate) fn read_layout(
         &self,
         partitions: Option<u32>,
@@ -86,7 +87,7 @@ impl Folder {
     }
 }
 
-/// The folder with one file of output for each node of the cluster in `dir`.
+/// The folder that holds one log file for each node of the cluster in `dir`.
 pub fn logs(dir: &Path) -> PathBuf {
     dir.join("logs")
 }
@@ -118,7 +119,7 @@ pub fn read_json<T: DeserializeOwned>(file: &Path) -> anyhow::Result<Option<T>> 
     serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", file.display()))
 }
 
-/// Replaces `file` durably, and so that a reader sees all of the old or all of the new.
+/// Replaces `file` atomically and durably.
 pub fn write_json(file: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let write = || -> io::Result<()> {
         let draft = file.with_extension("draft");

@@ -1,4 +1,4 @@
-//! Turning a signal into a chance to clean up.
+//! Catches termination signals, so that the process can clean up.
 
 use std::io::IsTerminal;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ pub(crate) fn is_interactive() -> bool {
     std::io::stdin().is_terminal()
 }
 
-/// Records SIGTERM, SIGINT or the loss of its terminal, which then no longer end the process.
+/// Records SIGTERM, SIGINT and the loss of the terminal, instead of letting them end the process.
 pub struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
@@ -23,7 +23,7 @@ impl Interrupt {
         Ok(Self(received))
     }
 
-    /// Sleeps for `time`, and says whether a signal has come by then.
+    /// Sleeps for `time`, and returns whether a signal has arrived.
     pub fn comes_within(&self, time: Duration) -> bool {
         std::thread::sleep(time);
         self.0.load(Ordering::Relaxed)

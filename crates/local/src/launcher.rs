@@ -1,9 +1,9 @@
 //! The program that runs Kafka and Ceph for `up --replicated`.
 //!
-//! A replicated cluster on one machine is for tests and benchmarks, so an application does not
-//! carry the code that installs and starts those two. A separate program does, which this
-//! repository has in `testing/infra`. `up` chooses the addresses, supervises the launcher's `kafka`
-//! and `ceph` subcommands like any other node, and asks it the [`LauncherRequest`]s below.
+//! A replicated cluster on one machine is only for tests and benchmarks, so applications do not
+//! include the code that installs and starts Kafka and Ceph. A separate program does that; this
+//! repository has one in `testing/infra`. `up` chooses the addresses, supervises the launcher's
+//! `kafka` and `ceph` subcommands like any other node, and sends it [`LauncherRequest`]s.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -15,16 +15,18 @@ use serde::{Deserialize, Serialize};
 use crate::Program;
 use crate::readiness::Check;
 
-/// A Kafka node uses this many ports in a row: for clients, for its controller, and for its peers.
+/// A Kafka node uses this many consecutive ports: for clients, for its controller, and for its
+/// peers.
 pub const KAFKA_PORTS: u16 = 3;
 
 /// An OSD listens on four ports, and moves to others when it was wrongly declared dead.
 pub const OSD_PORTS: u16 = 10;
 
-/// The size of a store replica: room for 12 GB of live data, twice over while it is compacted.
+/// The size of a store replica. It holds 12 GB of live data, which can double during compaction.
 pub const DEFAULT_STORE_GIB: u32 = 32;
 
-/// The subcommand that takes a [`LauncherRequest`] as JSON. A program that has it is its own launcher.
+/// The subcommand that takes a [`LauncherRequest`] as JSON. A program that has it is its own
+/// launcher.
 pub const SUBCOMMAND: &str = "replicas";
 
 const ADVICE: &str = "\
@@ -35,7 +37,7 @@ const ADVICE: &str = "\
   - start the roles yourself, with your own Kafka and S3, as docs/operations/deploying.md describes.
 For the last two, a Rust application needs the features `kafka` and `s3` of `epochwright`";
 
-/// What `up` asks of a launcher. An exit status of zero means yes, or done.
+/// A request from `up` to a launcher. An exit status of zero means yes, or done.
 #[derive(Serialize, Deserialize)]
 pub enum LauncherRequest {
     /// Install Kafka and Ceph if they are missing, and print a [`Prepared`] as JSON.
@@ -47,7 +49,7 @@ pub enum LauncherRequest {
         /// Where the S3 gateways will listen.
         gateways: Vec<SocketAddr>,
     },
-    /// Do all the Kafka nodes vote, and has each of them every record?
+    /// Are all Kafka nodes voters, and does each have every record?
     IsLogComplete {
         /// The nodes' addresses, with commas between them.
         peers: String,
@@ -87,7 +89,8 @@ pub struct Build {
 pub(crate) struct Launcher(pub Program);
 
 impl Launcher {
-    /// The launcher that was `named`, or else this program, provided that the nodes can use it.
+    /// Finds the launcher that was `named`, or else this program. Fails if this program lacks the
+    /// features `kafka` and `s3`.
     pub(crate) fn find(named: Option<&Path>, build: Build) -> anyhow::Result<Self> {
         let program = match named {
             Some(path) => Program::from(&path.canonicalize().with_context(|| {
@@ -124,10 +127,10 @@ impl Launcher {
             "the launcher {launcher} could not prepare Kafka and Ceph"
         );
         serde_json::from_slice(&output.stdout)
-            .with_context(|| format!("{launcher} does not answer as a launcher does"))
+            .with_context(|| format!("{launcher} is not a launcher: its output cannot be parsed"))
     }
 
-    /// Holds once the launcher answers `request` with yes.
+    /// A check that passes once the launcher answers `request` with yes.
     pub(crate) fn check(&self, subject: &str, request: LauncherRequest) -> Check {
         let launcher = self.clone();
         Check::new(subject, move || {

@@ -1,20 +1,21 @@
-//! A cluster on one machine.
+//! Runs a cluster on one machine.
 //!
-//! [`up`] turns a folder and a few options into a plan, which gives every node a name, an address
-//! and a command line. A supervisor runs those commands and restarts the ones that die. Once calls
-//! can commit, the [`Manifest`] is published as `cluster.json`. From then on [`scale`], or the load,
-//! may change the number of workers, and an upgrade may [`relaunch`] them.
+//! [`up`] turns a folder and a few options into a topology, which gives every node a name, an
+//! address and a command line. A supervisor runs those commands and restarts the nodes that die.
+//! Once calls can commit, the [`Manifest`] is published as `cluster.json`. After that, [`scale`] or
+//! the autoscaler may change the number of workers, and an upgrade may [`relaunch`] them.
 //!
-//! The log is the embedded one and the store is a folder, unless a [`launcher`] runs Kafka and Ceph.
+//! The cluster uses the embedded log and a folder as its store, unless a [`launcher`] runs Kafka
+//! and Ceph.
 //!
 //! Invariants:
-//! - A node is nothing but its command line. Whoever runs it, from anywhere, gets the same node,
-//!   so the commands also serve as a recipe for a cluster that spans machines.
-//! - At most one `up` has a folder, and none of the folder's nodes outlives an `up` that was asked
-//!   to stop, or survives the start of the next one.
+//! - A node is fully defined by its command line. Running it from anywhere gives the same node, so
+//!   the commands also serve as a recipe for a cluster on several machines.
+//! - At most one `up` uses a folder. No node outlives an `up` that was asked to stop, or survives
+//!   the start of the next `up` in its folder.
 //!
-//! Left out: this is no part of the protocol. Workers are replaced and readmitted by the
-//! coordinators, which do not know that a supervisor exists.
+//! This crate is not part of the protocol. The coordinators evict and readmit workers, and do not
+//! know that a supervisor exists.
 
 mod autoscaler;
 pub mod folder;

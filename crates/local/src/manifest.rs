@@ -1,4 +1,4 @@
-//! `cluster.json`: what a running cluster tells the outside about itself.
+//! `cluster.json`, which describes a running cluster to other programs.
 
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -29,7 +29,7 @@ pub struct Manifest {
 pub struct Process {
     pub name: String,
     pub role: Role,
-    /// The node's newest known process, which may have died since.
+    /// The node's most recent known process, which may have died since.
     pub pid: u32,
     pub command: Vec<String>,
     pub data_dir: Option<PathBuf>,
@@ -38,7 +38,7 @@ pub struct Process {
     /// The network namespace that `command` must run in, if not the caller's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub namespace: Option<String>,
-    /// The URL of its Prometheus metrics.
+    /// The URL of the node's Prometheus metrics.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics: Option<String>,
 }
@@ -85,7 +85,7 @@ impl Manifest {
 }
 
 impl Process {
-    /// The value of an option such as `--log` in its command.
+    /// The value of an option, such as `--log`, in the node's command.
     pub fn option(&self, name: &str) -> anyhow::Result<&str> {
         let value = self.command.iter().skip_while(|word| *word != name).nth(1);
         value.map(String::as_str).with_context(|| format!("{} has no {name}", self.name))
@@ -97,12 +97,12 @@ impl Process {
         let prefix = self.namespace.iter().flat_map(|name| ["ip", "netns", "exec", name]);
         let mut words = prefix.chain(self.command.iter().map(String::as_str));
         let program = words.next().with_context(|| format!("{} has no command", self.name))?;
-        // The node opens this file itself, but not before it has parsed its command line.
+        // The node opens this file itself, but only after it has parsed its command line.
         let log = std::fs::File::options().create(true).append(true).open(&self.log_file);
         let log = log.with_context(|| format!("cannot open {}", self.log_file.display()))?;
         let mut command = Command::new(program);
         if interrupt::is_interactive() {
-            // Ctrl-C is for `up` alone, which stops the nodes in good order.
+            // Only `up` should get Ctrl-C. It then stops the nodes in order.
             command.process_group(0);
         }
         command

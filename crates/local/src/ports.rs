@@ -1,4 +1,4 @@
-//! Handing out a cluster's ports.
+//! Allocates a cluster's ports.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -16,7 +16,7 @@ const SPAN: u16 = 1000;
 /// How long a process that was just killed may take to let go of its ports.
 const RELEASE_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Gives out ports in rising order, passing over those that other programs have.
+/// Allocates ports in ascending order, skipping those that other programs use.
 pub struct Ports {
     unused: Range<u16>,
     reserved: BTreeSet<u16>,
@@ -32,12 +32,12 @@ impl Ports {
         self.unused.contains(&port)
     }
 
-    /// Insists on one particular port. False if it is in use.
+    /// Reserves one particular port. Returns false if it is in use.
     pub(crate) fn reserve(&mut self, port: u16) -> bool {
         self.reserved.insert(port) && wait_until(RELEASE_PATIENCE, || is_free(port))
     }
 
-    /// The first of `count` free ports in a row.
+    /// Allocates `count` consecutive free ports, and returns the first.
     pub fn take(&mut self, count: u16) -> anyhow::Result<u16> {
         let usable = |port| !self.reserved.contains(&port) && is_free(port);
         let first = (self.unused.start..=self.unused.end.saturating_sub(count))

@@ -1,9 +1,10 @@
-//! Finding a cluster's processes, whoever started them.
+//! Finds a cluster's processes, whoever started them.
 //!
-//! A recorded pid does not cover a node that someone restarted by hand, and may be a stranger's by
-//! now. A command line does not survive the exec into Kafka or Ceph. But every node sends its
-//! standard error to its own file in the cluster's folder, and that is inherited by whatever it
-//! execs or starts. So a process belongs to a node if `/proc/PID/fd/2` points at the node's file.
+//! A recorded pid is not enough: someone may have restarted the node by hand, or the pid may have
+//! been reused. A command line is not enough either, because it changes when a launcher execs Kafka
+//! or Ceph. But every node sends its standard error to its own file in the cluster's folder, and
+//! its children inherit that. So a process belongs to a node if `/proc/PID/fd/2` points to the
+//! node's file.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -28,7 +29,7 @@ pub fn redirect_output(file: &Path) -> std::io::Result<()> {
 
 /// The live processes whose output goes to `logs`, which is a log file or a folder of them.
 pub fn writers(logs: &Path) -> Vec<u32> {
-    // Our own output may have been sent to the same folder, along with that of a shell around us.
+    // Exclude this process and its shell, whose output may go to the same folder.
     let own = output_of(std::process::id());
     let Ok(entries) = fs::read_dir("/proc") else { return Vec::new() };
     entries
@@ -44,7 +45,7 @@ pub(crate) fn writes_to(pid: u32, log_file: &Path) -> bool {
     output_of(pid).is_some_and(|file| file == log_file)
 }
 
-/// The process of the node with this log file, as opposed to a tool that it is running.
+/// The main process of the node with this log file, as opposed to a tool that the node is running.
 pub fn node_process(log_file: &Path) -> Option<u32> {
     let all = writers(log_file);
     all.iter().copied().find(|&pid| parent_of(pid).is_some_and(|parent| !all.contains(&parent)))
@@ -55,7 +56,8 @@ pub fn signal(pid: u32, signal: Signal) {
     let _ = kill(Pid::from_raw(pid.cast_signed()), signal);
 }
 
-/// Asks the [`writers`] of `logs` to stop, frozen ones too, and kills what is left after `grace`.
+/// Sends SIGTERM to the [`writers`] of `logs`, including frozen ones, and kills those left after
+/// `grace`.
 pub(crate) fn terminate(logs: &Path, grace: Duration) -> anyhow::Result<()> {
     for pid in writers(logs) {
         signal(pid, Signal::SIGTERM);
@@ -79,7 +81,7 @@ pub fn kill_all(logs: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A dying process holds its ports and locks until its last thread is gone, not its first.
+/// A dying process holds its ports and locks until its last thread has exited.
 fn has_threads(pid: u32) -> bool {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).map_or(0, Iterator::count);
     threads > 1 || status_field(pid, "State").is_some_and(|state| !state.starts_with(['Z', 'X']))

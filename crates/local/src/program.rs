@@ -1,4 +1,4 @@
-//! How to start an application: the words that come before a subcommand.
+//! The command that starts an application, up to its subcommand.
 
 use std::ffi::OsStr;
 use std::process::Command;
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 static OWN: OnceLock<Program> = OnceLock::new();
 
-/// A binary's path, or an interpreter's with what it needs to find the application.
+/// The path of a binary, or of an interpreter with the arguments that name the application.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
     pub path: String,
@@ -16,12 +16,13 @@ pub struct Program {
 }
 
 impl Program {
-    /// Starts the application that this process runs.
+    /// The program that this process is running.
     pub fn own() -> std::io::Result<Self> {
         OWN.get().cloned().map_or_else(|| Ok(Self::from(&std::env::current_exe()?)), Ok)
     }
 
-    /// For a process whose executable is only an interpreter. The first call counts.
+    /// Sets the program of a process whose executable is an interpreter. Only the first call has an
+    /// effect.
     pub fn set_own(self) {
         OWN.get_or_init(|| self);
     }

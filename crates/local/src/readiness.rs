@@ -1,4 +1,4 @@
-//! Asking a starting cluster whether it is ready.
+//! Checks whether a starting cluster is ready.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -8,14 +8,14 @@ use serde::Deserialize;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Something that must hold before a cluster is announced.
+/// A condition that must hold before a cluster is announced as ready.
 pub(crate) struct Check {
-    /// What is being waited for while it does not.
+    /// What `up` reports that it is waiting for.
     pub subject: String,
     probe: Box<dyn Fn() -> bool>,
 }
 
-/// What a gateway says at `/v1/status`.
+/// The body of a gateway's `/v1/status`.
 #[derive(Deserialize)]
 pub(crate) struct Status {
     pub epoch: u64,
@@ -30,7 +30,7 @@ pub(crate) struct Owner {
     name: String,
 }
 
-/// Asks gateways, with whatever they want to see.
+/// An HTTP client for gateways, with the cluster's certificate and token.
 #[derive(Clone)]
 pub(crate) struct StatusClient {
     http: Client,
@@ -63,19 +63,19 @@ impl Check {
         Self { subject: subject.into(), probe: Box::new(probe) }
     }
 
-    /// A GET of `url` succeeds, without a token.
+    /// Passes if a GET of `url` succeeds without a token.
     pub(crate) fn answers(node: &str, url: String) -> Self {
         let status_client = StatusClient { http: http_client(TIMEOUT), token: None };
         Self::new(format!("{node} to be ready"), move || status_client.get(&url).is_some())
     }
 
-    /// Calls to the gateway at `url` can commit.
+    /// Passes if calls to the gateway at `url` can commit.
     pub(crate) fn ready(status_client: &StatusClient, node: &str, url: &str) -> Self {
         let (status_client, url) = (status_client.clone(), format!("{url}/readyz"));
         Self::new(format!("{node} to be ready"), move || status_client.get(&url).is_some())
     }
 
-    /// The gateway at `url` sees `count` workers owning partitions.
+    /// Passes if the gateway at `url` reports `count` workers that own partitions.
     pub(crate) fn workers(status_client: &StatusClient, url: &str, count: usize) -> Self {
         let (status_client, url) = (status_client.clone(), url.to_owned());
         Self::new(format!("{count} workers to own partitions"), move || {
@@ -88,19 +88,19 @@ impl Check {
     }
 }
 
-/// A plain HTTP client for nodes on this machine, which no proxy could reach. The timeout covers a
-/// whole request, with the response's body.
+/// A plain HTTP client for nodes on this machine, which ignores proxy settings. The timeout covers
+/// the whole request, including the response's body.
 pub fn http_client(timeout: Duration) -> Client {
     client_trusting(None, timeout).expect("a client without certificates reads no file")
 }
 
 fn client_trusting(ca: Option<&Path>, timeout: Duration) -> anyhow::Result<Client> {
-    // The blocking builder's own timeout would start again for the body.
+    // The blocking builder's own timeout would restart for the body.
     let http = ClientBuilder::from(reqwest::Client::builder().timeout(timeout)).timeout(None);
     Ok(http.no_proxy().tls_backend_preconfigured(epochwright_link::trusting(ca)?).build()?)
 }
 
-/// Polls `condition` until it holds or `timeout` runs out, and says whether it held.
+/// Polls `condition` until it holds or `timeout` has passed. Returns whether it held.
 pub fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
     let start = Instant::now();
     while !condition() {

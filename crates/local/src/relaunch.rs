@@ -1,9 +1,10 @@
-//! `up`'s part in an upgrade: to run its nodes from another program, once the workers are at rest.
+//! The part of an upgrade that `up` performs: it restarts its nodes from another program once the
+//! workers have quiesced.
 //!
-//! All workers change at once, since two versions cannot share an epoch. If one of the new ones stops
-//! before they have run an epoch, all go back. Gateways follow one by one, so that none lets in a
-//! call that only the new workers know. The other nodes run none of the application, and change
-//! when they next start.
+//! All workers change at once, because two versions cannot share an epoch. If a new worker stops
+//! before the new version has run an epoch, all workers go back to the old version. The gateways
+//! follow one at a time, afterwards, so that none accepts a call that the workers do not know. The
+//! other nodes run no application code, and change when they next start.
 
 use std::path::Path;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use crate::{Interrupt, Program, Role, folder};
 
 const TICK: Duration = Duration::from_millis(10);
 
-/// Has the `up` in `dir` change to this process's own program, and waits until it has.
+/// Asks the `up` in `dir` to switch to this process's program, and waits until it has.
 pub fn request(dir: &Path) -> anyhow::Result<()> {
     Request::Upgrade(Program::own()?).make(dir)
 }
@@ -32,7 +33,7 @@ pub(crate) struct Relaunch<'a> {
 }
 
 impl Relaunch<'_> {
-    /// Leaves `program` as the one that the nodes then run.
+    /// Switches to `next`. On return, `program` is the program that the nodes run.
     pub(crate) fn run(&mut self, program: &mut Program, next: Program) -> anyhow::Result<()> {
         info!("changing to {}", next.words().join(" "));
         if let Some(failure) = self.change_workers(program, &next)? {
@@ -54,7 +55,8 @@ impl Relaunch<'_> {
         Ok(())
     }
 
-    /// Waits until they have run an epoch, or says how one failed.
+    /// Restarts the workers and waits until they have run an epoch. Returns the failure if one
+    /// stops.
     fn change_workers(&mut self, from: &Program, to: &Program) -> anyhow::Result<Option<String>> {
         let view = self.status().map_or(0, |status| status.view);
         self.supervisor.change_program(from, to);
@@ -70,7 +72,8 @@ impl Relaunch<'_> {
         self.gateways.iter().find_map(|url| self.status_client.status(url))
     }
 
-    /// Says so if one fails instead. There is no deadline, because the workers may have much to load.
+    /// Waits until the nodes are ready, or returns the failure of one. There is no deadline,
+    /// because the workers may have much to load.
     fn await_nodes(
         &mut self,
         names: &[String],

@@ -1,7 +1,7 @@
-//! The socket on which `up` hears `scale` and `upgrade`.
+//! The socket on which `up` receives `scale` and `upgrade` requests.
 //!
-//! A request is one line of JSON. The answer comes when the work is done, and is another. Whoever may
-//! write to the cluster's folder may ask.
+//! A request is one line of JSON. So is the answer, which is sent when the work is done. Anyone who
+//! may write to the cluster's folder may send a request.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
@@ -60,15 +60,15 @@ impl Requests {
 }
 
 impl Caller {
-    /// Whether it still waits for the answer.
+    /// Whether the caller is still waiting for the answer.
     pub(crate) fn is_connected(&self) -> bool {
-        // JSON allows spaces in front.
+        // Test by writing a space, which JSON allows before the answer.
         (&self.0).write_all(b" ").is_ok()
     }
 
     pub(crate) fn answer(mut self, outcome: &anyhow::Result<()>) {
         let answer = outcome.as_ref().map_err(|error| format!("{error:#}"));
-        // It may have given up waiting.
+        // The caller may have stopped waiting.
         let _ = writeln!(self.0, "{}", serde_json::json!(answer));
     }
 }
@@ -79,7 +79,8 @@ fn read_line<T: serde::de::DeserializeOwned>(socket: &UnixStream) -> Option<T> {
     serde_json::from_str(&line).ok()
 }
 
-/// A socket's path is limited to about 100 bytes, so it is reached through the open folder.
+/// A socket's path is limited to about 100 bytes, so it is reached through the folder's file
+/// descriptor.
 fn at_socket<T>(dir: &Path, open: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
     let dir = File::open(dir)?;
     open(format!("/proc/self/fd/{}/up.socket", dir.as_raw_fd()).as_ref())

@@ -1,7 +1,7 @@
-//! What `up` tells its nodes about credentials, and what it shows them itself.
+//! The credentials that `up` passes to its nodes and uses itself.
 //!
-//! A node's command must bring it back from any shell, as well guarded as before, and is no secret.
-//! So it names files: tokens that came from the environment are first put into some.
+//! A node's command must restart it from any shell with the same protection, and must contain no
+//! secret. So commands only name files, and tokens from the environment are first written to files.
 
 use std::path::{Path, PathBuf};
 

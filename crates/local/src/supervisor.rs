@@ -1,4 +1,4 @@
-//! Keeping a set of nodes running.
+//! Keeps a set of nodes running.
 
 use std::path::PathBuf;
 use std::process::Child;
@@ -36,7 +36,7 @@ struct Node {
     process: Process,
     state: State,
     early_deaths: u32,
-    /// It could not be started, or its last process ended by itself.
+    /// Whether the node could not be started, or its last process exited by itself.
     gave_up: bool,
     lifecycle: Lifecycle,
 }
@@ -44,11 +44,11 @@ struct Node {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lifecycle {
     Serving,
-    /// Told to stop, and handing its partitions over.
+    /// The worker was told to stop, and is handing its partitions over.
     Leaving,
-    /// Its name and its ports are free for the next worker.
+    /// The worker has stopped. The next new worker reuses its name and ports.
     Gone,
-    /// Left dead, and since replaced. It serves again if someone brings it back.
+    /// The worker died and was replaced. It serves again if someone restarts it.
     Replaced,
 }
 
@@ -65,7 +65,8 @@ enum State {
 }
 
 impl Supervisor {
-    /// Takes charge of the nodes that write to the folder `logs`, and kills any left there.
+    /// Creates a supervisor for the nodes that log to the folder `logs`, and kills any left from an
+    /// earlier run.
     pub(crate) fn new(logs: PathBuf) -> anyhow::Result<Self> {
         let leftovers = processes::writers(&logs).len();
         if leftovers > 0 {
@@ -89,7 +90,8 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Notices deaths and returns, and with `restart` starts the dead nodes that are due.
+    /// Detects nodes that have died or come back. With `restart`, also restarts the dead nodes that
+    /// are due.
     pub(crate) fn poll(&mut self, restart: bool) {
         for node in &mut self.nodes {
             node.poll(restart);
@@ -130,10 +132,10 @@ impl Supervisor {
         self.nodes.iter().filter(counts).map(|node| node.process.name.clone()).collect()
     }
 
-    /// Takes effect on each node when it next starts.
+    /// Changes the nodes' commands. The change takes effect when each node next starts.
     pub(crate) fn change_program(&mut self, from: &Program, to: &Program) {
         let from = from.words();
-        // The nodes of a separate launcher stay with it.
+        // Nodes that a separate launcher runs keep their command.
         for node in self.nodes.iter_mut().filter(|node| node.process.command.starts_with(&from)) {
             node.process.command.splice(..from.len(), to.words());
         }
@@ -151,7 +153,8 @@ impl Supervisor {
         }
     }
 
-    /// One of these nodes that could not be started, or stopped by itself. A kill is no failure.
+    /// The first of these nodes that could not be started or exited by itself. Being killed is not
+    /// a failure.
     pub(crate) fn first_failed(&self, names: &[String]) -> Option<&Process> {
         let failed = self.nodes.iter().filter(|node| node.gave_up || node.early_deaths >= FAILING);
         failed.map(|node| &node.process).find(|process| names.contains(&process.name))
@@ -161,7 +164,7 @@ impl Supervisor {
         self.nodes.iter().any(|node| node.lifecycle == Lifecycle::Leaving)
     }
 
-    /// Starts a worker that was dismissed, if there is one.
+    /// Restarts a worker that was stopped by scaling down. Returns false if there is none.
     pub(crate) fn restart_stopped_worker(&mut self) -> bool {
         let Some(node) = self.nodes.iter_mut().find(|node| node.lifecycle == Lifecycle::Gone)
         else {
@@ -184,7 +187,7 @@ impl Supervisor {
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
-        // On SIGTERM they would wait for someone to take their partitions.
+        // Kill the workers, because on SIGTERM they would wait for others to take their partitions.
         for node in self.nodes.iter_mut().filter(|node| node.process.role == Role::Worker) {
             node.signal(Signal::SIGKILL);
         }
@@ -209,7 +212,7 @@ impl Node {
         matches!(self.state, State::Dead { .. })
     }
 
-    /// Once a process has gone, its pid may be a stranger's.
+    /// Checks more than the pid, which may have been reused.
     fn is_running(&mut self) -> bool {
         match &mut self.state {
             State::Child { child, .. } => matches!(child.try_wait(), Ok(None)),
@@ -232,7 +235,7 @@ impl Node {
         }
     }
 
-    /// Tends it without waiting for its turn.
+    /// Polls the node at once, ignoring its restart delay.
     fn poll_now(&mut self, restart: bool) {
         if let State::Dead { until } = &mut self.state {
             *until = Instant::now();

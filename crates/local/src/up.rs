@@ -30,10 +30,11 @@ const REPLICA_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct UpArgs {
-    /// The cluster's folder; a later run on it carries on with the same data
+    /// The cluster's folder; a later run in it continues with the same data
     #[arg(long, default_value = "data")]
     pub(crate) dir: PathBuf,
-    /// How many workers to run; this may differ from run to run. A range such as 4..12 follows the load
+    /// How many workers to run; this may differ from run to run. A range such as 4..12 turns on
+    /// autoscaling
     #[arg(long, default_value = "2", value_name = "N")]
     pub(crate) workers: WorkerRange,
     /// How many gateways to run
@@ -57,10 +58,10 @@ pub struct UpArgs {
     /// With --replicated, the size of each store replica's sparse file; keep it twice the live data
     #[arg(long, default_value_t = DEFAULT_STORE_GIB)]
     pub(crate) store_gib: u32,
-    /// With --replicated, leave failures to Kafka's own timeouts, as in a Kafka that you bring
+    /// With --replicated, detect failures only by Kafka's own timeouts, as your own Kafka would
     #[arg(long)]
     pub(crate) no_kafka_watchdog: bool,
-    /// Leave a dead node dead; running its `command` from cluster.json brings it back
+    /// Do not restart dead nodes; run a node's `command` from cluster.json to restart it
     #[arg(long)]
     pub(crate) no_restart: bool,
     /// For benchmarks: make each step take this much longer on average, as a network would
@@ -77,8 +78,8 @@ pub struct UpArgs {
     pub(crate) hosts: Vec<Host>,
 }
 
-/// Runs a cluster until SIGTERM or SIGINT. Then `drain`, which is shown a live worker, gets a
-/// chance to end it on a checkpoint.
+/// Runs a cluster until SIGTERM or SIGINT. It then calls `drain` with a live worker, so that the
+/// cluster can stop at a checkpoint.
 pub fn run(args: &UpArgs, build: Build, drain: impl FnOnce(&Process)) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let dir = folder.path();
@@ -106,7 +107,7 @@ pub fn run(args: &UpArgs, build: Build, drain: impl FnOnce(&Process)) -> anyhow:
             processes: supervisor.processes(),
         };
         manifest.publish(dir)?;
-        // Nobody may be reading, and that is no reason to stop a cluster.
+        // Ignore a closed stdout, which is no reason to stop a cluster.
         let _ = writeln!(
             std::io::stdout(),
             "Ready after {:.1?}. Send calls to {}. Ctrl-C stops the cluster.",
@@ -127,7 +128,7 @@ pub fn run(args: &UpArgs, build: Build, drain: impl FnOnce(&Process)) -> anyhow:
     Ok(Manifest::withdraw(dir)?)
 }
 
-/// Waits until `checks` hold or `timeout` runs out. False if told to stop first.
+/// Waits until all `checks` pass or `timeout` has passed. Returns false if interrupted first.
 fn await_ready(
     supervisor: &mut Supervisor,
     checks: Vec<Check>,
@@ -144,7 +145,8 @@ fn await_ready(
         if interrupt.comes_within(TICK) {
             return Ok(false);
         }
-        // Even with `--no-restart`: nobody has been told a pid yet, so no death is deliberate.
+        // Restart even with `--no-restart`: no pid has been published yet, so no death is
+        // deliberate.
         supervisor.poll(true);
         if let Some(report) = supervisor.failing() {
             bail!(report);
@@ -194,7 +196,7 @@ fn keep_running(
     }
 }
 
-/// Nodes inherit the limit, and a gateway needs a file for each client.
+/// Nodes inherit the limit, and a gateway needs a file descriptor for each client.
 fn raise_open_file_limit() -> anyhow::Result<()> {
     let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most, most).context("cannot raise the limit on open files")

@@ -1,8 +1,8 @@
-//! Changing the number of workers of a running cluster, when asked to or when the load says so, or
-//! their program.
+//! Changes the number of workers of a running cluster, on request or by autoscaling, and changes
+//! their program in an upgrade.
 //!
-//! All that the first takes is to start workers, or to send them SIGTERM. The cluster moves the partitions
-//! by itself, and the gateways' status shows when it has. One change is made at a time.
+//! Resizing only starts workers or sends them SIGTERM. The cluster moves the partitions by itself,
+//! and the gateways' status shows when it has finished. Changes are made one at a time.
 
 use std::time::{Duration, Instant};
 
@@ -29,7 +29,7 @@ pub(crate) struct WorkerManager<'a> {
     origin: Instant,
     last_reading: Instant,
     resizing: Option<Resizing>,
-    /// Kept back until `cluster.json` shows the new processes.
+    /// The answer to an upgrade, delayed until `cluster.json` shows the new processes.
     upgraded: Option<(Caller, anyhow::Result<()>)>,
 }
 
@@ -62,7 +62,8 @@ impl<'a> WorkerManager<'a> {
         }
     }
 
-    /// Call it only while `cluster.json` is up to date, since it may tell a caller so.
+    /// Call this only while `cluster.json` is up to date, because it may report success to a
+    /// caller.
     pub(crate) fn poll(&mut self, supervisor: &mut Supervisor, interrupt: &Interrupt) {
         if let Some((caller, outcome)) = self.upgraded.take() {
             caller.answer(&outcome);
@@ -78,7 +79,7 @@ impl<'a> WorkerManager<'a> {
         } else if let Some((request, caller)) = self.requests.take() {
             match request {
                 Request::Scale(workers) => self.begin(supervisor, workers, Some(caller)),
-                // The workers rest only for as long as the caller lives.
+                // The workers stay quiesced only while the caller is running.
                 Request::Upgrade(_) if !caller.is_connected() => {}
                 Request::Upgrade(next) => {
                     let (gateways, workers) = (&self.gateways, supervisor.workers(self.restart));
@@ -132,7 +133,8 @@ impl<'a> WorkerManager<'a> {
         Ok(())
     }
 
-    /// A worker that dies meanwhile, and will not be restarted, is not waited for.
+    /// Whether the partitions have moved. A worker that dies and will not be restarted is not
+    /// waited for.
     fn has_moved(&self, resizing: &mut Resizing, supervisor: &Supervisor) -> bool {
         if supervisor.is_anyone_leaving() {
             return false;

@@ -1,5 +1,5 @@
-//! Measures a log under the load of a sale: from an append's scheduled time to its acknowledgement,
-//! and to its arrival at a reader.
+//! Measures a log under the load of a sale. Latency runs from an append's scheduled time to its
+//! acknowledgement, and to its arrival at a reader.
 //!
 //!     cargo run --release -p epochwright-log --example latency -- kafka://A,B,C/scratch
 
@@ -38,7 +38,7 @@ struct Args {
     seconds: u64,
 }
 
-/// Microseconds since a scheduled time, which is itself in microseconds since `start`.
+/// Delays in microseconds, each with its scheduled time in microseconds since `start`.
 #[derive(Clone)]
 struct Delays {
     start: Instant,
@@ -115,7 +115,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     Ok(())
 }
 
-/// Recovery pays for these: it opens readers, and a new worker may take over the appends.
+/// Times what a recovery has to do: open readers, and make a new worker's first append.
 async fn time_first_uses(log: &dyn Log) -> Result<(), LogError> {
     let start = Instant::now();
     let offset = log.append(Stream::Control, "first".into()).await?;

@@ -1,4 +1,4 @@
-//! Where a log is, and how to reach it.
+//! A log's address, and connecting to it.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -73,7 +73,7 @@ impl fmt::Display for LogAddress {
     }
 }
 
-/// Why a log cannot be used, however long one waits.
+/// A permanent reason why a log cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct ConnectError(String);
@@ -84,14 +84,14 @@ pub(crate) enum AttemptError {
     Permanent(String),
 }
 
-/// Connects to a log, waiting for as long as it is away.
+/// Connects to a log, and waits for as long as it is unavailable.
 ///
 /// The log's background tasks run on the caller's runtime.
 pub async fn connect(address: &LogAddress) -> Result<Arc<dyn Log>, ConnectError> {
     connect_over(&Links::default(), address).await
 }
 
-/// Like [`connect`], for an embedded log that may want to see a node's credentials.
+/// Like [`connect`], for an embedded log that may require a node's credentials.
 pub async fn connect_over(
     links: &Links,
     address: &LogAddress,

@@ -1,5 +1,5 @@
-//! The bounded hand-over from whatever fetches a stream to its reader. Every record of either log
-//! passes through here, so this is where "no gaps" is checked.
+//! The bounded channel from a stream's fetcher to its reader. Every record of either log passes
+//! through it, so it is where offsets are checked for gaps.
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -12,7 +12,7 @@ pub(crate) const BATCH_BYTES: usize = 1 << 20;
 
 const BATCHES_AHEAD: usize = 4;
 
-/// The fetcher's end.
+/// The fetcher's end of the channel.
 pub(crate) struct Feed {
     stream: Stream,
     from: Offset,
@@ -49,7 +49,8 @@ impl Feed {
         self.next > self.from.max(offset)
     }
 
-    /// Checks a record that is fetched again, if it is the last one that the reader was given.
+    /// If a refetched record is the last one that the reader was given, checks that it has not
+    /// changed.
     #[cfg_attr(not(feature = "kafka"), expect(dead_code))]
     pub(crate) fn check_refetched(&self, offset: Offset, bytes: &[u8]) -> Result<(), LogError> {
         if self.last.as_ref().is_some_and(|last| last.offset == offset && last.bytes != bytes) {
@@ -63,7 +64,7 @@ impl Feed {
         self.reader.is_closed()
     }
 
-    /// Hands `records` over, waiting while the reader is far behind.
+    /// Sends `records` to the reader, and waits if the reader is far behind.
     pub(crate) async fn deliver(&mut self, records: Vec<Record>) -> Result<(), LogError> {
         for (expected, record) in (self.next..).zip(&records) {
             if record.offset != expected {

@@ -1,7 +1,7 @@
-//! The input and control logs: Kafka, or embedded.
+//! The input and control logs, on Kafka or on the embedded server.
 //!
-//! Both are behind [`Log`], whose comments are the promises; one conformance suite holds both to
-//! them. [`connect`] picks one by its address. Kafka needs the Cargo feature `kafka`.
+//! Both implement [`Log`], whose documentation states the guarantees, and one conformance suite
+//! tests both. [`connect`] chooses one by its address. Kafka needs the Cargo feature `kafka`.
 
 mod address;
 pub mod embedded;
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use address::{AddressError, ConnectError, LogAddress, connect, connect_over};
 
-/// The place of a record in its stream. Offsets start at 0 and have no gaps.
+/// The position of a record in its stream. Offsets start at 0 and have no gaps.
 pub type Offset = u64;
 
 /// The largest record that every log accepts.
@@ -89,21 +89,21 @@ pub trait Log: Send + Sync {
     /// How many shards the input has.
     fn shards(&self) -> u16;
 
-    /// Queues `record` at once; the future only reports the outcome, within a few seconds.
-    /// Appends to one stream that succeed are in the order of these calls, and none is stored
-    /// twice. A record over [`MAX_RECORD_BYTES`] is the caller's bug, and panics.
+    /// Queues `record` at once. The future only reports the outcome, within a few seconds. Appends
+    /// to one stream that succeed are stored in the order of these calls, and none is stored twice.
+    /// Panics if the record is larger than [`MAX_RECORD_BYTES`].
     fn append(&self, stream: Stream, record: Bytes)
     -> BoxFuture<'static, Result<Offset, LogError>>;
 
     /// Connects ahead of the first append to `stream`, which would otherwise take longer.
     fn expect_appends(&self, _stream: Stream) {}
 
-    /// Follows a stream for ever, riding out outages. It ends only after `Trimmed` or `Corrupt`.
-    /// A reader that is not polled buffers a bounded amount.
+    /// Follows a stream without end, and waits through outages. The stream ends only after
+    /// `Trimmed` or `Corrupt`. A reader that is not polled buffers a bounded amount.
     fn read(&self, stream: Stream, from: Offset) -> BoxStream<'static, Result<Record, LogError>>;
 
-    /// The same as `read`, for a reader that can wait a tenth of a second for each record. It costs
-    /// the log a few requests a second, however many records there are.
+    /// Like `read`, for a reader that can wait 100 ms for each record. It costs the log a few
+    /// requests per second, however many records there are.
     fn read_slowly(
         &self,
         stream: Stream,
@@ -120,6 +120,6 @@ pub trait Log: Send + Sync {
         self.bounds(Stream::Control).await.map(drop)
     }
 
-    /// Forgets exactly the records before `first`, which must not be beyond the end.
+    /// Deletes exactly the records before `first`, which must not be beyond the end.
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError>;
 }

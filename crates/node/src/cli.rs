@@ -41,7 +41,7 @@ enum Command<S: Subcommands> {
     Up(epochwright_local::up::UpArgs),
     /// Change the number of workers of a cluster that `up` is running
     Scale(epochwright_local::scale::ScaleArgs),
-    /// Have this version of the application take over a running cluster
+    /// Upgrade a running cluster to this version of the application
     Upgrade(crate::upgrade::Args),
     /// Make a cluster's certificates and tokens
     Credentials(epochwright_link::IssueArgs),
@@ -68,7 +68,7 @@ pub fn main<S: Subcommands>(application: Arc<dyn Application>) -> ExitCode {
     main_with::<S>(application, std::env::args_os())
 }
 
-/// For a process whose own command line is an interpreter's. The first word is the program's name.
+/// Like [`main`], for a process that runs in an interpreter. The first word is the program's name.
 pub fn main_with<S: Subcommands>(
     application: Arc<dyn Application>,
     command_line: impl IntoIterator<Item = OsString>,
@@ -84,7 +84,7 @@ pub fn main_with<S: Subcommands>(
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
         .with_ansi(std::io::stderr().is_terminal())
         .with_writer(std::io::stderr)
-        // Reporting that a line could not be written, as on a full disk, would panic.
+        // Reporting a failed write, for example on a full disk, would panic.
         .log_internal_errors(false);
     if arguments.log_json {
         logger.json().flatten_event(true).init();
@@ -107,7 +107,7 @@ fn run<S: Subcommands>(
     let command = arguments.command;
     match &command {
         Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::set_limit),
-        // Its only state is the calls in flight.
+        // A gateway's only state is the calls in flight.
         Command::Gateway(_) => crate::heap::set_expected_bytes(crate::heap::SLACK_BYTES),
         _ => {}
     }

@@ -1,4 +1,4 @@
-//! The subcommands with which a person asks a running cluster: `call`, `request` and `status`.
+//! The subcommands that query a running cluster: `call`, `request` and `status`.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -17,9 +17,9 @@ pub(crate) enum ClientCommand {
         entity: String,
         key: String,
         function: String,
-        /// One JSON object, or NAME=VALUE for each. A value that is not JSON is a string
+        /// One JSON object, or NAME=VALUE for each argument. A value that is not JSON is a string
         arguments: Vec<String>,
-        /// The request ID; calls with the same one take effect once [default: a new one]
+        /// The request ID; calls with the same ID take effect once [default: a new one]
         #[arg(long)]
         id: Option<String>,
         /// Send it as a read, which must change nothing and is not remembered
@@ -28,7 +28,7 @@ pub(crate) enum ClientCommand {
         #[command(flatten)]
         cluster: Cluster,
     },
-    /// Look up what became of a request
+    /// Look up the outcome of a request
     Request {
         id: String,
         #[command(flatten)]
@@ -50,7 +50,7 @@ pub(crate) struct Cluster {
     /// Use the gateways of the cluster that `up` runs in this folder
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// A file with the bearer token, if the cluster wants one [default: $EPOCHWRIGHT_TOKEN]
+    /// A file with the bearer token, if the cluster requires one [default: $EPOCHWRIGHT_TOKEN]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// The certificate to trust for https [default: that of --dir, or the system's]
@@ -117,7 +117,7 @@ impl Cluster {
     }
 }
 
-/// Values stay text throughout, so that a number of any size arrives as it was typed.
+/// Values are kept as text, so that a number of any size is sent exactly as it was typed.
 fn object(words: &[String]) -> anyhow::Result<Box<RawValue>> {
     if let [whole] = words
         && whole.trim_start().starts_with('{')

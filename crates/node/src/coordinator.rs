@@ -1,4 +1,4 @@
-//! The coordinator's process: heartbeats and the control log in, views out.
+//! The coordinator process: it receives heartbeats, follows the control log, and proposes views.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +30,7 @@ pub(crate) struct Args {
     /// embedded://HOST:PORT or kafka://HOST:PORT,...
     #[arg(long)]
     log: LogAddress,
-    /// For a new cluster. An existing one keeps its count
+    /// The number of partitions of a new cluster. An existing cluster keeps its own
     #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..=65_536))]
     partitions: u32,
     /// Wait briefly for this many workers after a start, so that partitions are loaded only once
@@ -61,7 +61,7 @@ struct Shared {
     coordinator: Mutex<Coordinator>,
     started: Instant,
     links: Links,
-    /// Some worker says that a peer is dead.
+    /// Notified when a worker reports that a peer is dead.
     death: Notify,
 }
 
@@ -110,7 +110,7 @@ async fn follow(shared: &Shared, log: &dyn Log, partitions: u32) -> anyhow::Resu
                 }
                 announced = view.number;
                 let members: Vec<&str> = view.members.iter().map(|m| m.name.as_str()).collect();
-                info!(view = view.number, members = members.join(" "), "the view is now");
+                info!(view = view.number, members = members.join(" "), "new view");
             }
         }
     }
@@ -128,7 +128,7 @@ async fn accept(shared: &Arc<Shared>, listener: TcpListener) {
     }
 }
 
-/// Answers each heartbeat with one byte: whether to sprint.
+/// Answers each heartbeat with one byte, which says whether the worker should run a CPU probe.
 async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
     let Ok(link) = shared.links.accept(socket).await else { return };
     let mut frames = Framed::new(link, LengthDelimitedCodec::new());

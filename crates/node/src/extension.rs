@@ -15,7 +15,7 @@ pub trait Subcommands: clap::Subcommand {
     }
 }
 
-/// For an application that adds none.
+/// The subcommands of an application that adds none.
 #[derive(clap::Subcommand)]
 pub enum NoSubcommands {}
 

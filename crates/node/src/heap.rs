@@ -1,15 +1,17 @@
-//! Keeps page faults off the threads that calls wait for.
+//! Keeps page faults off the threads that serve calls.
 //!
-//! The first touch of a page is slow, above all in a virtual machine, whose host must find the
-//! memory first. A worker's state grows all the time, and one worker's fault stops every worker. So:
+//! The first touch of a page is slow, especially in a virtual machine, whose host must allocate the
+//! memory first. A worker's state grows all the time, and a page fault on one worker stalls every
+//! worker. So:
 //!
-//! - A thread keeps a reserve: it touches the memory that the allocator will hand out next. The reserve
-//!   holds what an idle process needs when it suddenly becomes busy, as it does when a sale opens.
-//! - Freed memory is kept, unless a burst has left far more than the state explains.
+//! - A background thread keeps a reserve, by touching the memory that the allocator will hand out
+//!   next. The reserve covers what an idle process needs when it suddenly becomes busy.
+//! - Freed memory is kept, unless a burst has left far more than the state needs.
 //!
-//! Both cost memory, so both stop well short of the process's limit. Nearer to it, free memory is given
-//! back at once. Each thread must help with that, since no other can free the pages that it owns,
-//! and so must the [`Allocator`], since most of the free memory lies between blocks that are in use.
+//! Both cost memory, so both stop well below the process's limit. Near the limit, free memory is
+//! returned to the system at once. Each thread has to release its own pages, because no other
+//! thread can. The [`Allocator`] has to help too, because most free memory lies between blocks that
+//! are in use.
 
 #![allow(unsafe_code, reason = "the allocator and the kernel have only C interfaces for this")]
 
@@ -45,29 +47,30 @@ const C_TRIM_GAP: Duration = Duration::from_secs(1);
 const PURGE_DELAY: mi_option_t = 15;
 const A_DAY_IN_MILLIS: std::ffi::c_long = 86_400_000;
 
-/// The most memory that the process may use.
+/// The process's memory limit.
 static LIMIT: AtomicU64 = AtomicU64::new(u64::MAX);
 
-/// The memory that the process's state should take at most.
+/// The most memory that the process's state is expected to take.
 static EXPECTED: AtomicUsize = AtomicUsize::new(usize::MAX);
 
-/// The process is near its limit.
+/// Whether the process is near its limit.
 static IS_TIGHT: AtomicBool = AtomicBool::new(false);
 
 static IS_PAUSED: AtomicBool = AtomicBool::new(false);
 
-/// Blocks of these sizes span several of the kernel's pages, and share one of mimalloc's, of up to 4 MB.
+/// Blocks of these sizes span several kernel pages, and share one mimalloc page of up to 4 MB.
 const HOLE_BYTES: RangeInclusive<usize> = 16 << 10..=512 << 10;
 
-/// mimalloc, except that near the limit a large block goes back to the system when it is freed.
-/// mimalloc gives back only whole pages of its own, and one surviving block keeps such a page.
+/// mimalloc, except that near the memory limit a large block is returned to the system when it is
+/// freed. mimalloc only returns its own pages whole, so one live block would keep up to 4 MB.
 pub struct Allocator;
 
 fn should_give_back(layout: Layout) -> bool {
     HOLE_BYTES.contains(&layout.size()) && IS_TIGHT.load(Relaxed)
 }
 
-// SAFETY: mimalloc makes and frees every block. Only bytes of a block that is being freed are discarded.
+// SAFETY: mimalloc allocates and frees every block. Only bytes of a block that is being freed are
+// discarded.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -111,7 +114,7 @@ unsafe impl GlobalAlloc for Allocator {
     }
 }
 
-/// Stops the reserve from growing, for as long as the process's growth is charged to a slow call.
+/// Stops the reserve from growing while the watchdog charges the process's growth to a slow call.
 pub(crate) fn pause_reserve(is_paused: bool) {
     IS_PAUSED.store(is_paused, Relaxed);
 }
@@ -124,8 +127,8 @@ pub(crate) fn set_limit(limit: u64) {
     LIMIT.store(limit, Relaxed);
 }
 
-/// Frees this thread's empty pages, if the process is near its limit. A block that another thread has
-/// freed counts as used until then. Every thread that lives long calls this before it waits.
+/// Frees this thread's empty pages, if the process is near its limit. Until then, blocks that other
+/// threads have freed still count as used. Every long-lived thread calls this before it waits.
 pub(crate) fn release_own_pages() {
     thread_local! {
         static MAY_RELEASE_AT: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -137,7 +140,7 @@ pub(crate) fn release_own_pages() {
     }
 }
 
-/// Looks after the heap for as long as the process lives.
+/// Starts the thread that keeps the reserve and returns free memory to the system.
 pub(crate) fn start_maintenance(reserve_bytes: u64) -> io::Result<()> {
     // SAFETY: It sets one integer, and no other thread has been started yet.
     unsafe { mi_option_set_default(PURGE_DELAY, A_DAY_IN_MILLIS) };
@@ -167,8 +170,8 @@ pub(crate) fn start_maintenance(reserve_bytes: u64) -> io::Result<()> {
     thread::Builder::new().name("heap".into()).spawn(work).map(drop)
 }
 
-/// Finds the next free memory by allocating it, and frees it before touching it, so that no other
-/// thread is pushed past it meanwhile.
+/// Touches the memory that will be allocated next. It finds that memory by allocating it, and frees
+/// it before touching it, so that other threads do not allocate beyond it meanwhile.
 fn touch_ahead(bytes: usize) {
     let count = bytes / PROBE_BYTES;
     // SAFETY: Each block is freed once, and never read or written. Populating a range changes
@@ -178,7 +181,7 @@ fn touch_ahead(bytes: usize) {
         probes.iter().for_each(|&probe| mi_free(probe));
         for probe in probes {
             let page = probe.map_addr(|address| address - address % PAGE_BYTES);
-            // In pieces, because the kernel holds up changes to the address space meanwhile.
+            // Populate in pieces, because the kernel blocks changes to the address space meanwhile.
             for offset in (0..PROBE_BYTES).step_by(2 << 20).take_while(|_| !IS_PAUSED.load(Relaxed))
             {
                 madvise(page.wrapping_byte_add(offset), 2 << 20, MADV_POPULATE_WRITE);
@@ -187,8 +190,8 @@ fn touch_ahead(bytes: usize) {
     }
 }
 
-/// With huge pages one touch takes 2 MB, and the kernel fills in the gaps that were given back.
-/// This is for good, since a process that was near its limit once is likely to return there.
+/// Turns huge pages off. With them, one touch takes 2 MB, and the kernel refills the gaps that were
+/// returned. They stay off, because a process that was near its limit once is likely to be again.
 fn forgo_huge_pages() {
     // SAFETY: It sets one flag of this process.
     unsafe { prctl(PR_SET_THP_DISABLE, 1 as c_ulong, 0 as c_ulong, 0 as c_ulong, 0 as c_ulong) };
@@ -200,7 +203,8 @@ fn give_back() {
     unsafe { mi_collect(true) };
 }
 
-/// The same for the C library's allocator, which Kafka's client uses for the records that it fetches.
+/// Returns the free memory of the C library's allocator, which the Kafka client uses for fetched
+/// records.
 fn give_back_c_heap() {
     #[cfg(target_env = "gnu")]
     // SAFETY: Any thread may call it at any time.

@@ -1,4 +1,4 @@
-//! The processes and their command line: sockets, threads and clocks.
+//! The node processes and their command line. This crate has the sockets, threads and clocks.
 
 #![warn(missing_docs)]
 

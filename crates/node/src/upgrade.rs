@@ -1,12 +1,13 @@
-//! The `upgrade` command, which the new version runs.
+//! The `upgrade` command, which is run with the new version.
 //!
-//! 1. It reads the stored state through, while the old version serves.
-//! 2. It puts a [`Hold`] on every version but its own, and waits for the workers to come to rest.
-//! 3. `up`, or the operator, replaces the workers. Calls wait in the log.
-//! 4. The first cut of the new version ends it.
+//! 1. It checks that it can read all stored state, while the old version keeps serving.
+//! 2. It asks every other version to [`Drain`], and waits until the workers have quiesced.
+//! 3. `up`, or the operator, replaces the workers. Calls wait in the log meanwhile.
+//! 4. The first cut of the new version ends the upgrade.
 //!
-//! No answer depends on any of this. The new workers themselves refuse state that they cannot read
-//! and epochs that another version ran, before they write anything; this sees to it that they need not.
+//! Correctness does not depend on this command. Before they write anything, the new workers refuse
+//! state that they cannot read, and epochs that another version ran. This command avoids those
+//! refusals.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -40,13 +41,14 @@ pub(crate) struct Args {
     /// The folder that `up` is running in
     #[arg(long, default_value = "data")]
     dir: PathBuf,
-    /// For nodes that were started separately: their log. You replace them when told to
+    /// The log of a cluster whose nodes were started separately. You replace the nodes when
+    /// prompted
     #[arg(long, requires = "store", conflicts_with = "dir")]
     log: Option<LogAddress>,
-    /// And their store
+    /// That cluster's store
     #[arg(long, requires = "log")]
     store: Option<StoreAddress>,
-    /// And their credentials, if they have any
+    /// That cluster's credentials, if it has any
     #[arg(long, env = "EPOCHWRIGHT_CREDENTIALS", value_name = "DIR")]
     credentials: Option<PathBuf>,
     /// Only check that this version can read the stored state
@@ -82,7 +84,7 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     outcome
 }
 
-/// Brings the cluster of this worker to rest, so that any version can start it again.
+/// Drains the cluster of this worker to a checkpoint, so that any version can start it again.
 pub(crate) fn drain_for_shutdown(worker: &Process) {
     let draining = async {
         let links = links(worker.option("--credentials").ok())?;
@@ -110,7 +112,7 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// Returns once it has read of a checkpoint.
+    /// Follows the control log. Returns once the log has a checkpoint.
     async fn watch(links: &Links, address: &LogAddress) -> anyhow::Result<Self> {
         let log = epochwright_log::connect_over(links, address).await?;
         let (follower, mut control) = watch::channel(ControlLog::default());
@@ -148,16 +150,22 @@ impl Cluster {
     async fn switch_version(&self, version: &str, dir: Option<PathBuf>) -> anyhow::Result<()> {
         let (ours, began) = (version_hash(version), Instant::now());
         if self.control.borrow().last_cut().is_some_and(|cut| cut.application == ours) {
-            println!("The workers run it already.");
+            println!("The workers already run this version.");
             return Ok(());
         }
         let replacing = async {
             if timeout(PATIENCE, self.await_quiesced()).await.is_err() {
-                bail!("the workers did not reach a checkpoint, and will carry on; see their logs");
+                bail!(
+                    "the workers did not reach a checkpoint, and will continue with the old \
+                     version; see their logs"
+                );
             }
             let taken_over = async {
                 self.next_cut(|cut| cut.application == ours).await;
-                println!("It has taken over. Calls waited for {:.2?}.", began.elapsed());
+                println!(
+                    "The new version has taken over. Calls waited for {:.2?}.",
+                    began.elapsed()
+                );
                 Ok(())
             };
             if let Some(dir) = dir {
@@ -182,7 +190,7 @@ impl Cluster {
 
     async fn repeat(&self, hold: Hold) -> Infallible {
         loop {
-            // If it fails, the next one makes up for it.
+            // If this append fails, the next one replaces it.
             drop(self.log.append(Stream::Control, ControlRecord::Hold(hold).encode().into()));
             sleep(Hold::REPEAT).await;
         }
@@ -192,7 +200,7 @@ impl Cluster {
         self.next_cut(|cut| cut.resting).await;
     }
 
-    /// An older cut may be left from another hold, which has lapsed.
+    /// Waits for a new cut, because an older one may be left from an earlier drain that has lapsed.
     async fn next_cut(&self, is_wanted: impl Fn(&Cut) -> bool) {
         let mut control = self.control.clone();
         let known = control.borrow().last_cut().map_or(0, |cut| cut.epoch);

@@ -242,7 +242,8 @@ async fn main() -> Result<()> {
         loaded: (0..args.partitions.div_ceil(args.survivors)).collect(),
     };
     let at = |epoch| Checkpoint { epoch, view: run.view.clone() };
-    // A little off the round numbers, so as to land at different points between two sweeps.
+    // The samples avoid round numbers, so that they fall at different points between two minor
+    // compactions.
     let samples: Vec<_> =
         (1..=args.samples).map(|n| n * args.checkpoints / args.samples + n).collect();
 

@@ -4,8 +4,8 @@
 //! block = length: u32, checksum: u32, body
 //! ```
 //!
-//! The checksum also covers the object's name and the block's offset, so a sound block that comes
-//! from the wrong place fails it.
+//! The checksum also covers the object's name and the block's offset, so an intact block from the
+//! wrong place fails the check.
 
 use crc_fast::{CrcAlgorithm, Digest};
 
@@ -26,7 +26,7 @@ impl Framing {
         Self { object, seed: crc_fast::crc32_iso_hdlc(object.to_string().as_bytes()) }
     }
 
-    /// Leaves room for a header. The body follows, and then [`close`](Self::close).
+    /// Reserves space for a header. Append the body next, and then call [`close`](Self::close).
     pub(crate) fn begin(bytes: &mut Vec<u8>) {
         bytes.extend([0; HEADER_BYTES]);
     }
@@ -54,7 +54,8 @@ impl Framing {
     }
 
     fn checksum(&self, body: &[u8], offset: u64) -> [u8; 4] {
-        // Carries on from the name, whose checksum is the inverse of the state that it left.
+        // Continue from the checksum of the name, which is the inverse of the hasher's state after
+        // the name.
         let mut hasher =
             Digest::new_with_init_state(CrcAlgorithm::Crc32IsoHdlc, (!self.seed).into());
         hasher.update(&offset.to_le_bytes());

@@ -1,12 +1,13 @@
 //! Ties a store to one log.
 //!
-//! Objects are named by view and epoch, which every log counts from 1. With another log, a worker
-//! would load a stranger's state, overwrite it, and clean it away. So one object holds the cluster's
-//! secret, in hexadecimal. That also keeps the snapshots usable without the log, since the secret
-//! decides which partition holds a key.
+//! Objects are named by view and epoch, which every log counts from 1. With the wrong log, a worker
+//! would load another cluster's state, overwrite it, and delete it in clean-up. So one object holds
+//! the cluster's secret, in hexadecimal. That also keeps the snapshots usable without the log,
+//! because the secret determines which partition holds a key.
 //!
-//! Not every store has a conditional write. So a log first stores a *bid*, under a name of its own,
-//! and goes on only if it then lists no other. Of two logs that bid at once, at least one sees the other.
+//! Not every store has conditional writes. So a cluster first stores a bid under a unique name, and
+//! continues only if a listing then shows no other bid. If two clusters bid at once, at least one
+//! sees the other.
 
 use epochwright_engine::Secret;
 
@@ -17,8 +18,8 @@ const OBJECT: &str = "cluster";
 const BID: &str = "bid-";
 
 impl Snapshots {
-    /// Marks the store as this cluster's, unless it is another's. Only a log without a cut may do
-    /// so. Two clusters that claim an empty store at once may both fail.
+    /// Marks the store as this cluster's, unless it belongs to another. Call this only while the
+    /// log has no cut. Two clusters that claim an empty store at once may both fail.
     pub async fn claim(&self, ours: Secret) -> Result<(), Error> {
         match self.check_claim(ours).await {
             Err(Error::Missing { .. }) => {}
@@ -40,7 +41,8 @@ impl Snapshots {
         }
     }
 
-    /// Must succeed before anything is loaded, stored or deleted.
+    /// Checks that the store belongs to this cluster. This must succeed before anything is loaded,
+    /// stored or deleted.
     pub async fn check_claim(&self, ours: Secret) -> Result<(), Error> {
         let bytes = self.store.get(OBJECT, Part::Last(64)).await?;
         let text = str::from_utf8(&bytes).ok().filter(|text| text.len() == 32);

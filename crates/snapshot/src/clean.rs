@@ -1,15 +1,17 @@
-//! Deletes the objects that no checkpoint from a given one on can need.
+//! Deletes the objects that neither a given checkpoint nor any later one can need.
 //!
-//! Announced checkpoints form one chain, in which each names only what the one before it named,
-//! and objects that are new. So an object is dead for good if an announced checkpoint does not name
-//! it and it is too old to be new after that. Names tell which are too old:
+//! Announced checkpoints form one chain, in which each names only objects that its predecessor
+//! named and new objects. So an object is garbage if an announced checkpoint does not name it, and
+//! it is too old to appear as new in a later one. An object's name shows whether it is too old.
+//! These objects are:
 //!
-//! - everything from an earlier view, since a view starts from announced checkpoints alone;
+//! - all objects from an earlier view, because a view starts only from announced checkpoints;
 //! - in the same view, the objects of earlier checkpoints;
-//! - in the same view, those of compactions that had ended when their worker wrote its manifest.
+//! - in the same view, the objects of compactions that had ended when their worker wrote its
+//!   manifest.
 //!
-//! None of this depends on the time, on who is a member, or on the checkpoint being recent. An
-//! evicted worker that carries on minutes later deletes only what is still dead.
+//! None of this depends on the time, on the current members, or on the checkpoint being recent. An
+//! evicted worker that resumes minutes later still deletes only garbage.
 
 use std::collections::BTreeSet;
 
@@ -28,7 +30,8 @@ pub struct Cleaned {
 }
 
 impl Snapshots {
-    /// Keeps `oldest`, which must have been announced, and every later checkpoint restorable.
+    /// Deletes garbage. `oldest`, which must have been announced, and every later checkpoint stay
+    /// restorable.
     pub async fn clean(&self, oldest: &Checkpoint) -> Result<Cleaned, Error> {
         let manifests =
             self.manifests(oldest, (0..oldest.view.placement.workers).collect()).await?;

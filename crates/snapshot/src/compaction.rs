@@ -1,8 +1,8 @@
 //! Carries out the merges that the policy asks for, one object at a time.
 //!
-//! A merge changes nothing that is stored. Once its output is durable it replaces its inputs in
-//! the writer's manifest, and the next checkpoint records that. Until then the inputs stay in every
-//! manifest, and the job is listed there as open, so clean-up spares both inputs and output.
+//! A merge changes no stored object. Once its output is durable, it replaces its inputs in the
+//! writer's manifest, and the next checkpoint records that. Until then the inputs stay in every
+//! manifest, and the job is listed there as open, so clean-up keeps both the inputs and the output.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crate::slice::{Slice, pack};
 use crate::value_index::ValueIndex;
 use crate::{Error, Tuning, Writer};
 
-/// One job. Call [`step`](Self::step) until it is done, or drop it to abandon what is left.
+/// One compaction job. Call [`step`](Self::step) until it is done, or drop it to abandon the rest.
 pub struct Compaction {
     writer: Writer,
     compaction_kind: CompactionKind,
@@ -26,7 +26,8 @@ pub struct Compaction {
     /// Replies that had expired at this time are left out.
     time: u64,
     mostly_copies: bool,
-    /// In groups that share an object, or alone if they need several.
+    /// The tasks that have not started, grouped by output object. A task that needs several objects
+    /// is alone in its group.
     waiting: VecDeque<Vec<Task>>,
     running: Option<Group>,
 }
@@ -34,13 +35,13 @@ pub struct Compaction {
 struct Group {
     tasks: Vec<Task>,
     batches: VecDeque<Vec<Slice>>,
-    /// By task.
+    /// The output segments of each task.
     outputs: Vec<Vec<Segment>>,
 }
 
 impl Writer {
-    /// The next compaction, if one is due. At most two are out at once. Ask after each checkpoint
-    /// and after each compaction, until there is none.
+    /// The next compaction, if one is due. At most two run at once. After each checkpoint and each
+    /// compaction, call this until it returns `None`.
     pub fn compaction(&self) -> Option<Compaction> {
         let state = &mut *self.state.lock();
         let (compaction_kind, mut tasks) = state.policy.plan(&state.manifest)?;
@@ -70,26 +71,28 @@ impl Writer {
 }
 
 impl Compaction {
-    /// Whether most of its bytes are large values, which take far less computing than small entries.
+    /// Whether most of the job's bytes are large values, which need far less CPU than small
+    /// entries.
     pub fn mostly_copies(&self) -> bool {
         self.mostly_copies
     }
 
-    /// What it has yet to read of checkpoints' small segments, each of which costs a load a request.
+    /// The bytes that a minor compaction has yet to read. Each of its small segments costs a load
+    /// one request.
     pub fn minor_bytes(&self) -> u64 {
         let tasks =
             self.waiting.iter().flatten().filter(|_| self.compaction_kind == CompactionKind::Minor);
         tasks.map(Task::bytes).sum()
     }
 
-    /// About what the first step will read.
+    /// Roughly how many bytes the first step will read.
     pub fn step_bytes(&self) -> u64 {
         let first = self.waiting.front().into_iter().flatten().map(Task::bytes).sum::<u64>();
         first.min(self.writer.snapshots.tuning.merged_bytes())
     }
 
-    /// Reads, merges and stores about one slice. Returns the bytes read, by which the caller sets
-    /// the pace, or `None` once the job is done. After a transient error, call it again.
+    /// Reads, merges and stores about one slice. Returns the bytes read, which the caller uses for
+    /// pacing, or `None` once the job is done. After a transient error, call it again.
     pub async fn step(&mut self) -> Result<Option<u64>, Error> {
         let group = match &mut self.running {
             Some(group) => group,
@@ -131,7 +134,7 @@ impl Group {
         Ok(Self { outputs: vec![Vec::new(); tasks.len()], tasks, batches })
     }
 
-    /// A second try makes the same bytes, so it may use the same name.
+    /// A retry produces the same bytes, so it may use the same name.
     async fn merge_next(
         &mut self,
         writer: &Writer,
@@ -178,7 +181,8 @@ impl Group {
     }
 }
 
-/// Returns an object with a segment for each slice that is not empty, and whose task each is.
+/// Returns an object with one segment for each slice that is not empty, and the task of each
+/// segment.
 fn encode(
     name: ObjectName,
     secret: Secret,
@@ -203,7 +207,7 @@ fn encode(
     Ok((object.into(), segments))
 }
 
-/// Drops the tasks whose survey finds too little garbage. It needs only directories.
+/// Drops the tasks whose inputs have too little garbage. Counting it needs only the value indexes.
 async fn worth_merging(writer: &Writer, mut tasks: Vec<Task>) -> Result<Vec<Task>, Error> {
     let garbage_counts: Vec<_> = tasks.extract_if(.., |task| task.count_garbage).collect();
     let segments =
@@ -220,7 +224,7 @@ async fn worth_merging(writer: &Writer, mut tasks: Vec<Task>) -> Result<Vec<Task
     Ok(tasks)
 }
 
-/// Exact, but for the few keys that share a hash.
+/// The live bytes of a stack. The count is exact except for the few keys that share a hash.
 fn live_bytes(stack: &[Arc<ValueIndex>]) -> u64 {
     let blocks = stack.iter().flat_map(|value_index| value_index.blocks());
     BTreeMap::from_iter(blocks.map(|(hash, block)| (hash, block.bytes))).values().sum()

@@ -1,11 +1,11 @@
-//! Compresses the body of a block of entries, where that pays.
+//! Compresses the body of a block of entries, if that saves enough space.
 //!
 //! ```text
 //! body = 0, entries | 1, the entries as one zstd frame
 //! ```
 //!
-//! Neighbouring rows and replies share most of their keys and field names. The checksum is of the
-//! body as stored, so nothing damaged is ever decompressed.
+//! Neighbouring rows and replies share most of their keys and field names. The checksum covers the
+//! body as stored, so corrupt data is never decompressed.
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -19,11 +19,11 @@ const LEVEL: i32 = 1;
 /// An entry's matches are in the few before it, so a small table finds them, and is quicker to clear.
 const HASH_BITS: u32 = 10;
 
-/// A bigger body is left plain, so that a reader need not believe any length that it is told.
+/// A bigger body is stored uncompressed, so that a reader can bound the memory for decompression.
 const MOST_PACKED_BYTES: usize = 4 << 20;
 
 thread_local! {
-    // Making one costs more than a small block does.
+    // Reused, because creating a context costs more than compressing a small block.
     static COMPRESSOR: RefCell<Compressor<'static>> = compressor().into();
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
@@ -34,7 +34,7 @@ fn compressor() -> Compressor<'static> {
     compressor
 }
 
-/// Begins a body, which is valid as it stands once the entries follow.
+/// Begins an uncompressed body. It is valid once the entries are appended.
 pub(crate) fn begin(bytes: &mut Vec<u8>) {
     bytes.push(PLAIN);
 }
@@ -60,7 +60,7 @@ pub(crate) fn decode(body: &[u8]) -> Result<Cow<'_, [u8]>, &'static str> {
         [ZSTD, frame @ ..] => {
             decompress(frame).map(Cow::Owned).ok_or("a block cannot be decompressed")
         }
-        _ => Err("a block is packed in an unknown way"),
+        _ => Err("a block has an unknown compression method"),
     }
 }
 

@@ -1,8 +1,9 @@
-//! Brings loaded partitions forward to a later checkpoint, at the cost of what has changed.
+//! Brings loaded partitions forward to a later checkpoint, reading only what has changed.
 //!
-//! A checkpoint's own object holds exactly the changes since the one announced before it. Reading
-//! those, rather than comparing manifests, makes compaction irrelevant. Clean-up is not: it deletes
-//! such an object soon after it is merged, so it must wait while anyone is following.
+//! A checkpoint's own object holds exactly the changes since the previous announced checkpoint.
+//! Reading those objects, instead of comparing manifests, makes this independent of compaction. It
+//! does depend on clean-up, which deletes such an object soon after it is merged. So clean-up must
+//! wait while any worker is following the checkpoints.
 
 use std::collections::BTreeMap;
 
@@ -16,12 +17,12 @@ use crate::segment::Segment;
 use crate::slice::Slice;
 use crate::{Error, Snapshots};
 
-/// What some checkpoints changed in some partitions, in memory. Of large values it has only the
-/// summaries.
+/// The changes that some checkpoints made to some partitions, in memory. For large values it has
+/// only their IDs.
 pub struct Delta(BTreeMap<PartitionId, Vec<Slice>>);
 
 impl Snapshots {
-    /// `checkpoints` were announced one after another, with none left out.
+    /// Reads the changes of `checkpoints`, which must be consecutive announced checkpoints.
     pub async fn delta(
         &self,
         checkpoints: &[Checkpoint],
@@ -49,7 +50,8 @@ impl Snapshots {
         Ok(Delta(delta))
     }
 
-    /// `partitions` are as of the checkpoint just before the first of `delta`'s.
+    /// Applies `delta` to `partitions`, which must be as of the checkpoint just before the delta's
+    /// first.
     pub async fn apply(
         &self,
         Delta(mut delta): Delta,

@@ -1,11 +1,11 @@
-//! The store may be away, which passes, or may have lost something, which does not.
+//! Errors. An unavailable store is transient, while missing or corrupt data is permanent.
 
 use std::fmt::Display;
 
 use epochwright_engine::Secret;
 
-/// A reader that has fallen behind can also find an object missing, because clean-up has rightly
-/// deleted it. That is a loss only if the reader's view is still the newest.
+/// A reader that has fallen behind can also find an object missing, because clean-up has correctly
+/// deleted it. A missing object means data loss only if the reader's view is still the newest.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error("the snapshot store is unavailable: {reason}")]
@@ -27,7 +27,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether to wait a little and make the same call again.
+    /// Whether the caller should wait briefly and retry.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unavailable { .. })
     }

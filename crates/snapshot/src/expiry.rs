@@ -1,13 +1,15 @@
-//! Replies whose request IDs have expired leave the store.
+//! Removes replies whose request IDs have expired from the store.
 //!
-//! They have a stack of their own, and so after their first merge they have objects of their own.
-//! Each segment says when its replies expire, and a manifest stops naming it once they all have. So
-//! where IDs have about the same lifetime, whole objects are deleted without being read.
+//! Replies that expire have their own stack, and so after their first merge they have their own
+//! objects. Each segment records when its replies expire, and a manifest drops the segment once all
+//! of them have. So if IDs have about the same lifetime, whole objects are deleted without being
+//! read.
 //!
-//! A merge leaves out what has expired. A segment is rewritten for that reason alone only if a few
-//! replies would keep many expired ones for long.
+//! A merge omits expired replies. A segment is rewritten only for that purpose if a few replies
+//! would otherwise keep many expired ones for a long time.
 //!
-//! The time is always that of a checkpoint whose cut has counted, so no later epoch has an earlier one.
+//! The time used is always that of a checkpoint whose cut was accepted, so no later epoch has an
+//! earlier time.
 
 use epochwright_engine::expiry::{Second, first_valid_second, has_passed};
 use epochwright_engine::kind;
@@ -26,7 +28,7 @@ pub(crate) struct Expiry {
 }
 
 impl Expiry {
-    /// Takes each reply's second and size.
+    /// Takes each reply's expiry second and size.
     pub(crate) fn of(mut replies: Vec<(Second, usize)>) -> Option<Self> {
         replies.sort_unstable();
         let mut left = replies.iter().map(|(_, bytes)| bytes).sum::<usize>() / 4;
@@ -41,7 +43,8 @@ impl Expiry {
         (self.first..=self.last).contains(&second)
     }
 
-    /// Replies that expire at an even pace never make this true.
+    /// Whether a few long-lived replies keep many expired ones. This is never true of replies that
+    /// expire at an even rate.
     pub(crate) fn is_worth_rewriting(self, time: u64) -> bool {
         let now = first_valid_second(time);
         has_passed(self.quarter, time)
@@ -50,7 +53,7 @@ impl Expiry {
 }
 
 impl Manifest {
-    /// Drops the segments in which every reply has expired, but for those that a merge is reading.
+    /// Drops the segments in which every reply has expired, except those that a merge is reading.
     pub(crate) fn drop_expired(&mut self, time: u64, is_input: impl Fn(&Segment) -> bool) {
         let mut has_dropped = false;
         for stack in self.partitions.values_mut().filter_map(|it| it.get_mut(&kind::EXPIRING)) {

@@ -21,7 +21,8 @@ impl Extent {
         self.offset + self.bytes
     }
 
-    /// Cuts `inner` out of `bytes`, which were read from this extent.
+    /// Returns the part of `bytes` that `inner` covers. `bytes` must have been read from this
+    /// extent.
     pub(crate) fn cut(&self, bytes: &Bytes, inner: Extent) -> Bytes {
         bytes.slice((inner.offset - self.offset) as usize..(inner.end() - self.offset) as usize)
     }
@@ -53,14 +54,14 @@ impl Snapshots {
         let part = Part::Range(extent.offset..extent.end());
         let bytes = self.store.get(&extent.object.to_string(), part).await?;
         if bytes.len() as u64 != extent.bytes {
-            return Err(Error::corrupt(extent.object, "it has been cut short"));
+            return Err(Error::corrupt(extent.object, "it is truncated"));
         }
         Ok(bytes)
     }
 }
 
-/// Sorted, disjoint spans with each extent inside one. A span stops growing at `enough` bytes, so
-/// that a big read uses several connections.
+/// Returns sorted, disjoint spans such that each extent lies inside one. A span stops growing at
+/// `enough` bytes, so that a big read uses several connections.
 pub(crate) fn cover(extents: &[Extent], widest_gap: u64, enough: u64) -> Vec<Extent> {
     let mut spans = extents.to_vec();
     spans.sort_unstable();

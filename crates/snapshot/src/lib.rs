@@ -1,32 +1,33 @@
 //! Segments, checkpoints and compaction on an object store.
 //!
-//! To this crate a partition is a map from byte keys to byte values. A key's first byte is its
-//! *kind*. Each kind of each partition is kept as a *stack* of sorted, immutable *segments*, oldest
-//! first; of two entries with one key, the one in the newer segment counts.
+//! To this crate, a partition is a map from byte keys to byte values. A key's first byte is its
+//! *kind*. Each kind of each partition is stored as a *stack* of sorted, immutable *segments*,
+//! oldest first, as in an LSM tree. If two segments have the same key, the newer entry wins.
 //!
-//! At a checkpoint a worker stores one object: a new segment for every stack that changed, and a
-//! *manifest* of all the segments that now make up its partitions. The object's name follows from
-//! the view, the epoch and the worker, so the [`Checkpoint`] that the control log announces is all
-//! that a reader needs. In the background an owner merges its segments into new objects, which
-//! take effect by appearing in a later manifest.
+//! At a checkpoint each worker stores one object. It holds a new segment for every stack that
+//! changed, and a *manifest* of all the segments that now make up the worker's partitions. The
+//! object's name follows from the view, the epoch and the worker, so a reader needs only the
+//! [`Checkpoint`] that the control log announces. In the background, each worker merges its
+//! segments into new objects, which take effect when a later manifest names them.
 //!
-//! A load leaves replies in the store and takes only the hashes of their IDs. An owner looks them up
-//! when they are asked for, with [`Writer::recall`]. Replies whose IDs expire are dropped then (`expiry`).
-//! Large values stay in the store too, until [`Writer::fetch_value`] reads them.
+//! A load leaves replies in the store and reads only the hashes of their IDs. The owner looks a
+//! reply up when it is needed (`reply_lookup`). Replies whose IDs have expired are dropped
+//! (`expiry`). Large values also stay in the store, until [`Writer::fetch_value`] reads them.
 //!
 //! Invariants:
 //!
 //! - A name is never given to two different objects. So a PUT can be repeated, and an evicted
 //!   worker can only add garbage.
-//! - A manifest names only objects that were stored before it, and its own.
-//! - A manifest names only what the one before it named, and objects that are new. Across views,
-//!   "the one before" is in the newest announced checkpoint. So an object that an announced
-//!   checkpoint has dropped is never needed again, which is all that clean-up relies on.
+//! - A manifest names only its own object and objects that were stored before it.
+//! - A manifest names only objects that the previous manifest named, and new objects. After a view
+//!   change, the previous manifest is the one in the newest announced checkpoint. So an object that
+//!   an announced checkpoint has dropped is never needed again, which is all that clean-up relies
+//!   on.
 //! - Every byte that is used has passed a checksum that also covers its object's name and its
-//!   place there. A missing or damaged object is an error, never an empty partition.
+//!   offset. A missing or corrupt object is an error, never an empty partition.
 //!
-//! Left out: clocks, threads, retries and pacing, which are the caller's, so that a simulator can
-//! run all of this on one thread. Only the `backend` module, which opens real stores, needs tokio.
+//! Clocks, threads, retries and pacing are left to the caller, so that a simulator can run this
+//! crate on one thread. Only the `backend` module, which opens real stores, needs tokio.
 
 mod backend;
 mod block;

@@ -1,8 +1,8 @@
 //! Builds partitions from a checkpoint.
 //!
-//! Small partitions are read in groups, because their segments share objects, and then merged side
-//! by side. A big one is merged slice by slice while the next slices arrive. Of replies, only the
-//! hashes of their IDs are read.
+//! Small partitions are read in groups, because their segments share objects, and are then merged
+//! in parallel. A big partition is merged slice by slice while the next slices arrive. For replies,
+//! only the hashes of their IDs are read.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -22,7 +22,8 @@ const BATCHES_AHEAD: usize = 3;
 
 /// What a partition is loaded into.
 pub trait Sink: Send + 'static {
-    /// Whether it takes replies like any other entries, and not their hashes: to check or copy a store.
+    /// Whether the sink takes whole replies instead of their hashes, for example to check or copy a
+    /// store.
     const TAKES_REPLIES: bool = false;
 
     fn empty(id: PartitionId, secret: Secret) -> Self;
@@ -30,10 +31,11 @@ pub trait Sink: Send + 'static {
     /// Takes one live entry. Each key comes once, in ascending order.
     fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed>;
 
-    /// Takes the hashes of all its request IDs. `partitions` is the cluster's number of them.
+    /// Takes the hashes of all the partition's request IDs. `partitions` is the cluster's partition
+    /// count.
     fn restore_old_ids(&mut self, _lists: &[&[IdHash]], _partitions: usize) {}
 
-    /// The same for the IDs that expire.
+    /// Takes the hashes of the request IDs that expire.
     fn restore_expiring_ids(&mut self, _lists: &[&[ExpiringHash]]) {}
 }
 
@@ -65,7 +67,8 @@ impl Snapshots {
         self.build(checkpoint, self.inherit(checkpoint, partitions).await?, partitions).await
     }
 
-    /// The same without their large values, which [`Writer::fetch_value`](crate::Writer::fetch_value) can bring later.
+    /// Like [`load`](Self::load), but without large values.
+    /// [`Writer::fetch_value`](crate::Writer::fetch_value) can fetch those later.
     pub async fn load_without_values<S: Sink>(
         &self,
         checkpoint: &Checkpoint,

@@ -1,11 +1,11 @@
-//! What one worker's partitions are made of at one checkpoint.
+//! The list of segments that make up one worker's partitions at one checkpoint.
 //!
 //! ```text
 //! checkpoint object = segment, ..., block of hashes, ..., block with the manifest, footer
 //! footer            = that block's length: u32, format: u8, "EWSN"
 //! ```
 //!
-//! The format that a manifest states is also that of every segment that it names.
+//! A manifest's format number also applies to every segment that it names.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,10 +24,11 @@ const FORMAT: u8 = 8;
 const MAGIC: [u8; 4] = *b"EWSN";
 const FOOTER_BYTES: usize = 9;
 
-/// A manifest is read from the end, without knowing its offset, so its checksum covers this one.
+/// A manifest is read from the end of its object without knowing its offset, so its checksum uses
+/// this value instead.
 const NO_OFFSET: u64 = u64::MAX;
 
-/// Far more than is ever written, and so little that no sum of sizes overflows.
+/// Far larger than any real object, but small enough that no sum of sizes overflows.
 const MOST_OBJECT_BYTES: u64 = 1 << 40;
 
 /// A generous guess, so that one request usually gets the whole manifest.
@@ -45,13 +46,14 @@ pub(crate) type Stacks = BTreeMap<u8, Vec<Segment>>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub partitions: BTreeMap<PartitionId, Stacks>,
-    /// The objects that those segments are in, with the bytes of all segments there, live or not.
+    /// The objects that hold those segments, each with the total size of its segments, live or not.
     pub objects: BTreeMap<ObjectName, u64>,
     /// How many compactions this worker has begun in this view.
     pub jobs_begun: JobNumber,
-    /// Those of them that may yet add objects to a later manifest.
+    /// The compactions that may still add objects to a later manifest.
     pub jobs_open: BTreeSet<JobNumber>,
-    /// Its writer's. Two copies of a cluster that both run on give their objects the same names.
+    /// The writer's incarnation. It distinguishes two copies of a cluster, which give their objects
+    /// the same names.
     pub incarnation: Option<u64>,
 }
 
@@ -88,7 +90,8 @@ impl Manifest {
         self.objects.retain(|object, _| used.contains(object));
     }
 
-    /// Ends the object `name`, whose segments are in `bytes`.
+    /// Appends the manifest and the footer to `bytes`, which holds the segments of the object
+    /// `name`.
     pub(crate) fn append_to(&self, name: ObjectName, bytes: &mut Vec<u8>) {
         let start = bytes.len();
         Framing::begin(bytes);
@@ -101,7 +104,8 @@ impl Manifest {
 }
 
 impl Snapshots {
-    /// Gathers what `partitions` were made of at `checkpoint`, whoever owned them.
+    /// Collects the segments of `partitions` at `checkpoint`, from the manifests of their owners at
+    /// that time.
     pub(crate) async fn inherit(
         &self,
         checkpoint: &Checkpoint,
@@ -154,7 +158,10 @@ impl Snapshots {
             return Err(Error::corrupt(name, "a copy of this cluster wrote it, with another log"));
         }
         if !manifest.partitions.keys().eq(&owned) {
-            return Err(Error::corrupt(name, "it has other partitions than the control log says"));
+            return Err(Error::corrupt(
+                name,
+                "its partitions differ from those in the control log",
+            ));
         }
         let is_placed = |segment: &Segment| {
             let size = manifest.objects.get(&segment.object);

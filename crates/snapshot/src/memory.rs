@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::{Error, Listed, ObjectStore, Part};
 
-/// Never fails and never waits.
+/// An in-memory store that never fails and never waits.
 #[derive(Debug, Default)]
 pub struct MemoryStore {
     objects: Mutex<BTreeMap<String, Bytes>>,

@@ -16,7 +16,7 @@ impl Slice {
         &self,
         mut take: impl FnMut(Entry) -> Result<(), Malformed>,
     ) -> Result<(), Error> {
-        // Newest first, so that among equal keys the heap yields the one that counts.
+        // Newest first, so that among equal keys the heap yields the newest entry.
         let pieces = self.pieces.iter().rev();
         let pieces = pieces.map(|piece| Blocks::open(piece.extent, &piece.bytes));
         let pieces = pieces.collect::<Result<Vec<_>, _>>()?;

@@ -1,4 +1,4 @@
-//! Objects' names, which say who wrote them and when.
+//! Object names, which identify the writer and the checkpoint or compaction.
 
 use std::fmt;
 
@@ -29,7 +29,8 @@ impl ObjectName {
         Self { view: checkpoint.view.number, worker, origin }
     }
 
-    /// Accepts only what `Display` writes, so that nobody else's object is taken for ours.
+    /// Accepts only what `Display` writes, so that a foreign object is never mistaken for a
+    /// snapshot.
     pub(crate) fn parse(text: &str) -> Option<Self> {
         let (stem, _) = text.strip_prefix('v')?.split_once('.')?;
         let (view, rest) = stem.split_once("-w")?;

@@ -1,15 +1,15 @@
-//! Decides what to merge.
+//! Decides which segments to merge.
 //!
-//! Two lanes work side by side, so that a long merge never lets checkpoints pile up:
+//! Two kinds of compaction run in parallel, so that a long merge never lets checkpoints pile up:
 //!
-//! - The *sweep* merges the small segments of the last few checkpoints, in all stacks at once, so
-//!   that it reads those objects whole and frees them together.
-//! - The *deep* lane has all the other segments. It merges runs of like size in tiers, which bounds
-//!   the number of reads in a restore. It merges a whole stack when too much of it may have been
-//!   overwritten, which bounds the bytes. With neither to do, it moves segments out of objects that
-//!   are mostly dead.
+//! - A *minor* compaction merges the small segments of the last few checkpoints. It covers all
+//!   stacks at once, so that it reads those objects whole and frees them together.
+//! - A *major* compaction handles all other segments. It merges runs of similar size in tiers,
+//!   which bounds the number of reads in a restore. It merges a whole stack when too much of it may
+//!   have been overwritten, which bounds the bytes. If neither is due, it moves segments out of
+//!   objects that are mostly garbage.
 //!
-//! The lanes never want the same segment, and each has one job at a time.
+//! The two kinds never take the same segment, and at most one job of each kind runs at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,9 +43,10 @@ pub(crate) enum CompactionKind {
 pub(crate) struct Task {
     pub stack: StackId,
     pub inputs: Vec<Segment>,
-    /// Nothing older lies below, so marks of deletion can go.
+    /// Whether no older segment lies below the inputs, so that tombstones can be dropped.
     pub bottom: bool,
-    /// Count the live bytes first, and go on only if [`Policy::record_garbage`] says so.
+    /// Whether to count the live bytes first, and continue only if [`Policy::record_garbage`] says
+    /// so.
     pub count_garbage: bool,
 }
 
@@ -64,7 +65,7 @@ impl Task {
     }
 }
 
-/// What a partition's large fields were when last counted. A new owner just counts again.
+/// The last count of a partition's large values. It is not stored, so a new owner counts again.
 #[derive(Clone, Copy, Default)]
 struct GarbageCount {
     bytes: u64,
@@ -74,9 +75,9 @@ struct GarbageCount {
 
 pub(crate) struct Policy {
     tuning: Tuning,
-    /// The lanes that have a job, each with those of its inputs that expire.
+    /// The kinds that have a running job, each with the job's inputs that expire.
     busy: BTreeMap<CompactionKind, BTreeSet<Segment>>,
-    /// The cluster's, at the newest checkpoint.
+    /// The cluster's time at the newest checkpoint.
     pub time: u64,
     garbage_counts: BTreeMap<PartitionId, GarbageCount>,
     checkpoints: u64,
@@ -100,7 +101,8 @@ impl Policy {
         self.checkpoints += 1;
     }
 
-    /// The next job, if one is due. Its lane is then busy until [`release`](Self::release).
+    /// The next job, if one is due. No other job of its kind is planned until
+    /// [`release`](Self::release).
     pub(crate) fn plan(&mut self, manifest: &Manifest) -> Option<(CompactionKind, Vec<Task>)> {
         let mut free = [CompactionKind::Minor, CompactionKind::Major]
             .into_iter()
@@ -131,7 +133,7 @@ impl Policy {
         self.busy.values().any(|inputs| inputs.contains(segment))
     }
 
-    /// Takes the count of live bytes in a task's inputs, and says whether to merge them.
+    /// Records the live bytes in a task's inputs, and returns whether to merge them.
     pub(crate) fn record_garbage(&mut self, task: &Task, live: u64) -> bool {
         let merge = exceeds(task.bytes(), live, FIELDS_GARBAGE_PERCENT);
         let bytes = if merge { live } else { task.bytes() };
@@ -153,7 +155,8 @@ impl Policy {
 
     fn plan_minor(&self, manifest: &Manifest) -> Vec<Task> {
         let mut tasks = Vec::new();
-        // Writes may stop short of the count, and the deep lane cannot see past what is unswept.
+        // Writes may stop before enough checkpoints pile up, and major compaction cannot look past
+        // unmerged segments.
         let enough = self.tuning.minor_checkpoints;
         let overdue = self.checkpoints >= self.last_minor_at + 4 * enough as u64;
         if self.unmerged_objects(manifest).len() < enough && !overdue {
@@ -176,7 +179,8 @@ impl Policy {
             let merged = stack.iter().take_while(|segment| !self.awaits_minor(segment)).count();
             self.merge_due(id, &stack[..merged]).or_else(|| self.rewrite_due(id, &stack[..merged]))
         });
-        // One long merge a job: more would keep the short ones waiting, and none would starve it.
+        // Take one long merge per job. More would delay the short merges, and fewer would starve
+        // the long ones.
         let (long, mut tasks): (Vec<_>, Vec<_>) =
             due.partition(|task| task.bytes() > 4 * self.tuning.slice_bytes);
         tasks.extend(long.into_iter().max_by_key(|task| runs(&task.inputs).count()));
@@ -206,7 +210,7 @@ impl Policy {
         let (mut start, mut newer, mut outgrown) = (stack.len(), 0, None);
         for run in runs.iter().rev().take_while(|run| block_bytes(run) < biggest_tier) {
             start -= run.len();
-            // Half a run short of the full count, since "equal" runs differ a little.
+            // Allow half a run less than the full count, because "equal" runs differ a little.
             if 2 * newer >= (2 * self.tuning.fan_in - 3) * block_bytes(run) {
                 outgrown = Some(start);
             }
@@ -226,8 +230,9 @@ impl Policy {
             || (bytes != last.bytes && self.checkpoints >= last.checkpoint + SURVEY_CHECKPOINTS)
     }
 
-    /// Another worker's segments count as dead here. So after a move the owners soon stop sharing
-    /// objects, and each can bound its own waste alone.
+    /// Rewrites the live segments of objects that are mostly garbage. Another worker's segments
+    /// count as garbage here. So after a move, owners soon stop sharing objects, and each can bound
+    /// its own waste.
     fn rewrite_sparse_objects(&self, manifest: &Manifest) -> Vec<Task> {
         let unmerged = self.unmerged_objects(manifest);
         let mut live: BTreeMap<ObjectName, u64> = BTreeMap::new();

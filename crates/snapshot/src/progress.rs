@@ -1,8 +1,8 @@
-//! Shows that a load is moving, however slow the store and however large the partition.
+//! Shows that a load is making progress, however slow the store and however large the partition.
 //!
-//! Each read that succeeds and each piece of work that ends is a step, and both are bounded by the
-//! size of a slice. An attempt's steps count only once it has taken more than any attempt before it,
-//! so a load that keeps failing at the same place shows no progress.
+//! Each successful read and each finished piece of work is a step, and both are bounded by the size
+//! of a slice. An attempt's steps count only once it has got further than every earlier attempt, so
+//! a load that keeps failing at the same place shows no progress.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -26,7 +26,7 @@ impl LoadProgress {
         Self { counter: counter.clone(), most_steps: Arc::default() }
     }
 
-    /// The snapshots to make the next attempt with.
+    /// Wraps `snapshots` for the next attempt, so that its steps are counted.
     pub fn attempt(&self, snapshots: &Snapshots) -> Snapshots {
         let (inner, load, steps) = (snapshots.clone(), self.clone(), Arc::default());
         let attempt = Arc::new(Attempt { inner, load, steps });

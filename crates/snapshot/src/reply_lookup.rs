@@ -1,11 +1,11 @@
-//! Finds old replies by their request IDs.
+//! Looks up cold replies in the store by their request IDs.
 //!
-//! A reply is in one of its partition's runs, and each run's index names the one block where it
-//! could be. The biggest runs are the likeliest, so many IDs are sought in those first, and in
-//! twice as many each round. A few IDs are sought everywhere at once.
+//! A reply is in one of its partition's runs, and each run's index names the only block that could
+//! hold it. The biggest runs are the most likely. So a large batch of IDs is searched in those
+//! first, and in twice as many runs each round. A small batch is searched in all runs at once.
 //!
-//! Replies can be large. So each question reserves the large blocks that are read for it, and then
-//! its reply, and is deferred if there is no room.
+//! Replies can be large. So each lookup reserves memory for the large blocks that it reads, and
+//! then for its reply. It is deferred if that memory is not available.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -22,14 +22,14 @@ use crate::{Error, Writer};
 /// About how many blocks the first round reads, unless there are more IDs.
 const FIRST_ROUND_BLOCKS: usize = 64;
 
-/// Each stack of replies: its runs, biggest first.
+/// The runs of each stack of replies, biggest first.
 type Runs = BTreeMap<StackId, Vec<Vec<Segment>>>;
 
 fn stack_of(recall: &Recall) -> StackId {
     StackId { partition: recall.partition, kind: expiry::reply_kind(&recall.id) }
 }
 
-/// The indexes and blocks that were used lately, in two generations.
+/// A two-generation cache of recently used indexes and blocks.
 #[derive(Default)]
 pub(crate) struct Cache {
     young: BTreeMap<Extent, Bytes>,
@@ -55,12 +55,12 @@ impl Cache {
 }
 
 impl Writer {
-    /// Fills in each reply that is in a checkpoint which this writer has inherited or stored.
+    /// Fills in each reply that is found in a checkpoint that this writer has inherited or stored.
     pub async fn recall(&self, mut recalls: Vec<Recall>) -> Result<Vec<Recall>, Error> {
         loop {
             let runs = self.reply_runs(&recalls);
             match self.search(&runs, &mut recalls).await {
-                // They were merged meanwhile, and clean-up has deleted the inputs.
+                // The segments were merged meanwhile, and clean-up has deleted the inputs.
                 Err(Error::Missing { object }) if !self.names(&object) => {}
                 outcome => return outcome.map(|()| recalls),
             }
@@ -104,7 +104,7 @@ impl Writer {
         Ok(())
     }
 
-    /// Each segment comes with the places in `recalls` of the IDs to seek in it.
+    /// Searches segments. Each comes with the positions of the lookups that it may answer.
     async fn search_segments(
         &self,
         seekers: &BTreeMap<Segment, Vec<usize>>,
@@ -165,7 +165,7 @@ impl Writer {
         lacking.dedup();
         let fetched = self.snapshots.fetch_across(&lacking, 4 * tuning.block_bytes).await?;
         for (extent, bytes) in lacking.into_iter().zip(fetched) {
-            // A copy, which does not keep the rest of its request alive.
+            // Copy the bytes, so that the cache does not keep the rest of the response alive.
             let bytes = Bytes::copy_from_slice(&bytes);
             self.cache.lock().insert(extent, bytes.clone(), tuning.slice_bytes);
             read.insert(extent, bytes);

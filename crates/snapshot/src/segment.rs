@@ -1,4 +1,5 @@
-//! A segment: entries of one kind of one partition, sorted by key, at one place in one object.
+//! A segment: entries of one kind of one partition, sorted by key, stored contiguously in one
+//! object.
 //!
 //! ```text
 //! segment = block of entries, ..., block with the index
@@ -7,10 +8,11 @@
 //! hashes  = for each entry: five bytes of its request ID's hash, or eight if that expires
 //! ```
 //!
-//! A segment of replies also has a block of hashes. Those of one object lie together, behind all
-//! its segments, because a load wants them without the replies.
+//! A segment of replies also has a block of hashes. An object's hash blocks are stored together,
+//! after all its segments, because a load reads them without the replies.
 //!
-//! Any sequence of blocks can be read without the index. Blocks of entries are [packed](packing).
+//! Any sequence of blocks can be read without the index. Blocks of entries are
+//! [compressed](compression).
 
 use std::borrow::Cow;
 
@@ -36,10 +38,11 @@ pub(crate) struct Segment {
     pub index_bytes: u64,
     pub hash_offset: u64,
     pub hash_bytes: u64,
-    /// Its keys all come after those of the segment before it in the stack. Segments so joined are
-    /// one *run*: what a merge makes when its output is too big for one object.
+    /// Whether all its keys come after those of the previous segment in the stack. Segments that
+    /// are joined in this way form one *run*. A merge produces a run when its output is too big for
+    /// one object.
     pub continues: bool,
-    /// For replies that expire.
+    /// When its entries expire, if it holds replies that expire.
     pub expiry: Option<Expiry>,
 }
 
@@ -116,7 +119,7 @@ pub(crate) struct IndexedBlock<'a> {
     pub bytes: u64,
 }
 
-/// Lays segments end to end, to make one object. `L` is how the caller labels them.
+/// Writes consecutive segments into one object. `L` is the caller's label for each.
 pub(crate) struct SegmentWriter<L> {
     framing: Framing,
     secret: Secret,
@@ -124,12 +127,12 @@ pub(crate) struct SegmentWriter<L> {
     bytes: Vec<u8>,
     segment_start: usize,
     block_start: usize,
-    /// Where the open block's body begins, behind its header.
+    /// Where the open block's body begins, after its header.
     body_start: usize,
     first_key: Vec<u8>,
     last_key: Vec<u8>,
     hashes: Vec<u8>,
-    /// The second and the size of each reply that expires.
+    /// The expiry second and the size of each reply that expires.
     expiries: Vec<(Second, usize)>,
     index: Vec<(ByteBuf, ByteBuf, u64)>,
     ended: Vec<(L, Segment, Vec<u8>)>,
@@ -184,7 +187,7 @@ impl<L> SegmentWriter<L> {
         }
     }
 
-    /// Ends the segment that the entries since the last call make, if there were any.
+    /// Ends the current segment, unless no entry was added since the last call.
     pub(crate) fn end_segment(&mut self, label: L) {
         if self.bytes.len() == self.segment_start {
             return;
@@ -232,7 +235,8 @@ impl<L> SegmentWriter<L> {
     }
 
     fn end_block(&mut self) {
-        // Large values are most of the bytes, seldom shrink, and are best read in place.
+        // Large values are not compressed: they are most of the bytes, rarely shrink, and are
+        // fastest to read in place.
         if self.first_key[0] != kind::FIELD {
             compression::compress(&mut self.bytes, self.body_start);
         }
@@ -247,7 +251,7 @@ impl<L> SegmentWriter<L> {
     }
 }
 
-/// A sequence of whole blocks of entries, checked and unpacked.
+/// A sequence of whole blocks of entries, verified and decompressed.
 pub(crate) struct Blocks<'a> {
     object: ObjectName,
     bodies: Vec<Cow<'a, [u8]>>,

@@ -1,12 +1,13 @@
-//! Lets the workers that divide one lost worker's partitions share their reads of its snapshots.
+//! Lets the workers that take over one lost worker's partitions share their reads of its snapshots.
 //!
-//! Each checkpoint object has a few kilobytes of every partition of its writer. So all the new
-//! owners need the same few dozen objects, and the store is limited by requests and not by bytes.
-//! They therefore ask one worker, which reads each object once for all of them.
+//! Each checkpoint object holds a few kilobytes of every partition of its writer. So all the new
+//! owners need the same few dozen objects, and the store is limited by requests, not by bytes. The
+//! new owners therefore ask one worker, which reads each object once for all of them.
 //!
-//! They need no agreement. Each computes the same spans from the lost worker's manifest, and names
-//! the span along with the part of it that it wants. No answer depends on that worker: the store is
-//! asked for whatever it does not deliver, and what it delivers must pass the usual checksums.
+//! They need no coordination. Each computes the same spans from the lost worker's manifest, and
+//! sends the span along with the part that it wants. Correctness does not depend on the reading
+//! worker: whatever it fails to deliver is read from the store, and what it delivers must pass the
+//! usual checksums.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -29,9 +30,9 @@ const SPAN_FACTOR: u64 = 4;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SharedRead {
     pub object: String,
-    /// What to read from the store. Other workers will name the same.
+    /// The span to read from the store. Other workers will ask for the same span.
     pub span: Part,
-    /// What to answer with, counted from the start of the span.
+    /// The part to return, counted from the start of the span.
     pub wanted: Part,
 }
 
@@ -54,13 +55,13 @@ impl SharedRead {
 /// The workers that read for others.
 #[async_trait]
 pub trait SharedReaders: Send + Sync + 'static {
-    /// Asks the one that reads for the successors of `owner`. `None` if that fails in any way.
+    /// Asks the worker that reads for the successors of `owner`. Returns `None` on any failure.
     async fn read(&self, owner: WorkerIndex, read: SharedRead) -> Option<Bytes>;
 }
 
 impl Snapshots {
-    /// The same snapshots, for a load of `partitions` that shares its small reads with the loads of
-    /// their former owners' other partitions.
+    /// Wraps these snapshots for a load of `partitions`. The load shares its small reads with the
+    /// workers that load the former owners' other partitions.
     pub async fn sharing(
         &self,
         checkpoint: &Checkpoint,
@@ -86,7 +87,7 @@ impl Snapshots {
     }
 }
 
-/// Covers the small segments that a load without large values reads.
+/// The spans that cover the small segments that a load without large values reads.
 fn spans(manifest: &Manifest, small_bytes: u64) -> Vec<Extent> {
     let stacks = manifest.stacks().filter(|(id, _)| id.kind != kind::FIELD);
     let extents = stacks.flat_map(|(id, stack)| {
@@ -100,9 +101,9 @@ fn spans(manifest: &Manifest, small_bytes: u64) -> Vec<Extent> {
 struct SharingStore {
     store: Arc<dyn ObjectStore>,
     readers: Arc<dyn SharedReaders>,
-    /// The former owners, by the objects that end in their manifests.
+    /// The former owners, by the name of the object that holds their manifest.
     manifests: BTreeMap<String, WorkerIndex>,
-    /// By object, each with the former owner in whose manifest it is.
+    /// The spans of each object, each with the former owner whose manifest names it.
     spans: BTreeMap<String, Vec<(WorkerIndex, Range<u64>)>>,
 }
 

@@ -15,7 +15,7 @@ const HELD_SLICES: u64 = 8;
 
 #[derive(Clone)]
 pub(crate) struct Slice {
-    /// Which of the stacks given to [`Snapshots::batches`] it is from.
+    /// The index of its stack, among those given to [`Snapshots::batches`].
     pub stack: usize,
     pub from: Vec<u8>,
     /// The first key after the slice, unless it is the stack's last.
@@ -57,7 +57,8 @@ pub(crate) fn pack<T>(items: Vec<T>, limit: u64, bytes: impl Fn(&T) -> u64) -> V
 }
 
 impl Snapshots {
-    /// The slices of `stacks`, in order, in batches that are each worth one [`fill`](Self::fill).
+    /// The slices of `stacks`, in order, in batches that are each sized for one
+    /// [`fill`](Self::fill).
     pub(crate) async fn batches(
         &self,
         stacks: Vec<&[Segment]>,
@@ -95,8 +96,9 @@ impl Snapshots {
                 pieces: pieces.collect(),
             }]);
         }
-        // A small segment is read once, along with its index, instead of a sliver for each slice.
-        // A stack whose compaction has fallen behind can have more of those than fit in memory.
+        // A small segment is read once, along with its index, instead of in a tiny piece for each
+        // slice. But if compaction has fallen behind, a stack can have more small segments than fit
+        // in memory.
         let mut room = HELD_SLICES * limit;
         let extent = |s: &Segment| {
             let is_held = s.bytes() < (limit / 8).min(room);
@@ -111,7 +113,8 @@ impl Snapshots {
     }
 }
 
-/// Each segment comes with what has been read of it, which includes its index.
+/// Cuts a stack into slices. Each segment comes with the bytes already read from it, which include
+/// its index.
 fn cut(stack: usize, segments: &[(Segment, Piece)], limit: u64) -> Result<Vec<Slice>, Error> {
     let mut indexes = Vec::new();
     for (segment, held) in segments {

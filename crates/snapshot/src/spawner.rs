@@ -1,9 +1,10 @@
-//! Where sorting, merging and checksums run.
+//! Runs the CPU-heavy work: sorting, merging and checksums.
 
 use futures::channel::oneshot;
 
 pub trait Spawner: Send + Sync + 'static {
-    /// Runs `work`, now or later. It computes for tens of milliseconds, and never waits.
+    /// Runs `work`, now or later. The work takes tens of milliseconds of CPU time, and never
+    /// blocks.
     fn spawn(&self, work: Box<dyn FnOnce() + Send>);
 }
 

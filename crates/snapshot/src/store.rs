@@ -24,7 +24,7 @@ pub trait ObjectStore: Send + Sync + 'static {
     async fn delete(&self, name: &str) -> Result<(), Error>;
 }
 
-/// Some bytes of an object, at least one.
+/// A non-empty byte range of an object.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Part {
     Range(Range<u64>),
@@ -32,7 +32,7 @@ pub enum Part {
 }
 
 impl Part {
-    /// What an object of `size` bytes has of this part.
+    /// This part's byte range in an object of `size` bytes.
     pub fn within(&self, size: u64) -> Range<u64> {
         match self {
             Self::Range(range) => range.start.min(size)..range.end.min(size),

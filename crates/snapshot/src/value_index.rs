@@ -1,9 +1,10 @@
-//! Where each large value lies in its segment, kept in memory at 16 bytes a value.
+//! An in-memory index of where each large value is in its segment, at 16 bytes per value.
 //!
-//! A value may be in any segment of its stack, and a stack can have hundreds. Reading their indexes
-//! for each lookup would be far too slow, so each is boiled down to a *directory* once. Segments never
-//! change, so a directory cannot go stale, and it outlives the view. A worker makes those of its own
-//! segments as it writes them, and reads those that it inherits when it first needs them.
+//! A value may be in any segment of its stack, and a stack can have hundreds. Reading their stored
+//! indexes for each lookup would be far too slow, so each is converted once to a compact *value
+//! index*. Segments never change, so a value index cannot go stale, and it outlives the view. A
+//! worker builds the indexes of its own segments as it writes them, and those of inherited segments
+//! when it first needs them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use crate::manifest::Manifest;
 use crate::segment::Segment;
 use crate::{Error, Snapshots};
 
-/// Different keys may share one, so a reader checks the key in the block.
+/// Different keys may have the same hash, so a reader checks the key in the block.
 pub(crate) type KeyHash = u32;
 
 pub(crate) fn key_hash(secret: &Secret, key: &[u8]) -> KeyHash {
@@ -24,7 +25,7 @@ pub(crate) fn key_hash(secret: &Secret, key: &[u8]) -> KeyHash {
     u32::from_le_bytes([a, b, c, d])
 }
 
-/// Of one segment of large values, each of which has a block to itself.
+/// The index of one segment of large values, each of which has its own block.
 pub(crate) struct ValueIndex {
     whole: Extent,
     /// Where each block begins, and where the last one ends.
@@ -54,8 +55,8 @@ impl ValueIndex {
         self.by_hash.iter().map(|(hash, number)| (*hash, self.block(*number)))
     }
 
-    /// A block with all others that lie wholly in the same aligned stretch of `window` bytes, if it
-    /// does so itself.
+    /// Extends `block` to all blocks that lie wholly in the same aligned range of `window` bytes. A
+    /// block that crosses the range's end is returned alone.
     pub(crate) fn around(&self, block: Extent, window: u64) -> Extent {
         let start = block.offset - block.offset % window;
         if block.end() > start + window {
@@ -75,12 +76,12 @@ impl ValueIndex {
     }
 }
 
-/// By the place of each segment's index.
+/// The known value indexes, by the extent of each segment's stored index.
 #[derive(Clone, Default)]
 pub(crate) struct ValueIndexes(Arc<Mutex<BTreeMap<Extent, Arc<ValueIndex>>>>);
 
 impl ValueIndexes {
-    /// Makes the directory of a segment in an object that has just been encoded.
+    /// Builds the value index of a segment in an object that has just been encoded.
     pub(crate) fn add_written(&self, secret: &Secret, segment: &Segment, object: &[u8]) {
         let index = &object[segment.index().offset as usize..segment.index().end() as usize];
         let value_index =
@@ -100,7 +101,7 @@ impl ValueIndexes {
 }
 
 impl Snapshots {
-    /// Returns the directory of each of these segments of large values.
+    /// Returns the value index of each of these segments of large values.
     pub(crate) async fn value_indexes(
         &self,
         secret: Secret,

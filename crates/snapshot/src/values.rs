@@ -1,12 +1,13 @@
 //! Reads large values by key, for a worker that has dropped them or was loaded without them.
 //!
-//! Nothing is pinned against compaction and clean-up. A value that is absent has not changed since the
-//! newest announced checkpoint, so it is the newest entry under its key in the writer's own manifest,
-//! wherever compaction has moved it. Clean-up spares all that this manifest names. The
-//! [directories](crate::directory) then find it with one ranged read, and its hash is checked.
+//! Nothing is pinned against compaction and clean-up. A value that is not in memory has not changed
+//! since the newest announced checkpoint. So it is the newest entry under its key in the writer's
+//! own manifest, wherever compaction has moved it, and clean-up keeps everything that this manifest
+//! names. The [value indexes](crate::value_index) then find it with one ranged read, and its hash
+//! is checked.
 //!
-//! A request costs as much as tens of kilobytes do. So a short value can come with its neighbours,
-//! which is how an heir gets many short values back in few requests.
+//! A request costs as much as reading tens of kilobytes. So a short value can be fetched with its
+//! neighbours, which lets a new owner get many short values in few requests.
 
 use std::sync::Arc;
 
@@ -19,10 +20,10 @@ use crate::value_index::{ValueIndex, key_hash};
 use crate::{Error, Writer};
 
 impl Writer {
-    /// Returns the value, and perhaps some that lie near it. Those may be out of date.
+    /// Returns the value, and perhaps some of its neighbours. The neighbours may be out of date.
     ///
-    /// It finds damage if the value has been overwritten since it was asked for, so the caller must
-    /// check that it is still absent before it believes that.
+    /// This reports corruption if the value was overwritten after it was requested. So before the
+    /// caller believes that error, it must check that the value is still absent.
     pub async fn fetch_value(
         &self,
         wanted: &Absent,
@@ -34,7 +35,7 @@ impl Writer {
             };
             let stack = stacks(&self.state.lock()).unwrap_or_default();
             match self.seek(&stack, wanted, with_neighbours).await {
-                // It was merged meanwhile, and clean-up has deleted the inputs.
+                // The segment was merged meanwhile, and clean-up has deleted the inputs.
                 Err(Error::Missing { object }) if !self.names(&object) => {}
                 outcome => return outcome,
             }
@@ -63,7 +64,7 @@ impl Writer {
         Err(Error::corrupt(newest, "neither it nor an older object has a large field"))
     }
 
-    /// One lookup of a partition reads its indexes, while the others wait.
+    /// Only one lookup reads a partition's indexes, while the others wait for it.
     async fn value_indexes_of(
         &self,
         wanted: &Absent,

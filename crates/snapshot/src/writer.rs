@@ -15,7 +15,8 @@ use crate::reply_lookup::Cache;
 use crate::segment::{Entry, Segment, SegmentWriter};
 use crate::{Error, Snapshots};
 
-/// Writes checkpoints, and plans compactions. When the view ends, drop it and all that came from it.
+/// Writes checkpoints and plans compactions. When the view ends, drop it and everything that came
+/// from it.
 #[derive(Clone)]
 pub struct Writer {
     pub(crate) snapshots: Snapshots,
@@ -27,10 +28,10 @@ pub struct Writer {
 }
 
 pub(crate) struct State {
-    /// What the next checkpoint builds on. All that it names has been stored.
+    /// The manifest that the next checkpoint builds on. Every object that it names has been stored.
     pub manifest: Manifest,
     pub policy: Policy,
-    /// Held while a partition's directories are read.
+    /// A lock for each partition, held while its value indexes are read.
     pub index_reads: BTreeMap<PartitionId, Arc<futures::lock::Mutex<()>>>,
     staged: Option<Epoch>,
     stored: Option<Epoch>,
@@ -45,9 +46,11 @@ pub struct Staged {
 }
 
 impl Snapshots {
-    /// Takes up `worker`'s partitions in `view`, from the newest announced checkpoint, if any.
+    /// Creates the writer for `worker`'s partitions in `view`, continuing from the newest announced
+    /// checkpoint, if any.
     ///
-    /// Names follow from the view, so only one writer may ever write as this worker in this view.
+    /// Object names follow from the view, so only one writer may ever write as this worker in this
+    /// view.
     pub async fn resume(
         &self,
         view: &View,
@@ -82,7 +85,7 @@ impl Snapshots {
 }
 
 impl Writer {
-    /// Encodes what has changed between the last checkpoint, which must be stored, and `epoch`.
+    /// Encodes the changes between the last checkpoint, which must have been stored, and `epoch`.
     pub async fn stage(&self, epoch: Epoch, changes: Vec<(PartitionId, Changes)>) -> Staged {
         {
             let mut state = self.state.lock();
@@ -121,7 +124,8 @@ impl Writer {
     }
 }
 
-/// The entries that count, sorted. Kinds come first, since compaction reads one kind at a time.
+/// The newest entry for each key, sorted. Stacks are ordered by kind first, because compaction
+/// reads one kind at a time.
 fn by_stack(changes: &[(PartitionId, Changes)]) -> BTreeMap<(u8, PartitionId), Vec<Entry<'_>>> {
     let mut stacks = BTreeMap::new();
     for (partition, changes) in changes {

@@ -12,7 +12,7 @@ fn canonical(text: &str) -> Result<String, &'static str> {
     Ok(out.strip_prefix("before").unwrap().to_owned())
 }
 
-/// These are stored in logs and snapshots: if one changes, old IDs become `id_reused`.
+/// These forms are stored in logs and snapshots. If one changed, old IDs would get `id_reused`.
 #[test]
 fn the_form_is_fixed() {
     for (value, expected) in [
@@ -103,7 +103,7 @@ proptest! {
     }
 
     #[test]
-    fn damaged_text_is_judged_as_serde_judges_it(
+    fn damaged_text_is_accepted_exactly_when_serde_accepts_it(
         value in objects(),
         edits in prop::collection::vec((any::<usize>(), "[-+.eEu0-9\\[\\]{}\",:\\\\ é]?"), 1..3),
     ) {

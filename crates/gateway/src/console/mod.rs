@@ -1,6 +1,7 @@
-//! The web console: its files, and the overview of the cluster that it polls.
+//! The web console: its files, and the cluster overview that it polls.
 //!
-//! Workers are asked only while someone is looking, so an unwatched console costs nothing.
+//! The gateway queries the workers only while a console is open, so an unused console costs
+//! nothing.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -22,7 +23,7 @@ const PATIENCE: Duration = Duration::from_millis(400);
 /// However many consoles are open, workers are asked no more often.
 const FRESH: Duration = Duration::from_millis(200);
 
-/// The page may load nothing from elsewhere, and may not be framed.
+/// The content security policy: the page loads nothing from other sites and cannot be framed.
 pub(crate) const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
 
 /// The media type and the text of one of the console's files.
@@ -50,7 +51,7 @@ struct Overview {
 struct MemberStatus {
     name: String,
     address: String,
-    /// `None` if it did not answer.
+    /// `None` if the worker did not answer.
     bulletin: Option<Bulletin>,
 }
 
@@ -64,7 +65,7 @@ impl Console {
         Self { workers, latest: Mutex::default() }
     }
 
-    /// As JSON.
+    /// Returns the overview as JSON.
     pub(crate) async fn overview(&self, control: &watch::Receiver<ControlLog>) -> Bytes {
         let mut latest = self.latest.lock().await;
         if let Some((_, text)) = latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {

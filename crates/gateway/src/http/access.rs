@@ -1,7 +1,7 @@
-//! Who may ask for what.
+//! Authorization of HTTP requests.
 //!
-//! With tokens, a request needs the right one, and a web page cannot know it. Without, anything
-//! that can connect is trusted, except a browser that acts for a page from elsewhere: see `cross_site`.
+//! If tokens are configured, a request needs the right one, which a web page cannot know. Otherwise
+//! every client is trusted, except a browser that acts for another site's page: see `cross_site`.
 
 use std::net::SocketAddr;
 
@@ -12,7 +12,7 @@ use hyper::http::request::Parts;
 use super::cross_site;
 use crate::outcome::Refusal;
 
-/// What a path needs, and what a token gives. Each includes those before it.
+/// The permission that a path needs or a token grants. Each includes the ones before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Permission {
     Anyone,
@@ -20,18 +20,19 @@ pub(super) enum Permission {
     Administer,
 }
 
-/// The guard of an HTTP port. The default is that of a loopback port with no tokens and no TLS.
+/// The access rules of an HTTP port. The default suits a loopback port without tokens or TLS.
 #[derive(Default)]
 pub struct Access {
     pub(super) acceptor: Acceptor,
-    /// Only hashes are kept, and they compare in constant time.
+    /// Only hashes of the tokens are kept. They compare in constant time.
     tokens: Vec<(blake3::Hash, Permission)>,
-    /// Clients may know the port by names that we do not.
+    /// If true, clients may reach the port by host names that this process does not know.
     beyond_loopback: bool,
 }
 
 impl Access {
-    /// For a port at `address`. Fails if that would be open to a network by accident.
+    /// The rules for a port at `address`. Fails if the port would be unprotected on a network
+    /// without `--insecure`.
     pub fn new(
         address: SocketAddr,
         security: &SecurityArgs,

@@ -58,8 +58,8 @@ impl Frontend {
         })
     }
 
-    /// Takes one submission's worth from the front of `lines`, and answers the bad ones. Returns the
-    /// calls and the reads.
+    /// Validates up to one submission's worth of lines from the start of `lines`, and answers the
+    /// invalid ones. Returns the calls and the reads.
     fn validate_some(
         &self,
         lines: &mut &[&[u8]],
@@ -104,7 +104,7 @@ impl Frontend {
         if fits {
             submission.reads = are_reads.then(|| backlog_reads.charge(submission.calls.len()));
             let to = if are_reads { &self.submit_reads } else { &self.submit };
-            // Only a gateway that is stopping has no dispatcher; the response then breaks off.
+            // Sending fails only if the gateway is stopping. The response is then cut off.
             let _ = to.send(submission).await;
         } else {
             submission.refuse(&Refusal::OVERLOADED, &self.metrics);
@@ -122,8 +122,8 @@ fn split_lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
     lines.filter(|line| !line.trim_ascii_start().is_empty())
 }
 
-/// Streams `count` reply lines. A task of its own feeds the connection, so that it can let go of
-/// the replies of a client that has stopped reading; that client's response then ends in an error.
+/// Streams `count` reply lines. A separate task feeds the connection, so that it can free the
+/// replies of a client that has stopped reading. That client's response then ends in an error.
 fn relay(first: Chunk, mut chunks: Chunks, count: usize) -> Frames {
     let (sender, receiver) = mpsc::channel(1);
     tokio::spawn(async move {

@@ -1,8 +1,8 @@
-//! Single calls, collected by the thread that serves their connections.
+//! Batches the single calls of one connection thread.
 //!
-//! Waking another thread is costly. So the calls that one thread reads in one turn of its event loop
-//! go to the dispatcher as one submission, and their replies come back in chunks, which are dealt out
-//! on that same thread. Nothing waits for company: a lone call is a submission of its own, and
+//! Waking another thread is expensive. So all the calls that a thread reads in one turn of its
+//! event loop go to the dispatcher as one submission. Their replies come back in chunks, which the
+//! same thread delivers. No call waits for others: a lone call is a submission of its own, and
 //! submissions grow as the thread gets busier.
 
 use std::sync::Arc;
@@ -33,17 +33,18 @@ pub(crate) struct Batcher {
     backpressure: Arc<Backpressure>,
 }
 
-/// Both are bounded by admission.
+/// [`Backpressure`] bounds both collections.
 #[derive(Default)]
 struct OpenCalls {
-    /// All but the last are full.
+    /// The submissions that wait to be sent. All but the last are full.
     unsent: Vec<Submission>,
-    /// By the tag of the call. Every call gets exactly one reply, which frees its tag.
+    /// The waiting callers, by their call's tag. Every call gets exactly one reply, which frees its
+    /// tag.
     callers: Slab<oneshot::Sender<Reply>>,
 }
 
 impl Batcher {
-    /// Also returns the collector's work, which belongs on the thread of its connections.
+    /// Returns the batcher and its task, which must run on the thread that serves its connections.
     pub(crate) fn open(
         backpressure: Arc<Backpressure>,
         submit: mpsc::Sender<Submission>,
@@ -59,7 +60,7 @@ impl Batcher {
         })
     }
 
-    /// Submits the one call that `push` adds, unless that refuses it.
+    /// Submits the one call that `push` adds, unless `push` refuses it.
     pub(super) fn submit_call<Push: FnOnce(&mut Calls) -> Result<(), Refusal>>(
         &self,
         push: Push,
@@ -73,7 +74,7 @@ impl Batcher {
             unsent.push(Submission::new(calls, client, &mut none, &self.backpressure));
             self.has_unsent.notify_one();
         }
-        let submission = unsent.last_mut().expect("there is one with room");
+        let submission = unsent.last_mut().expect("the last submission is not full");
         push(&mut submission.calls)?;
         let (caller, reply) = oneshot::channel();
         submission.admit_last(callers.insert(caller) as u32);
@@ -83,7 +84,7 @@ impl Batcher {
     async fn submit_all(&self, submit: mpsc::Sender<Submission>) {
         loop {
             self.has_unsent.notified().await;
-            // The connections that are ready go first.
+            // Let the connections that are ready add their calls first.
             tokio::task::yield_now().await;
             let unsent = std::mem::take(&mut self.open.lock().unsent);
             for submission in unsent {
@@ -98,7 +99,7 @@ impl Batcher {
         while let Some(chunk) = chunks.next().await {
             let callers = &mut self.open.lock().callers;
             for (tag, status, line) in chunk.into_lines() {
-                // If the client has gone, so has its reply.
+                // If the client has disconnected, the reply is dropped.
                 let _ = callers.remove(tag as usize).send((status, line));
             }
         }

@@ -1,4 +1,4 @@
-//! Request bodies, bounded in size, in time, and in the memory that all of them hold together.
+//! Reads request bodies, with limits on their size, their time and their total memory.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ pub(super) struct Received {
     _memory: Option<Charge>,
 }
 
-/// Reads all of `body`, which is `what` and may have `most` bytes.
+/// Reads all of `body`, which may have at most `most` bytes. `what` names it in errors.
 pub(super) async fn receive(
     body: &mut Incoming,
     what: &str,
@@ -41,7 +41,8 @@ pub(super) async fn receive(
             if length > most {
                 return Err(too_large());
             }
-            // The usual body comes in one piece: it needs no copy, and slow ones cannot crowd it out.
+            // Most bodies arrive in one piece. They need no copy, and are accepted even if slow
+            // bodies use up the budget.
             if pieces.is_empty() && body.is_end_stream() {
                 return Ok(Received { bytes: piece, _memory: None });
             }
@@ -60,8 +61,8 @@ pub(super) async fn receive(
     timeout(limits::SENDING_A_BODY, read).await.unwrap_or(Err(Refusal::BODY_INCOMPLETE))
 }
 
-/// Throws away what is left of a body. Many clients send all of it before they read anything, and
-/// would see a reset instead of the response if it were left unread.
+/// Reads and discards the rest of a body. Many clients send the whole body before they read
+/// anything, and would get a connection reset instead of the response if it were left unread.
 pub(super) async fn discard(mut body: Incoming) {
     async fn drain(body: &mut Incoming) {
         while let Some(Ok(_)) = body.frame().await {}

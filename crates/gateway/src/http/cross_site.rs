@@ -1,8 +1,9 @@
-//! Keeping other sites' web pages away from a gateway that has no tokens.
+//! Protects a gateway that has no tokens from other sites' web pages.
 //!
-//! Any page can make a browser POST to loopback. But browsers say whose page it is, in headers that
-//! scripts cannot set and other clients do not send. A page can also point its own name at loopback
-//! (DNS rebinding), which makes it the same origin; that name then shows in `Host`.
+//! Any page can make a browser POST to loopback. But the browser names the page's origin, in
+//! headers that scripts cannot set and that other clients do not send. A page can also point its
+//! own host name at loopback (DNS rebinding), which makes the request same-origin. That name then
+//! appears in `Host`.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 
@@ -24,7 +25,7 @@ pub(super) fn check(head: &Parts, any_name: bool) -> Result<(), Refusal> {
         let named = origin.strip_prefix(b"http://").or(origin.strip_prefix(b"https://"));
         named.zip(host).is_some_and(|(named, host)| named.eq_ignore_ascii_case(host))
     };
-    // A person may follow a link to the console, but no other page may hold it in a frame.
+    // A user may follow a link to the console, but no other page may embed it in a frame.
     let is_visit = || head.method == Method::GET && header(FETCH_DESTINATION) == Some(b"document");
     let is_same_site = matches!(header(FETCH_SITE), None | Some(b"same-origin" | b"none"));
     if !origin.is_none_or(is_own) || !(is_same_site || is_visit()) {
@@ -34,14 +35,15 @@ pub(super) fn check(head: &Parts, any_name: bool) -> Result<(), Refusal> {
     if any_name || host.is_none_or(is_safe) { Ok(()) } else { Err(Refusal::OTHER_HOST) }
 }
 
-/// Whether `host`, with or without a port, is nothing that a site on the internet can control.
+/// Whether `host`, with or without a port, is a name that no internet site can control.
 fn is_local(host: &str, from_a_page: bool) -> bool {
     if let Some(bracketed) = host.strip_prefix('[') {
         return bracketed.split_once(']').is_some_and(|(ip, _)| ip.parse::<Ipv6Addr>().is_ok());
     }
     let name = host.split_once(':').map_or(host, |(name, _)| name);
     let last_label = name.rsplit_once('.').map_or(name, |(_, last)| last);
-    // Clients written by hand send any word as the host, and a name without a dot cannot be bought.
+    // Hand-written clients send arbitrary words as the host, and nobody can register a name without
+    // a dot.
     name.parse::<Ipv4Addr>().is_ok()
         || last_label.eq_ignore_ascii_case("localhost")
         || (last_label == name && !from_a_page)

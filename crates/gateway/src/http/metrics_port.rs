@@ -1,4 +1,5 @@
-//! A port that serves only `/metrics`, under a gateway's rules, for the nodes that are no gateway.
+//! A port that serves only `/metrics`, for nodes other than gateways. It has a gateway's access
+//! rules.
 
 use std::sync::Arc;
 

@@ -40,7 +40,7 @@ use crate::metrics::Metrics;
 use crate::submission::Submission;
 use crate::validate::Catalog;
 
-/// What the connections of one thread share.
+/// The state that the connections of one thread share.
 pub(crate) struct Frontend {
     pub(crate) catalog: Catalog,
     pub(crate) openapi: Bytes,
@@ -51,24 +51,25 @@ pub(crate) struct Frontend {
     pub(crate) console: Arc<Console>,
     pub(crate) batcher: Arc<Batcher>,
     pub(crate) submit: mpsc::Sender<Submission>,
-    /// The same two for reads.
+    /// The batcher and the queue for reads.
     pub(crate) read_batcher: Arc<Batcher>,
     pub(crate) submit_reads: mpsc::Sender<Submission>,
 }
 
-/// What stands behind a port.
+/// Handles the requests of one port.
 pub(crate) trait Handler: Send + Sync + 'static {
     fn access(&self) -> &Access;
     fn respond(&self, request: Request<Incoming>) -> impl Future<Output = Response> + Send;
 }
 
-/// As many as the limit on open files allows, leaving some for the log and the workers.
+/// As many connections as the limit on open files allows, leaving some files for the log and the
+/// workers.
 pub(crate) fn max_connections() -> usize {
     let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(now, _)| now as usize);
     limits::CONNECTIONS.min(files - limits::OWN_FILES.min(files / 2))
 }
 
-/// Gives connections to the threads in turn.
+/// Accepts connections and assigns them to the threads in turn.
 pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl Handler>)]) {
     let (mut connections, most) = (JoinSet::new(), max_connections());
     let mut turn = 0;
@@ -92,8 +93,8 @@ pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl H
     }
 }
 
-/// Serves one connection until no request has begun for a long time. That one rule ends idle
-/// connections, headers that never finish, and clients that never read.
+/// Serves one connection, and closes it once no request has begun for a long time. This one rule
+/// covers idle connections, headers that never finish, and clients that never read.
 async fn serve_connection(socket: std::net::TcpStream, frontend: Arc<impl Handler>) {
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
@@ -104,7 +105,7 @@ async fn serve_connection(socket: std::net::TcpStream, frontend: Arc<impl Handle
         async move { Ok::<_, Infallible>(frontend.respond(request).await) }
     });
     let mut builder = Builder::new(TokioExecutor::new());
-    // A client may close its half as soon as it has sent its request.
+    // A client may shut down its sending side as soon as it has sent its request.
     builder.http1().half_close(true);
     builder.http2().max_concurrent_streams(limits::STREAMS_PER_CONNECTION);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));

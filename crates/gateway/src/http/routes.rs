@@ -1,4 +1,4 @@
-//! What each path does.
+//! The handler of each path.
 
 use std::borrow::Cow;
 
@@ -75,7 +75,8 @@ impl<'a> Route<'a> {
     }
 }
 
-// Rare or long paths are boxed, because every single call pays for the size of this future.
+// The futures of rare or long routes are boxed, because every call pays for the size of this
+// future.
 impl Handler for Frontend {
     fn access(&self) -> &Access {
         &self.access
@@ -198,7 +199,8 @@ impl Frontend {
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
     }
 
-    /// A lookup takes every step that a call does, so its answer shows that a call could commit.
+    /// A lookup takes the same path as a call, so an answered lookup shows that a call could
+    /// commit.
     async fn is_ready(&self) -> bool {
         if !self.backpressure.answered_within(limits::RECENT_REPLY) {
             let _ = timeout(limits::PROBE, self.lookup(&make_id())).await;

@@ -1,8 +1,9 @@
-//! Sheds the calls that queue for the log, which workers cannot see.
+//! Sheds calls that are queued for the log. Workers cannot see that queue.
 //!
-//! A flood fills that queue before the first reply says so, and everybody's calls wait behind it.
-//! So the calls of throttled flows may not wait long here. And if the log itself is the limit, no
-//! worker ever sheds a call. A queue that grows while appends succeed has its largest flow throttled.
+//! An overloaded flow fills the queue before the first reply reports the overload, and all other
+//! calls wait behind it. So the calls of throttled flows may wait here only briefly. Also, if the
+//! log itself is the bottleneck, no worker ever sheds a call. So if the queue grows while appends
+//! succeed, its largest flow is throttled.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -20,7 +21,7 @@ const SAMPLES: usize = 4096;
 #[derive(Default)]
 pub(super) struct QueueGrowth {
     pub(super) last_append: Option<Instant>,
-    /// The queue's size at each sweep, since it last was empty or the log paused.
+    /// The queue's size at each sweep, since it was last empty or the log paused.
     bytes: Vec<usize>,
 }
 
@@ -34,7 +35,7 @@ impl InFlight {
         bytes.push(self.queue.bytes);
         let sweeps = (waited.div_duration_f64(limits::SWEEP) * 2.0 / 3.0) as usize;
         bytes.drain(..bytes.len().saturating_sub(sweeps + 1));
-        // Once a flow is throttled, it is the likely cause of whatever else waits.
+        // If a flow is already throttled, it is the likely cause of the wait, so allow more time.
         let timeout = if self.rates.is_empty() { 2 * TUNING.overload_wait } else { TUNING.hold };
         if waited > timeout && bytes.len() > sweeps && self.queue.bytes > bytes[sweeps / 2] * 5 / 4
         {
@@ -60,7 +61,8 @@ impl InFlight {
     }
 }
 
-/// The hottest entity if that is a flow of its own, or else the commonest function.
+/// The hottest entity if it is large enough to be a flow of its own, or else the most common
+/// function.
 fn largest(calls: impl Iterator<Item = Flows>) -> Option<Flow> {
     let (mut entities, mut functions) = <(BTreeMap<_, f64>, BTreeMap<_, f64>)>::default();
     for flows in calls {

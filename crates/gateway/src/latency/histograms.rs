@@ -1,6 +1,7 @@
 //! The counts behind `/v1/latency`, and the Prometheus histograms of the stages.
 //!
-//! The library's histogram takes one observation at a time, and these take many calls at once.
+//! The library's histogram records one observation at a time, while these record many calls at
+//! once.
 
 use std::fmt;
 use std::sync::Arc;
@@ -13,12 +14,14 @@ use serde_json::{Value, json};
 
 use super::STAGES;
 
-/// Eight for each doubling. Prometheus gets every fourth bound, to keep its series few.
+/// Eight buckets for each doubling. Prometheus gets every fourth bound, to limit the number of
+/// series.
 const BUCKETS: usize = 136;
 
-/// A float's exponent and the three bits after it number the buckets, so finding one takes no search.
+/// A bucket's number is a float's exponent and first three mantissa bits, so finding it needs no
+/// search.
 const SHIFT: u32 = f32::MANTISSA_DIGITS - 1 - 3;
-/// The first bucket also has all shorter times.
+/// The first bucket also counts all shorter times.
 const FIRST: u32 = 96_f32.to_bits() >> SHIFT;
 
 fn bucket(micros: u64) -> usize {
@@ -30,7 +33,8 @@ fn bounds() -> impl Iterator<Item = u64> {
     (1..BUCKETS as u32).map(|index| f32::from_bits((FIRST + index) << SHIFT) as u64)
 }
 
-/// Counts since the gateway began. Every call is in every stage, if only with no time.
+/// Counts since the gateway started. Every call counts in every stage, even if it spent no time
+/// there.
 #[derive(Clone)]
 pub(crate) struct Histograms {
     /// Random, so that a reader can tell whether two readings are of the same process.
@@ -40,16 +44,17 @@ pub(crate) struct Histograms {
 
 #[derive(Clone)]
 struct Counts {
-    /// By the time of the whole call.
+    /// The number of calls, bucketed by their total time.
     calls: [u64; BUCKETS],
     stages: [Stage; STAGES.len()],
 }
 
 #[derive(Clone, Copy)]
 struct Stage {
-    /// By the time of this stage.
+    /// The number of calls, bucketed by their time in this stage.
     calls: [u64; BUCKETS],
-    /// The sum of this stage, by the time of the whole call. It shows why slow calls were slow.
+    /// The time spent in this stage, bucketed by the call's total time. It shows why slow calls
+    /// were slow.
     micros_by_total: [u64; BUCKETS],
 }
 
@@ -60,7 +65,7 @@ impl Histograms {
         Self { process: rand::random(), counts: Arc::new(Mutex::new(counts)) }
     }
 
-    /// Takes the stages of groups of calls, each with its size.
+    /// Records groups of calls. Each group has its stage times and its number of calls.
     pub(super) fn add(&self, groups: impl Iterator<Item = ([Duration; STAGES.len()], u64)>) {
         let mut counts = self.counts.lock();
         for (times, calls) in groups {

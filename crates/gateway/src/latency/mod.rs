@@ -1,14 +1,15 @@
-//! Where each call's time goes.
+//! Breaks each call's latency down into stages.
 //!
-//! A call passes a row of moments, from its arrival to its reply. The gateway sees some of them, and
-//! workers report the rest ([`Timing`]). A *stage* is the time between two neighbours, so a call's
-//! stages add up to exactly its time in this gateway.
+//! A call passes a fixed series of points between its arrival and its reply. The gateway sees some
+//! of them, and workers report the rest ([`Timing`]). A *stage* is the time between two consecutive
+//! points, so a call's stages add up to exactly its time in this gateway.
 //!
-//! - No two machines' clocks need agree: see [`WorkerClock`].
-//! - Where stages overlap, the earlier one is cut short. If a worker reads a record before the
-//!   gateway hears that it was appended, the append ends at the read, since the call waited no longer.
-//! - A moment that was not reported is taken to be the next one that was.
-//! - The calls of one submission in one frame of replies share all their moments, and are counted at once.
+//! - The machines' clocks need not agree: see [`WorkerClock`].
+//! - Where stages overlap, the earlier one is shortened. For example, if a worker reads a record
+//!   before the gateway learns that it was appended, the append stage ends at the read.
+//! - A point that was not reported gets the time of the next one that was.
+//! - The calls of one submission in one frame of replies share all their times, and are counted
+//!   together.
 
 mod histograms;
 #[cfg(test)]
@@ -43,7 +44,7 @@ const STAGES: [&str; 18] = [
     "cut_read",
     "reply",
 ];
-/// The steps that have a stage. The last one also has all later steps.
+/// The number of steps that have a stage of their own. The last stage includes all later steps.
 const STEPS: usize = 8;
 /// Two clocks are assumed to drift apart by at most one part in this many.
 const MAX_DRIFT: u32 = 5000;
@@ -51,8 +52,9 @@ const MAX_DRIFT: u32 = 5000;
 /// When each stage began.
 type StageStarts = [Instant; STAGES.len()];
 
-/// Converts one worker's times to this gateway's clock, by assuming that its quickest recent frame
-/// took no time. So the least delay of the network counts as `input_read`, and not as `reply`.
+/// Converts one worker's times to this gateway's clock, by assuming that the worker's fastest
+/// recent frame took no time. The minimum network delay therefore counts as `input_read`, not as
+/// `reply`.
 #[derive(Default)]
 pub(crate) struct WorkerClock {
     /// When the worker's clock read zero, and when that was last estimated.
@@ -69,13 +71,13 @@ impl WorkerClock {
     }
 }
 
-/// What the gateway itself has seen of a submission. If it is sent again, the first times stay.
+/// The times of a submission that the gateway itself observes. A resend does not change them.
 pub(crate) struct SubmissionTimes {
     received: Instant,
     queued: Instant,
     sent: Option<Instant>,
     appended: Option<Instant>,
-    /// The first submission of its newest record.
+    /// The number of the first submission in the newest record that contains this one.
     record: u64,
 }
 
@@ -103,16 +105,16 @@ struct Taken {
 
 /// Calls that were answered together.
 struct Group {
-    /// Their submission, and when their worker let the replies go.
+    /// Their submission's number, and the time at which the worker released the replies.
     key: (u64, Instant),
     moments: StageStarts,
     calls: u64,
 }
 
-/// Puts each call's moments together.
+/// Combines the gateway's and the workers' times for each call.
 #[derive(Default)]
 pub(crate) struct CallTimer {
-    /// By the record's first submission.
+    /// When workers took each record into an epoch, by the number of the record's first submission.
     taken: BTreeMap<u64, Taken>,
     cuts_appended: BTreeMap<Epoch, Instant>,
     answered: Vec<Group>,
@@ -134,7 +136,7 @@ impl CallTimer {
         forget(&mut self.cuts_appended, |at| now - *at);
     }
 
-    /// Notes that one call of submission `number` has its reply.
+    /// Records that one call of submission `number` was answered.
     pub(crate) fn answered(
         &mut self,
         number: u64,
@@ -151,7 +153,8 @@ impl CallTimer {
         }
     }
 
-    /// Counts the calls that were answered, now that their replies have gone to their connections.
+    /// Adds the answered calls to the histograms, after their replies have gone to their
+    /// connections.
     pub(crate) fn finish(&mut self, histograms: &Histograms, now: Instant) {
         histograms.add(self.answered.drain(..).map(|Group { moments, calls, .. }| {
             let (mut stages, mut end) = ([Duration::ZERO; STAGES.len()], now);
@@ -166,7 +169,7 @@ impl CallTimer {
 
     fn moments(&self, submission: &SubmissionTimes, epoch: &EpochTimes<Instant>) -> StageStarts {
         let EpochTimes { began, ref steps, applied, confirmed, .. } = *epoch;
-        // `finish` moves a moment that is too late back to the next one.
+        // `finish` moves a start that is too late back to the start of the next stage.
         let unknown = confirmed;
         let taken = self.taken.get(&submission.record);
         // The worker that replies may have joined the epoch later than the one that read the call.
@@ -198,7 +201,7 @@ impl CallTimer {
     }
 }
 
-/// Drops the first entries while they are older than any call that is still waited for.
+/// Drops the first entries while they are older than the deadline of a call.
 fn forget<T>(map: &mut BTreeMap<u64, T>, age: impl Fn(&T) -> Duration) {
     while let Some(first) = map.first_entry()
         && age(first.get()) > limits::DEADLINE

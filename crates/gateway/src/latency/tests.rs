@@ -1,4 +1,4 @@
-//! Times are in milliseconds since a call arrived.
+//! Times are in milliseconds since the call arrived.
 
 use super::*;
 use crate::in_flight::TICKETS_EACH;
@@ -9,8 +9,8 @@ fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-/// Of two calls that are queued at 1, sent at 3 and answered at 100, by epoch 9. The worker that
-/// replies is in that epoch from 40 to 70, and confirms it at 90.
+/// The stages of two calls that are queued at 1, sent at 3 and answered at 100, by epoch 9. The
+/// replying worker runs that epoch from 40 to 70, and confirms it at 90.
 fn stages(appended: u64, heard: &[Timing<u64>], steps: &[u64]) -> String {
     let start = Instant::now();
     let at = |time| start + millis(time);

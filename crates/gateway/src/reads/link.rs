@@ -1,4 +1,4 @@
-//! The connection to one worker, on which reads leave and their replies come back.
+//! The connection to one worker, which carries reads and their replies.
 
 use std::convert::Infallible;
 use std::io;
@@ -21,13 +21,13 @@ use crate::links::dial;
 
 pub(super) enum LinkEvent {
     Replies(Bytes),
-    /// What was sent on this link may never be answered.
+    /// The link broke, so the reads that were sent on it may never be answered.
     Broken,
 }
 
 pub(super) struct WorkerLink {
     pub(super) member: Member,
-    /// Bounded by admission, since a link that stops writing breaks.
+    /// Backpressure bounds this queue, and a link that cannot write is closed.
     queue: mpsc::UnboundedSender<Bytes>,
     is_down: Arc<AtomicBool>,
     _task: AbortOnDropHandle<()>,
@@ -66,7 +66,8 @@ impl WorkerLink {
         }
     }
 
-    /// A new link is, until it fails. After that the worker must first be heard again.
+    /// A new link is usable until it fails. After that it is usable again once the worker has sent
+    /// a frame.
     pub(super) fn is_usable(&self) -> bool {
         !self.is_down.load(Relaxed)
     }
@@ -107,7 +108,7 @@ impl Connector {
             loop {
                 let received = incoming.read_buffer().len();
                 let frame = match timeout(limits::SILENT_WORKER, incoming.try_next()).await {
-                    // A long frame on a slow network is not silence.
+                    // Part of a long frame has arrived, so the worker is not silent.
                     Err(_) if incoming.read_buffer().len() > received => continue,
                     frame => frame??.ok_or(io::ErrorKind::UnexpectedEof)?,
                 };

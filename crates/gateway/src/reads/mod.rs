@@ -1,10 +1,11 @@
-//! The way of reads: straight to the workers that own their entities, past the ledger and the log.
+//! Sends reads straight to the workers that own their entities, bypassing the log.
 //!
-//! A read has no effects, so sending it again is always safe. A worker answers every read that it gets,
-//! unless its view ends. So reads are sent again when there is a new view or a connection has broken.
-//! Any worker can run any read, and those for a worker that cannot be reached go to another.
+//! A read has no effects, so resending it is always safe. A worker answers every read that it gets
+//! unless its view ends, so reads are resent only after a view change or a broken connection. Any
+//! worker can run any read, so reads for an unreachable worker go to another.
 //!
-//! Reads have connections of their own, under a gateway ID of their own. None is made before the first read.
+//! Reads use their own connections and their own gateway ID. The connections are opened at the
+//! first read.
 
 mod link;
 
@@ -38,7 +39,7 @@ struct Pending {
     submission: Submission,
     unanswered: usize,
     arrived: Instant,
-    /// It has not been sent, or is to be sent again.
+    /// Whether the submission still has to be sent, or resent.
     is_due: bool,
 }
 
@@ -47,7 +48,7 @@ struct InFlightReads {
     gateway: GatewayId,
     events: mpsc::Sender<LinkEvent>,
     view: Option<(ViewNumber, Router)>,
-    /// By worker.
+    /// The links, by worker index.
     links: Vec<WorkerLink>,
     pending: BTreeMap<u64, Pending>,
     next_number: u64,
@@ -56,7 +57,7 @@ struct InFlightReads {
 }
 
 impl Reads {
-    /// `view` changes with each view.
+    /// Serves reads until it is dropped. `view` changes with each new view.
     pub(crate) async fn run(
         self,
         mut submissions: mpsc::Receiver<Submission>,
@@ -126,7 +127,7 @@ impl InFlightReads {
         }
     }
 
-    /// Sends what is due from submission `first` on, unless no worker can be reached.
+    /// Sends the due submissions from number `first` on, unless no worker is reachable.
     fn send_due(&mut self, first: u64) {
         let (Some((view, router)), links) = (&self.view, &self.links) else { return };
         let usable = Vec::from_iter((0..links.len()).filter(|at| links[*at].is_usable()));
@@ -146,7 +147,7 @@ impl InFlightReads {
                     usize::from(request.action.call().map_or(0, |call| router.owner(&call)));
                 let other = usable[request.ticket as usize % usable.len()];
                 let to = if links[owner].is_usable() { owner } else { other };
-                // Its label is only for the client.
+                // The read's ID is only a label for the client, so it is not sent.
                 request.id = "";
                 records[to].get_or_insert_with(|| BatchWriter::new(self.gateway)).push(&request);
                 if let Some(full) = records[to].take_if(|it| it.bytes() >= limits::READ_BATCH_BYTES)
@@ -160,7 +161,7 @@ impl InFlightReads {
         }
     }
 
-    /// Passes on the replies that have come, each submission's together.
+    /// Forwards the replies that have arrived, grouped by submission.
     fn handle_link_events(&mut self, events: impl Iterator<Item = LinkEvent>) {
         for event in events {
             match event {
@@ -192,7 +193,8 @@ impl InFlightReads {
             client.expect(pending.unanswered);
             self.unflushed.push(number);
         }
-        // Small reads can ask for any amount of large replies, so admission cannot bound those.
+        // Small reads can ask for any amount of large replies, so limiting requests does not bound
+        // them.
         let fits = large_part(answer).is_none()
             || backpressure.unread_bytes.used() < limits::UNREAD_BYTES / 2;
         client.write(tag, metrics, |out| match fits {

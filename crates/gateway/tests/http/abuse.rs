@@ -13,7 +13,7 @@ use crate::cluster::Echo;
 
 const CALL: &str = "POST /v1/call/echo/k/say HTTP/1.1\r\n";
 
-/// It has no log, and so no dispatcher, which would go by the real clock.
+/// The gateway has no log, and so no dispatcher, which would use the real clock.
 async fn gateway() -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
@@ -21,8 +21,8 @@ async fn gateway() -> SocketAddr {
     address
 }
 
-/// Sends `start`, and then `drip` every second. Returns what came back before the gateway hung up,
-/// and after how many seconds it did.
+/// Sends `start`, and then `drip` every second. Returns what the gateway sent before it closed the
+/// connection, and after how many seconds it did.
 async fn outstay(start: &[u8], drip: &[u8]) -> (String, u64) {
     let (mut incoming, mut outgoing) =
         TcpStream::connect(gateway().await).await.unwrap().into_split();

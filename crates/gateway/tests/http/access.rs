@@ -120,7 +120,7 @@ async fn a_page_from_another_site_can_neither_call_nor_read() {
 }
 
 #[tokio::test]
-async fn an_open_gateway_beyond_loopback_must_be_meant_and_then_answers_to_any_name() {
+async fn an_open_gateway_beyond_loopback_needs_insecure_and_then_accepts_any_host_name() {
     assert!(access("0.0.0.0:1", false, [None; 2]).is_none());
     let (_cluster, client) = start(access("0.0.0.0:1", true, [None; 2])).await;
     let named = ("host", "sales.example");

@@ -65,9 +65,9 @@ pub(crate) struct State {
     pub(crate) failing: HashSet<u16>,
     /// These shards take appends, and the worker reads nothing from them.
     pub(crate) unread: HashSet<u16>,
-    /// So many of the next epochs run, and their replies are lost.
+    /// This many of the next epochs run, but their replies are lost.
     pub(crate) mute_epochs: usize,
-    /// The attempts that reached the log, but for checks of an ID.
+    /// The number of attempts that reached the log, not counting ID checks.
     pub(crate) appended: usize,
     pub(crate) records: usize,
     shards: [Vec<Batch>; SHARDS as usize],
@@ -171,7 +171,7 @@ impl State {
         self.control.push(record.encode().into());
     }
 
-    /// Forgets all of the control log but its last cut, and the anchor that it names.
+    /// Trims the control log down to its last cut and the checkpoint cut that it names.
     pub(crate) fn trim_control(&mut self) {
         self.control_start = self.control.len() as Offset - 2;
     }

@@ -9,7 +9,7 @@ use tokio::net::TcpListener;
 use crate::client::{Client, eventually, line};
 use crate::cluster::{Cluster, Echo, SHARDS};
 
-/// Enough calls, one after another, to meet every shard.
+/// Sends enough calls, one after another, to use every shard.
 async fn calls_commit(client: Client) {
     for id in 0..3 * SHARDS {
         assert_eq!(client.call(&id.to_string(), "echo/k/say", "").await.summary(), "200 committed");
@@ -17,7 +17,7 @@ async fn calls_commit(client: Client) {
 }
 
 #[tokio::test]
-async fn frozen_and_failing_shards_are_passed_over() {
+async fn frozen_and_failing_shards_are_skipped() {
     let (cluster, gateway) = Cluster::start().await;
     cluster.change(|state| (state.frozen, state.failing) = ([0, 1].into(), [2].into()));
     calls_commit(Client::new(gateway)).await;
@@ -35,7 +35,7 @@ async fn a_call_outlasts_a_short_outage_of_every_shard() {
 }
 
 #[tokio::test]
-async fn calls_leave_a_shard_that_epochs_pass_over() {
+async fn calls_leave_a_shard_that_epochs_skip() {
     let (cluster, gateway) = Cluster::start().await;
     let client = Client::new(gateway);
     cluster.change(|state| state.unread = [1].into());
@@ -107,7 +107,7 @@ async fn it_is_ready_only_while_calls_can_commit() {
 }
 
 #[tokio::test]
-async fn it_answers_before_the_log_is_there() {
+async fn it_answers_before_the_log_is_connected() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = Client::new(listener.local_addr().unwrap());
     tokio::spawn(serve(listener, Echo::new(), pending(), Default::default(), Default::default()));

@@ -25,14 +25,14 @@ pub(crate) struct Topology<'a> {
     pub processes: Vec<Process>,
     pub gateways: Vec<String>,
     pub ca: Option<PathBuf>,
-    /// These hold once calls can commit.
+    /// These checks pass once calls can commit.
     pub checks: Vec<Check>,
-    /// These hold once every replica of the log and the store is there too.
+    /// These checks pass once every replica of the log and the store is up too.
     pub replica_checks: Vec<Check>,
     pub worker_factory: WorkerFactory<'a>,
 }
 
-/// Plans one worker after another.
+/// Creates the command lines of further workers.
 pub(crate) struct WorkerFactory<'a> {
     builder: TopologyBuilder<'a>,
     storage: Storage,
@@ -40,7 +40,7 @@ pub(crate) struct WorkerFactory<'a> {
     planned: u16,
 }
 
-/// Where one node runs, if not on the loopback address with the rest.
+/// Where one node runs, if not on the loopback address.
 #[derive(Clone)]
 pub(crate) struct Host {
     node: String,
@@ -48,7 +48,7 @@ pub(crate) struct Host {
     namespace: Option<String>,
 }
 
-/// The addresses of the log and the store, as the other nodes are told them.
+/// The addresses of the log and the store, for the other nodes' command lines.
 struct Storage {
     log: String,
     store: String,
@@ -66,7 +66,7 @@ struct TopologyBuilder<'a> {
 }
 
 impl<'a> Topology<'a> {
-    /// Plans a run in `dir`, whose data has the `known` shape unless this is the first.
+    /// Builds the topology for a run in `dir`. `known` is the layout of the existing data, if any.
     pub(crate) fn new(
         args: &'a UpArgs,
         build: Build,
@@ -134,7 +134,7 @@ impl WorkerFactory<'_> {
     pub(crate) fn next_worker(&mut self) -> anyhow::Result<Process> {
         self.builder.worker(self.planned, &self.storage, &self.coordinators)?;
         self.planned += 1;
-        Ok(self.builder.processes.pop().expect("it was just planned"))
+        Ok(self.builder.processes.pop().expect("the worker was just added"))
     }
 }
 
@@ -203,7 +203,7 @@ impl TopologyBuilder<'_> {
         urls
     }
 
-    /// Workers that outnumber the cores cannot all be busy, and their reserves would add up.
+    /// With more workers than cores, the workers cannot all be busy, so they get no memory reserve.
     fn memory_reserve(&self) -> String {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let is_oversubscribed = usize::from(self.args.workers.max) > cores;
@@ -221,7 +221,7 @@ impl TopologyBuilder<'_> {
         self.add_running(&self.program.clone(), name, role, words, dir_option)
     }
 
-    /// Adds a node. One that keeps data is told its folder with the option `dir_option`.
+    /// Adds a node. If it keeps data, `dir_option` is the option that gives it its folder.
     fn add_running(
         &mut self,
         program: &Program,
@@ -254,7 +254,7 @@ impl TopologyBuilder<'_> {
         })
     }
 
-    /// An address for a node that needs `ports` ports in a row.
+    /// An address for a node that needs `ports` consecutive ports.
     fn free_address(&mut self, node: &str, ports: u16) -> anyhow::Result<SocketAddr> {
         let port = self.ports.take(ports)?;
         Ok(self.address(node, port))

@@ -1,4 +1,4 @@
-//! The part of a plan that is Kafka and Ceph.
+//! The Kafka and Ceph nodes of a topology.
 
 use std::net::SocketAddr;
 

@@ -1,4 +1,4 @@
-//! The embedded log's server without an application around it, for the tests that kill it.
+//! The embedded log's server as a standalone program, for the tests that kill it.
 
 use clap::Parser;
 use epochwright_log::embedded::{ServerArgs, serve};

@@ -1,7 +1,7 @@
 //! A client's appends to one stream, pipelined over one connection at a time.
 //!
-//! A record is sent at most once. When a connection ends, the appends on it fail before the next
-//! one is opened, which is why those that succeed are in order.
+//! A record is sent at most once. When a connection ends, its appends fail before the next
+//! connection is opened, so the appends that succeed are in order.
 
 use std::sync::Arc;
 
@@ -15,7 +15,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::wire::{self, Incoming, Outgoing, RECONNECT_PAUSE, Remote, Request};
 use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, PATIENCE};
 
-/// Charged for each append besides its bytes, so that the bound on bytes also bounds their number.
+/// Charged for each append on top of its bytes, so that the limit on bytes also bounds their
+/// number.
 const OVERHEAD_BYTES: usize = 256;
 
 struct Waiter {
@@ -28,7 +29,7 @@ type Queue = mpsc::UnboundedReceiver<(Bytes, Waiter)>;
 
 pub(super) struct Appender {
     queue: mpsc::UnboundedSender<(Bytes, Waiter)>,
-    /// Bounds what is queued and in flight together.
+    /// Bounds the bytes that are queued or in flight.
     permits: Arc<Semaphore>,
 }
 
@@ -77,7 +78,7 @@ async fn run(server: &Remote, request: &Request, mut queue: Queue) {
     }
 }
 
-/// Uses one connection until it breaks or falls silent. Dropping a waiter fails its append.
+/// Uses one connection until it breaks or times out. Dropping a waiter fails its append.
 async fn pipeline(
     (mut incoming, mut outgoing): (Incoming, Outgoing),
     first: (Bytes, Waiter),
@@ -96,7 +97,7 @@ async fn pipeline(
     };
     let receive = async {
         loop {
-            // Listening while idle notices a restarted server before an append is lost to it.
+            // Read while idle too, to notice a restarted server before an append is lost.
             let waiter = tokio::select! {
                 biased;
                 waiter = in_flight.recv() => waiter,

@@ -1,4 +1,4 @@
-//! The embedded log as its clients see it.
+//! The embedded log's client.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -93,7 +93,7 @@ async fn ask<T: DeserializeOwned>(server: &Remote, request: &Request) -> Result<
     timeout(PATIENCE, exchange).await.map_err(LogError::unavailable)?
 }
 
-/// Feeds a reader from one connection, until either goes away.
+/// Feeds a reader from one connection, until the reader is dropped or the connection fails.
 async fn follow(server: &Remote, identity: Identity, feed: &mut Feed) -> Result<(), LogError> {
     let request = Request::Use(identity, feed.stream(), Action::Read { from: feed.next() });
     let (mut incoming, _outgoing) = wire::dial(server, &request).await?;

@@ -12,13 +12,14 @@ use super::frame;
 use super::stream_files::StreamFiles;
 use crate::Stream;
 
-/// Of every file in the folder. It is kept in a file of its own, whose form never changes.
+/// The format of every file in the folder. It is stored in a file of its own, whose layout never
+/// changes.
 const FORMAT: u8 = 1;
 
-/// What is fixed when a log is created.
+/// The values that are fixed when a log is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Identity {
-    /// Tells this log from any other that has had its address.
+    /// Distinguishes this log from any other that has used the same address.
     nonce: u64,
     pub(super) shards: u16,
 }
@@ -72,7 +73,8 @@ impl Lock {
 }
 
 impl Drop for Lock {
-    /// Closing is not enough: a child that another thread is starting shares the file until its exec.
+    /// Unlock explicitly: a child process that another thread is starting shares the file until its
+    /// exec.
     fn drop(&mut self) {
         let _ = self.0.unlock();
     }

@@ -1,4 +1,4 @@
-//! One record as it lies in a file and travels to a reader: checksum, length, offset, bytes.
+//! The format of one record, on disk and on the way to a reader: checksum, length, offset, bytes.
 
 use bytes::{Buf, BufMut, Bytes};
 

@@ -1,18 +1,18 @@
 //! The embedded log: one server process, one folder, no replication.
 //!
-//! Each stream is a folder of segment files with one writer thread. The thread takes every append
-//! that is waiting, writes them at once and syncs once. Only then does it *confirm* them: it notes
-//! the new end in the segment's header, shows the records to readers and acknowledges them.
+//! Each stream is a folder of segment files with one writer thread. The thread takes all waiting
+//! appends, writes them together and syncs once. Only then does it *confirm* them: it writes the
+//! new end into the segment's header, makes the records visible to readers, and acknowledges them.
 //!
 //! Invariants:
-//! - A reader sees only synced records, and checks each one's checksum itself.
-//! - At a restart, a bad record beyond the confirmed end is a torn write, and is cut off. A bad or
-//!   missing record before it is damage, and the server refuses to start.
-//! - A write that fails, as on a full disk, is undone and reported as `Unavailable`.
-//! - A client never follows a log that was emptied and begun again at the same address, nor one that
+//! - A reader sees only synced records, and verifies their checksums itself.
+//! - After a restart, a bad record beyond the confirmed end is a torn write, and is truncated. A
+//!   bad or missing record before that end is corruption, and the server refuses to start.
+//! - A write that fails, for example on a full disk, is undone and reported as `Unavailable`.
+//! - A client never follows a log that was emptied and restarted at the same address, or one that
 //!   has lost records that the client saw.
 //!
-//! Left out: surviving the loss of the disk, which is what Kafka is for.
+//! This log does not survive the loss of its disk. Use Kafka for that.
 
 mod appender;
 mod client;

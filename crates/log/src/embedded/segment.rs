@@ -1,9 +1,9 @@
-//! One file of consecutive records, named after the first one's offset.
+//! One file of consecutive records, named after the offset of the first.
 //!
-//! Its header is an empty frame whose offset is the confirmed end. That is what tells a torn write
-//! from damage to the last acknowledged record, which otherwise look the same. The header is
-//! rewritten after each sync and rides on the next one, so a power cut can leave it one group
-//! behind, but never ahead. It fits in a sector, which disks write whole.
+//! Its header is an empty frame whose offset is the confirmed end. Without it, a torn write and a
+//! corrupt last acknowledged record would look the same. The header is rewritten after each sync
+//! and becomes durable with the next sync, so after a power cut it can be one group behind, but
+//! never ahead. It fits in a sector, which disks write atomically.
 
 use std::fs::{self, File};
 use std::io;
@@ -31,7 +31,7 @@ impl Segment {
         folder.join(format!("{base:020}.segment"))
     }
 
-    /// The bases of the segments in `folder`, in order.
+    /// The base offsets of the segments in `folder`, in order.
     pub(super) fn list(folder: &Path) -> io::Result<Vec<Offset>> {
         let mut bases = Vec::new();
         for entry in fs::read_dir(folder)? {
@@ -53,7 +53,7 @@ impl Segment {
         Ok(Segment { file: Arc::new(file), base, positions: vec![frame::HEADER_BYTES as u64] })
     }
 
-    /// Checks every record, cuts off a torn tail, and confirms the rest.
+    /// Checks every record, truncates a torn tail, and confirms the rest.
     pub(super) fn recover(folder: &Path, base: Offset) -> io::Result<Segment> {
         let path = Segment::path(folder, base);
         let file = Arc::new(File::options().read(true).write(true).open(&path)?);
@@ -68,7 +68,7 @@ impl Segment {
             return Err(damage(&path, what));
         }
         if segment.file.metadata()?.len() > segment.size() {
-            tracing::warn!(path = %path.display(), at = segment.end(), "cutting off a torn write");
+            tracing::warn!(path = %path.display(), at = segment.end(), "truncating a torn write");
             segment.file.set_len(segment.size())?;
         }
         // A killed server may have left whole records that are only in the page cache.
@@ -90,7 +90,7 @@ impl Segment {
         self.positions.push(self.size() + (frame::HEADER_BYTES + record_bytes) as u64);
     }
 
-    /// The place in the file of a batch of records that starts at `from`, and the offset after it.
+    /// The byte range of a batch of records that starts at `from`, and the offset after that batch.
     pub(super) fn batch(&self, from: Offset) -> (Range<u64>, Offset) {
         let positions = &self.positions[(from - self.base) as usize..];
         let limit = positions[0] + BATCH_BYTES as u64;

@@ -38,7 +38,7 @@ pub struct ServerArgs {
     security: SecurityArgs,
 }
 
-/// Serves until the process is ended, which is safe at any moment.
+/// Serves until the process is killed, which is safe at any moment.
 pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
     let links = args.security.links_listening_on(&args.listen)?;
     tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?.block_on(
@@ -151,7 +151,7 @@ async fn accept(listener: TcpListener, links: Links, streams: Arc<Streams>) {
     }
 }
 
-/// Serves one connection. An error only says why it ended.
+/// Serves one connection. An error only explains why the connection ended.
 async fn serve_connection(
     socket: TcpStream,
     links: Links,

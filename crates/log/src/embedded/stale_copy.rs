@@ -1,10 +1,11 @@
-//! Noticing that the log's folder was replaced by an older copy.
+//! Detects that the log's folder was replaced by an older copy.
 //!
-//! There is no second replica to ask, but the clients remember. Each says how far it has seen every
-//! stream whenever it connects. If that is beyond the end, the log has lost records and is about to
-//! put others at their offsets, so from then on it serves nobody.
+//! There is no second replica to compare with, but the clients remember. Whenever a client
+//! connects, it reports how far it has seen every stream. If that is beyond the end, the log has
+//! lost records and would reuse their offsets, so it refuses all requests from then on.
 //!
-//! Left out: a copy that is put back while no client is running. That is a restore from a backup.
+//! A copy that is put back while no client is running is not detected. That is a restore from a
+//! backup.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,7 +20,7 @@ use crate::{LogError, Offset, Stream};
 
 pub(super) type Ends = BTreeMap<Stream, Offset>;
 
-/// How far a client knows each stream to reach.
+/// The end of each stream, as far as one client has seen it.
 #[derive(Clone, Default)]
 pub(super) struct SeenOffsets(Arc<Mutex<Ends>>);
 
@@ -35,7 +36,8 @@ impl SeenOffsets {
     }
 }
 
-/// Kept in a file, because the clients that knew better stop, and are replaced by ones that do not.
+/// The alarm is stored in a file, because the clients that saw the lost records stop, and their
+/// replacements know nothing of them.
 pub(super) struct StaleCopyAlarm {
     file: PathBuf,
     pub(super) raised: CancellationToken,

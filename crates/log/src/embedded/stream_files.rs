@@ -21,11 +21,11 @@ const SEGMENT_BYTES: u64 = 32 << 20;
 #[derive(Serialize, Deserialize)]
 struct StreamMetadata {
     first: Offset,
-    /// Without this, the loss of the newest file would look like a shorter stream.
+    /// Without this, losing the newest file would look like a shorter stream.
     newest_segment: Offset,
 }
 
-/// The confirmed records of a stream: all that readers may see.
+/// The confirmed records of a stream, which are all that readers may see.
 pub(super) struct Confirmed {
     first: Offset,
     /// Never empty.
@@ -103,7 +103,7 @@ impl StreamFiles {
                 break;
             }
         }
-        // The other files are left over from a trim or a roll that was interrupted.
+        // The other files are left over from an interrupted trim or roll.
         for base in bases.into_iter().filter(|&base| segments.iter().all(|s| s.base != base)) {
             let path = Segment::path(&folder, base);
             if base > newest_segment && fs::metadata(&path)?.len() > frame::HEADER_BYTES as u64 {
@@ -139,7 +139,7 @@ impl StreamFiles {
             self.has_partial_write = true;
             return self.truncate_partial_write().and(Err(error));
         }
-        // The records are durable now, so they are kept even if the header cannot say so.
+        // The records are durable now, so they are kept even if the header cannot be updated.
         let noted = segment::confirm(&file, start + records.len() as u64);
         self.confirmed.send_modify(|confirmed| {
             let newest = confirmed.segments.back_mut().expect("a stream has a segment");

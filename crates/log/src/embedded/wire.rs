@@ -1,5 +1,5 @@
-//! What client and server say. A connection carries one [`Request`], and then whatever follows
-//! from it, so a slow reader or a busy stream holds up nothing else.
+//! The protocol between client and server. A connection carries one [`Request`] and the messages
+//! that follow from it, so a slow reader or a busy stream delays nothing else.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ pub(super) const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 pub(super) enum Request {
     /// Answered with an [`Identity`].
     Identify,
-    /// Refused unless the log is the one that the client first met.
+    /// Refused unless the log is the one that the client first connected to.
     Use(Identity, Stream, Action),
 }
 
@@ -35,7 +35,7 @@ pub(super) enum Request {
 pub(super) enum Action {
     /// Any number of records follow. Each is answered with its offset, in order.
     Append,
-    /// Answered with batches of frames, for ever.
+    /// Answered with batches of frames, without end.
     Read { from: Offset },
     /// Answered with [`Bounds`].
     Bounds,
@@ -55,7 +55,7 @@ pub(super) fn split(link: Link) -> (Incoming, Outgoing) {
     (Incoming(FramedRead::new(read, codec.clone())), Outgoing(FramedWrite::new(write, codec)))
 }
 
-/// A server, and the way to it.
+/// A server's address, and what is needed to connect to it.
 #[derive(Clone)]
 pub(super) struct Remote {
     pub(super) links: Links,
@@ -63,7 +63,7 @@ pub(super) struct Remote {
     pub(super) seen: SeenOffsets,
 }
 
-/// Opens a connection with `request`, and with how far this client has seen the streams.
+/// Opens a connection, and sends `request` and the stream ends that this client has seen.
 pub(super) async fn dial(
     Remote { links, address: server, seen }: &Remote,
     request: &Request,
@@ -84,7 +84,7 @@ impl Incoming {
             .map_err(LogError::unavailable)
     }
 
-    /// Receives one of the server's answers, all of which can be an error instead.
+    /// Receives one of the server's answers. Any answer can be an error.
     pub(super) async fn answer<T: DeserializeOwned>(&mut self) -> Result<T, LogError> {
         self.receive::<Result<T, LogError>>().await?
     }

@@ -1,4 +1,4 @@
-//! The thread that writes one stream, and so turns concurrent appends into group commits.
+//! The thread that writes one stream. It combines concurrent appends into group commits.
 
 use std::io;
 use std::path::PathBuf;
@@ -38,7 +38,7 @@ impl Writer {
         let (jobs, queue) = mpsc::channel(MAX_GROUP);
         let thread = thread::Builder::new().name(format!("log-{stream}")).spawn(move || {
             work(stream, files, queue);
-            // The folder stays locked until the last write to it is over.
+            // The folder stays locked until the last write has finished.
             drop(folder);
         })?;
         Ok((
@@ -47,7 +47,7 @@ impl Writer {
         ))
     }
 
-    /// Waits for room in the queue, and returns the future of the append's outcome.
+    /// Waits until the queue has space, and returns a future for the append's outcome.
     pub(super) async fn enqueue(
         &self,
         record: Bytes,
@@ -92,7 +92,7 @@ fn work(stream: Stream, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) 
         let start = files.append(&records).map_err(LogError::unavailable);
         match &start {
             Err(error) if !failing => tracing::error!(%stream, %error, "cannot write to the disk"),
-            Ok(_) if failing => tracing::info!(%stream, "the disk takes writes again"),
+            Ok(_) if failing => tracing::info!(%stream, "the disk accepts writes again"),
             _ => {}
         }
         failing = start.is_err();

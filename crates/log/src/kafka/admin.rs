@@ -1,4 +1,4 @@
-//! A client for questions and trims, which is replaced when it has long had no answer.
+//! The Kafka client for metadata queries and trims. It is replaced after a long period of failures.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -34,12 +34,12 @@ pub(super) fn create(brokers: &Brokers) -> Result<Arc<Client>, String> {
 }
 
 impl Admin {
-    /// Without a client, it makes one on first use.
+    /// If `client` is `None`, one is created on first use.
     pub(super) fn new(brokers: Brokers, client: Option<Arc<Client>>) -> Self {
         Self { brokers, state: Mutex::new(State { client, failing_since: None }) }
     }
 
-    /// Blocks.
+    /// The offsets that a partition holds. This call blocks.
     pub(super) fn bounds(
         &self,
         place: &TopicPartition,
@@ -49,7 +49,7 @@ impl Admin {
         self.note(marks).map(|(first, end)| first as Offset..end as Offset)
     }
 
-    /// Asks where all of `places` end, with one request to each of their leaders. Blocks.
+    /// Queries the end offsets of all `places`, with one request to each leader. This call blocks.
     #[allow(unsafe_code, reason = "the rdkafka crate offers this call only on a consumer")]
     pub(super) fn probe(&self, places: &[TopicPartition], wait: Duration) -> Result<(), LogError> {
         let (client, mut ends) = (self.client()?, TopicPartitionList::new());

@@ -1,13 +1,13 @@
-//! Appends to one stream, through a producer that is made on first use.
+//! Appends to one stream, through a producer that is created on first use.
 //!
-//! When librdkafka gives up on one record, it renumbers the rest and sends them again, and Kafka
-//! then stores them twice. So a producer is never allowed to time a record out. If one is overdue,
-//! or late and sent to a former leader, or the producer has failed, the whole producer is retired
-//! with all its appends, and the next append makes a new one.
+//! When librdkafka gives up on one record, it renumbers the others and resends them, and Kafka then
+//! stores them twice. So a producer is never allowed to time out a record. Instead the whole
+//! producer is discarded, and all its appends fail, if a record is overdue, if a late record went
+//! to a former leader, or if the producer has failed. The next append creates a new producer.
 //!
-//! A broker serves a connection's requests one at a time. While one is out, librdkafka seals the
-//! next with its first record, and later ones wait for both. So records are held here until the
-//! request before them is answered, and then all go in one.
+//! A broker serves a connection's requests one at a time. While one request is in flight,
+//! librdkafka closes the next one after its first record, and later records wait for both. So
+//! records are held here until the previous request is answered, and are then sent together.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
@@ -49,7 +49,7 @@ impl Appender {
         }
     }
 
-    /// If this fails, the next append tries again.
+    /// Creates the producer ahead of time. If that fails, the next append tries again.
     pub(super) fn connect(&self) {
         let mut slot = self.slot.lock();
         if slot.is_none() {
@@ -93,7 +93,7 @@ impl Appender {
     }
 }
 
-/// Passes on a producer's outcomes until it must be retired, or is no longer needed.
+/// Polls a producer for outcomes, until it must be discarded or is no longer needed.
 fn poll_producer(producer: &BaseProducer<DeliveryContext>, slot: &Weak<Slot>) {
     let reason = loop {
         // Outcomes are passed on as soon as they arrive.
@@ -106,7 +106,7 @@ fn poll_producer(producer: &BaseProducer<DeliveryContext>, slot: &Weak<Slot>) {
         } else if waited > Some(leader_search::INTERVAL) {
             leader_search.refresh_metadata(producer.client(), place);
         }
-        // An idle producer goes too, or its next record would have to be late first.
+        // Replace an idle producer too, or its next record would go to the old leader and be late.
         if (is_late || waited.is_none()) && leader_search.has_successor(place) {
             break "the stream has a new leader".into();
         }
@@ -120,18 +120,19 @@ fn poll_producer(producer: &BaseProducer<DeliveryContext>, slot: &Weak<Slot>) {
             return;
         }
     };
-    tracing::warn!(reason, "giving up a Kafka producer and its pending appends");
+    tracing::warn!(reason, "discarding a Kafka producer and its pending appends");
     if let Some(slot) = slot.upgrade() {
         slot.lock().take();
     }
-    // A record still in flight may land behind its successor's, so it must not count as a success.
+    // A record in flight may be stored after a later one from the next producer, so it must not
+    // count as a success.
     producer.context().queue.lock().fail(&LogError::Unavailable(reason));
 }
 
-/// The appends without an outcome. Some are held only while others have been sent.
+/// The appends that have no outcome yet. Appends are held only while others are in flight.
 #[derive(Default)]
 struct Queue {
-    /// By the number that librdkafka gives back with each outcome.
+    /// The appends in flight, by the number that librdkafka returns with each outcome.
     sent: BTreeMap<usize, Append>,
     next_number: usize,
     held: Vec<(Bytes, Append)>,
@@ -144,7 +145,7 @@ struct Append {
 }
 
 impl Queue {
-    /// Sends all that is held, unless a request is still out.
+    /// Sends all held appends, unless a request is still in flight.
     fn release(&mut self, producer: &BaseProducer<DeliveryContext>) {
         if !self.sent.is_empty() {
             return;
@@ -171,7 +172,7 @@ impl Queue {
 
 struct DeliveryContext {
     place: TopicPartition,
-    /// The one whose deliveries these are.
+    /// The producer that this context belongs to.
     producer: OnceLock<Weak<BaseProducer<DeliveryContext>>>,
     queue: Mutex<Queue>,
     leader_search: LeaderSearch,

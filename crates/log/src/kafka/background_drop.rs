@@ -1,8 +1,8 @@
-//! Closing a librdkafka client waits for its threads, and those of one that is stuck never end.
+//! Closing a librdkafka client waits for its threads, which never end if the client is stuck.
 
 use std::ops::Deref;
 
-/// A client that is closed on a thread of its own.
+/// A client that is dropped on a separate thread.
 pub(super) struct BackgroundDrop<T: Send + 'static>(Option<T>);
 
 impl<T: Send> BackgroundDrop<T> {
@@ -15,7 +15,7 @@ impl<T: Send> Deref for BackgroundDrop<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        self.0.as_ref().expect("it is taken only when dropped")
+        self.0.as_ref().expect("the client is taken only when it is dropped")
     }
 }
 

@@ -1,7 +1,8 @@
-//! Where the brokers are, and how to prove ourselves to them.
+//! The brokers' addresses, and the credentials for them.
 //!
-//! TLS and SASL are set in a file of librdkafka's `name=value` lines, so that no password is on a
-//! command line. It may set nothing else, since the log's promises rest on the other settings.
+//! TLS and SASL are configured in a file of librdkafka's `name=value` lines, so that no password
+//! appears on a command line. The file may set nothing else, because the log's guarantees depend on
+//! the other settings.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -32,8 +33,8 @@ impl Brokers {
         (*self.0).clone()
     }
 
-    /// What the brokers have against our certificate or password, or we against theirs. To an
-    /// admin client, that looks the same as their absence.
+    /// The TLS or authentication error from connecting to the brokers, if any. An admin client
+    /// cannot tell such an error from brokers that are down.
     pub(super) async fn auth_error(&self) -> Option<String> {
         self.0.get("security.protocol")?;
         let probe: BaseProducer<AuthProbe> =
@@ -56,11 +57,11 @@ fn secure(config: &mut ClientConfig, text: &str) -> Result<(), String> {
         };
         config.set(name.trim_end(), value.trim_start());
     }
-    // Without it, librdkafka would ignore the rest and speak in the clear.
+    // Without this setting, librdkafka would ignore the others and connect in plain text.
     config.get("security.protocol").map(drop).ok_or("it must set security.protocol".into())
 }
 
-/// The error's own text would quote the value of a setting, which may be a password.
+/// Describes an error without its own text, which may quote a password.
 pub(super) fn explain(error: &KafkaError) -> String {
     match error {
         KafkaError::ClientConfig(_, _, name, _) => {

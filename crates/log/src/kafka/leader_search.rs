@@ -1,10 +1,10 @@
-//! Finding a lost broker's successor.
+//! Finds a partition's new leader after a broker is lost.
 //!
-//! librdkafka asks for the leaders every 500 ms, and always asks the broker that it used last. If that
-//! one is frozen, nothing is learned until a request times out, one or two seconds later. A new client
-//! never asks it, since it cannot finish connecting. So while any client of this process has lost a
-//! connection or has a late record, a separate one asks for the leaders. A client whose stream has
-//! changed leader is then replaced.
+//! librdkafka asks for the leaders every 500 ms, and always asks the broker that it used last. If
+//! that broker is frozen, the client learns nothing until a request times out, one or two seconds
+//! later. A new client never asks a frozen broker, because it cannot finish connecting to it. So
+//! while any client of this process has lost a connection or has a late record, a separate client
+//! polls for the leaders. A client whose stream has a new leader is then replaced.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,23 +29,24 @@ const QUESTION_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_FAILURES_AT_START: u32 = 10;
 const MAX_FAILURES: u32 = 2;
 
-/// The broker that leads each partition of a topic, by their numbers.
+/// The leading broker's ID for each partition of a topic.
 type Leaders = BTreeMap<i32, i32>;
 
-/// One client's part in the search.
+/// One client's state in the search.
 #[derive(Default)]
 pub(super) struct LeaderSearch(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// The leader that the client started with, and when it had heard of it.
+    /// The leader that the client started with, and when the client learned of it.
     leader: Option<(i32, Instant)>,
     lost_at: Option<Instant>,
 }
 
 impl LeaderSearch {
-    /// A new client drops its first connections once it learns the brokers' names, and what it had
-    /// asked on them, a leader or a producer ID, then waits for a 500 ms timer or for more metadata.
+    /// Fetches metadata twice. A new client drops its first connections once it learns the brokers'
+    /// names. Its requests on them, for a leader or a producer ID, then wait for a 500 ms timer or
+    /// for more metadata.
     pub(super) fn start(&self, client: &Client<impl ClientContext>, place: &TopicPartition) {
         for _ in 0..2 {
             if let Some(leaders) = ask(client, &place.topic) {
@@ -55,7 +56,7 @@ impl LeaderSearch {
         }
     }
 
-    /// Now and then, two answers are not enough for that.
+    /// Fetches metadata once more for a new client, because two fetches are sometimes not enough.
     pub(super) fn refresh_metadata(
         &self,
         client: &Client<impl ClientContext>,
@@ -78,7 +79,7 @@ impl LeaderSearch {
         lost_at.is_some()
     }
 
-    /// Whether another broker is known to lead now.
+    /// Whether another broker is known to be the leader now.
     pub(super) fn has_successor(&self, place: &TopicPartition) -> bool {
         let Some((leader, asked_at)) = place.leaders.of(place.partition) else { return false };
         let (first, since) = *self.0.lock().leader.get_or_insert((leader, asked_at));
@@ -86,15 +87,15 @@ impl LeaderSearch {
     }
 }
 
-/// The leaders of one topic, which a thread keeps asking for while they are wanted.
+/// The leaders of one topic. A thread keeps refreshing them while some client needs them.
 #[derive(Clone, Default)]
 pub(super) struct LeaderCache(Arc<Mutex<Cached>>);
 
 #[derive(Default)]
 struct Cached {
-    /// With the time at which they were asked for.
+    /// The leaders, and when they were requested.
     leaders: Option<(Leaders, Instant)>,
-    /// `None` while there is no thread.
+    /// When a client last needed the leaders, or `None` while no thread is running.
     wanted_at: Option<Instant>,
 }
 
@@ -128,7 +129,7 @@ impl LeaderCache {
         }
     }
 
-    /// `None` ends the thread.
+    /// How long no client has needed the leaders. `None` ends the thread.
     fn unwanted_for(&self) -> Option<Duration> {
         let wanted_at = &mut self.0.lock().wanted_at;
         wanted_at.take_if(|at| at.elapsed() > LENGTH);

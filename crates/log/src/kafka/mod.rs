@@ -1,15 +1,16 @@
-//! The log on Kafka: a topic with one partition for the control stream, and a topic with one
-//! partition for each shard. Our offsets are Kafka's own.
+//! The log on Kafka. The control stream is a topic with one partition, and the input is a topic
+//! with one partition for each shard. The log's offsets are Kafka's own.
 //!
 //! Invariants:
 //! - A topic is used only if its settings make an acknowledged record durable on two replicas.
-//! - Each stream has its own idempotent producer, so retries neither reorder nor repeat a record,
-//!   and a stream whose leader is away holds up no other.
-//! - Each reader has its own consumer, which is told its offset and never picks another.
-//! - No client is trusted to recover from an outage. One that makes no progress is replaced, at once
-//!   if its stream has a new leader.
+//! - Each stream has its own idempotent producer. So retries neither reorder nor repeat a record,
+//!   and a stream whose leader is down delays no other stream.
+//! - Each reader has its own consumer, which is given its offset and never resets it.
+//! - No client is trusted to recover from an outage. A client that makes no progress is replaced,
+//!   and at once if its stream has a new leader.
 //!
-//! Left out: consumer groups, and transactions, whose markers would leave gaps.
+//! Consumer groups are not used. Nor are Kafka transactions, whose markers would leave gaps in the
+//! offsets.
 
 mod admin;
 mod appender;
@@ -41,7 +42,7 @@ use brokers::Brokers;
 use leader_search::LeaderCache;
 use settings::{REQUEST_TIMEOUT, RETRY_PAUSE};
 
-/// Where a stream lives.
+/// The Kafka partition that holds a stream.
 #[derive(Clone)]
 struct TopicPartition {
     brokers: Brokers,
@@ -54,8 +55,9 @@ struct KafkaLog {
     shards: u16,
     streams: BTreeMap<Stream, (TopicPartition, Appender)>,
     admin: Arc<Admin>,
-    /// A trim waits for every replica's disk, and a broker serves a connection's requests in turn.
-    /// Behind one, `bounds` would time out, and the log would seem to be out of reach.
+    /// Trims have their own client. A trim waits for every replica's disk, and a broker serves a
+    /// connection's requests in order, so `bounds` would time out behind one and the log would seem
+    /// unreachable.
     trimmer: Admin,
 }
 
@@ -138,7 +140,7 @@ impl Log for KafkaLog {
     }
 }
 
-/// Repeats a blocking question for a few seconds.
+/// Retries a blocking query for a few seconds.
 async fn ask_until_answered<T: Send + 'static>(
     question: impl Fn() -> Result<T, LogError> + Send + 'static,
 ) -> Result<T, LogError> {

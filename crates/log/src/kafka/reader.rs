@@ -1,5 +1,5 @@
-//! Follows one partition with a consumer and a thread of its own, so that opening, dropping or
-//! neglecting one reader never blocks the caller or another reader.
+//! Follows one partition with its own consumer and thread. So opening a reader, dropping it or not
+//! polling it never blocks the caller or another reader.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -48,7 +48,7 @@ pub(super) fn start(
             match follow(&place, &config, &admin, &mut feed) {
                 Ok(()) => {}
                 Err(LogError::Unavailable(reason)) => {
-                    tracing::warn!(%stream, reason, "replacing a consumer that gave up");
+                    tracing::warn!(%stream, reason, "replacing a failed consumer");
                     thread::sleep(REQUEST_TIMEOUT);
                 }
                 Err(error) => return block_on(feed.fail(error)),
@@ -101,7 +101,7 @@ fn follow(
             Some(error @ KafkaError::MessageConsumptionFatal(_)) => {
                 return Err(LogError::unavailable(error));
             }
-            // librdkafka retries all others by itself.
+            // librdkafka retries all other errors by itself.
             Some(error) => leader_search.note(&error),
             None => {}
         }
@@ -109,10 +109,10 @@ fn follow(
     Ok(())
 }
 
-/// A time in which a consumer has fetched nothing.
+/// A period in which a consumer has fetched nothing.
 struct IdlePeriod {
     since: Instant,
-    /// When a short silence last ended.
+    /// When a short idle period last ended, which shows that the stream was busy.
     busy_at: Option<Instant>,
     ask_at: Instant,
     is_behind: bool,
@@ -124,17 +124,18 @@ impl IdlePeriod {
         Self { since, busy_at, ask_at: since + SUSPICIOUS_SILENCE, is_behind: false }
     }
 
-    /// Returns the next one's `busy_at`.
+    /// Returns `busy_at` for the next idle period.
     fn end(&self) -> Option<Instant> {
         (self.since.elapsed() < leader_search::LATE).then(Instant::now).or(self.busy_at)
     }
 
-    /// The stream was busy a moment ago, so its leader may be frozen, or slow and already replaced.
+    /// Whether the stream was busy a moment ago. If so, its leader may be frozen, or slow and
+    /// already replaced.
     fn is_unusual(&self) -> bool {
         self.busy_at.is_some_and(|at| at.elapsed() < leader_search::LENGTH)
     }
 
-    /// Fails if record `next` was there at the last question, and has still not been fetched.
+    /// Fails if record `next` already existed at the last check, and has still not been fetched.
     fn check(
         &mut self,
         place: &TopicPartition,
@@ -145,7 +146,9 @@ impl IdlePeriod {
             return Ok(());
         }
         if self.is_behind {
-            return Err(LogError::unavailable(format!("it does not fetch record {next}")));
+            return Err(LogError::unavailable(format!(
+                "the consumer does not fetch record {next}"
+            )));
         }
         self.is_behind =
             admin.bounds(place, QUESTION_TIMEOUT).is_ok_and(|bounds| bounds.end > next);
@@ -154,7 +157,7 @@ impl IdlePeriod {
     }
 }
 
-/// Waits for the next record, and takes those that came with it.
+/// Waits for the next record, and also takes those that arrived with it.
 fn gather(
     consumer: &BaseConsumer<LoggingContext>,
     feed: &Feed,
@@ -182,12 +185,13 @@ fn gather(
     Ok((records, None))
 }
 
-/// Kafka says only that the offset is out of range. Either it was trimmed, or it is yet to come:
-/// then the consumer waits at the end, and `gather` skips what precedes it.
+/// Handles Kafka's "offset out of range", which has three causes. The offset may have been trimmed.
+/// It may not exist yet: then the consumer waits at the end, and `gather` skips the records before
+/// it.
 ///
-/// Or the log is shorter than what was read. A deposed leader that hears from nobody says so too,
-/// but its log stands still. So it is a loss if the short log grows, or if the last record that was
-/// read has changed once the log is long enough.
+/// Or the log is shorter than what was already read. A deposed leader that is cut off also reports
+/// that, but its log does not grow. So records count as lost only if the short log grows, or if the
+/// last record that was read has changed once the log is long enough.
 fn reposition(
     consumer: &BaseConsumer<LoggingContext>,
     place: &TopicPartition,

@@ -15,7 +15,7 @@ pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// The largest record, with room for Kafka's framing.
+/// The largest record, plus Kafka's framing.
 pub(super) const MAX_MESSAGE_BYTES: usize = MAX_RECORD_BYTES + (64 << 10);
 
 fn millis(duration: Duration) -> String {
@@ -30,11 +30,11 @@ pub(super) fn client(brokers: &Brokers) -> ClientConfig {
         .set("enable.metrics.push", "false")
         .set("message.max.bytes", MAX_MESSAGE_BYTES.to_string())
         .set("socket.nagle.disable", "true")
-        // With a connection to each broker ready, there is always a live one to ask.
+        // Keep a connection to each broker, so that there is always a live one to ask.
         .set("enable.sparse.connections", "false")
-        // Starting over from the first addresses, when all brokers seem down, can hang a client.
+        // Restarting from the bootstrap addresses, when all brokers seem down, can hang a client.
         .set("metadata.recovery.strategy", "none")
-        // A frozen broker closes no connection, so only these timers can find its successor.
+        // A frozen broker closes no connection, so only these timeouts can detect it.
         .set("socket.timeout.ms", millis(REQUEST_TIMEOUT))
         .set("socket.connection.setup.timeout.ms", millis(REQUEST_TIMEOUT))
         .set("api.version.request.timeout.ms", millis(REQUEST_TIMEOUT))
@@ -68,7 +68,7 @@ pub(super) fn producer(brokers: &Brokers) -> ClientConfig {
 pub(super) fn consumer(brokers: &Brokers) -> ClientConfig {
     let mut config = client(brokers);
     config
-        // librdkafka wants a group's name even of a consumer that never joins or commits.
+        // librdkafka requires a group name, even for a consumer that never joins or commits.
         .set("group.id", "epochwright")
         .set("enable.auto.commit", "false")
         .set("enable.auto.offset.store", "false")
@@ -79,14 +79,14 @@ pub(super) fn consumer(brokers: &Brokers) -> ClientConfig {
         .set("fetch.wait.max.ms", "500")
         .set("fetch.error.backoff.ms", millis(RETRY_PAUSE))
         .set("fetch.queue.backoff.ms", "10")
-        // A reader that is behind holds a full queue and one fetch, which is measured compressed.
-        // A longer record still comes, by itself.
+        // A reader that is behind holds a full queue and one fetch, whose size is measured
+        // compressed. A larger record is still delivered, alone.
         .set("max.partition.fetch.bytes", (1 << 20).to_string())
         .set("queued.max.messages.kbytes", "4096");
     config
 }
 
-/// The broker holds each fetch for the whole wait, unless a great deal has come.
+/// The broker delays each fetch for the whole wait, unless a megabyte has arrived.
 pub(super) fn slow_consumer(brokers: &Brokers) -> ClientConfig {
     let mut config = consumer(brokers);
     config.set("fetch.min.bytes", (1 << 20).to_string()).set("fetch.wait.max.ms", "100");
@@ -97,8 +97,8 @@ pub(super) fn admin_options() -> AdminOptions {
     AdminOptions::new().request_timeout(Some(PATIENCE / 2)).operation_timeout(Some(REQUEST_TIMEOUT))
 }
 
-/// Keeps librdkafka's commentary at debug level: it reports every retry of every client as an
-/// error, and those that matter reach us as the outcome of a call.
+/// Logs librdkafka's messages at debug level. It reports every retry of every client as an error,
+/// and the errors that matter also arrive as the outcome of a call.
 pub(super) struct LoggingContext;
 
 impl ClientContext for LoggingContext {

@@ -1,4 +1,4 @@
-//! Clients that an outage leaves stuck, against librdkafka's own stand-in for a cluster.
+//! Clients that get stuck after an outage, tested against librdkafka's mock cluster.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -58,8 +58,8 @@ fn nobody_waits_for_a_client_that_never_closes() {
     release.send(()).expect("it is still closing");
 }
 
-/// The producer's own questions go to the frozen broker, so by itself it would wait for a timeout and
-/// then send the record again.
+/// The producer's own metadata requests go to the frozen broker, so by itself it would wait for a
+/// timeout and then resend the record.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_producer_is_replaced_once_its_frozen_broker_has_a_successor() {
     let cluster = MockCluster::new(2).unwrap();

@@ -1,4 +1,4 @@
-//! Creating the topics, and refusing ones that could lose an acknowledged record.
+//! Creates the topics, and refuses existing ones that could lose an acknowledged record.
 
 use std::sync::Arc;
 
@@ -16,11 +16,11 @@ const REPLICAS: usize = 3;
 /// As small as can be: a trim deletes whole segments, and a disk that discards them stalls meanwhile.
 const SEGMENT_BYTES: usize = MAX_MESSAGE_BYTES;
 
-/// What a topic is created with, beside what is required of it.
+/// The settings of a new topic, besides the required ones.
 struct TopicConfig {
     partitions: u16,
-    /// Kafka syncs two indexes with every append, which costs less while they are unchanged. But a
-    /// read scans the records since the last entry.
+    /// Kafka syncs two indexes with every append, which is cheaper while they are unchanged. But a
+    /// larger interval makes each read scan more records.
     index_interval_bytes: usize,
 }
 
@@ -33,7 +33,7 @@ enum Requirement {
     AtLeast(usize),
 }
 
-/// Each setting, what it must be, and what happens otherwise.
+/// Each required setting, its required value, and the danger of any other value.
 const REQUIRED: [(&str, Requirement, &str); 7] = [
     ("min.insync.replicas", Requirement::AtLeast(2), "one lost disk can lose records"),
     ("flush.messages", Requirement::Exactly("1"), "a power cut can lose records"),
@@ -90,7 +90,7 @@ async fn prepare_one(
         faults.push(format!("give every partition {REPLICAS} replicas"));
     }
     for (name, need, danger) in &REQUIRED {
-        // A broker that has not heard of a new topic yet describes it with no settings.
+        // A broker that does not know a new topic yet describes it with no settings.
         let actual = config.get(name).and_then(|entry| entry.value.as_deref());
         let actual = actual.ok_or_else(|| transient(format!("cannot read {name} of {topic}")))?;
         if !need.is_met_by(actual) {
@@ -130,7 +130,8 @@ async fn create(admin: &Client, topic: &str, shape: TopicConfig) -> Result<(), A
     let mut config: Vec<_> = REQUIRED.iter().map(|(name, need, _)| (*name, need.value())).collect();
     config.push(("segment.bytes", SEGMENT_BYTES.to_string()));
     config.push(("index.interval.bytes", shape.index_interval_bytes.to_string()));
-    // Nothing reads Kafka's timestamps, so a client's wrong clock must not get a record refused.
+    // Nothing reads Kafka's timestamps, so a client's wrong clock must not cause a record to be
+    // refused.
     config.push(("message.timestamp.after.max.ms", i64::MAX.to_string()));
     let new =
         NewTopic::new(topic, shape.partitions.into(), TopicReplication::Fixed(REPLICAS as i32));

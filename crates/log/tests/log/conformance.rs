@@ -1,4 +1,4 @@
-//! The promises of `Log`. Each check starts from an empty log and uses a stream of its own.
+//! The guarantees of `Log`. Each check starts from an empty log and uses its own stream.
 
 use std::path::Path;
 use std::time::Duration;
@@ -107,7 +107,7 @@ async fn a_trim_is_exact(log: &dyn Log, other: &dyn Log, stream: Stream) {
     assert_eq!(log.append(stream, numbered(10)).await, Ok(10));
 }
 
-/// `folder` holds one replica. Space comes back a whole segment at a time.
+/// `folder` holds one replica. Disk space is freed one whole segment at a time.
 pub(crate) async fn a_trim_frees_disk(address: &LogAddress, folder: &Path) {
     // Random, since a log may compress.
     let megabyte = Bytes::from_iter(std::iter::repeat_with(rand::random::<u8>).take(1 << 20));

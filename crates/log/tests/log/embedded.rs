@@ -1,4 +1,4 @@
-//! The embedded log: conformance, and what it makes of the files that a crash or a disk leaves.
+//! The embedded log: conformance, and recovery from the files that a crash or a bad disk leaves.
 
 use std::fs;
 use std::path::PathBuf;
@@ -122,7 +122,7 @@ async fn a_folder_has_one_server() {
     assert!(auth_error(&dir).await.contains("another log server"));
 }
 
-/// Until a new process becomes its program, it holds every file and socket of the one that started it.
+/// Until a child process execs, it holds every file and socket of its parent.
 #[tokio::test]
 async fn a_server_starts_again_at_once_while_other_threads_start_programs() {
     let (_stop, stopped) = tokio::sync::watch::channel(());

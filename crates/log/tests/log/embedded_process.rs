@@ -1,4 +1,5 @@
-//! The embedded log's server as a process: killed, frozen and out of room, under appends.
+//! The embedded log's server as a process. It is killed, frozen and given a full disk during
+//! appends.
 
 use std::path::Path;
 use std::process::Command;
@@ -66,7 +67,7 @@ async fn clients_give_up_on_a_frozen_server_and_return_to_it() {
 }
 
 #[tokio::test]
-async fn a_full_disk_refuses_appends_until_there_is_room() {
+async fn a_full_disk_refuses_appends_until_space_is_freed() {
     let (dir, listen) = (tempdir().unwrap(), free_address());
     let mut server = start(&listen, dir.path());
     let log = connect(&LogAddress::Embedded(listen.clone())).await.unwrap();

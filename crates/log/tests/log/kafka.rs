@@ -91,7 +91,8 @@ async fn each_node_in_turn_is_frozen_and_then_the_majority_is_lost() {
     traffic.check(&cluster.address("test")).await;
 }
 
-/// From the second on, this goes on only if the last node to be wiped has become a voter again.
+/// From the second node on, this continues only if the node that was wiped last has become a voter
+/// again.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn each_node_in_turn_is_killed_and_wiped() {
@@ -209,7 +210,8 @@ async fn an_old_disk_makes_no_majority_with_a_node_that_is_behind() {
     check_that_nothing_was_forgotten(&cluster, traffic).await;
 }
 
-/// No disk can prove anything, and the old one has more than the one that is merely behind.
+/// No disk can prove that it is current, and the old disk has more records than the one that is
+/// merely behind.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn a_cluster_is_moved_with_one_disk_old_and_one_behind() {
@@ -273,10 +275,11 @@ async fn after_a_move_any_replica_may_win_the_elections() {
     check_that_nothing_was_forgotten(&cluster, traffic).await;
 }
 
-/// The dead tail is the longer branch, and only the controllers' log tells that it is dead.
+/// The abandoned tail is the longer branch, and only the controllers' log shows that it was
+/// abandoned.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
-async fn a_dead_tail_and_an_empty_disk_are_mended() {
+async fn a_dead_tail_and_an_empty_disk_are_reconciled() {
     let (cluster, mut traffic) = cluster_under_traffic().await;
     let deposed = cluster.await_health().await;
     let (emptied, good) = ((deposed + 1) % 3, (deposed + 2) % 3);
@@ -327,7 +330,8 @@ async fn a_cluster_is_copied_over_an_earlier_copy_of_itself() {
     conformance::read(&*log, Stream::Shard(0), before.start, 1).await;
 }
 
-/// In some round the one that runs on takes one of the two for the controllers' leader.
+/// In some round, the node that keeps running takes one of the other two for the controllers'
+/// leader.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn each_pair_in_turn_is_moved_while_the_third_runs() {
@@ -348,7 +352,7 @@ async fn each_pair_in_turn_is_moved_while_the_third_runs() {
 /// Having forgotten their registrations, the other two lose their right to lead.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
-async fn an_empty_node_that_alone_may_lead_is_mended_first() {
+async fn an_empty_node_that_alone_may_lead_is_reconciled_first() {
     let (cluster, mut traffic) = cluster_under_traffic().await;
     let leader = cluster.await_health().await;
     cluster.kill(&[(leader + 1) % 3]);
@@ -363,7 +367,7 @@ async fn an_empty_node_that_alone_may_lead_is_mended_first() {
     traffic.check(&cluster.address("test")).await;
 }
 
-/// With nobody to tell it otherwise, it takes itself for the leader, of a log that is too short.
+/// The node hears from no other, so it believes that it still leads a log that is too short.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn a_deposed_leader_that_wakes_alone_is_not_taken_for_a_loss() {

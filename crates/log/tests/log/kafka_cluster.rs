@@ -1,4 +1,5 @@
-//! Three real Kafka nodes, started by the launcher that users run, and the harm a test can do them.
+//! Three real Kafka nodes, started by the launcher that users run, and the faults that a test can
+//! inject.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -135,14 +136,14 @@ impl KafkaCluster {
         fs::remove_dir_all(self.folder(node)).unwrap();
     }
 
-    /// Ends a dead node's replica of the control stream with half a batch, as its death might have.
+    /// Appends half a batch to a dead node's replica of the control stream, as a crash might.
     pub(crate) fn tear(&self, node: usize) {
         let segment = self.folder(node).join("data/test-control-0/00000000000000000000.log");
         let start = &fs::read(&segment).unwrap()[..40];
         File::options().append(true).open(segment).unwrap().write_all(start).unwrap();
     }
 
-    /// Copies a node's folder while the node stands still, as a snapshot of its disk would.
+    /// Copies a node's folder while the node is frozen, as a disk snapshot would.
     pub(crate) fn back_up(&self, node: usize) {
         let folder = self.folder(node);
         self.signal(node, Signal::SIGSTOP);

@@ -65,7 +65,7 @@ fn broker(plain: &str, secure: &str, keys: &Path) -> String {
     )
 }
 
-/// A node waits, since the brokers' side may be put right, and logs `why`.
+/// Checks that a node logs `why` and keeps waiting, because the brokers' settings may be corrected.
 async fn is_refused(address: &LogAddress, why: &str) {
     let output = tempfile::NamedTempFile::new().unwrap();
     let logger = tracing_subscriber::fmt().with_writer(Arc::new(output.reopen().unwrap())).finish();

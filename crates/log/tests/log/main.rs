@@ -1,4 +1,4 @@
-//! Both logs against the same promises, and each against its own faults.
+//! Tests both logs against the same guarantees, and each against its own faults.
 
 mod conformance;
 mod embedded;
@@ -8,7 +8,8 @@ mod kafka_cluster;
 mod kafka_security;
 mod traffic;
 
-/// An address whose port, and the next two, stay free across a restart: the host is ours alone.
+/// An address whose port, and the next two, stay free across a restart, because no other test uses
+/// its host.
 fn free_address() -> String {
     let [a, b] = rand::random::<[u8; 2]>();
     std::net::TcpListener::bind(format!("127.{a}.{b}.2:0"))

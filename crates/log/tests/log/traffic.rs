@@ -16,7 +16,7 @@ use crate::conformance::{numbered, read};
 /// How long the final reading may find the log unavailable, over all streams.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// What one stream's writer and reader have been told.
+/// What one stream's writer and reader have seen.
 #[derive(Default)]
 struct History {
     /// When each acknowledged append was made and acknowledged, its number and its offset.

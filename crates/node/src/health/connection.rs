@@ -1,4 +1,4 @@
-//! A connection for one question at a time, which is made again whenever it fails.
+//! A connection for one request at a time, which reconnects after any failure.
 
 use std::io;
 use std::pin::pin;
@@ -21,7 +21,7 @@ pub(super) fn framed(link: Link) -> Frames {
 pub(super) struct Connection {
     links: Links,
     address: String,
-    /// Sent, and answered, before the first question on each connection.
+    /// The handshake, which is sent and answered before the first request on each connection.
     greeting: Option<Bytes>,
     frames: Option<Frames>,
 }
@@ -31,7 +31,7 @@ impl Connection {
         Self { links, address, greeting, frames: None }
     }
 
-    /// Returns the answer, and how long it took.
+    /// Sends a request. Returns the response and the round-trip time.
     pub(super) async fn request(&mut self, question: Bytes) -> io::Result<(BytesMut, Duration)> {
         let mut frames = match self.frames.take() {
             Some(frames) => frames,
@@ -43,7 +43,7 @@ impl Connection {
         Ok((answer, asked.elapsed()))
     }
 
-    /// Waits for `until`, but not once the other end has closed the connection.
+    /// Waits for `until`, but returns early if the other end closes the connection.
     pub(super) async fn idle_until(&mut self, until: impl Future) {
         let Some(frames) = &mut self.frames else { return drop(until.await) };
         if let Either::Left(_) = select(frames.next(), pin!(until)).await {

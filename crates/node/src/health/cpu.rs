@@ -1,4 +1,4 @@
-//! How much of a CPU a thread gets when it wants one.
+//! Measures how much CPU time a thread gets when it is runnable.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -6,14 +6,15 @@ use std::time::{Duration, Instant};
 use epochwright_cluster::TUNING;
 use nix::time::{ClockId, clock_gettime};
 
-/// For how long a thread has run, and waited in the kernel's run queue, since it began.
+/// How long a thread has run, and how long it has waited in the kernel's run queue, since it
+/// started.
 pub(super) fn ran_and_waited(schedstat: &Path) -> Option<[Duration; 2]> {
     let text = std::fs::read_to_string(schedstat).ok()?;
     let mut times = text.split(' ').map(|nanos| nanos.parse().ok().map(Duration::from_nanos));
     Some([times.next()??, times.next()??])
 }
 
-/// Spins briefly. Returns the time that this took, divided by the CPU time that it got.
+/// Spins briefly. Returns the elapsed time divided by the CPU time that the thread got.
 pub(super) fn sprint() -> f32 {
     let cpu = || Duration::from(clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("a clock"));
     let (began, before) = (Instant::now(), cpu());

@@ -1,7 +1,7 @@
-//! A worker's signs of life: pings, probes and heartbeats.
+//! Reports a worker's health: it pings peers, probes services and sends heartbeats.
 //!
-//! They have a thread and connections of their own, so that neither a long step nor a queue of
-//! frames makes a worker look dead. What they mean is up to [`Liveness`] and the coordinators.
+//! These use their own thread and connections, so that neither a long step nor a queue of frames
+//! makes a worker look dead. [`Liveness`] and the coordinators interpret the results.
 
 mod connection;
 mod cpu;
@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::connection::Connection;
 
-/// Stops when the last clone is dropped.
+/// The handle of the health thread, which stops when the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct HealthReporter {
     shared: Arc<Shared>,
@@ -44,18 +44,19 @@ struct Shared {
     condition: Mutex<Condition>,
     /// The kernel's statistics of the engine's thread.
     schedstat: OnceLock<PathBuf>,
-    /// By the peer's incarnation.
+    /// The ping tasks, by the peer's incarnation.
     pingers: Mutex<BTreeMap<u64, AbortHandle>>,
     /// Changes when it is time to ping.
     pings: watch::Sender<()>,
-    /// The incarnations of peers as they fall silent.
+    /// Announces the incarnations of peers that stop answering.
     silent: broadcast::Sender<u64>,
-    /// There is something to say that should not wait for the next heartbeat.
+    /// Notified when there is an update that should not wait for the next heartbeat.
     urgent_update: Notify,
 }
 
 impl HealthReporter {
-    /// The worker must be listening already: a refused connection is taken for its death.
+    /// The worker must already be listening, because peers take a refused connection to mean that
+    /// it is dead.
     pub(crate) fn start(me: Member, links: Links, coordinators: Vec<String>) -> io::Result<Self> {
         let shared = Arc::new(Shared {
             links,
@@ -83,7 +84,7 @@ impl HealthReporter {
         Ok(Self { shared, runtime: handle, _running: Arc::new(running) })
     }
 
-    /// Takes each view that counts, whether or not this worker is in it.
+    /// Call this with each accepted view, whether or not this worker is in it.
     pub(crate) fn set_view(&self, view: &View) {
         let mut liveness = self.shared.liveness.lock();
         liveness.set_view(self.shared.started.elapsed(), view);
@@ -124,7 +125,7 @@ impl HealthReporter {
     /// Takes over a connection that began with [`Greeting::Probe`].
     pub(crate) fn answer_probes(&self, mut link: Link) {
         let answer = Bytes::copy_from_slice(&self.shared.incarnation.to_be_bytes());
-        // Moves it to this thread's reactor, because the one that it came from may be busy.
+        // Move the link to this thread's reactor, because its previous one may be busy.
         let moved = link.move_to(&self.runtime);
         self.runtime.spawn(async move {
             let mut frames = moved.map(|()| connection::framed(link)).ok()?;
@@ -137,15 +138,16 @@ impl HealthReporter {
         });
     }
 
-    /// The calling thread is the engine's.
+    /// Must be called on the engine thread, whose scheduling statistics are then reported.
     pub(crate) fn watch_this_thread(&self) {
         if let Ok(path) = std::fs::canonicalize("/proc/thread-self/schedstat") {
             self.shared.schedstat.get_or_init(|| path);
         }
     }
 
-    /// `probe` makes any cheap request, and says whether the service answered. Probes overlap, so
-    /// that one that hangs does not hide the service's return.
+    /// Probes a service periodically. `probe` makes a cheap request, and returns whether the
+    /// service answered. Probes overlap, so that one that hangs does not hide the service's
+    /// recovery.
     pub(crate) fn watch<F>(&self, service: Service, probe: impl Fn() -> F + Send + 'static)
     where
         F: Future<Output = bool> + Send + 'static,

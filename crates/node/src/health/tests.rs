@@ -1,4 +1,4 @@
-//! Pulses and a coordinator over real sockets, with no worker behind them.
+//! Health reporters and a coordinator over real sockets, without real workers.
 
 use epochwright_cluster::coordinator::Settings;
 use epochwright_cluster::{Activity, ControlLog, ControlRecord};

@@ -21,7 +21,7 @@ pub(crate) struct WorkerArgs {
     /// Where to listen for other workers and for gateways
     #[arg(long, value_name = "HOST:PORT")]
     pub(super) listen: String,
-    /// Where the others reach this worker, if that differs from --listen
+    /// The address at which other nodes reach this worker, if it differs from --listen
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// embedded://HOST:PORT, or kafka://HOST:PORT,HOST:PORT[/PREFIX]
@@ -32,7 +32,7 @@ pub(crate) struct WorkerArgs {
     pub(super) store: StoreAddress,
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     pub(super) coordinators: Vec<String>,
-    /// A folder of this worker's own. Nothing in it has to survive
+    /// A scratch folder for this worker. Losing its contents is safe
     #[arg(long, value_name = "DIR")]
     pub(super) data_dir: PathBuf,
     /// Serve Prometheus metrics here, at /metrics, with a gateway's TLS and tokens
@@ -45,15 +45,15 @@ pub(crate) struct WorkerArgs {
     /// The time between checkpoints, which is about what a recovery replays [default: 500ms]
     #[arg(long, env = "EPOCHWRIGHT_CHECKPOINT_GAP", value_parser = humantime::parse_duration)]
     checkpoint_gap: Option<Duration>,
-    /// The most megabytes that a compaction may read in a second. At 0 none runs, and the store
-    /// grows and recovery slows without limit [default: enough to keep up]
+    /// The most megabytes per second that a compaction may read. 0 turns compaction off, so the
+    /// store grows and recovery slows without limit [default: enough to keep up]
     #[arg(long, env = "EPOCHWRIGHT_COMPACTION_RATE", value_name = "MB")]
     compaction_rate: Option<u32>,
     /// For benchmarks: make each step take this much longer on average, as a network would
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
     pub(super) step_delay: Option<Duration>,
-    /// Go on from a replay that differs from the first run, up to the epoch that its error names.
-    /// Replies already given for the replayed epochs may no longer hold
+    /// Accept a replay that differs from the first run, up to the epoch that the error names.
+    /// Replies that were already sent for the replayed epochs may no longer be true
     #[arg(long, env = "EPOCHWRIGHT_ACCEPT_REPLAY_THROUGH", value_name = "EPOCH")]
     accept_replay_through: Option<u64>,
     #[command(flatten)]
@@ -78,11 +78,12 @@ impl WorkerArgs {
         settings
     }
 
-    /// Where the others reach a worker that listens on `bound`.
+    /// The address at which other nodes reach a worker that listens on `bound`.
     pub(super) fn advertised(&self, bound: SocketAddr) -> anyhow::Result<String> {
         ensure!(
             self.advertise.is_some() || !bound.ip().is_unspecified(),
-            "the others cannot reach this worker at {bound}: say where they can with --advertise"
+            "other nodes cannot reach this worker at {bound}; give a reachable address with \
+             --advertise"
         );
         Ok(self.advertise.clone().unwrap_or_else(|| bound.to_string()))
     }

@@ -72,7 +72,7 @@ impl Driver {
                     }
                 });
             }
-            // Whatever is sent after this count was taken wakes the poll again.
+            // Any message that is sent after this count was taken wakes the poll again.
             for _ in 0..arrivals.len() {
                 let Ok(arrival) = arrivals.try_recv() else { break };
                 self.receive(woken, arrival)?;

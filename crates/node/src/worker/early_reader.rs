@@ -1,4 +1,5 @@
-//! A shard's reader that is opened before a planned view, since connecting would be most of the pause.
+//! A shard reader that is opened before a planned view, because connecting would take most of the
+//! pause.
 
 use std::time::Duration;
 
@@ -26,7 +27,8 @@ impl EarlyReader {
         Self { claim, keeping: AbortOnDropHandle::new(tokio::spawn(keeping)) }
     }
 
-    /// The records from `from` on, unless it has lapsed, began too late, or fails on the way there.
+    /// The records from `from` on. Returns `None` if the reader has expired, started after `from`,
+    /// or fails before it.
     pub(super) async fn skip_to(self, from: Offset) -> Option<Records> {
         self.claim.send(()).ok()?;
         let mut records = self.keeping.await.ok()??;

@@ -1,6 +1,6 @@
-//! The frames that begin a connection to a worker: see [`Greeting`].
+//! The frames that start a connection to a worker: see [`Handshake`].
 //!
-//! They are read and written without a buffer, since the socket is then handed on.
+//! They are read and written without buffering, because the socket is then handed to another part.
 
 use std::io;
 

@@ -1,7 +1,7 @@
-//! Replies on their way to gateways.
+//! Queues replies and writes them to the gateways.
 //!
-//! Queueing one never waits. Replies may be lost here without harm, since a gateway sends again
-//! what is unanswered, and does so at once when its connection is closed.
+//! Queueing a reply never blocks. Replies may safely be lost here: a gateway resends unanswered
+//! calls, and does so at once when its connection is closed.
 
 use std::collections::HashMap;
 use std::io;
@@ -35,7 +35,7 @@ struct ReplyQueue {
     bytes: usize,
     /// The size of the frames that the writer has taken from the queue.
     writing: usize,
-    /// When the oldest in the queue came.
+    /// When the oldest frame in the queue was added.
     since: Option<Instant>,
     writer: Option<(Task, Arc<Notify>)>,
 }
@@ -66,7 +66,7 @@ impl Gateways {
         }
         while reply_queues.values().map(ReplyQueue::backlog).sum::<usize>() > QUEUE_BYTES {
             let last = reply_queues.iter().max_by_key(|(_, reply_queue)| reply_queue.backlog());
-            let gateway = *last.expect("some outlet has a backlog").0;
+            let gateway = *last.expect("some queue has a backlog").0;
             reply_queues.remove(&gateway);
         }
     }
@@ -76,7 +76,7 @@ impl Gateways {
         self.send(gateways.into_iter().map(|gateway| (gateway, frame.clone())));
     }
 
-    /// Takes a gateway's connection, in place of any older one.
+    /// Takes a gateway's connection, replacing any older one.
     pub(super) fn attach(
         &self,
         gateway: GatewayId,
@@ -101,7 +101,8 @@ impl Gateways {
         loop {
             for frame in self.take(gateway) {
                 let length = u32::try_from(frame.len()).map_err(io::Error::other)?.to_be_bytes();
-                // A frame may hold room that other gateways' replies are waiting for.
+                // Write in parts with a timeout each, because the frame uses memory that other
+                // gateways' replies need.
                 for part in std::iter::once(&length[..]).chain(frame.chunks(WRITE_BYTES)) {
                     timeout(PATIENCE, socket.write_all(part)).await??;
                 }
@@ -128,7 +129,7 @@ impl Gateways {
                 Some(since) => since.elapsed() > PATIENCE,
                 None => reply_queue.writer.as_ref().is_none_or(|(task, _)| task.is_finished()),
             };
-            // Freed after the lock is, because the engine's thread takes it too.
+            // Free the queues after releasing the lock, because the engine thread takes it too.
             let over =
                 Vec::from_iter(self.0.lock().extract_if(|_, reply_queue| is_over(reply_queue)));
             drop(over);
@@ -159,7 +160,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn many_gateways_share_one_limit_and_the_furthest_behind_goes() {
+    async fn many_gateways_share_one_limit_and_the_furthest_behind_is_dropped() {
         let (gateways, frame) = (Gateways::start(), Bytes::from(vec![0; QUEUE_BYTES / 4]));
         gateways.send([(GATEWAY, Bytes::from("short"))]);
         gateways.send((100..120).map(|other| (GatewayId(other), frame.clone())));
@@ -168,7 +169,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_frame_that_is_not_read_is_let_go_though_no_other_follows() {
+    async fn an_unread_frame_is_freed_although_no_other_follows() {
         let (gateways, frame) = (Gateways::start(), Bytes::from(vec![0; 64 << 20]));
         let _socket = connect(&gateways).await;
         gateways.send([(GATEWAY, frame.clone())]);

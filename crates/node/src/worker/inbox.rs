@@ -1,4 +1,4 @@
-//! The one way from every other thread to the engine's.
+//! The channel from all other threads to the engine thread.
 
 use std::io;
 use std::panic::AssertUnwindSafe;
@@ -14,27 +14,27 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
-/// Tells the poll that something is in the inbox. Every other token is a link.
+/// The poll token that signals a message in the inbox. Every other token is a link.
 pub(super) const WAKER: Token = Token(usize::MAX);
 pub(super) const CAPACITY: usize = 256;
 /// The worker pauses a reader only once it has seen the records, so this bounds what it has not seen.
 const MAX_RECORDS_BYTES: usize = 8 << 20;
 
-#[allow(clippy::large_enum_variant, reason = "nearly every arrival is an event")]
+#[allow(clippy::large_enum_variant, reason = "nearly every message is an event")]
 pub(super) enum InboxMessage {
     Event(Event),
-    /// An event with a record from the log, and its part of the room for those.
+    /// An event with a record from the log, and the permit for the record's memory.
     Record(Event, OwnedSemaphorePermit),
-    /// A connection to a peer, with the greeting behind it.
+    /// A connection to a peer, after its handshake.
     Link(Member, PolledLink),
-    /// An event that the worker waits for may now never come.
+    /// A task panicked, so an event that the worker is waiting for may never come.
     TaskPanicked,
 }
 
-/// Work in progress. Dropping it cancels the work.
+/// A running task. Dropping it cancels the task.
 pub(super) type Task = AbortOnDropHandle<()>;
 
-/// The sending end, and a runtime for the tasks that send.
+/// The sending end of the channel, and the runtime for the tasks that send.
 #[derive(Clone)]
 pub(super) struct Inbox {
     sender: mpsc::Sender<InboxMessage>,
@@ -64,15 +64,17 @@ impl Inbox {
         self.send(InboxMessage::Event(event)).await;
     }
 
-    /// Waits until the inbox has room for a record of so many bytes.
+    /// Sends an event with a record of `bytes` bytes, waiting until it fits within the inbox's
+    /// memory limit.
     pub(super) async fn tell_record(&self, bytes: usize, event: Event) {
         let permits = Arc::clone(&self.record_bytes);
         let permits = permits.acquire_many_owned(bytes.min(MAX_RECORDS_BYTES) as u32).await;
-        self.send(InboxMessage::Record(event, permits.expect("it is never closed"))).await;
+        self.send(InboxMessage::Record(event, permits.expect("the semaphore is never closed")))
+            .await;
     }
 
     pub(super) async fn send(&self, arrival: InboxMessage) {
-        // It fails only once the engine's thread has stopped, and the process with it.
+        // Sending fails only after the engine thread has stopped, which ends the process.
         if self.sender.send(arrival).await.is_ok() {
             self.waker.wake().expect("an open poll can be woken");
         }
@@ -85,7 +87,7 @@ impl Inbox {
         Task::new(self.detach(work))
     }
 
-    /// For work that ends by itself within seconds.
+    /// Spawns a task without cancellation, for work that ends by itself within seconds.
     pub(super) fn detach<F>(&self, work: impl FnOnce(Self) -> F) -> JoinHandle<()>
     where
         F: Future<Output = ()> + Send + 'static,

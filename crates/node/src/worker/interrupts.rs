@@ -1,8 +1,8 @@
-//! Keeps the engine off a processor that a device has swamped with interrupts.
+//! Keeps the engine thread off a CPU that is overloaded with interrupts.
 //!
-//! A disk or a network card with one queue interrupts one processor, where a thread then runs at a
-//! third of its speed. Unless the kernel was built to count that time apart, its scheduler sees
-//! nothing wrong and leaves the thread there. And one slow engine holds up all the others.
+//! A disk or a network card with one queue interrupts one CPU, and a thread on that CPU then runs
+//! at a third of its speed. Unless the kernel was built to account for interrupt time, its
+//! scheduler does not notice and leaves the thread there. One slow engine delays all the others.
 
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -18,13 +18,13 @@ const SWAMPED: (f64, f64) = (4.0, 10.0);
 /// At most one in so many is avoided. A small machine has none to spare.
 const ONE_IN: usize = 16;
 
-/// A processor, and the clock ticks that it has spent on interrupts.
+/// A CPU's number, and the clock ticks that it has spent on interrupts.
 type Ticks = (usize, f64);
 
-/// Steers the calling thread from now on, within the processors that its process may use.
+/// Manages the calling thread's affinity from now on, within the CPUs that its process may use.
 pub(super) fn avoid() {
     let engine = gettid();
-    let give_up = |error: io::Error| tracing::debug!(%error, "the engine may run on any processor");
+    let give_up = |error: io::Error| tracing::debug!(%error, "cannot set the engine's affinity, so it may run on any CPU");
     let work = move || steer(engine).unwrap_or_else(give_up);
     thread::Builder::new().name("interrupts".into()).spawn(work).map_or_else(give_up, drop);
 }

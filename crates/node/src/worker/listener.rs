@@ -1,4 +1,4 @@
-//! Accepts connections, and hands each to the part that its greeting names.
+//! Accepts connections, and hands each to the part of the worker that its handshake names.
 
 use std::io;
 use std::time::Duration;
@@ -73,7 +73,7 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         Greeting::Reads(gateway, wanted) if wanted == incarnation => {
             reads::serve(gateway, socket, &gateways, &inbox).await?;
         }
-        // They were meant for an earlier process at this address, which may have had another log.
+        // These were meant for an earlier process at this address, which may have used another log.
         Greeting::Previews(_) | Greeting::SharedReads(_) | Greeting::Reads(..) => {}
         Greeting::Probe => health.answer_probes(socket),
         Greeting::Bulletin => {

@@ -1,4 +1,4 @@
-//! A worker's readers, appends and trims.
+//! A worker's log operations: reads, appends and trims.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -31,7 +31,7 @@ pub(super) struct Logs {
     gateways: Gateways,
     retry_pause: Duration,
     control: Option<Task>,
-    /// Each reader, and whether it is paused.
+    /// The reader of each shard, and whether it is paused.
     shards: BTreeMap<u16, (Task, watch::Sender<bool>)>,
     early: BTreeMap<u16, EarlyReader>,
     spill: Option<Task>,
@@ -167,7 +167,7 @@ impl Logs {
         self.spill = None;
     }
 
-    /// Does nothing while the last trim is still going on.
+    /// Starts a trim, unless the previous one is still running.
     pub(super) fn trim(&mut self, control: u64, shards: Vec<u64>) {
         if self.trim.as_ref().is_some_and(|trim| !trim.is_finished()) {
             return;
@@ -178,7 +178,7 @@ impl Logs {
         self.trim = Some(self.inbox.spawn(|_| async move {
             for (stream, first) in firsts {
                 if let Err(error) = log.trim(stream, first).await {
-                    tracing::warn!(%stream, %error, "cannot trim the log for now");
+                    tracing::warn!(%stream, %error, "cannot trim the log; will try again later");
                 }
                 sleep(pause).await;
             }
@@ -186,7 +186,7 @@ impl Logs {
     }
 }
 
-/// Asks until the log is available.
+/// Returns a stream's bounds, retrying until the log is available.
 async fn bounds(log: &dyn Log, stream: Stream, pause: Duration) -> Result<Range<u64>, LogError> {
     loop {
         match log.bounds(stream).await {

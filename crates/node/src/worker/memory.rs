@@ -1,5 +1,5 @@
-//! Watches the process's memory, so that it drops large values, and then the cluster refuses new
-//! calls, before the kernel kills it.
+//! Watches the process's memory. As it nears its limit, the worker first drops large values, and
+//! then the cluster refuses new calls, so that the kernel does not kill the worker.
 
 use std::path::Path;
 use std::time::Duration;
@@ -39,8 +39,8 @@ const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub(super) struct MemoryArgs {
-    /// Large values are dropped to stay well below this much memory. If the rest does not fit either,
-    /// new calls get `retry` [default: the cgroup's limit, or the machine's]
+    /// The worker drops large values to stay well below this much memory. If the rest does not fit
+    /// either, new calls get `retry` [default: the cgroup's limit, or the machine's]
     #[arg(long, value_name = "MIB", env = "EPOCHWRIGHT_MEMORY_LIMIT")]
     memory_limit: Option<u32>,
     /// Memory for recent replies, up to a sixteenth of the limit. Older ones are fetched from the
@@ -50,8 +50,9 @@ pub(super) struct MemoryArgs {
 }
 
 impl MemoryArgs {
-    /// Shares the limit out. Half is for state. Each unsaved byte is also in two redo logs and in a
-    /// checkpoint on its way to the store, and the rest is for that, for loads and for compaction.
+    /// Divides the memory limit. Half is for state. The rest is for loads, for compaction, and for
+    /// unsaved writes, each of which is also in two redo logs and in a checkpoint on its way to the
+    /// store.
     pub(super) fn divide(&self, settings: &mut Settings) {
         let limit = self.limit().map_or(usize::MAX, |limit| limit as usize).max(BASE_BYTES);
         settings.state_bytes = (limit - BASE_BYTES) / 2;
@@ -74,7 +75,7 @@ impl MemoryArgs {
     }
 }
 
-/// Needs a thread of its own, since those of the store are busiest when memory grows fastest.
+/// Needs its own thread, because the store threads are busiest when memory grows fastest.
 pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
     if limit.is_some_and(|limit| limit < ADVISED_LIMIT_BYTES) {
         tracing::warn!(
@@ -92,7 +93,8 @@ pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
                 tracing::warn!(
                     used_mib,
                     limit_mib,
-                    "short of memory, so new calls are refused; add workers, or give them more"
+                    "short of memory, so new calls are refused; add workers, or give them more \
+                     memory"
                 );
             } else if before >= Pressure::Short && pressure < Pressure::Short {
                 tracing::info!(used_mib, limit_mib, "no longer short of memory");
@@ -102,12 +104,12 @@ pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
         let safe_for = Duration::from_secs_f64(limit.saturating_sub(used) as f64 / MAX_GROWTH);
         thread::sleep(safe_for.clamp(MIN_PERIOD, MAX_PERIOD));
     }
-    tracing::warn!("this system does not tell a process its memory, so no limit is kept");
+    tracing::warn!("cannot read this process's memory use, so the memory limit is not enforced");
 }
 
 fn pressure_level(used: u64, limit: u64, before: Pressure) -> Pressure {
     let short_percent = if before < Pressure::Short { SHORT_PERCENT } else { RELIEVED_PERCENT };
-    // A small limit lowers all the levels together, so that they stay in order and apart.
+    // A small limit lowers all the thresholds together, so that they stay in order and apart.
     let percent = (limit / 100).min(limit.saturating_sub(OVERSHOOT_BYTES) / FULL_PERCENT);
     if used > (percent * FULL_PERCENT).max(LEAST_FULL_BYTES) {
         Pressure::Full
@@ -120,18 +122,20 @@ fn pressure_level(used: u64, limit: u64, before: Pressure) -> Pressure {
     }
 }
 
-/// Notices a shortage of memory that the state does not explain, and that refusing calls does not end.
-/// A leak or a fragmented heap would otherwise stop the cluster for good, and a new process has neither.
+/// Detects a memory shortage that the state does not explain, and that refusing calls does not end.
+/// A leak or a fragmented heap would otherwise stop the cluster permanently, and a restart cures
+/// both.
 pub(super) struct MemoryShortage {
     /// With less state than this, a new process would be far from its limit.
     fitting_bytes: u64,
     is_short: bool,
-    /// The first checkpoint of this shortage. Until then it may be due to an outage of the store.
+    /// The time of the first checkpoint in this shortage. Before that, a store outage may be the
+    /// cause.
     since: Option<Duration>,
 }
 
 impl MemoryShortage {
-    /// For a process that has no state yet.
+    /// Call this before the process has any state.
     pub(super) fn new(limit: Option<u64>) -> Self {
         let used = read_proc_bytes("/proc/self/status", "VmRSS:");
         let fitting_bytes =
@@ -144,7 +148,7 @@ impl MemoryShortage {
         self.since = self.since.filter(|_| self.is_short);
     }
 
-    /// Asked at each announced checkpoint, when a restart has the least to replay.
+    /// Call this at each announced checkpoint, when a restart has the least to replay.
     pub(super) fn needs_restart(&mut self, state_bytes: usize, now: Duration) -> bool {
         self.is_short
             && now - *self.since.get_or_insert(now) >= SHORTAGE_TIMEOUT
@@ -152,7 +156,8 @@ impl MemoryShortage {
     }
 }
 
-/// No epoch runs while a worker is cramped, so the gateways can learn why only from that worker.
+/// Tells the gateways while this worker is out of memory. No epoch runs then, so they cannot learn
+/// it otherwise.
 pub(super) async fn tell_gateways(health: HealthReporter, gateways: Gateways) {
     loop {
         if health.condition().activity == Activity::Cramped {
@@ -164,7 +169,7 @@ pub(super) async fn tell_gateways(health: HealthReporter, gateways: Gateways) {
     }
 }
 
-/// In bytes, from a line such as `VmRSS: 1234 kB`.
+/// Reads a size in bytes from a line such as `VmRSS: 1234 kB`.
 fn read_proc_bytes(file: &str, label: &str) -> Option<u64> {
     let text = fs::read_to_string(file).ok()?;
     let read_proc_bytes = text.lines().find_map(|line| line.strip_prefix(label))?;

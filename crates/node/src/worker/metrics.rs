@@ -1,4 +1,4 @@
-//! A worker's Prometheus metrics.
+//! A worker's Prometheus metrics. `docs/operations/metrics.md` describes each.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -75,60 +75,102 @@ impl Default for Metrics {
         let mut registry = Registry::with_prefix("epochwright_worker");
         let r = &mut registry;
         Self(Arc::new(Instruments {
-            view: new(r, "view", "The newest view"),
+            view: new(r, "view", "The number of the newest view"),
             epoch: new(r, "epoch", "The last epoch that ran"),
-            epoch_seconds: add(r, "epoch_seconds", "The time that each epoch ran", seconds()),
-            epoch_steps: add(r, "epoch_steps", "The steps of each epoch", steps),
+            epoch_seconds: add(r, "epoch_seconds", "The duration of each epoch", seconds()),
+            epoch_steps: add(r, "epoch_steps", "The number of steps in each epoch", steps),
             step_straggler_seconds: add(
                 r,
                 "step_straggler_seconds",
-                "The wait for the last peer of a step, after all the others",
+                "The extra wait for the last peer in a step, by peer",
                 Family::new_with_constructor(margins),
             ),
-            confirm_seconds: add(r, "confirm_seconds", "The wait for each cut", seconds()),
+            confirm_seconds: add(
+                r,
+                "confirm_seconds",
+                "The wait for the control log to accept each epoch's cut",
+                seconds(),
+            ),
             requests: new(r, "requests", "Requests, by outcome"),
             late_records: new(
                 r,
                 "late_records",
-                "Previewed records that went into a cut, being late",
+                "Previewed records that were copied into a cut because their append was late",
             ),
             runs: new(r, "runs", "Runs of whole transactions, discarded ones included"),
-            serial: new(r, "serial", "Transactions that took the fallback"),
-            finished: new(r, "finished", "Transactions, by the epochs that they took"),
-            busy: new(r, "busy", "The share of the last second that the engine worked"),
+            serial: new(r, "serial", "Transactions that ran in the serial fallback"),
+            finished: new(
+                r,
+                "finished",
+                "Finished transactions, by the number of epochs that they took",
+            ),
+            busy: new(r, "busy", "The fraction of the last second in which the engine was busy"),
             work: new(
                 r,
                 "work",
-                "Its requests, runs and checks a second, as placement weighs them",
+                "Weighted requests, runs and checks per second, which placement balances",
             ),
             unsaved_bytes: new(r, "unsaved_bytes", "Memory held for rollback and checkpoints"),
-            live_bytes: new(r, "live_bytes", "The keys and encoded fields of its entities"),
-            value_bytes: new(r, "value_bytes", "Its large values, in memory or only in the store"),
-            value_cache_bytes: new(r, "value_cache_bytes", "Those in memory that it could drop"),
+            live_bytes: new(
+                r,
+                "live_bytes",
+                "The size of the keys and encoded fields of this worker's entities",
+            ),
+            value_bytes: new(
+                r,
+                "value_bytes",
+                "The size of this worker's large values, in memory or only in the store",
+            ),
+            value_cache_bytes: new(
+                r,
+                "value_cache_bytes",
+                "The size of the large values in memory that can be dropped",
+            ),
             values_dropped_bytes: new(
                 r,
                 "values_dropped_bytes",
-                "Large values dropped from memory",
+                "Bytes of large values dropped from memory",
             ),
             values_fetched_bytes: new(
                 r,
                 "values_fetched_bytes",
-                "Large values read from the store",
+                "Bytes of large values read from the store",
             ),
-            value_fetch_seconds: add(r, "value_fetch_seconds", "The time to fetch each", seconds()),
+            value_fetch_seconds: add(
+                r,
+                "value_fetch_seconds",
+                "The time to fetch a large value from the store",
+                seconds(),
+            ),
             reply_bytes: new(r, "reply_bytes", "Memory held for recent replies"),
             old_ids: new(r, "old_ids", "Request IDs whose replies are only in the store"),
             memory_bytes: new(r, "memory_bytes", "The process's resident memory"),
-            memory_limit_bytes: new(r, "memory_limit_bytes", "Near this, new calls are refused"),
-            checkpoint_epoch: new(r, "checkpoint_epoch", "The newest complete checkpoint"),
-            checkpoint_time: new(r, "checkpoint_timestamp_seconds", "When it was announced"),
+            memory_limit_bytes: new(
+                r,
+                "memory_limit_bytes",
+                "The memory limit, near which new calls are refused",
+            ),
+            checkpoint_epoch: new(
+                r,
+                "checkpoint_epoch",
+                "The epoch of the newest complete checkpoint",
+            ),
+            checkpoint_time: new(
+                r,
+                "checkpoint_timestamp_seconds",
+                "The Unix time at which the newest checkpoint was announced",
+            ),
             snapshot_bytes: new(r, "snapshot_bytes", "Bytes stored for checkpoints"),
-            snapshot_seconds: add(r, "snapshot_seconds", "The time to store each", seconds()),
+            snapshot_seconds: add(r, "snapshot_seconds", "The time to store a snapshot", seconds()),
             compacted_bytes: new(r, "compacted_bytes", "Bytes read by compaction"),
-            store_bytes: new(r, "store_bytes", "The whole store, at this worker's last clean-up"),
+            store_bytes: new(
+                r,
+                "store_bytes",
+                "The size of the whole store at this worker's last clean-up",
+            ),
             recoveries: new(r, "recoveries", "Views in which this worker began to run"),
-            recovery_seconds: new(r, "recovery_seconds", "The time that took, by phase"),
-            diverged: new(r, "diverged", "Repeated runs that came out differently, by function"),
+            recovery_seconds: new(r, "recovery_seconds", "Time spent in recovery, by phase"),
+            diverged: new(r, "diverged", "Repeated runs that gave a different result, by function"),
             registry,
         }))
     }
@@ -140,7 +182,7 @@ impl Metrics {
         match observation {
             Observation::View(view) => {
                 m.view.set(view.number as i64);
-                // Or every peer that there ever was would keep its series.
+                // Clear the series, or every former peer would keep one forever.
                 m.step_straggler_seconds.clear();
             }
             Observation::Taken { .. } | Observation::Began { .. } | Observation::Step { .. } => {}

@@ -1,10 +1,10 @@
-//! The worker process: it carries out the effects of [`Worker`], and decides nothing.
+//! The worker process. It carries out the effects of [`Worker`], and makes no decisions itself.
 //!
-//! - The *engine thread* runs the state machine and serves the peers' sockets itself, without
-//!   blocking, so that a step costs no hand-off between threads. It waits in one place, `wait`.
-//! - The *main thread* does the rest of the quick IO: the logs, the listener, replies, metrics.
-//! - The *store threads* load, save and compact, so that none of that delays a reply.
-//! - The [`HealthReporter`] has a thread of its own, and so has the [`CallGuard`]'s watchdog.
+//! - The *engine thread* runs the state machine. It serves the peers' sockets itself, without
+//!   blocking, so that a step needs no hand-off between threads. It blocks only in its poll.
+//! - The *main thread* does the other fast IO: the logs, the listener, replies and metrics.
+//! - The *store threads* load, save and compact, so that this work delays no reply.
+//! - The [`HealthReporter`] and the [`CallGuard`]'s watchdog each have their own thread.
 
 mod args;
 mod driver;
@@ -154,7 +154,7 @@ async fn serve(
     let mut terminations = signal(SignalKind::terminate())?;
     inbox.detach(|inbox| async move {
         terminations.recv().await;
-        tracing::info!("stopping, once others have taken over; SIGINT stops at once");
+        tracing::info!("stopping once other workers have taken over; SIGINT stops at once");
         inbox.tell(Event::Dismissed).await;
     });
 

@@ -1,8 +1,8 @@
-//! The links to other workers, served by the engine's thread without blocking.
+//! The links to other workers, which the engine thread serves without blocking.
 //!
-//! A pair of workers shares one connection, so that acknowledgements ride on frames. The lower
-//! member dials, and dials again whenever it breaks. Nothing is queued for a link that is down: the
-//! state machine sends again what is needed when it hears that the link is back.
+//! Each pair of workers shares one connection, so that TCP acknowledgements travel with the frames.
+//! The lower member dials, and redials whenever the connection breaks. Nothing is queued for a link
+//! that is down: the state machine resends what is needed when the link is back.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
@@ -29,9 +29,9 @@ const DIAL_WAIT: Duration = Duration::from_secs(1);
 const DEAD_AFTER: Duration = Duration::from_secs(3);
 const PROBE_GAP: Duration = Duration::from_secs(1);
 const READ_BYTES: usize = 256 << 10;
-/// A hub's frame holds the parcels of many workers, so 32 bits would not always do for its length.
+/// A hub's frame holds the message batches of many workers, so its length may not fit in 32 bits.
 const LENGTH_BYTES: usize = size_of::<u64>();
-/// The byte after the length says what follows.
+/// The byte after the length gives the kind of message.
 const FRAME: u8 = 0;
 const NOTE: u8 = 1;
 
@@ -41,7 +41,7 @@ pub(super) struct Peers {
     registry: Registry,
     inbox: Inbox,
     wanted: BTreeMap<WorkerIndex, Member>,
-    /// By token, which is the peer's incarnation.
+    /// The links by poll token, which is derived from the peer's incarnation.
     links: BTreeMap<Token, Link>,
     dialing: BTreeMap<Token, Task>,
     scratch: Box<[u8]>,
@@ -50,15 +50,17 @@ pub(super) struct Peers {
 struct Link {
     socket: PolledLink,
     inbound: BytesMut,
-    /// At most the frames of two steps, twice, unless views change while the peer reads nothing.
+    /// Holds at most two copies of two steps' frames, unless views change while the peer reads
+    /// nothing.
     outbound: Outbound,
 }
 
-/// Small parcels are copied, so that a frame takes one write. Large ones are shared.
+/// The bytes waiting to be written. Small message batches are copied, so that a frame needs one
+/// write. Large ones are shared.
 #[derive(Default)]
 struct Outbound {
     pieces: VecDeque<Bytes>,
-    /// What follows the pieces.
+    /// The bytes that follow the pieces.
     tail: BytesMut,
     head: Vec<u8>,
 }
@@ -126,14 +128,15 @@ impl Peers {
         self.dial_missing(Duration::ZERO);
     }
 
-    /// Takes a new connection, in place of any older one to that peer.
+    /// Takes a new connection, replacing any older one to that peer.
     pub(super) fn adopt(&mut self, peer: &Member, socket: PolledLink) -> io::Result<()> {
         let options = SockRef::from(socket.socket());
         options.set_tcp_keepalive(
             &TcpKeepalive::new().with_time(PROBE_GAP).with_interval(PROBE_GAP),
         )?;
         options.set_tcp_user_timeout(Some(DEAD_AFTER))?;
-        // The first event, that it is writable, also reads whatever came in behind the greeting.
+        // The first writable event also triggers a read of any bytes that arrived after the
+        // handshake.
         self.registry.register(
             &mut SourceFd(&socket.socket().as_raw_fd()),
             token(peer),
@@ -162,7 +165,7 @@ impl Peers {
         }
     }
 
-    /// Does what the poll says that a link is ready for.
+    /// Reads from and writes to a link that the poll reports as ready.
     pub(super) fn serve(&mut self, ready: &mio::event::Event, deliver: impl FnMut(Event)) {
         let Some(link) = self.links.get_mut(&ready.token()) else { return };
         let ending = ready.is_read_closed() || ready.is_error();
@@ -237,13 +240,15 @@ impl Link {
                 self.inbound.advance(LENGTH_BYTES);
                 let frame = self.inbound.split_to(length).freeze();
                 if length > 4 * READ_BYTES {
-                    // Or the link would keep the memory of its largest frame.
+                    // Reallocate the buffer, or the link would keep the memory of its largest
+                    // frame.
                     self.inbound = self.inbound[..].into();
                 }
                 deliver(decode(&frame).map_err(io::Error::other)?);
             }
-            // A short read has emptied the socket, which saves a system call for every frame. But
-            // an end that has already been signalled would not be signalled again.
+            // A short read means that the socket is empty, so stopping here saves a system call for
+            // every frame. But if the poll has already signalled the end of the stream, it will not
+            // do so again.
             if count < scratch.len() && !ending {
                 return Ok(());
             }

@@ -1,4 +1,4 @@
-//! Takes a gateway's previews of the records that it is appending.
+//! Receives a gateway's previews of the records that it is appending.
 
 use std::io;
 use std::time::Duration;
@@ -26,7 +26,7 @@ pub(super) async fn receive(socket: Link, inbox: &Inbox) -> io::Result<()> {
 async fn read(socket: &mut BufReader<Link>) -> io::Result<Preview> {
     let length = socket.read_u32().await? as usize;
     if length > Preview::MAX_ENCODED_BYTES {
-        return Err(io::Error::other("its frame is too long to be a preview"));
+        return Err(io::Error::other("the frame is too long to be a preview"));
     }
     let mut frame = vec![0; length];
     socket.read_exact(&mut frame).await?;

@@ -1,4 +1,4 @@
-//! Takes a gateway's reads. Their replies go back on the same connection.
+//! Receives a gateway's reads. Their replies go back on the same connection.
 
 use std::io;
 
@@ -13,7 +13,7 @@ use super::inbox::Inbox;
 
 const BUFFER_BYTES: usize = 64 << 10;
 
-/// It needs no timeout, since the keepalives to a gateway that has vanished break the connection.
+/// This needs no timeout, because keepalives break the connection to a gateway that has vanished.
 pub(super) async fn serve(
     gateway: GatewayId,
     socket: Link,
@@ -26,7 +26,7 @@ pub(super) async fn serve(
     loop {
         let length = incoming.read_u32().await? as usize;
         if length > ReadBatch::MAX_ENCODED_BYTES {
-            return Err(io::Error::other("its frame is too long to be a batch of reads"));
+            return Err(io::Error::other("the frame is too long to be a batch of reads"));
         }
         let mut frame = vec![0; length];
         incoming.read_exact(&mut frame).await?;

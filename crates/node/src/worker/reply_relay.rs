@@ -1,4 +1,4 @@
-//! Carries another member's replies to a gateway that cannot reach it.
+//! Relays another member's replies to a gateway that cannot reach that member.
 
 use std::io;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use super::frames;
 const PATIENCE: Duration = Duration::from_secs(5);
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// Lasts until either connection fails.
+/// Relays until either connection fails.
 pub(super) async fn relay(
     links: &Links,
     member: &Member,

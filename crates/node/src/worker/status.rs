@@ -1,4 +1,4 @@
-//! Keeps the [`Bulletin`] that the console asks for.
+//! Records the [`WorkerStats`] that the console asks for.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,9 +25,9 @@ struct RecorderState {
     started: Instant,
     bulletin: Bulletin,
     checkpoint: Option<Instant>,
-    /// Those of the last view in which this worker ran, and of the newest.
+    /// The members of the last view in which this worker ran, and of the newest view.
     members: [Vec<Member>; 2],
-    /// The last whole one, and the one that is filling. They are counted only if someone asks.
+    /// The last complete window and the current one. Their samples are counted only on request.
     windows: [Window; 2],
 }
 
@@ -55,7 +55,7 @@ impl StatusRecorder {
         })))
     }
 
-    /// Of the newest view.
+    /// Finds a member of the newest view.
     pub(super) fn member(&self, incarnation: u64) -> Option<Member> {
         let [_, newest] = &self.0.lock().members;
         newest.iter().find(|member| member.incarnation == incarnation).cloned()
@@ -109,7 +109,7 @@ impl StatusRecorder {
             }
             Observation::Checkpoint(_) => *checkpoint = Some(Instant::now()),
             Observation::Recovered(times) => {
-                // A worker's first view says nothing about who came or went.
+                // A worker's first view does not show who joined or left.
                 let only_in = |these: &[Member], not: &[Member]| {
                     let only =
                         these.iter().filter(|member| !ran.is_empty() && !not.contains(member));
@@ -138,7 +138,7 @@ impl StatusRecorder {
         bulletin.checkpoint_age_seconds = notes.checkpoint.map(|at| at.elapsed().as_secs_f64());
         let Window { length, samples, .. } = &notes.windows[0];
         let (length, samples, application) = (*length, samples.clone(), notes.application.clone());
-        // The engine's thread must not wait for the counting.
+        // Release the lock, so that the engine thread does not wait for the counting.
         drop(notes);
 
         let mut counts = BTreeMap::<_, u32>::new();

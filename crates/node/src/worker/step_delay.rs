@@ -1,8 +1,8 @@
-//! A stand-in for the network, so that benchmarks on one machine show what a step costs.
+//! Simulates network delay, so that benchmarks on one machine show what a step costs.
 //!
-//! A worker holds back the frames that would have crossed a network. Half of the delay is fixed.
-//! The other half is exponential, so one step in a hundred takes 2.8 times the mean. All workers
-//! draw the same delay for a step, so the mean does not depend on how many there are.
+//! A worker delays the frames that would have crossed a network. Half of the delay is fixed. The
+//! other half is exponential, so one step in a hundred takes 2.8 times the mean. All workers draw
+//! the same delay for a step, so the mean does not depend on the number of workers.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::mpsc::{Sender, channel};
@@ -20,8 +20,8 @@ pub(super) struct StepDelay {
 }
 
 impl StepDelay {
-    /// Starts a thread that puts held frames in the inbox. The poll's timeout would not do, since
-    /// it is rounded up to a millisecond.
+    /// Starts a thread that puts delayed frames in the inbox. The poll's timeout is too coarse,
+    /// because it is rounded up to a millisecond.
     pub(super) fn start(mean: Duration, inbox: Inbox) -> io::Result<Self> {
         let (held, frames) = channel::<(Instant, PeerFrame)>();
         thread::Builder::new().name("step-delay".into()).spawn(move || {
@@ -33,7 +33,8 @@ impl StepDelay {
         Ok(Self { mean, held })
     }
 
-    /// Returns the frame if it is not to be delayed. Only one hop of each step is.
+    /// Delays the frame, or returns it if it should not be delayed. Only one hop of each step is
+    /// delayed.
     pub(super) fn hold(&self, frame: PeerFrame) -> Option<PeerFrame> {
         if frame.hop != Hop::Row {
             return Some(frame);

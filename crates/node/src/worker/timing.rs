@@ -1,6 +1,6 @@
-//! Times each epoch for the gateways, and notes which peer each step waited for.
+//! Times each epoch for the gateways, and records which peer each step waited for.
 //!
-//! All of this is done once for each record, step or frame, and never for each call.
+//! This work is done once for each record, step or frame, never for each call.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
@@ -18,7 +18,7 @@ const MAX_EPOCHS: usize = 256;
 /// Peers are at most a step ahead, but a spare that is sent frames finishes no step.
 const MAX_OPEN_STEPS: usize = 8;
 
-/// Where the monotonic clock of all of a worker's threads reads zero.
+/// The zero point of the monotonic clock that all of a worker's threads share.
 pub(super) static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 pub(super) fn frame(timing: Timing<Duration>) -> Bytes {
@@ -29,7 +29,7 @@ pub(super) fn frame(timing: Timing<Duration>) -> Bytes {
 pub(super) struct EpochTimer {
     /// The records of the epoch that is about to begin.
     taken: BTreeMap<GatewayId, Vec<(u64, Duration)>>,
-    /// Oldest first.
+    /// The times of recent epochs, oldest first.
     epochs: VecDeque<EpochTimes<Duration>>,
 }
 
@@ -58,16 +58,16 @@ impl EpochTimer {
         }
     }
 
-    /// The frame that goes ahead of the replies of `epoch`, which has just been confirmed.
+    /// The timing frame to send before the replies of `epoch`, which has just been confirmed.
     pub(super) fn confirmed(&self, epoch: Epoch) -> Option<Bytes> {
         let times = self.epochs.iter().rfind(|times| times.epoch == epoch)?.clone();
         Some(frame(Timing::Replies(EpochTimes { confirmed: ORIGIN.elapsed(), ..times })))
     }
 }
 
-/// Finds the peer that *closed* each step: its frame came after all others, and after this worker
-/// had sent its own. Only the hop that crosses the network counts, so where workers share machines,
-/// hubs see each other and a hub stands for its machine.
+/// Finds each step's straggler: the peer whose frame arrived last, and after this worker had sent
+/// its own. Only the hop that crosses the network counts. So where workers share machines, only
+/// hubs are seen, and a hub represents its machine.
 #[derive(Default)]
 pub(super) struct StepStragglers {
     members: Vec<Member>,
@@ -75,10 +75,10 @@ pub(super) struct StepStragglers {
 }
 
 struct LastFrame {
-    /// `None` for this worker's own.
+    /// The sender, or `None` for this worker's own frame.
     from: Option<WorkerIndex>,
     at: Duration,
-    /// Since the frame before it.
+    /// The time since the previous frame.
     margin: Duration,
 }
 
@@ -110,7 +110,8 @@ impl StepStragglers {
         }
     }
 
-    /// A step whose last frames were read together has no closer.
+    /// Returns the straggler when a step ends. There is none if the step's last frames were read
+    /// together.
     pub(super) fn record(&mut self, observation: &Observation) -> Option<Straggler<'_>> {
         match observation {
             Observation::View(view) => {

@@ -1,4 +1,4 @@
-//! Our four operations, on a store of the `object_store` crate.
+//! Implements [`ObjectStore`] on a store of the `object_store` crate.
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -26,7 +26,7 @@ impl<S: object_store::ObjectStore> ObjectStore for Adapter<S> {
             Err(object_store::Error::NotFound { .. }) => {
                 Err(Error::Missing { object: name.to_owned() })
             }
-            // A range past the end fails like an outage does, but waiting would not mend it.
+            // A range past the end fails in the same way as an outage, but retrying would not help.
             Err(error) => match self.0.head(&path).await {
                 Ok(object) if part.within(object.size).is_empty() => Ok(Bytes::new()),
                 _ => Err(Error::unavailable(error)),

@@ -1,4 +1,4 @@
-//! Where a store is.
+//! The address of a store.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -10,8 +10,8 @@ const FORMS: &str = "a store is /an/absolute/folder or \
 
 /// `/an/absolute/folder`, or `s3://bucket[/prefix][?endpoint=URL,URL][&credentials=/a/file]`.
 ///
-/// The file is like AWS's own `credentials`, and without it the usual `AWS_*` variables apply. Keys
-/// have no place in an address, which anyone can read in a list of processes.
+/// The file has the format of AWS's `credentials` file. Without it, the usual `AWS_*` variables
+/// apply. An address cannot contain keys, because anyone can read it in the process list.
 #[derive(Clone, PartialEq, Eq)]
 pub struct StoreAddress(pub(super) Place);
 
@@ -25,7 +25,7 @@ pub(super) enum Place {
 pub(super) struct Bucket {
     pub name: String,
     pub prefix: String,
-    /// Gateways to one service. With none, the environment says where it is.
+    /// Gateways to one S3 service. If there are none, the endpoint comes from the environment.
     pub endpoints: Vec<String>,
     pub credentials: Option<PathBuf>,
 }

@@ -1,11 +1,11 @@
-//! Spreads requests over several gateways to one store, and steers around dead or frozen ones.
+//! Spreads requests over several gateways to one store, and avoids dead or frozen gateways.
 //!
-//! A frozen gateway looks just like a slow store, so a late request is not cancelled: the next
-//! gateway gets it too, and the first answer counts. That is safe because every operation can be
-//! repeated. A gateway that failed, or was overtaken, goes to the back of the line for a while.
+//! A frozen gateway looks just like a slow store, so a late request is hedged instead of cancelled:
+//! the next gateway gets it too, and the first answer wins. That is safe because every operation is
+//! idempotent. A gateway that failed or was overtaken is tried last for a while.
 //!
-//! Late means late for the store as it has recently been. Otherwise a busy store would get every
-//! request once for each gateway, and stay busy.
+//! The hedge delay adapts to the store's recent latency. Otherwise a busy store would get every
+//! request once for each gateway, and would stay busy.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -41,7 +41,8 @@ pub(super) struct Failover {
     gateways: Vec<Gateway>,
     turn: AtomicUsize,
     reads: Semaphore,
-    /// What patience is multiplied by: at least 1, and enough for twice the recent answers' time.
+    /// The factor applied to the hedge delay. It is at least 1, and allows twice the recent
+    /// latency.
     slowness: Mutex<f64>,
 }
 
@@ -67,7 +68,8 @@ impl Failover {
         }
     }
 
-    /// Sound gateways take turns at the front. The one shunned last is at the back.
+    /// The order in which to try the gateways. Healthy ones take turns to be first, and the one
+    /// that failed most recently is last.
     fn gateway_order(&self) -> Vec<&Gateway> {
         let now = Instant::now();
         let mut gateway_order: Vec<_> = self.gateways.iter().collect();
@@ -76,7 +78,7 @@ impl Failover {
         gateway_order
     }
 
-    /// Notes an answer that took this many times its patience.
+    /// Records an answer that took `lateness` times its base hedge delay.
     fn answered(&self, lateness: f64) {
         let mut slowness = self.slowness.lock();
         *slowness = (*slowness * MEMORY).max(2.0 * lateness).clamp(1.0, FINAL_PATIENCE.into());
@@ -136,7 +138,7 @@ impl ObjectStore for Failover {
     }
 
     async fn list(&self) -> Result<Vec<Listed>, Error> {
-        // Its size is unknown, and it may take many pages.
+        // A listing's size is unknown, and it may take many pages.
         self.hedged_request(16 << 20, |store| store.list()).await
     }
 
@@ -150,7 +152,7 @@ mod tests {
     use super::*;
     use crate::MemoryStore;
 
-    /// A gateway to a shared store, which answers after a delay, or refuses if it has none.
+    /// A gateway to a shared store. It answers after its delay, or fails if it has none.
     struct Fake(Arc<MemoryStore>, Option<Duration>);
 
     const SOUND: Option<Duration> = Some(Duration::ZERO);

@@ -27,7 +27,8 @@ fn create_durably(path: &Path) -> io::Result<()> {
     path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
-/// A crash in a PUT leaves a file that no listing shows, and so no clean-up would find.
+/// Deletes the temporary files of PUTs that crashed. No listing shows them, so clean-up would never
+/// find them.
 fn remove_abandoned_puts(path: &Path) -> io::Result<()> {
     for entry in fs::read_dir(path)? {
         let entry = entry?;
@@ -35,7 +36,7 @@ fn remove_abandoned_puts(path: &Path) -> io::Result<()> {
         let staged = file_name.to_str().and_then(|name| ObjectName::parse(name.split_once('#')?.0));
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
         if staged.is_some() && age() > Some(ABANDONED_AFTER) {
-            // Another process may have been first.
+            // Another process may have deleted it first.
             fs::remove_file(entry.path()).ok();
         }
     }

@@ -25,7 +25,7 @@ pub struct OpenError {
     reason: String,
 }
 
-/// Does not use the network, so it succeeds while the service is away.
+/// Opens a store. This does not use the network, so it succeeds while the service is down.
 pub fn open(address: &StoreAddress) -> Result<Arc<dyn ObjectStore>, OpenError> {
     let opened = match &address.0 {
         address::Place::Folder(path) => folder::open(path).map_err(|error| error.to_string()),
@@ -45,7 +45,8 @@ pub struct TokioSpawner;
 
 impl Spawner for TokioSpawner {
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
-        // Every thread that allocates keeps megabytes of its own, long after a load is over.
+        // Limit the threads, because each one that allocates keeps megabytes long after a load has
+        // finished.
         static TURNS: Semaphore = Semaphore::const_new(8);
         tokio::spawn(async {
             let _turn = TURNS.acquire().await;

@@ -18,8 +18,8 @@ pub(super) fn open(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
         Some(file) => with_keys(file).map_err(|reason| format!("{}: {reason}", file.display()))?,
         None => AmazonS3Builder::from_env(),
     };
-    // Retries and time limits are `Failover`'s. Blocks have checksums of their own, so hashing
-    // each body again for its signature would only cost time.
+    // `Failover` handles retries and timeouts. Blocks have their own checksums, so hashing each
+    // body again for its signature would only cost time.
     let builder = builder
         .with_bucket_name(&bucket.name)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })

@@ -1,4 +1,4 @@
-//! What compaction promises, in bytes and requests, at a sixty-fourth of the usual sizes.
+//! The bounds that compaction guarantees, in bytes and requests, at 1/64 of the usual sizes.
 
 use epochwright_engine::{Partition, Placement};
 use epochwright_snapshot::Tuning;

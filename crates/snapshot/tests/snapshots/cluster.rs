@@ -42,7 +42,7 @@ pub(crate) struct Cluster {
     changes: Vec<Changes>,
 }
 
-/// Runs `call` until the store lets it through.
+/// Retries `call` until the store succeeds.
 pub(crate) fn retry<T, F: Future<Output = Result<T, Error>> + Send>(
     call: impl Fn() -> F,
 ) -> Result<T, Error> {

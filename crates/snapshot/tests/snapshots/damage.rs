@@ -32,7 +32,7 @@ fn objects(cluster: &Cluster) -> Vec<(String, Bytes)> {
     block_on(cluster.store.list()).unwrap().into_iter().map(|object| read(object.name)).collect()
 }
 
-/// Says whether the load noticed.
+/// Returns whether the load noticed the damage.
 fn load_with(cluster: &Cluster, name: &str, bytes: Bytes) -> bool {
     block_on(cluster.store.objects.put(name, bytes)).unwrap();
     match cluster.load_newest() {

@@ -26,7 +26,7 @@ fn tick(cluster: &mut Cluster) {
     cluster.clean();
 }
 
-/// Takes a checkpoint each second. Also returns the most that was stored.
+/// Takes a checkpoint each second. Also returns the peak size of the store.
 fn run(seconds: u64, lifetime: fn(u64) -> u64) -> (Cluster, u64) {
     let tuning = Tuning { block_bytes: 1024, slice_bytes: 256 << 10, ..Tuning::default() };
     let (mut cluster, mut most) = (Cluster::new(tuning, Placement::even(2, 2)), 0);

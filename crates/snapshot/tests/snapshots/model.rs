@@ -167,7 +167,7 @@ impl World {
     }
 
     fn check(&self) {
-        // The failures in store are meant for the next event.
+        // The queued failures are meant for the next event.
         let outcomes = std::mem::take(&mut *self.cluster.store.outcomes.lock());
         for (checkpoint, expected) in
             self.cluster.announced.iter().zip(&self.expected).rev().take(2)

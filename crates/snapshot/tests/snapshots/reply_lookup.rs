@@ -50,7 +50,7 @@ fn every_reply_is_found_and_no_other() {
 }
 
 #[test]
-fn large_replies_are_read_only_as_far_as_there_is_room() {
+fn large_replies_are_read_only_while_memory_is_available() {
     const LIMIT: usize = 200_000;
     let large = |n: usize| (0..500).flat_map(|part| reply(n * 500 + part)).collect::<Vec<u8>>();
     let mut cluster = Cluster::new(Tuning::default(), Placement::even(1, 1));

@@ -20,7 +20,7 @@ struct Reader {
     store: Arc<Unreliable>,
     spans: Mutex<BTreeMap<String, Bytes>>,
     requests: AtomicU64,
-    /// Is given each answer and its number.
+    /// Corrupts or drops an answer, given its number and its bytes.
     harm: fn(u64, Bytes) -> Option<Bytes>,
 }
 

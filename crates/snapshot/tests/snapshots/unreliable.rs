@@ -8,7 +8,7 @@ use epochwright_snapshot::{Error, Listed, MemoryStore, ObjectStore, Part};
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 
-/// What becomes of one call.
+/// The outcome of one call to the store.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum CallOutcome {
     Succeeds,
@@ -21,7 +21,7 @@ pub(crate) enum CallOutcome {
 #[derive(Default)]
 pub(crate) struct Unreliable {
     pub objects: MemoryStore,
-    /// For the next calls. Those after them succeed.
+    /// The outcomes of the next calls. Later calls succeed.
     pub outcomes: Mutex<VecDeque<CallOutcome>>,
     pub traffic: Mutex<Traffic>,
     /// The next read waits for this.

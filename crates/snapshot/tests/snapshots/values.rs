@@ -21,7 +21,8 @@ fn absent(entity: u32, value: &[u8]) -> Absent {
     partition.absent_values().next().unwrap()
 }
 
-/// Fetches a field from a sound store that has `stored`, for a partition that awaits `awaited`.
+/// Fetches a field from an intact store that holds `stored`, for a partition that expects
+/// `awaited`.
 fn fetch(stored: &[u8], awaited: &[u8]) -> Result<usize, Error> {
     let mut cluster = Cluster::new(Tuning::TINY, Placement::even(1, 1));
     cluster.write(0, key("f", 0), Some(stored.to_vec()));

@@ -1,4 +1,4 @@
-//! Many calls at one entity.
+//! Hot keys: many calls to one entity.
 
 use epochwright_cluster::overload::{Shedder, Size, Tuning, Usage, Waiting};
 use epochwright_engine::{Action, Backlog, BatchWriter, Call, Request};
@@ -6,9 +6,10 @@ use epochwright_engine::{Action, Backlog, BatchWriter, Call, Request};
 use super::*;
 use crate::validate::{Catalog, Unchecked, Validator};
 
-/// Workers shed the crowd's calls in the first cluster. In the second, they also queue for the log.
+/// Workers shed the hot key's calls in the first cluster. In the second, the calls also queue for
+/// the log.
 #[test]
-fn a_crowd_at_one_entity_is_refused_while_others_pass_and_every_call_is_answered_once() {
+fn a_hot_key_is_refused_while_other_calls_pass_and_every_call_is_answered_once() {
     for cluster in [Cluster::new(200), Cluster { append: 100, ..Cluster::new(4000) }] {
         let load = |time| if time < 1000 { [1998, 1] } else { [0, 0] };
         let run = Run::through([|| 0, rand::random], cluster, 3000, 0..0, load);
@@ -29,7 +30,7 @@ fn one_entity_gets_most_of_the_capacity_also_after_a_pause() {
 }
 
 #[test]
-fn an_entity_that_delays_nobody_keeps_the_whole_cluster_however_flooded() {
+fn an_overloaded_entity_that_delays_no_other_call_keeps_the_whole_cluster() {
     let served = |load| {
         let run =
             Run::at(|| 0, Cluster::new(200), 6000, 0..0, |time| if time < 1000 { 5 } else { load });
@@ -44,7 +45,7 @@ fn with_bystanders() -> Key {
     if rand::random_ratio(1, 200) { rand::random() } else { 0 }
 }
 
-/// The calls a millisecond that two gateways get served, once `load` has lasted a while.
+/// The calls per millisecond that are served for two gateways, once `load` has lasted a while.
 fn served(keys: [fn() -> Key; 2], load: impl Fn(usize) -> [usize; 2]) -> usize {
     let load = |time| if time < 1000 { [5, 5] } else { load(time) };
     let run = Run::through(keys, Cluster::new(200), 7000, 0..0, load);
@@ -52,14 +53,15 @@ fn served(keys: [fn() -> Key; 2], load: impl Fn(usize) -> [usize; 2]) -> usize {
 }
 
 #[test]
-fn a_flood_at_one_gateway_narrows_the_window_at_another() {
+fn an_overloaded_key_at_one_gateway_is_throttled_at_another() {
     assert!(served([with_bystanders; 2], |_| [0, 300]) > 160, "that alone is no flood");
     assert!(served([with_bystanders; 2], |_| [1700, 300]) < 140);
 }
 
 #[test]
-fn bystanders_at_one_gateway_narrow_a_flood_at_another_but_its_own_stragglers_do_not() {
-    // So slow an entity that even a narrow window of its calls delays the others.
+fn other_calls_at_one_gateway_throttle_an_overloaded_key_at_another_but_its_own_late_calls_do_not()
+{
+    // The entity is so slow that even a few of its calls delay the others.
     let served = |others| {
         let load = |time| [if time < 1000 { 0 } else { 200 }, usize::from(time % 20 == 0)];
         let run = Run::through([|| 0, others], Cluster::new(20), 7000, 0..0, load);
@@ -70,7 +72,7 @@ fn bystanders_at_one_gateway_narrow_a_flood_at_another_but_its_own_stragglers_do
 }
 
 #[test]
-fn a_flood_ends_once_the_entity_is_merely_busy_however_the_calls_are_spread() {
+fn overload_ends_once_the_entity_is_merely_busy_however_the_calls_are_spread() {
     for busy in [[95, 95], [180, 10], [170, 170]] {
         let load = |time| if time < 2500 { [1700, 300] } else { busy };
         assert!(served([with_bystanders; 2], load) > 160, "{busy:?}");
@@ -79,14 +81,14 @@ fn a_flood_ends_once_the_entity_is_merely_busy_however_the_calls_are_spread() {
 }
 
 #[test]
-fn bystanders_cost_a_busy_entity_nothing_after_a_pause() {
+fn other_calls_cost_a_busy_entity_nothing_after_a_pause() {
     let load = |time| if time < 500 { 5 } else { 170 };
     let run = Run::at(with_bystanders, Cluster::new(200), 8000, 1000..1150, load);
     assert_eq!(run.retries(7000..8000), 0);
 }
 
 #[test]
-fn a_throttled_entity_has_no_other_refused() {
+fn throttling_one_entity_refuses_no_call_to_another() {
     let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
     let (mut in_flight, flows) = (in_flight(now), |key: u32| Flows::of("e", &key.to_string(), "f"));
     submit(&mut in_flight, 1, &client, now);
@@ -121,7 +123,7 @@ fn a_connection_refuses_calls_to_a_throttled_entity_and_no_others() {
 }
 
 #[test]
-fn a_lookup_is_no_bystander_and_is_never_shed() {
+fn a_lookup_does_not_count_as_another_flow_and_is_never_shed() {
     let mut record = BatchWriter::new(GatewayId(0));
     record.set_backlog(Backlog { age: Duration::from_secs(10), ..Backlog::default() });
     for ticket in 0..100_000 {
@@ -145,7 +147,7 @@ fn a_lookup_is_no_bystander_and_is_never_shed() {
 }
 
 #[test]
-fn a_pause_is_no_flood_and_nor_are_the_bursts_of_retries_after_it() {
+fn neither_a_pause_nor_the_retries_after_it_count_as_an_overloaded_key() {
     let load = |time: usize| match time {
         ..1000 => [5; 2],
         3000.. if time % 1000 < 10 => [7000; 2],
@@ -159,11 +161,11 @@ fn a_pause_is_no_flood_and_nor_are_the_bursts_of_retries_after_it() {
 }
 
 #[test]
-fn a_flood_is_noticed_though_its_own_epochs_are_as_long_as_pauses() {
+fn an_overloaded_key_is_noticed_although_its_epochs_are_as_long_as_pauses() {
     let cluster = Cluster { empty_epoch: 600, ..Cluster::new(20) };
     let run = Run::at(with_bystanders, cluster, 12_000, 0..0, |_| 200);
     assert_eq!(run.total(0..12_000, |seen| seen.timed_out), 0);
-    // Narrowed, it gets at most about 44,300 calls. If it is not noticed, it gets 49,600.
+    // When throttled, it gets at most about 44,300 calls. If it is not noticed, it gets 49,600.
     let served = run.total(6000..12_000, |seen| seen.committed);
     assert!(served < 45_000, "{served}");
 }

@@ -1,4 +1,4 @@
-//! The ledger and admission in simulated time, in front of a cluster of known capacity.
+//! The in-flight table and backpressure in simulated time, in front of a cluster of known capacity.
 
 mod hot_keys;
 mod model;
@@ -56,7 +56,7 @@ fn in_flight(now: Instant) -> InFlight {
     InFlight::new(GatewayId(0), application, SHARDS, Arc::new(Backpressure::new(now)), metrics, now)
 }
 
-/// Says whether the calls were let in.
+/// Returns whether the calls were accepted.
 fn submit(
     in_flight: &mut InFlight,
     count: usize,
@@ -66,7 +66,7 @@ fn submit(
     submit_at((rand::random, 0), in_flight, count, to, now) == count
 }
 
-/// Does what a connection's thread does with good calls. Returns how many were let in.
+/// Submits valid calls as a connection thread does. Returns how many were accepted.
 fn submit_at(
     (key, function): (fn() -> Key, u16),
     in_flight: &mut InFlight,
@@ -129,7 +129,7 @@ fn twice_the_capacity_keeps_the_cluster_busy_and_passes_quickly() {
 }
 
 #[test]
-fn one_call_that_waited_for_the_cluster_to_start_has_nobody_refused() {
+fn one_call_that_waited_for_the_cluster_to_start_causes_no_refusals() {
     let load = |time| if time < 2500 { usize::from(time == 0) } else { 250 };
     assert_eq!(Run::new(300, 4000, 0..2000, load).retries(0..4000), 0);
 }
@@ -141,7 +141,7 @@ fn a_burst_is_not_refused() {
 }
 
 #[test]
-fn a_hiccup_is_not_refused() {
+fn a_short_pause_causes_no_refusals() {
     assert_eq!(Run::new(400, 3000, 1000..1300, |_| 250).retries(0..3000), 0);
 }
 
@@ -162,7 +162,7 @@ fn a_pause_does_not_excuse_the_overload_that_follows_it() {
     }
 }
 
-/// As when all those who were refused come back after the same wait.
+/// This happens when all refused clients retry after the same wait.
 #[test]
 fn refusals_end_after_a_stall_though_calls_come_in_bursts() {
     for (stall, first_burst) in [(4000, 0), (7000, 0), (4000, 4900)] {
@@ -224,7 +224,7 @@ fn only_unanswered_calls_are_sent_again_and_sooner_after_a_break() {
 }
 
 #[test]
-fn a_call_that_waits_for_the_store_gets_no_other_refused() {
+fn a_call_that_waits_for_the_store_causes_no_refusals() {
     let (start, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
     let (mut in_flight, mut ends) = (in_flight(start), [0; SHARDS as usize]);
     submit(&mut in_flight, 1, &client, start);
@@ -297,7 +297,7 @@ fn repeats_of_a_large_reply_share_one_line() {
 }
 
 #[test]
-fn large_errors_give_way_as_large_results_do() {
+fn large_errors_are_replaced_by_retry_as_large_results_are() {
     let (now, (client, mut chunks)) = (Instant::now(), mpsc::unbounded());
     let mut in_flight = in_flight(now);
     submit(&mut in_flight, 1, &client, now);

@@ -1,6 +1,6 @@
-//! Real gateways and real readers' controllers, around a model of the log and the engines.
+//! Real gateways and real overload controllers, around a model of the log and the engines.
 //!
-//! Times are in milliseconds, and rates in calls a millisecond.
+//! Times are in milliseconds, and rates are in calls per millisecond.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -20,11 +20,12 @@ pub(super) struct Cluster {
     pub(super) capacity: usize,
     pub(super) empty_epoch: usize,
     pub(super) append: usize,
-    /// No append ends, and so no cut counts.
+    /// During this time no append finishes, so no cut is accepted.
     pub(super) log_pause: Range<usize>,
-    /// In an epoch of so many calls, conflicts double the work of each.
+    /// In an epoch of this many calls, conflicts double the work of each.
     pub(super) contention: f64,
-    /// The first gateway's calls have a function of their own, with so many times the usual work.
+    /// If set, the first gateway's calls use a separate function, with this multiple of the usual
+    /// work.
     pub(super) first_cost: Option<f64>,
 }
 
@@ -44,13 +45,13 @@ impl Cluster {
 #[derive(Default)]
 struct Reader {
     shedder: Shedder,
-    /// Each with its gateway.
+    /// The waiting records, each with its gateway.
     queue: VecDeque<(usize, Waiting)>,
 }
 
 struct State {
     cluster: Cluster,
-    /// When each ends, with its gateway and shard.
+    /// The appends in flight: end time, gateway, shard and batch.
     appending: VecDeque<(usize, usize, u16, Batch)>,
     log_ends: [u64; SHARDS as usize],
     size: Size,
@@ -59,7 +60,7 @@ struct State {
     replies: Vec<(usize, Vec<Reply<'static>>)>,
     epoch: Range<usize>,
     taken: [u64; SHARDS as usize],
-    /// That of the epoch before, and its own.
+    /// The usage of the previous epoch and of the running one.
     usage: [Usage; 2],
     cut: Option<Cut>,
 }
@@ -180,7 +181,7 @@ struct Commits {
 pub(super) struct Run(Vec<Seen>, Vec<Commits>);
 
 impl Run {
-    /// `load` gives the calls that arrive at each time. The cluster stands still during `pause`.
+    /// `load` gives the calls that arrive at each time. The cluster is stopped during `pause`.
     pub(super) fn new(
         capacity: usize,
         length: usize,
@@ -268,7 +269,7 @@ impl Run {
         self.total(times, |seen| seen.refused + seen.timed_out)
     }
 
-    /// Of the committed calls that were sent to these gateways at these times.
+    /// The p99 latency of the committed calls that were sent to these gateways at these times.
     pub(super) fn p99(&self, gateways: Range<usize>, times: Range<usize>) -> usize {
         let theirs = |it: &&Commits| gateways.contains(&it.gateway) && times.contains(&it.sent);
         let mut left = self.1.iter().filter(theirs).map(|it| it.calls).sum::<usize>() * 99 / 100;

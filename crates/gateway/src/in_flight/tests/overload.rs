@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// Each with the most calls a millisecond that it can do with epochs of up to 100 ms.
+/// Each cluster, with its capacity in calls per millisecond for epochs of up to 100 ms.
 fn clusters() -> [(&'static str, Cluster, f64); 4] {
     [
         ("fast", Cluster { empty_epoch: 2, ..Cluster::new(100) }, 98.0),
@@ -28,7 +28,7 @@ fn overload_costs_neither_goodput_nor_latency_and_passes_quickly() {
                 "{name} x{times}: goodput {goodput:.2}, p99 {usual}, {first}, {rest}, {after} ms"
             );
             println!("{figures}");
-            // Overload cannot be told from a surge in less than two epochs, which here take 90 ms.
+            // Telling overload from a burst takes two epochs, which here last 90 ms.
             let is_met = goodput >= 0.9
                 && first <= if name == "distant" { 300 } else { 250 }
                 && rest <= 250
@@ -62,9 +62,9 @@ fn an_idle_cluster_that_jumps_to_most_of_its_capacity_refuses_nothing() {
     }
 }
 
-/// The flood's calls name the hot entity, or they do not; and they are cheap, or slow.
+/// The overloaded flow's calls either name the hot entity or do not, and are either cheap or slow.
 #[test]
-fn a_tenfold_flood_at_most_doubles_the_latency_of_other_calls_and_has_none_refused() {
+fn a_tenfold_overload_at_most_doubles_the_latency_of_other_calls_and_refuses_none_of_them() {
     let throttling: [(fn() -> Key, _, _); 3] =
         [(|| 0, None, 1000), (rand::random, Some(1.0), 1000), (rand::random, Some(50.0), 20)];
     for (key, first_cost, flood) in throttling {
@@ -96,7 +96,7 @@ fn a_gateway_that_was_frozen_does_not_blame_the_cluster() {
 
 /// With appends of 100 ms a gateway gets some 550 calls a millisecond into the log.
 #[test]
-fn a_log_that_is_the_limit_is_kept_busy_and_delays_nobody_for_long() {
+fn a_log_that_is_the_bottleneck_is_kept_busy_and_delays_no_call_for_long() {
     let cluster = Cluster { append: 100, ..Cluster::new(4000) };
     let load = |time| if time < 500 { 5 } else { 1500 };
     let run = Run::at(

@@ -1,6 +1,7 @@
-//! Holds the engine thread when application code is about to end the process.
+//! Suspends the engine thread when application code is about to end the process.
 //!
-//! A handler may do almost nothing, so it raises a flag and sleeps, and the watchdog does the rest.
+//! A signal handler may do almost nothing, so it sets a flag and sleeps, and the watchdog does the
+//! rest.
 
 #![allow(unsafe_code)]
 
@@ -27,7 +28,8 @@ pub(super) fn has_crashed() -> bool {
     CRASHED.load(Ordering::Acquire)
 }
 
-/// Must be called on the engine's thread, whose handlers need a stack for when its own is full.
+/// Must be called on the engine thread. Its handlers get their own stack, in case its stack has
+/// overflowed.
 pub(super) fn set() -> nix::Result<()> {
     let memory = vec![0u8; HANDLER_STACK_BYTES].leak();
     let stack =
@@ -48,7 +50,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
     // SAFETY: the kernel passes a valid `info`, which has a sender if its code is not positive.
     // The calls are all async-signal-safe.
     unsafe {
-        // A signal from another process is no fault of the call.
+        // A signal from another process is not the call's fault.
         if (*info).si_code > 0 || (*info).si_pid() == libc::getpid() {
             hold();
         }

@@ -1,4 +1,5 @@
-//! A [`CallSlot`] in a mapped file, which outlives the process and costs no system call to write.
+//! A [`CallSlot`] in a memory-mapped file. It outlives the process, and writing it needs no system
+//! call.
 
 use std::fs::File;
 use std::io::{Read, Seek, Write};
@@ -15,7 +16,7 @@ const BYTES: NonZero<usize> = NonZero::new(size_of::<CallSlot>()).unwrap();
 pub(super) struct CrashMarker(&'static CallSlot);
 
 impl CrashMarker {
-    /// A full or broken disk gives one that is only in memory.
+    /// If the disk is full or broken, the marker is kept only in memory.
     pub(super) fn open(folder: &Path) -> Self {
         Self(map(folder).unwrap_or_else(|error| {
             tracing::warn!(
@@ -42,7 +43,8 @@ fn map(folder: &Path) -> std::io::Result<&'static CallSlot> {
     let path = folder.join("running-call");
     let mut file =
         File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    // Written out in full, so that a lack of space shows here and not as a fault later.
+    // Write the whole file now, so that a full disk shows as an error here and not as a signal
+    // later.
     let mut content = Vec::new();
     file.read_to_end(&mut content)?;
     content.resize(BYTES.get(), 0);

@@ -1,12 +1,13 @@
-//! Outliving application code.
+//! Protects the worker from application code that hangs or crashes.
 //!
-//! The engine thread notes which call it is running (`monitor`). If that call runs too long or takes
-//! too much memory, the `watchdog` sees it; if it faults, aborts or exits, a trap (`crash_handlers`) holds the
-//! thread and tells the watchdog. The watchdog appends an accusation to the control log, and only
-//! then starts the program afresh in the same process, so the next view already has a ruling.
-//! Nothing can catch SIGKILL, so for that the next start finds a `crash_marker`.
+//! The engine thread records which call it is running (`monitor`). If that call runs too long or
+//! takes too much memory, the `watchdog` notices. If it faults, aborts or exits, a handler
+//! (`crash_handlers`) suspends the thread and tells the watchdog. The watchdog appends a crash
+//! report to the control log, and only then restarts the program in the same process. So the next
+//! view already has a quarantine decision. SIGKILL cannot be caught, so the next start finds the
+//! call in a `crash_marker` instead.
 //!
-//! Left out: isolation. Code that corrupts the worker's memory without faulting is not caught.
+//! This is not isolation. Code that corrupts the worker's memory without faulting is not caught.
 
 mod crash_handlers;
 mod crash_marker;
@@ -37,27 +38,27 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, clap::Args)]
 pub(super) struct Limits {
-    /// The processor time, or sleep, after which one call counts as never returning
+    /// The CPU time plus sleep after which a call counts as hung
     #[arg(long, env = "EPOCHWRIGHT_CALL_TIME", default_value = "2s", value_name = "DURATION")]
     call_time: humantime::Duration,
     /// How much the worker's memory may grow during one call
     #[arg(long, env = "EPOCHWRIGHT_CALL_MEMORY", default_value_t = 1024, value_name = "MIB")]
     call_memory: u64,
-    /// Make one run in this many twice, to find non-deterministic code; 0 for none
+    /// Run one in this many transactions twice, to detect non-deterministic code; 0 turns this off
     #[arg(long, env = "EPOCHWRIGHT_REPEAT_ONE_IN", default_value_t = 997, value_name = "RUNS")]
     repeat_one_in: u32,
 }
 
-/// The call that is running. Only the engine thread writes it, so plain stores do.
+/// The call that is running. Only the engine thread writes it, so relaxed stores are enough.
 #[derive(Default)]
 #[repr(C)]
 struct CallSlot {
-    /// The low half, then the high one.
+    /// The request's hash: the low half, then the high half.
     request: [AtomicU64; 2],
-    /// Out of range if it is unknown.
+    /// The function's ID, or a value out of range if it is unknown.
     function: AtomicU64,
     view: AtomicU64,
-    /// 0 between runs. Otherwise the run's number, above two bits for its standing.
+    /// 0 between runs. Otherwise the run's number, shifted above two flag bits.
     run: AtomicU64,
 }
 
@@ -100,7 +101,7 @@ pub(super) struct CallGuard {
 }
 
 impl CallGuard {
-    /// First reports the call, if any, that was running when the last process here was killed.
+    /// First reports the call, if any, that was running when the previous process was killed.
     pub(super) async fn new(
         worker: String,
         limits: Limits,
@@ -150,5 +151,5 @@ async fn accuse(log: &dyn Log, accusation: Accusation) {
     }
     let Accusation { request, offence, on_trial, .. } = accusation;
     let request = format_args!("{:016x}", request.0 as u64);
-    tracing::warn!(%request, ?offence, on_trial, "accused the call that this worker was running");
+    tracing::warn!(%request, ?offence, on_trial, "reported the call that this worker was running");
 }

@@ -1,5 +1,5 @@
-//! The engine thread's part: it notes which call is running, raises the alarm about non-deterministic
-//! code, and keeps the application's panics from flooding the log.
+//! The engine thread's part of the guard. It records which call is running, reports
+//! non-deterministic code, and limits how often the application's panics are logged.
 
 use std::cell::Cell;
 use std::sync::Arc;

@@ -1,8 +1,9 @@
-//! The thread that times each call, and replaces the process when one offends.
+//! The thread that times each call, and restarts the process when a call exceeds a limit or
+//! crashes.
 //!
-//! A call is charged the engine thread's processor time, and a tick for each time that the thread is
-//! seen asleep. A thread that is stopped, starved or waiting for a page is neither running nor
-//! asleep, and a frozen watchdog counts no ticks. So the time on the wall convicts nobody.
+//! A call is charged the engine thread's CPU time, plus one tick each time that the thread is seen
+//! asleep. A thread that is stopped, starved or waiting for a page is neither running nor asleep,
+//! and a frozen watchdog counts no ticks. So wall-clock time alone never gets a call reported.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -23,12 +24,12 @@ const TICK: Duration = Duration::from_millis(25);
 /// An accusation that is lost is made again by the call's next victim.
 const ACCUSATION_PATIENCE: Duration = Duration::from_secs(2);
 
-/// What the kernel says about the engine's thread.
+/// The kernel's statistics of the engine thread.
 #[derive(Clone, Copy)]
 struct Usage {
     is_asleep: bool,
     cpu: Duration,
-    /// Of the whole process.
+    /// The resident memory of the whole process.
     resident_bytes: u64,
 }
 
@@ -63,7 +64,7 @@ fn watch(guard: &CallGuard, stat: &File) -> (Running, Offence) {
             slow_run = None;
             continue;
         }
-        // The reading is this run's only if the run is still going on afterwards.
+        // The reading belongs to this run only if the run is still going afterwards.
         let usage = Usage::read(stat).filter(|_| guard.slot.read() == Some((run, running)));
         let Some(usage) = usage else { continue };
         let SlowRun { opening, slept, is_reported } = slow_run.get_or_insert(SlowRun {
@@ -93,12 +94,12 @@ fn watch(guard: &CallGuard, stat: &File) -> (Running, Offence) {
     }
 }
 
-/// A thread cannot be stopped from outside, but the whole program can be replaced. The process ID
-/// stays, so this needs no supervisor.
+/// Reports the call and restarts the program, because a thread cannot be stopped from outside. The
+/// process ID stays the same, so no supervisor is needed.
 fn report_and_restart(guard: Arc<CallGuard>, running: Running, offence: Offence) {
     let accusation = guard.slot.accusation(running, offence, &guard.worker);
     let (done, accused) = mpsc::channel();
-    // On a thread of its own, since the call may hold any lock.
+    // Report on a new thread, because the call may hold any lock.
     let accuser = Arc::clone(&guard);
     let _ = thread::Builder::new().spawn(move || {
         accuser.runtime.block_on(accuse(&*accuser.log, accusation));
@@ -109,14 +110,15 @@ fn report_and_restart(guard: Arc<CallGuard>, running: Running, offence: Offence)
     replace_process()
 }
 
-/// Starts the program again with the same arguments. To the cluster that is a crash.
+/// Restarts the program with the same arguments. The cluster sees that as a crash.
 pub(in crate::worker) fn replace_process() -> ! {
-    // The link works even if the file has been replaced, but it renames the process.
+    // `/proc/self/exe` works even if the file was replaced, but it changes the process's name, so
+    // it is the fallback.
     let program = std::env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
     let mut words = std::env::args_os();
     let error = command.arg0(words.next().unwrap_or_default()).args(words).exec();
-    tracing::error!(%error, "cannot start this worker afresh");
+    tracing::error!(%error, "cannot restart this worker");
     std::process::abort();
 }
 

@@ -1,4 +1,5 @@
-//! A worker's dealings with the snapshot store: loads, saves, old replies, large values, compaction and clean-up.
+//! A worker's operations on the snapshot store: loads, saves, cold reply lookups, large values,
+//! compaction and clean-up.
 
 mod paced_store;
 mod pacer;
@@ -34,7 +35,7 @@ pub(super) struct Storage {
     store: Arc<dyn ObjectStore>,
     snapshots: VerifiedSnapshots,
     links: Links,
-    /// Of the newest view.
+    /// The members of the newest view.
     members: Arc<[Member]>,
     inbox: Inbox,
     retry: Retry,
@@ -42,13 +43,13 @@ pub(super) struct Storage {
     preload_rate: f64,
     metrics: Metrics,
     progress: ProgressCounter,
-    /// This view's.
+    /// The saver of the current view, and its queue.
     saver: Option<(Task, mpsc::Sender<Snapshot>)>,
     /// Tells the saver that it has work.
     needed: Arc<Notify>,
-    /// The engine bounds how many it asks for.
+    /// The engine bounds the number of open lookups.
     recalls: Option<mpsc::UnboundedSender<Recall>>,
-    /// The worker bounds these.
+    /// The worker bounds the number of open fetches.
     fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
     loads: Vec<Task>,
     preload: Option<Task>,
@@ -92,8 +93,8 @@ impl Storage {
         }
     }
 
-    /// Asks whether the store answers at all. `store` is a client of its own, since reads that are
-    /// stuck on one replica can fill the queue of the other.
+    /// Returns a probe that checks whether the store answers at all. `store` must be a separate
+    /// client, because reads that are stuck on one replica can fill the main client's queue.
     pub(super) fn probe(
         &self,
         store: Arc<dyn ObjectStore>,
@@ -133,7 +134,8 @@ impl Storage {
             let saver = Saver { view, pacer, retry, metrics, inbox };
             let serving = async {
                 let snapshots = retry.until_available(|| snapshots.get(&saver.view)).await?;
-                // Every member reads manifests to resume, which would delay the loads that all wait for.
+                // Resume only when needed. Resuming reads manifests, which would delay the loads
+                // that all workers wait for.
                 needed.notified().await;
                 let resume = || snapshots.resume(&saver.view, me, from.as_ref());
                 let writer = retry.until_available(resume).await?;
@@ -150,7 +152,7 @@ impl Storage {
 
     pub(super) fn save(&self, snapshot: Snapshot) {
         let (_, queue) = self.saver.as_ref().expect("a view opens its snapshots before it saves");
-        // It is closed if the saver found damage, which the worker is about to hear.
+        // The queue is closed if the saver found corruption, which the worker is about to be told.
         let is_full = matches!(queue.try_send(snapshot), Err(mpsc::error::TrySendError::Full(_)));
         assert!(!is_full, "two checkpoints in flight");
         self.needed.notify_one();
@@ -190,7 +192,7 @@ impl Storage {
                         progress.attempt(&snapshots).load_without_values(from, &part).await
                     };
                     let direct = || async { load(snapshots.get(&from.view).await?.clone()).await };
-                    // Only what the store itself says can show that a snapshot is damaged.
+                    // Only a direct read from the store can show that a snapshot is corrupt.
                     let loaded = match OptionFuture::from(sharing.clone().map(&load)).await {
                         Some(Ok(partitions)) => Ok(partitions),
                         _ => retry.until_available(direct).await,
@@ -222,7 +224,7 @@ impl Storage {
 
     pub(super) fn catch_up(&mut self, ticket: u64, to: Vec<Checkpoint>, held: Vec<Partition>) {
         let (snapshots, retry) = (self.snapshots.clone(), self.retry);
-        // A view may have claimed the preload, and be waiting for this.
+        // A view may have claimed the preload and be waiting for this, so report progress.
         let progress = LoadProgress::new(&self.progress);
         self.prepare(ticket, async move {
             let ids = Vec::from_iter(held.iter().map(Partition::id));
@@ -252,7 +254,7 @@ impl Storage {
         self.inbox.runtime().spawn_blocking(|| drop(partitions));
     }
 
-    /// Does nothing while the last clean-up is still going on.
+    /// Starts a clean-up, unless the previous one is still running.
     pub(super) fn clean(&mut self, oldest_kept: Checkpoint) {
         if self.clean.as_ref().is_some_and(|clean| !clean.is_finished()) {
             return;
@@ -262,13 +264,15 @@ impl Storage {
             match async { snapshots.get(&oldest_kept.view).await?.clean(&oldest_kept).await }.await
             {
                 Ok(cleaned) => metrics.cleaned(cleaned.bytes + cleaned.kept_bytes),
-                Err(error) => tracing::warn!(%error, "cannot clean the store for now"),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot clean the store; will try again later")
+                }
             }
         }));
     }
 }
 
-/// Snapshots that cannot be used until the store is known to be this cluster's.
+/// Gives access to the snapshots only after verifying that the store belongs to this cluster.
 #[derive(Clone)]
 struct VerifiedSnapshots {
     snapshots: Snapshots,

@@ -1,8 +1,8 @@
-//! A store that is read slowly, for a preload.
+//! A store whose reads are rate-limited, for preloads.
 //!
-//! Nobody waits for a preload, but at full speed it takes the disks, the network and the cores that
-//! calls need. The rate grows as it goes on, so that a state of any size is in before a coordinator
-//! loses patience.
+//! No call waits for a preload, but at full speed it would take the disks, network and CPU that
+//! calls need. The rate grows over time, so that state of any size is loaded before the
+//! coordinator's timeout.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -68,7 +68,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn reads_take_turns_that_get_shorter() {
-        // Each read is a second's worth at the first rate.
+        // Each read takes one second at the initial rate.
         for (reads, seconds) in [(4, 2), (500, 108)] {
             let paced = PacedStore::new(Arc::new(MemoryStore::default()), 100.0);
             join_all((0..reads).map(|_| paced.get("a", Part::Range(0..100)))).await;

@@ -1,8 +1,8 @@
 //! Spreads a cluster's writes to the store over time.
 //!
-//! Workers move in lockstep, so left alone they would all write at the same moment. Where the store
-//! shares disks or a network with the log, every append waits behind such a burst. So
-//! they take turns, without a word between them: first at a checkpoint, and then at merging.
+//! Workers run in lockstep, so without pacing they would all write at the same moment. If the store
+//! shares disks or a network with the log, every append would wait behind that burst. So workers
+//! take turns, by their index and without communicating, both for checkpoints and for compaction.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,12 +48,12 @@ pub(super) struct Pacer {
     workers: u16,
     most_compaction_bytes: f64,
     least_bytes: f64,
-    /// The rate that ends this job's sweep in time.
+    /// The rate at which this job, if it is a minor compaction, finishes in time.
     minor_rate: f64,
-    /// When the last checkpoint came, and the bytes a second that checkpoints have lately had.
+    /// The time of the last checkpoint, and the recent checkpoint rate in bytes per second.
     recent: Arc<Mutex<(Instant, f64)>>,
     slowdown: Arc<Mutex<f64>>,
-    /// The slots before this are taken.
+    /// The slots before this time are taken.
     free_from: Arc<Mutex<Instant>>,
 }
 
@@ -71,9 +71,10 @@ impl Pacer {
         }
     }
 
-    /// After a stall of the store, the next checkpoint holds all that ran meanwhile. Its turns then
-    /// include the encoding, and are spread over a part of the time that it covers. That is for
-    /// the sake of calls, so it must not bring their refusal nearer, or prolong it.
+    /// How long to wait before encoding a checkpoint. After a store stall, the next checkpoint
+    /// holds everything that ran meanwhile. The workers then also take turns to encode it, spread
+    /// over part of the time that it covers. The delay exists to protect calls, so `leeway` keeps
+    /// it from causing or prolonging their refusal.
     pub(super) fn before_encoding(&self, bytes: usize, leeway: Duration) -> Duration {
         let covered = self.recent.lock().0.elapsed();
         let turns = (covered.min(leeway) / LATE_TURNS_PART).saturating_sub(TURNS);
@@ -107,15 +108,17 @@ impl Pacer {
         Self { minor_rate: bytes as f64 / MAX_SWEEP_TIME.as_secs_f64(), ..self.clone() }
     }
 
-    /// When a compaction may begin. Every worker finds its own due at the same checkpoint.
+    /// When a compaction may begin. The time is random, because all workers' compactions become due
+    /// at the same checkpoint.
     pub(super) fn before_merging(&self, bytes: u64) -> Instant {
         self.slot_after(self.rest(bytes).mul_f64(rand::random()))
     }
 
-    /// When a compaction may go on, having read so much.
+    /// When a compaction may continue after reading `bytes`.
     pub(super) fn after_merging(&self, bytes: u64) -> Instant {
         let rest = self.rest(bytes).mul_f64(rand::random_range(0.5..1.5));
-        // Slots are half a round late on average, and too few for a rate above one step a round.
+        // A slot adds half a round of delay on average, so rates above one step per round do not
+        // use slots.
         rest.checked_sub(ROUND / 2).map_or(Instant::now() + rest, |rest| self.slot_after(rest))
     }
 
@@ -129,7 +132,7 @@ impl Pacer {
     }
 
     /// Takes this worker's first free slot. Rounds are counted from the last checkpoint, which is
-    /// the one moment that all workers share.
+    /// the only point in time that all workers share.
     fn slot_after(&self, rest: Duration) -> Instant {
         let place = f64::from(self.me) / f64::from(self.workers);
         let first = self.recent.lock().0 + FIRST_SLOT + (ROUND - FIRST_SLOT).mul_f64(place);
@@ -155,7 +158,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_sweep_that_is_behind_takes_no_longer_unless_the_operator_limits_it() {
+    async fn a_minor_compaction_that_is_behind_takes_no_longer_unless_the_operator_limits_it() {
         let rest = |limit| Pacer::new(0, 96, limit).for_minor(6_000_000).rest(6_000_000);
         assert_eq!([f64::INFINITY, 1e6].map(rest), [MAX_SWEEP_TIME, Duration::from_secs(6)]);
     }

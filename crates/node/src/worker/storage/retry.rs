@@ -1,4 +1,4 @@
-//! Waiting out a store that is away.
+//! Retries operations while the store is unavailable.
 
 use std::time::{Duration, Instant};
 
@@ -7,12 +7,12 @@ use tokio::time::sleep;
 
 const COMPLAINT_GAP: Duration = Duration::from_secs(5);
 
-/// The pause between attempts.
+/// A retry policy: the pause between attempts.
 #[derive(Clone, Copy)]
 pub(super) struct Retry(pub(super) Duration);
 
 impl Retry {
-    /// Tries until the store gives an answer, good or bad.
+    /// Retries `attempt` until it succeeds or fails permanently.
     pub(super) async fn until_available<T, F>(self, attempt: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,

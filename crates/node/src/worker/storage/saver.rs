@@ -1,5 +1,5 @@
-//! Stores one view's snapshots, compacts them as they pile up, and finds old replies and large values
-//! in them.
+//! Stores one view's snapshots and compacts them. It also looks up cold replies and large values in
+//! them.
 
 use std::time::{Duration, Instant};
 
@@ -46,7 +46,7 @@ impl Saver {
         batches.map(Ok).try_for_each_concurrent(BATCHES_AT_ONCE, &seek).await
     }
 
-    /// Each request is a value, and whether to bring its neighbours.
+    /// Fetches large values. Each request names a value, and whether to fetch its neighbours too.
     pub(super) async fn fetch(
         &self,
         writer: &Writer,

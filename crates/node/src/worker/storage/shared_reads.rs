@@ -1,7 +1,7 @@
-//! Both ends of a [`SharedRead`]: asking another worker for bytes of the store, and answering.
+//! Both ends of a [`SharedRead`], in which one worker reads bytes from the store for another.
 //!
 //! A connection carries many requests at once, and their answers in the same order. An empty answer
-//! is a refusal. After a refusal or any failure, the worker that asked reads the store itself.
+//! is a refusal. After a refusal or any failure, the requesting worker reads from the store itself.
 
 use std::collections::HashMap;
 use std::io;
@@ -51,7 +51,8 @@ impl Peers {
         Self { links, members, connections: Mutex::default() }
     }
 
-    /// Multiples of the golden ratio spread neighbours, who fail together, evenly over the view.
+    /// Chooses the worker that reads for `owner`. Golden-ratio hashing spreads neighbouring owners,
+    /// which tend to fail together, evenly over the view.
     fn reader_for(&self, owner: WorkerIndex) -> &Member {
         let fraction = usize::from(owner.wrapping_add(1).wrapping_mul(0x9e37));
         &self.members[(fraction * self.members.len()) >> WorkerIndex::BITS]
@@ -115,7 +116,7 @@ pub(in crate::worker) struct SpanCache {
     store: Arc<dyn ObjectStore>,
     runtime: Handle,
     spans: Arc<Mutex<HashMap<(String, Part), Span>>>,
-    /// In bytes.
+    /// Bounds the cached bytes.
     permits: Arc<Semaphore>,
 }
 
@@ -125,7 +126,7 @@ impl SpanCache {
         Self { store, runtime, spans: Arc::default(), permits }
     }
 
-    /// Lasts until the other worker's load is over.
+    /// Serves requests until the other worker's load has finished.
     pub(in crate::worker) async fn serve(&self, link: Link) -> io::Result<()> {
         let (mut outgoing, requests) = Framed::new(link, LengthDelimitedCodec::new()).split();
         let answers = requests.map_ok(|frame| async move {
