@@ -30,4 +30,4 @@ Later it ran three times more at fixed rates, for 3 s each,
 in alternation with PostgreSQL and commit 9f6cc99. `sale` had a
 p99 of 73 to 109 ms at 700 a second, and 85 to 129 ms at 1,000. `all-buy` with one promoter had 99 to
 169 ms at 1,000, and 175 to 315 ms at 1,500. So both limits lie near 700 to 1,000, and the table's
-three digits say more than we know. [Longer runs](../docs/benchmarks/one-machine.md#in-alternation) came later still.
+three digits say more than we know. [Longer runs](earlier-figures.md#in-alternation) came later still.

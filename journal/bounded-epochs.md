@@ -104,6 +104,6 @@ The first row's `best-available` had 8 workers and 2,000 calls an epoch, and the
 - **On one machine, fewer steps gained nothing.** Before [previews](previews.md), 9690e8b was slower than cb628a7 in three rounds:
   the sale's p99 was 56 to 64 ms against 50, and `all-buy`'s 59 to 92 against 50 to 59. The engine's critical path was the same
   as before, and that commit also has keyed hashes, separate stacks and the latency histograms, so we do not know which to blame.
-  With previews, [every load's median p50 is lower](../docs/benchmarks/one-machine.md#bounded-epochs-in-turns-with-cb628a7) than cb628a7's.
+  With previews, [every load's median p50 is lower](earlier-figures.md#bounded-epochs-in-turns-with-cb628a7) than cb628a7's.
 - **The steps are now only a third of a call.** The sale takes 0.7 of its old time, where the aim was 0.6. The next gains are
   in the log: a preview waits about 3 ms for its record to be formed, and one stalled append holds a whole epoch's replies.

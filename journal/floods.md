@@ -5,7 +5,7 @@ This describes the code up to 4f644d1. See [one controller for overload](overloa
 Calls to an entity that is offered ten times what it can do must at most double the p99 of other calls.
 [Windows at the gateway](peak.md#a-crowd-at-one-entity) once achieved that. After the sale had been tuned they
 did not: beside 2,000,000 calls a second to one floor, 20,000 transfers a second went from about 27 ms to 148, 155
-and 165. Figures here are single runs of 8 to 15 s on 8 workers; [the final ones](../docs/benchmarks/one-machine.md#bad-neighbours-overload-and-light-load) are apart.
+and 165. Figures here are single runs of 8 to 15 s on 8 workers; [the final ones](earlier-figures.md#bad-neighbours-overload-and-light-load) are apart.
 
 ## What it was
 

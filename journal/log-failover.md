@@ -90,7 +90,7 @@ was tried, and nothing here was run on separate machines.
 ## Measured again
 
 This is with late records in the cut, on a 32-core VM that compilers and tests kept at a load of 40 to 145.
-[The figures](../docs/benchmarks/failures.md#at-250000-calls-a-second) for a killed, frozen or cut-off node are now all under 1 s, one of them barely.
+[The figures](earlier-figures.md#at-250000-calls-a-second) for a killed, frozen or cut-off node are now all under 1 s, one of them barely.
 We traced three kills of the active controller, at 20,000 calls a second:
 
 | | ms |

@@ -1,6 +1,6 @@
 # Noise or regression
 
-The first round of final figures for 9d3066f was [far worse](../docs/benchmarks/one-machine.md#on-a-busy-host) than those of b1fe1d2. The baseline
+The first round of final figures for 9d3066f was [far worse](earlier-figures.md#on-a-busy-host) than those of b1fe1d2. The baseline
 was slow too, but we had just changed [the gateway](floods.md#one-verdict-for-all-gateways), and had blamed the host before without showing it.
 So the two commits took turns, and this time we recorded the processor time that the host took from the machine (`st` in `vmstat`).
 

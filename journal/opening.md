@@ -48,7 +48,7 @@ seconds of CPU time.
 | the sale with 9M fans, after idling | 70\*, 52, 63 | 74, **110**\*, **135**\* |
 | skewed transfers, at most a second after set-up on a new cluster | **1,008**\*, **151**, **151** | **111**, **717**\*, 99\* |
 
-[Later runs against cb628a7](../docs/benchmarks/one-machine.md#a-sale-opens-and-a-worker-freezes) met the aim for the sale, and missed it once of three for the transfers, at 129 ms.
+[Later runs against cb628a7](earlier-figures.md#a-sale-opens-and-a-worker-freezes) met the aim for the sale, and missed it once of three for the transfers, at 129 ms.
 
 ## Wrong guesses, and what is left
 

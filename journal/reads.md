@@ -42,7 +42,7 @@ and in the end quarantined. Now a read loses its strikes with the first attempt 
 ## What is left
 
 - A read still needs the log's majority, and its reply waits for a cut. Beside calls that cut first waits for their input's append, so
-  [a read is at most a fifth quicker than a call](../docs/benchmarks/one-machine.md#reads). An earlier cut would do, if it said which step worker 0
+  [a read is at most a fifth quicker than a call](earlier-figures.md#reads). An earlier cut would do, if it said which step worker 0
   had received before appending it. We have not built that.
 - Very large reads do badly in overload. Offered 400 a second of 5,000 wallets each, four workers answered 57. We have not profiled that.
 - Reads are not throttled by flow. A gateway holds 200,000, a worker gives them 4 ms after each step and queues 8 MiB, and the rest get `retry`.

@@ -32,7 +32,7 @@ ended, [within limits](#which-alarms-count). All the numbers are in `crates/clus
 
 ## Measured
 
-[On one machine](../docs/benchmarks/failures.md#a-worker-that-freezes-or-is-slow) the minute's p99 is now 53 to 69 ms, and the pause 217 to 302.
+[On one machine](earlier-figures.md#a-worker-that-freezes-or-is-slow) the minute's p99 is now 53 to 69 ms, and the pause 217 to 302.
 About 100 ms of that is detection, and 5 the view's append. The rollback takes 11 to 20 ms, the heirs' load 55 to 90 more, and the redo
 and replay 1 to 46. That leaves over 100 ms unexplained in the run that froze the first worker. We suspect its successor's first append.
 

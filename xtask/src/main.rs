@@ -5,6 +5,7 @@ mod chart;
 mod compare;
 mod figures;
 mod large;
+mod links;
 mod mutants;
 mod product;
 mod python;
@@ -41,6 +42,8 @@ enum Task {
     Chart(chart::Chart),
     /// Check what an application gets with no features: its lints, rustdoc and dependencies
     Product,
+    /// Check the links in all documents
+    Links,
     /// Install the Python package into .venv, and run only its checks
     Python,
     /// Follow docs/guide/tutorial.md in an empty folder
@@ -62,6 +65,7 @@ fn main() -> anyhow::Result<()> {
     match task {
         Task::Test { quick } => test(quick),
         Task::Product => product::check(),
+        Task::Links => links::check(),
         Task::Python => python::test(false),
         Task::Tutorial => python::install().and_then(|_| tutorial::follow()),
         Task::Mutants => mutants::run(),
@@ -80,6 +84,7 @@ fn test(quick: bool) -> anyhow::Result<()> {
     require_component("fmt", "rustfmt")?;
     require_component("clippy", "clippy")?;
     cargo("fmt --all --check")?;
+    links::check()?;
     cargo("clippy --workspace --all-targets --locked -- -D warnings")?;
     product::check()?;
     // Cargo runs one test program at a time, so only tests within a program compete.

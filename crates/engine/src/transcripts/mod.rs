@@ -231,6 +231,7 @@ macro_rules! transcripts {
 
 transcripts! {
     sale
+    repair
     repeat
     chain
     conflict
