@@ -17,7 +17,7 @@ COMMAND = str(Path(sys.executable).with_name("epochwright"))
 LARKSPUR = Path(__file__).parent.parent / "examples" / "larkspur.py"
 #: The Rust version, whose `bench` loads and checks the Python one. `cargo xtask python` builds it.
 TOOLS = Path(os.environ.get("CARGO_TARGET_DIR", LARKSPUR.parents[2] / "target"), "debug/larkspur")
-PATIENCE = 120
+TIMEOUT = 120
 
 
 def run(*words: object, program: object = COMMAND) -> subprocess.CompletedProcess[str]:
@@ -26,7 +26,7 @@ def run(*words: object, program: object = COMMAND) -> subprocess.CompletedProces
 
 
 def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + TIMEOUT
     while not condition():
         assert time.monotonic() < deadline, "waited in vain"
         time.sleep(0.05)
@@ -68,7 +68,7 @@ def up(app: Path, folder: Path, *more: str) -> Iterator[Cluster]:
             supervisor.terminate()
             supervisor.wait()
             for node in cluster.revived if cluster else []:
-                node.wait(PATIENCE)
+                node.wait(TIMEOUT)
 
 
 def free_port() -> int:

@@ -10,10 +10,10 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Page, expect, sync_playwright
 
-from cluster import LARKSPUR, PATIENCE, TOOLS, Cluster, up
+from cluster import LARKSPUR, TIMEOUT, TOOLS, Cluster, up
 
 pytestmark = pytest.mark.slow
-expect.set_options(timeout=PATIENCE * 1000)
+expect.set_options(timeout=TIMEOUT * 1000)
 
 
 @pytest.fixture

@@ -55,14 +55,14 @@ const MUTANTS: &[Mutant] = &[
     Mutant {
         bug: "a worker that hears from its hub stops reading the control log",
         edits: &[(
-            "cluster/src/worker/relay.rs",
+            "cluster/src/worker/control_relay.rs",
             "from: cx.history.next_offset()",
             "from: cx.history.next_offset() + (u64::from(slowly) << 40)",
         )],
     },
     Mutant {
         bug: "a cut does not wait for its input to be in the log",
-        edits: &[("cluster/src/worker/epoch/scribe.rs", ".all(|shard| self.reports", ".take(1).all(|shard| self.reports")],
+        edits: &[("cluster/src/worker/epoch/cut_writer.rs", ".all(|shard| self.reports", ".take(1).all(|shard| self.reports")],
     },
     Mutant {
         bug: "any record from the log is taken for the one that was previewed",
@@ -86,11 +86,11 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a reader's lost report is never sent again",
-        edits: &[("cluster/src/worker/epoch/intake.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
+        edits: &[("cluster/src/worker/epoch/input_reader.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
     },
     Mutant {
         bug: "a call is set aside without a trial",
-        edits: &[("cluster/src/health/docket.rs", "if *on_trial && earlier.is_some() && ", "if ")],
+        edits: &[("cluster/src/health/quarantine.rs", "if *is_isolated_retry && earlier.is_some() && ", "if ")],
     },
     Mutant {
         bug: "a preload that lags skips a checkpoint",
@@ -110,27 +110,27 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a checkpoint is announced before every part is stored",
-        edits: &[("cluster/src/worker/checkpoint/cadence.rs", "saved == workers", "saved > workers / 2")],
+        edits: &[("cluster/src/worker/checkpoint/schedule.rs", "saved == workers", "saved > workers / 2")],
     },
     Mutant {
         bug: "a view rests before its last checkpoint is announced",
-        edits: &[("cluster/src/worker/checkpoint/cadence.rs", " && self.flight.is_none()", "")],
+        edits: &[("cluster/src/worker/checkpoint/schedule.rs", " && self.flight.is_none()", "")],
     },
     Mutant {
         bug: "the input is trimmed past the checkpoint",
         edits: &[(
             "cluster/src/worker/checkpoint/history.rs",
-            "self.counted(checkpoint.epoch)?",
+            "self.accepted(checkpoint.epoch)?",
             "self.cuts.back()?",
         )],
     },
     Mutant {
         bug: "survivors do not roll back",
-        edits: &[("cluster/src/worker/checkpoint/holdings.rs", "cx.engine.roll_back(base);", "")],
+        edits: &[("cluster/src/worker/checkpoint/owned_partitions.rs", "cx.engine.roll_back(base);", "")],
     },
     Mutant {
         bug: "a leg is redone though another view's attempt at its epoch counted",
-        edits: &[("cluster/src/worker/checkpoint/trail.rs", "it.cut().view == author.0", "true")],
+        edits: &[("cluster/src/worker/checkpoint/redo_log.rs", "it.cut().view == author.0", "true")],
     },
     Mutant {
         bug: "a redo forgets the deferred calls",
@@ -146,7 +146,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "spilled writes are redone as another worker's",
-        edits: &[("cluster/src/worker/recovery/redo.rs", "cx.trails.extend(author, leg)", "cx.trails.extend((author.0, authors[0].1), leg)")],
+        edits: &[("cluster/src/worker/recovery/redo.rs", "cx.redo_logs.extend(author, entry)", "cx.redo_logs.extend((author.0, authors[0].1), entry)")],
     },
     Mutant {
         bug: "damaged writes are redone",
@@ -166,19 +166,19 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the plan does not say which calls were dropped",
-        edits: &[("engine/src/epoch/admission.rs", "{ directions.drops(order) }", "{ maybe_old }")],
+        edits: &[("engine/src/epoch/dedup.rs", "{ directives.drops(order) }", "{ maybe_old }")],
     },
     Mutant {
         bug: "an ID stays cleared after its call has run",
-        edits: &[("engine/src/epoch/admission.rs", "door.recalls.end_clearance(id);", "")],
+        edits: &[("engine/src/epoch/dedup.rs", "options.lookups.end_clearance(id);", "")],
     },
     Mutant {
         bug: "a write that repeats a value still in the store counts in the digest",
-        edits: &[("engine/src/model/large/mod.rs", "self.summary() == other.summary()", "false")],
+        edits: &[("engine/src/model/large/mod.rs", "self.value_id() == other.value_id()", "false")],
     },
     Mutant {
         bug: "a load that did not fit in memory is never tried again",
-        edits: &[("cluster/src/worker/room.rs", "holdings.ask_for_lacking(cx);", "")],
+        edits: &[("cluster/src/worker/memory_guard.rs", "owned_partitions.ask_for_lacking(cx);", "")],
     },
     Mutant {
         bug: "a value is dropped before its checkpoint is announced",
@@ -192,7 +192,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a value from the store fills a cell whatever its hash",
-        edits: &[("engine/src/model/large/cache.rs", " && large.summary() == found.summary", "")],
+        edits: &[("engine/src/model/large/cache.rs", " && large.value_id() == found.value_id", "")],
     },
     Mutant {
         bug: "a value is sought in the oldest segment first",
@@ -211,12 +211,12 @@ const MUTANTS: &[Mutant] = &[
         edits: &[(
             "engine/src/state/partition/entries.rs",
             "([FIELD, ..], _) => {}",
-            "([FIELD, ..], _) | ([SUMMARY, ..], Some(_)) => {}",
+            "([FIELD, ..], _) | ([VALUE_ID, ..], Some(_)) => {}",
         )],
     },
     Mutant {
         bug: "a failed append is never repeated",
-        edits: &[("cluster/src/worker/epoch/scribe.rs", "if attempt == self.attempt", "if false")],
+        edits: &[("cluster/src/worker/epoch/cut_writer.rs", "if attempt == self.attempt", "if false")],
     },
     Mutant {
         bug: "only the last step is sent again on a new link",
@@ -240,7 +240,7 @@ const ADDITION_MUTANTS: &[Mutant] = &[
                 "cluster/src/worker/epoch/running.rs",
                 "let outcome = Unconfirmed::new(",
                 "let mut report = report;
-                 if agenda.shards.is_empty() && report.finished == 0 && self.unconfirmed.is_empty() && cx.history.last_cut().is_some_and(|it| it.epoch + 1 == epoch) {
+                 if status.shards.is_empty() && report.finished == 0 && self.unconfirmed.is_empty() && cx.history.last_cut().is_some_and(|it| it.epoch + 1 == epoch) {
                      cx.effects.push_back(Effect::Reply(super::Replies(std::mem::take(&mut report.replies), epoch)));
                  }
                  let outcome = Unconfirmed::new(",
@@ -269,7 +269,7 @@ const ADDITION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a deferred call outlives its ID",
-        edits: &[("engine/src/epoch/admission.rs", "Fate::Shed | Fate::Deferred(..) if", "Fate::Shed if")],
+        edits: &[("engine/src/epoch/dedup.rs", "Disposition::Shed | Disposition::Deferred(..) if", "Disposition::Shed if")],
     },
     Mutant {
         bug: "a reply is forgotten by the time of a checkpoint that may not count",
@@ -316,7 +316,7 @@ const DETECTION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a prober that hears a worker does not clear it",
-        edits: &[("cluster/src/coordinator/checks.rs", "lasted.min(report.silence + standing.unheard_for(prober))", "lasted")],
+        edits: &[("cluster/src/coordinator/checks.rs", "lasted.min(report.silence + health.unheard_for(prober))", "lasted")],
     },
     Mutant {
         bug: "a coordinator that hears a minority evicts quickly",
@@ -324,7 +324,7 @@ const DETECTION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a recovering worker is evicted quickly",
-        edits: &[("cluster/src/coordinator/roll.rs", "(activity == Activity::Running)", "true")],
+        edits: &[("cluster/src/coordinator/heartbeats.rs", "(activity == Activity::Running)", "true")],
     },
     Mutant {
         bug: "stalls do not lengthen timeouts",
@@ -340,7 +340,7 @@ const DETECTION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "the crew of a silent hub go on reading the control log slowly",
-        edits: &[("cluster/src/worker/relay.rs", "hub.incarnation == peer", "false")],
+        edits: &[("cluster/src/worker/control_relay.rs", "hub.incarnation == peer", "false")],
     },
     Mutant {
         bug: "an eviction that brought cuts back delays finding a cut from the log",
@@ -352,11 +352,11 @@ const DETECTION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a slow sprint is not compared with new sprints of the others",
-        edits: &[("cluster/src/health/liveness.rs", " || self.is_sprint_wanted", "")],
+        edits: &[("cluster/src/health/liveness.rs", " || self.is_cpu_probe_wanted", "")],
     },
     Mutant {
         bug: "a starved engine does not start a sprint",
-        edits: &[("cluster/src/health/liveness.rs", "self.starved > self.sprint_began ||", "")],
+        edits: &[("cluster/src/health/liveness.rs", "self.starved > self.cpu_probe_began ||", "")],
     },
     Mutant {
         bug: "a worker that wakes from a pause waits for its next heartbeat",
@@ -368,7 +368,7 @@ const DETECTION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a spare waits for a young checkpoint",
-        edits: &[("cluster/src/worker/recovery/prospect.rs", "is_growth && ", "false && ")],
+        edits: &[("cluster/src/worker/recovery/planned_view.rs", "is_growth && ", "false && ")],
     },
     Mutant {
         bug: "a spare waits for any checkpoint",
@@ -454,7 +454,7 @@ const COMMIT_MUTANTS: &[Mutant] = &[
         bug: "a visit finds none of the amounts before it",
         edits: &[(
             "engine/src/commit/pass.rs",
-            "self.groups.catch_up(visit.entity, visitor.order, self.entities, self.failures);",
+            "self.groups.catch_up(visit.entity, header.order, self.entities, self.failures);",
             "",
         )],
     },
@@ -527,13 +527,13 @@ fn survivors(copy: &Path, mutants: &[Mutant], first_failure: Finder) -> anyhow::
 }
 
 fn failed_seed(sources: &Path) -> anyhow::Result<Option<String>> {
-    let run = format!("run --package epochwright-sim -- run --seeds {SEEDS} --most-failures 1");
+    let run = format!("run --package epochwright-sim -- run --seeds {SEEDS} --max-failures 1");
     failure(sources, &run, |line| line.starts_with("seed "))
 }
 
 fn failed_addition(sources: &Path) -> anyhow::Result<Option<String>> {
     let run = format!(
-        "run --package epochwright-sim -- run --additions --seeds {SEEDS} --most-failures 1"
+        "run --package epochwright-sim -- run --additions --seeds {SEEDS} --max-failures 1"
     );
     failure(sources, &run, |line| line.starts_with("seed "))
 }

@@ -21,7 +21,7 @@ const LATER_SILENCE: Duration = Duration::from_secs(7);
 /// How long a gateway that failed is passed over, while there are others.
 const SHUNNED: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// Less than a gateway allows, so that it is never the one to close a connection we would reuse.
 const IDLE_CONNECTION: Duration = Duration::from_secs(30);
 
@@ -126,7 +126,7 @@ impl<'a> Attempts<'a> {
     pub(crate) async fn next(&mut self) -> Attempt<'a> {
         if self.made > 0 {
             let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.made - 1));
-            sleep(pause.min(LONGEST_PAUSE).mul_f64(rand::random_range(0.5..1.0))).await;
+            sleep(pause.min(MAX_PAUSE).mul_f64(rand::random_range(0.5..1.0))).await;
         }
         let silence = if self.made == 0 { FIRST_SILENCE } else { LATER_SILENCE };
         let index = self.gateways.usable_from(self.next);

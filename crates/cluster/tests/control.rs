@@ -38,16 +38,16 @@ fn record(writer: &ControlLog, append: Append, name: u64) -> ControlRecord {
         plan: Default::default(),
         digest: name,
         application: 0,
-        most_epochs: 0,
+        max_epochs: 0,
         busy_permille: 0,
-        resting: false,
+        quiesced: false,
         checkpoint: announces.then(|| Checkpoint { epoch: epoch - 1, view: view.clone() }),
-        legacy: if announces { writer.legacy(epoch) } else { Default::default() },
+        metadata: if announces { writer.metadata(epoch) } else { Default::default() },
     })
 }
 
 fn decided(log: &ControlLog) -> impl PartialEq + std::fmt::Debug {
-    (log.view(), log.last_cut(), log.checkpoint(), log.legacy(0))
+    (log.view(), log.last_cut(), log.checkpoint(), log.metadata(0))
 }
 
 proptest! {

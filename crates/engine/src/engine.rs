@@ -4,22 +4,22 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::commit::{self, Borrower, Commit, Context, Lent, Loans, Policy, Said};
-use crate::epoch::admission::{Door, Requests};
+use crate::commit::{self, Borrower, Commit, Context, Lent, Loans, Policy, StepActivity};
 use crate::epoch::closing::{self, Closing};
+use crate::epoch::dedup::{DedupOptions, Requests};
 use crate::epoch::dispatch::{self, Dispatched};
-use crate::epoch::recall::Recalls;
+use crate::epoch::reply_lookup::ReplyLookups;
 use crate::model::transaction::Order;
 use crate::reads::{self, Reads};
 use crate::run::{DecodedFields, Runner};
 use crate::state::State;
-use crate::step::directions::Directions;
-use crate::step::post::Post;
-use crate::step::shares::Shares;
+use crate::step::directives::Directives;
+use crate::step::outbox::OutboxBuilder;
+use crate::step::sublanes::Sublanes;
 use crate::{
-    Absent, Application, Batch, Call, Changes, Epoch, EpochReport, Facts, Found, Inbox, Monitor,
-    Opening, Outbox, Partition, PartitionId, Placement, Progress, Recall, Refusal, RequestHash,
-    Reservation, Retention, Secret, Tally, WorkerIndex, Writes,
+    Absent, Application, Batch, Call, Changes, Epoch, EpochInput, EpochReport, EpochStats, Found,
+    Inbox, Monitor, Outbox, Partition, PartitionId, Placement, Progress, Refusal, ReplyLookup,
+    RequestHash, Reservation, Retention, Secret, StepSummary, WorkerIndex, Writes,
 };
 
 /// What an epoch evicts beyond what it has added, while replies are over their budget.
@@ -34,11 +34,11 @@ pub struct Engine {
     /// The copies that the next epoch needs.
     loans: Loans,
     /// How it divides its serial lane. Every worker has the same.
-    shares: Shares,
+    sublanes: Sublanes,
     retention: Retention,
     /// The memory that recent replies took after the last epoch.
     reply_bytes: usize,
-    recalls: Recalls,
+    lookups: ReplyLookups,
     reads: Reads,
     repeat_room: Reservation,
     short_of_memory: bool,
@@ -48,12 +48,12 @@ pub struct Engine {
 
 struct RunningEpoch {
     epoch: Epoch,
-    directions: Directions,
+    directives: Directives,
     lent: Lent,
     requests: Requests,
     /// The calls that were not admitted, in the whole cluster.
     cancelled: Vec<Order>,
-    tally: Tally,
+    stats: EpochStats,
 }
 
 /// Named for what the step in flight is doing.
@@ -75,10 +75,10 @@ impl Engine {
             runner,
             policy: Policy::default(),
             loans: Loans::default(),
-            shares: Shares::default(),
+            sublanes: Sublanes::default(),
             retention: Retention::default(),
             reply_bytes: 0,
-            recalls: Recalls::default(),
+            lookups: ReplyLookups::default(),
             repeat_room: Reservation::with_limit(Retention::default().repeat_bytes),
             short_of_memory: false,
             store_is_late: false,
@@ -110,8 +110,8 @@ impl Engine {
         placement: Placement,
         secret: Secret,
     ) -> Vec<Partition> {
-        self.recalls = Recalls::new(&self.retention);
-        (self.loans, self.shares) = Default::default();
+        self.lookups = ReplyLookups::new(&self.retention);
+        (self.loans, self.sublanes) = Default::default();
         self.reads = Reads::new(&self.runner);
         (self.state.secret, self.runner.catalog.secret) = (secret, secret);
         self.state.join(me, placement)
@@ -141,44 +141,48 @@ impl Engine {
     }
 
     /// Starts an epoch, and takes its first step.
-    pub fn begin(&mut self, mut opening: Opening) -> Outbox {
+    pub fn begin(&mut self, mut epoch_input: EpochInput) -> Outbox {
         assert!(self.running.is_none(), "an epoch began while another was running");
         let Self { state, runner, policy, .. } = self;
-        let (shares, mut lent) = (std::mem::take(&mut self.shares), Lent::default());
-        let directions = Directions::new(&mut opening, shares, state.placement.workers);
+        let (sublanes, mut lent) = (std::mem::take(&mut self.sublanes), Lent::default());
+        let directives = Directives::new(&mut epoch_input, sublanes, state.placement.workers);
         policy.begin_epoch();
-        let (mut post, mut tally) = (Post::new(state.placement.workers), Tally::default());
-        post.facts.stamp = opening.stamp;
-        post.facts.short_of_memory = self.short_of_memory;
-        post.facts.store_is_late = self.store_is_late;
+        let (mut outbox, mut stats) =
+            (OutboxBuilder::new(state.placement.workers), EpochStats::default());
+        outbox.summary.stamp = epoch_input.stamp;
+        outbox.summary.short_of_memory = self.short_of_memory;
+        outbox.summary.store_is_late = self.store_is_late;
         state.values.count_epoch();
-        runner.begin_epoch(directions.is_replay());
+        runner.begin_epoch(directives.is_replay());
         let cx = &mut Context {
             state,
             runner,
-            post: &mut post,
+            outbox: &mut outbox,
             policy,
             lent: &mut lent,
-            directions: &directions,
-            tally: &mut tally,
+            directives: &directives,
+            stats: &mut stats,
         };
-        for (shard, batches) in &opening.shards {
-            dispatch::send_input(*shard, batches, &opening.refusals, cx);
+        for (shard, batches) in &epoch_input.shards {
+            dispatch::send_input(*shard, batches, &epoch_input.refusals, cx);
         }
         let requests = Requests::resume(&self.repeat_room, cx);
         let mut loans = std::mem::take(&mut self.loans);
-        for want in directions.hints().filter(|it| cx.state.owner(it.key.hash()) == cx.state.me) {
-            loans.ask(Borrower::Serial(0), want);
+        for copy_request in
+            directives.hints().filter(|it| cx.state.owner(it.key.hash()) == cx.state.me)
+        {
+            loans.ask(Borrower::Serial(0), copy_request);
         }
         dispatch::send_copies(loans, cx);
-        let (epoch, cancelled) = (opening.epoch, Vec::new());
-        let running = RunningEpoch { epoch, directions, lent, requests, cancelled, tally };
-        self.running = Some((Phase::Dispatching { skips_repeats: opening.skips_repeats }, running));
-        self.send(post)
+        let (epoch, cancelled) = (epoch_input.epoch, Vec::new());
+        let running = RunningEpoch { epoch, directives, lent, requests, cancelled, stats };
+        self.running =
+            Some((Phase::Dispatching { skips_repeats: epoch_input.skips_repeats }, running));
+        self.send(outbox)
     }
 
-    fn send(&mut self, post: Post) -> Outbox {
-        let (mut outbox, (reads, cx)) = (post.finish(), &mut self.reads());
+    fn send(&mut self, builder: OutboxBuilder) -> Outbox {
+        let (mut outbox, (reads, cx)) = (builder.finish(), &mut self.reads());
         reads.send(&mut outbox, cx);
         outbox
     }
@@ -217,17 +221,18 @@ impl Engine {
 
     /// The large values that deferred transactions wait for. Ask between epochs.
     pub fn wanted_values(&self) -> impl Iterator<Item = Absent> {
-        let wanted = self.loans.needs().chain(self.reads.wanted().map(|(key, need)| (key, *need)));
-        wanted.flat_map(|(key, need)| self.state.absent(key, need))
+        let wanted =
+            self.loans.extents().chain(self.reads.wanted().map(|(key, extent)| (key, *extent)));
+        wanted.flat_map(|(key, extent)| self.state.absent(key, extent))
     }
 
     /// The large values that must arrive before this step is taken. Only a replay has any, since
     /// a new epoch defers the transactions that lack one.
     pub fn lacks(&self, inbox: &Inbox) -> Vec<Absent> {
         match &self.running {
-            Some((Phase::Committing(_), running)) if running.directions.is_replay() => {
-                let fetches = commit::large_fetches(&inbox.parcels);
-                fetches.flat_map(|(key, need)| self.state.absent(&key, need)).collect()
+            Some((Phase::Committing(_), running)) if running.directives.is_replay() => {
+                let fetches = commit::large_fetches(&inbox.message_batches);
+                fetches.flat_map(|(key, extent)| self.state.absent(&key, extent)).collect()
             }
             _ => Vec::new(),
         }
@@ -268,79 +273,82 @@ impl Engine {
 
     pub fn step(&mut self, mut inbox: Inbox) -> Progress {
         self.reads.receive(&mut inbox);
-        let Inbox { parcels, facts } = inbox;
+        let Inbox { message_batches, summary } = inbox;
         let (phase, mut running) = self.running.take().expect("a running epoch");
-        let RunningEpoch { epoch, directions, lent, requests, cancelled, tally } = &mut running;
-        let Self { state, runner, policy, recalls, retention, .. } = self;
-        let mut post = Post::new(state.placement.workers);
-        tally.steps += 1;
-        cancelled.extend(&facts.cancelled);
-        let cx = &mut Context { state, runner, post: &mut post, policy, lent, directions, tally };
-        let (mut commit, said) = match phase {
+        let RunningEpoch { epoch, directives, lent, requests, cancelled, stats } = &mut running;
+        let Self { state, runner, policy, lookups, retention, .. } = self;
+        let mut outbox = OutboxBuilder::new(state.placement.workers);
+        stats.steps += 1;
+        cancelled.extend(&summary.cancelled);
+        let cx =
+            &mut Context { state, runner, outbox: &mut outbox, policy, lent, directives, stats };
+        let (mut commit, activity) = match phase {
             Phase::Dispatching { skips_repeats } => {
-                cx.runner.stamp = facts.stamp.expect("worker 0 stamps every epoch");
-                cx.policy.note_store(facts.store_is_late);
-                let Dispatched { arrivals, transactions, copies } = dispatch::receive(&parcels);
+                cx.runner.stamp = summary.stamp.expect("worker 0 stamps every epoch");
+                cx.policy.note_store(summary.store_is_late);
+                let Dispatched { arrivals, transactions, copies } =
+                    dispatch::receive(&message_batches);
                 let (mistake_one_in, short_of_memory) =
-                    (retention.mistake_one_in, facts.short_of_memory);
+                    (retention.mistake_one_in, summary.short_of_memory);
                 requests.admit(
                     &arrivals,
-                    Door { recalls, mistake_one_in, short_of_memory, skips_repeats },
+                    DedupOptions { lookups, mistake_one_in, short_of_memory, skips_repeats },
                     cx,
                 );
-                let (commit, said) = Commit::start(&transactions, &copies, cx);
-                (Box::new(commit), said)
+                let (commit, activity) = Commit::start(&transactions, &copies, cx);
+                (Box::new(commit), activity)
             }
-            Phase::Committing(commit) if commit.is_over(&facts, cx) => {
-                return self.finish(running, *commit, &commit::offers(&parcels), &facts);
+            Phase::Committing(commit) if commit.is_over(&summary, cx) => {
+                return self.finish(running, *commit, &commit::offers(&message_batches), &summary);
             }
             Phase::Committing(mut commit) => {
-                let said = commit.step(&parcels, &facts, cx);
-                (commit, said)
+                let activity = commit.step(&message_batches, &summary, cx);
+                (commit, activity)
             }
         };
-        if said == Said::Nothing {
-            cx.post.facts.quiet = 1;
+        if activity == StepActivity::Idle {
+            cx.outbox.summary.quiet = 1;
             if !commit.has_remainder(cx) {
                 closing::offer(*epoch, &mut commit, cx);
             }
         }
         self.running = Some((Phase::Committing(commit), running));
-        Progress::Continue(self.send(post))
+        Progress::Continue(self.send(outbox))
     }
 
     fn finish(
         &mut self,
-        RunningEpoch { epoch, directions, requests, cancelled, mut tally, .. }: RunningEpoch,
+        RunningEpoch { epoch, directives, requests, cancelled, mut stats, .. }: RunningEpoch,
         mut commit: Commit,
         offers: &[Bytes],
-        facts: &Facts,
+        summary: &StepSummary,
     ) -> Progress {
         let stamp = self.runner.stamp;
-        closing::count(&mut commit, &mut tally);
-        tally.samples = commit.sample(stamp.seed);
+        closing::count(&mut commit, &mut stats);
+        stats.samples = commit.sample(stamp.seed);
         self.reads.before_writes(commit.rows());
         self.state.write(commit.rows());
         let logged = if self.state.me == 0 { &cancelled[..] } else { &[] };
-        let Closing { fates, loans, shares, plan } = closing::receive(offers, facts, logged);
-        (self.loans, self.shares) = (loans, shares);
+        let Closing { dispositions, loans, sublanes, plan } =
+            closing::receive(offers, summary, logged);
+        (self.loans, self.sublanes) = (loans, sublanes);
         commit.lend_unasked(&mut self.loans);
-        let mut replies = requests.close(fates, &self.runner, &mut self.state);
+        let mut replies = requests.close(dispositions, &self.runner, &mut self.state);
         self.evict_replies();
         let (reads, cx) = &mut self.reads();
-        let (read_replies, count) = reads.close((epoch, stamp), directions, cx);
+        let (read_replies, count) = reads.close((epoch, stamp), directives, cx);
         replies.extend(read_replies);
-        tally.reads = count as u64;
-        let Facts { digest, finished, carried, most_epochs, .. } = *facts;
+        stats.reads = count as u64;
+        let StepSummary { digest, finished, deferred, max_epochs, .. } = *summary;
         Progress::Finished(EpochReport {
             stamp,
             digest,
             plan,
             finished,
-            carried,
-            most_epochs,
+            deferred,
+            max_epochs,
             replies,
-            tally,
+            stats,
         })
     }
 
@@ -354,23 +362,23 @@ impl Engine {
     }
 
     /// The IDs that the store must be asked about. Each is handed out once, and is to come back
-    /// once through [`recalled`](Self::recalled), unless a rollback or a view comes first.
-    pub fn take_recalls(&mut self) -> Vec<Recall> {
-        std::mem::take(&mut self.recalls.unasked)
+    /// once through [`replies_looked_up`](Self::replies_looked_up), unless a rollback or a view comes first.
+    pub fn take_reply_lookups(&mut self) -> Vec<ReplyLookup> {
+        std::mem::take(&mut self.lookups.unasked)
     }
 
-    pub fn recalled(&mut self, answers: Vec<Recall>) {
-        self.recalls.answered.extend(answers);
+    pub fn replies_looked_up(&mut self, answers: Vec<ReplyLookup>) {
+        self.lookups.answered.extend(answers);
     }
 
     /// Whether any request waits for the store, or for an epoch to take its answer out.
-    pub fn is_recalling(&self) -> bool {
-        self.recalls.waiters > 0
+    pub fn has_reply_lookups(&self) -> bool {
+        self.lookups.waiters > 0
     }
 
     /// Whether answers from the store are waiting for an epoch to take them out.
-    pub fn has_recalled(&self) -> bool {
-        !self.recalls.answered.is_empty()
+    pub fn has_finished_lookups(&self) -> bool {
+        !self.lookups.answered.is_empty()
     }
 
     /// Hands over what has changed since the last call, between epochs, in constant time a
@@ -392,8 +400,8 @@ impl Engine {
     /// that was installed with no checkpoint up to `epoch` since returns to its installed state.
     pub fn roll_back(&mut self, epoch: Epoch) {
         self.running = None;
-        self.recalls = Recalls::new(&self.retention);
-        (self.loans, self.shares) = Default::default();
+        self.lookups = ReplyLookups::new(&self.retention);
+        (self.loans, self.sublanes) = Default::default();
         self.reads = Reads::new(&self.runner);
         self.state.partitions_mut().for_each(|partition| partition.roll_back(epoch));
         self.state.values.forget_readers();

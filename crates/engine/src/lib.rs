@@ -4,7 +4,7 @@
 //! takes an [`Inbox`], and returns an [`Outbox`] with a parcel for every worker. In an epoch
 //!
 //! 1. each call goes to the owner of its entity, and to the owner of its ID (`dispatch`);
-//! 2. the one runs it (`run`), and the other cancels it unless it is new (`admission`);
+//! 2. the one runs it (`run`), and the other cancels it unless it is new (`dedup`);
 //! 3. the workers arrive at the outcome of one serial order (`commit`);
 //! 4. owners write their entities (`state`), and each outcome goes to its ID (`closing`).
 //!
@@ -37,7 +37,7 @@ pub mod testing;
 mod transcripts;
 
 pub use engine::Engine;
-pub use epoch::recall::{Recall, Retention};
+pub use epoch::reply_lookup::{ReplyLookup, Retention};
 pub use lockstep::{Input, Lockstep};
 pub use model::application::{
     Abort, Application, Function, FunctionId, Invocation, Json, Scope, Stop, Stored,
@@ -48,7 +48,7 @@ pub use model::field::FieldId;
 pub use model::integer::IntegerField;
 pub use model::large::{Absent, Found};
 pub use model::monitor::{
-    Caution, Monitor, Refusal, Refusals, RequestHash, Ruling, Running, Unmonitored,
+    CoolDown, Monitor, QuarantineDecision, Refusal, Refusals, RequestHash, Running, Unmonitored,
 };
 pub use model::placement::{PartitionId, Placement, WorkerIndex};
 pub use model::reply::{Answer, Position, Reply};
@@ -63,12 +63,12 @@ pub use model::{expiry, kind};
 pub use reads::Router;
 pub use run::limits;
 pub use run::sample::Sample;
-pub use run::vet::{Unreadable, vet, vet_values};
+pub use run::schema_check::{Unreadable, check_schema, check_value_schemas};
 pub use state::changes::Changes;
 pub use state::writes::Writes;
 pub use state::{ExpiringHash, IdHash, Partition, expiring_hash, id_hash};
 pub use step::plan::Plan;
-pub use step::{Cost, EpochReport, Facts, Inbox, Opening, Outbox, Progress, Tally};
+pub use step::{Cost, EpochInput, EpochReport, EpochStats, Inbox, Outbox, Progress, StepSummary};
 
 /// Bytes that are not what their format says they should be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

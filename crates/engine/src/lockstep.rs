@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    Application, Batch, Engine, Epoch, EpochReport, Facts, Inbox, Monitor, Opening, Outbox,
-    Partition, Placement, Plan, Progress, RequestHash, Ruling, Secret, Stamp,
+    Application, Batch, Engine, Epoch, EpochInput, EpochReport, Inbox, Monitor, Outbox, Partition,
+    Placement, Plan, Progress, QuarantineDecision, RequestHash, Secret, Stamp, StepSummary,
 };
 
 /// One epoch's input.
@@ -14,7 +14,7 @@ pub struct Input {
     /// The records of each shard.
     pub shards: Vec<Vec<Batch>>,
     pub replay: Option<Plan>,
-    pub rulings: Vec<(RequestHash, Ruling)>,
+    pub decisions: Vec<(RequestHash, QuarantineDecision)>,
 }
 
 /// A whole cluster's engines, for tests. Their secret is [`Secret::PUBLIC`].
@@ -59,25 +59,27 @@ impl Lockstep {
         let workers = self.engines.len();
         let mut outboxes: Vec<Outbox> = Vec::new();
         for (me, engine) in self.engines.iter_mut().enumerate() {
-            outboxes.push(engine.begin(Opening {
+            outboxes.push(engine.begin(EpochInput {
                 epoch: self.epoch,
                 stamp: (me == 0).then_some(input.stamp),
                 shards: (0..).zip(input.shards.clone()).skip(me).step_by(workers).collect(),
                 replay: input.replay.clone(),
-                rulings: input.rulings.clone(),
-                ..Opening::default()
+                decisions: input.decisions.clone(),
+                ..EpochInput::default()
             }));
             watch(me, outboxes.last());
         }
         loop {
             let (sent, mut reports) = (std::mem::take(&mut outboxes), Vec::new());
-            let mut facts = Facts::default();
-            sent.iter().for_each(|outbox| facts.merge(&outbox.facts));
-            let parcels = sent.iter().flat_map(|outbox| &outbox.parcels);
-            self.sent_bytes += parcels.map(|parcel| parcel.len()).sum::<usize>();
+            let mut summary = StepSummary::default();
+            sent.iter().for_each(|outbox| summary.merge(&outbox.summary));
+            let message_batches = sent.iter().flat_map(|outbox| &outbox.message_batches);
+            self.sent_bytes +=
+                message_batches.map(|message_batch| message_batch.len()).sum::<usize>();
             for (me, engine) in self.engines.iter_mut().enumerate() {
-                let parcels = sent.iter().map(|outbox| outbox.parcels[me].clone()).collect();
-                match engine.step(Inbox { parcels, facts: facts.clone() }) {
+                let message_batches =
+                    sent.iter().map(|outbox| outbox.message_batches[me].clone()).collect();
+                match engine.step(Inbox { message_batches, summary: summary.clone() }) {
                     Progress::Continue(outbox) => outboxes.push(outbox),
                     Progress::Finished(report) => reports.push(report),
                 }

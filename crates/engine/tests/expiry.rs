@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use epochwright_engine::testing::{Dice, RandomApplication};
+use epochwright_engine::testing::{RandomApplication, SeededRng};
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Engine, EpochReport, GatewayId, Input,
-    Lockstep, Partition, Placement, Recall, Reply, Request, RequestHash, Retention, Ruling, Secret,
-    Stamp, Unmonitored,
+    Lockstep, Partition, Placement, QuarantineDecision, Reply, ReplyLookup, Request, RequestHash,
+    Retention, Secret, Stamp, Unmonitored,
 };
 
 const ID: &str = "until:10:x";
@@ -18,7 +18,7 @@ fn cluster() -> Lockstep {
 
 /// An epoch at `second`, with the same call under each of the IDs.
 fn input(second: u64, ids: &[&str]) -> Input {
-    let call = RandomApplication::new(1).random_call(&mut Dice(1));
+    let call = RandomApplication::new(1).random_call(&mut SeededRng(1));
     let mut batch = BatchWriter::new(GatewayId(0));
     for (ticket, id) in (0..).zip(ids) {
         batch.push(&Request { ticket, id, action: Action::Run(call.borrow()) });
@@ -61,13 +61,15 @@ fn a_reply_is_forgotten_only_with_a_checkpoint_that_has_counted() {
 fn a_deferred_call_is_dropped_with_its_id() {
     let mut cluster = cluster();
     // A call on trial is deferred in its first epoch, and in every one in which it is not its turn.
-    let trial = |id, worker| (RequestHash::of(&Secret::PUBLIC, id), Ruling::Trial(worker));
-    let deferring = |input| Input { rulings: vec![trial(ID, 7)], ..input };
+    let isolated_retry = |id, worker| {
+        (RequestHash::of(&Secret::PUBLIC, id), QuarantineDecision::IsolatedRetry(worker))
+    };
+    let deferring = |input| Input { decisions: vec![isolated_retry(ID, 7)], ..input };
     assert_eq!(answers(&cluster.run(&deferring(input(10, &[ID])))), []);
     let expired = cluster.run(&deferring(input(11, &[ID])));
     assert_eq!(answers(&expired), [Answer::IdExpired; 2]);
     let later = cluster.run(&input(11, &[]));
-    assert_eq!((later[0].finished, later[0].carried), (0, 0));
+    assert_eq!((later[0].finished, later[0].deferred), (0, 0));
 }
 
 #[test]
@@ -75,7 +77,7 @@ fn an_id_that_expires_while_the_store_is_asked_is_not_taken_for_new() {
     let mut cluster = cluster();
     cluster.engines[0].retain(Retention { mistake_one_in: 1, ..Retention::default() });
     assert_eq!(answers(&cluster.run(&input(10, &[ID]))), []);
-    let unanswered: Vec<Recall> = cluster.engines[0].take_recalls();
-    cluster.engines[0].recalled(unanswered);
+    let unanswered: Vec<ReplyLookup> = cluster.engines[0].take_reply_lookups();
+    cluster.engines[0].replies_looked_up(unanswered);
     assert_eq!(answers(&cluster.run(&input(11, &[]))), [Answer::IdExpired]);
 }

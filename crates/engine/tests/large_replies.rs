@@ -111,9 +111,9 @@ fn a_search_of_the_store_that_was_deferred_clears_no_id() {
     let tickets = BTreeSet::from_iter(0..200);
     for _ in 0..2 {
         assert!(send(&mut cluster, &tickets, id).replies.is_empty());
-        let mut recalls = cluster.engines[0].take_recalls();
-        recalls[0].is_deferred = true;
-        cluster.engines[0].recalled(recalls);
+        let mut lookups = cluster.engines[0].take_reply_lookups();
+        lookups[0].is_deferred = true;
+        cluster.engines[0].replies_looked_up(lookups);
         assert_eq!(deferred(&send(&mut cluster, &BTreeSet::new(), id), id), tickets);
     }
 }

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use epochwright_engine::kind::FIELD;
-use epochwright_engine::testing::{Dice, Oracle, OwnedCall, RandomApplication};
+use epochwright_engine::testing::{Oracle, OwnedCall, RandomApplication, SeededRng};
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Engine, Epoch, EpochReport, GatewayId, Input,
-    Lockstep, Monitor, Partition, Placement, Position, Reply, Request, RequestHash, Ruling, Secret,
-    Stamp, Unmonitored, Writes,
+    Lockstep, Monitor, Partition, Placement, Position, QuarantineDecision, Reply, Request,
+    RequestHash, Secret, Stamp, Unmonitored, Writes,
 };
 
 const PARTITIONS: u32 = 32;
@@ -51,47 +51,47 @@ impl Outcome {
 }
 
 /// A clock that now and then leaps, so that entities seem expensive and calls are carried or shed.
-struct Erratic(RefCell<(Dice, Duration)>);
+struct Erratic(RefCell<(SeededRng, Duration)>);
 
 impl Monitor for Erratic {
     fn elapsed(&self) -> Duration {
-        let (dice, now) = &mut *self.0.borrow_mut();
-        *now += Duration::from_millis(if dice.below(3) == 0 { dice.below(100) } else { 0 });
+        let (rng, now) = &mut *self.0.borrow_mut();
+        *now += Duration::from_millis(if rng.below(3) == 0 { rng.below(100) } else { 0 });
         *now
     }
 }
 
 fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Lockstep {
     Lockstep::new(application, &Placement::even(PARTITIONS, workers), || match seed % 5 {
-        0 | 1 => Box::new(Erratic(RefCell::new((Dice(seed), Duration::ZERO)))),
+        0 | 1 => Box::new(Erratic(RefCell::new((SeededRng(seed), Duration::ZERO)))),
         _ => Box::new(Unmonitored),
     })
 }
 
 fn record(seed: u64, workers: u16) -> History {
-    let (random, most_calls) = match seed {
+    let (random, max_calls) = match seed {
         ..CROWDED | DIVIDED.. => (Arc::new(RandomApplication::new(seed)), 60),
-        CROWDED..COUNTING => (Arc::new(RandomApplication::with_hubs(seed)), 400),
+        CROWDED..COUNTING => (Arc::new(RandomApplication::with_hot_entities(seed)), 400),
         _ => (Arc::new(RandomApplication::with_counters(seed)), 200),
     };
     let application: Arc<dyn Application> = random.clone();
-    let (mut cluster, dice) = (cluster(&application, workers, seed), &mut Dice(seed));
+    let (mut cluster, rng) = (cluster(&application, workers, seed), &mut SeededRng(seed));
     let mut history = History { application, requests: vec![], epochs: vec![], fingerprint: 0 };
-    let (mut carried, mut audited) = (0, false);
-    while carried > 0 || !audited {
+    let (mut deferred, mut audited) = (0, false);
+    while deferred > 0 || !audited {
         let first = history.requests.len();
         if cluster.epoch < 5 {
-            for _ in 0..dice.below(most_calls) {
-                let (id, call) = (format!("r{}", history.requests.len()), random.random_call(dice));
-                let earlier = history.requests.get(dice.below(300) as usize).cloned();
-                history.requests.push(match (dice.below(10), earlier) {
+            for _ in 0..rng.below(max_calls) {
+                let (id, call) = (format!("r{}", history.requests.len()), random.random_call(rng));
+                let earlier = history.requests.get(rng.below(300) as usize).cloned();
+                history.requests.push(match (rng.below(10), earlier) {
                     (0, Some(repeated)) => repeated,
                     (1, Some((id, _))) => (id, Some(call)),
                     (2, Some((id, _))) => (id, None),
                     _ => (id, Some(call)),
                 });
             }
-        } else if carried == 0 {
+        } else if deferred == 0 {
             let audit = random.audit().enumerate().map(|(n, call)| (format!("a{n}"), Some(call)));
             history.requests.extend(audit);
             audited = true;
@@ -99,16 +99,18 @@ fn record(seed: u64, workers: u16) -> History {
         let mut writers: Vec<_> = (0..3).map(|n| BatchWriter::new(GatewayId(n))).collect();
         for (ticket, (id, call)) in (0..).zip(&history.requests).skip(first) {
             let action = call.as_ref().map_or(Action::Lookup, |call| Action::Run(call.borrow()));
-            writers[dice.below(3) as usize].push(&Request { ticket, id, action });
+            writers[rng.below(3) as usize].push(&Request { ticket, id, action });
         }
         let batches = writers.into_iter().map(|w| vec![Batch::verify(w.finish().into()).unwrap()]);
-        let stamp = Stamp { time: cluster.epoch, seed: dice.roll() };
+        let stamp = Stamp { time: cluster.epoch, seed: rng.roll() };
         let suspects = (0..if seed < DIVIDED { 3 } else { 0 })
-            .map(|_| RequestHash::of(&Secret::PUBLIC, format!("r{}", dice.below(200))));
-        let rulings = suspects.map(|request| (request, Ruling::Trial(workers / 2))).collect();
-        let mut input = Input { stamp, shards: batches.collect(), rulings, replay: None };
+            .map(|_| RequestHash::of(&Secret::PUBLIC, format!("r{}", rng.below(200))));
+        let decisions = suspects
+            .map(|request| (request, QuarantineDecision::IsolatedRetry(workers / 2)))
+            .collect();
+        let mut input = Input { stamp, shards: batches.collect(), decisions, replay: None };
         let reports = cluster.run(&input);
-        (carried, input.replay) = (reports[0].carried, Some(reports[0].plan.clone()));
+        (deferred, input.replay) = (reports[0].deferred, Some(reports[0].plan.clone()));
         history.epochs.push((input, Outcome::of(&reports)));
         assert!(cluster.epoch < 500, "seed {seed}: some transaction never finishes");
     }
@@ -153,7 +155,7 @@ fn replies_are_those_of_a_serial_run_in_position_order() {
 /// Returns the reads by ticket, each with the epoch after which it began and with its reply.
 fn read_beside(history: &History, seed: u64, workers: u16) -> Vec<(OwnedCall, Epoch, Vec<u8>)> {
     const READER: GatewayId = GatewayId(9);
-    let (mut cluster, dice) = (cluster(&history.application, workers, seed), &mut Dice(seed));
+    let (mut cluster, rng) = (cluster(&history.application, workers, seed), &mut SeededRng(seed));
     let calls = Vec::from_iter(history.requests.iter().filter_map(|(_, call)| call.as_ref()));
     let mut reads: Vec<(OwnedCall, Epoch, Vec<u8>)> = Vec::new();
     let mut epochs = history.epochs.iter().peekable();
@@ -174,9 +176,9 @@ fn read_beside(history: &History, seed: u64, workers: u16) -> Vec<(OwnedCall, Ep
         assert_eq!(Some(&reports[0].plan), input.replay.as_ref(), "seed {seed}");
         for engine in &mut cluster.engines {
             let mut batch = BatchWriter::new(READER);
-            for _ in 0..dice.below(8) {
+            for _ in 0..rng.below(8) {
                 let (call, ticket) =
-                    (calls[dice.below(calls.len() as u64) as usize], reads.len() as u64);
+                    (calls[rng.below(calls.len() as u64) as usize], reads.len() as u64);
                 batch.push(&Request { ticket, id: "", action: Action::Run(call.borrow()) });
                 reads.push((call.clone(), cluster.epoch, Vec::new()));
             }
@@ -267,8 +269,8 @@ fn checking_an_id_runs_nothing_and_finds_a_first_attempt_in_the_same_epoch() {
 
 #[test]
 fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
-    let with_hubs = (CROWDED + 400..CROWDED + 500).chain(COUNTING + 1000..COUNTING + 1200);
-    for seed in (1000..1300).chain(with_hubs) {
+    let with_hot_entities = (CROWDED + 400..CROWDED + 500).chain(COUNTING + 1000..COUNTING + 1200);
+    for seed in (1000..1300).chain(with_hot_entities) {
         let history = record(seed, [1, 3, 8][seed as usize % 3]);
         for workers in [1, 3, 8] {
             let mut cluster = cluster(&history.application, workers, seed + 1);
@@ -364,11 +366,11 @@ fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
             }
         }
         authors.engines.iter_mut().for_each(|engine| engine.roll_back(BASE));
-        let heirs = base.load(cluster(&history.application, 2, seed), |key| key[0] != FIELD);
-        let partitions = heirs.engines.iter().flat_map(Engine::partitions);
+        let successors = base.load(cluster(&history.application, 2, seed), |key| key[0] != FIELD);
+        let partitions = successors.engines.iter().flat_map(Engine::partitions);
         absent += partitions.flat_map(Partition::absent_values).count();
 
-        for mut cluster in [authors, heirs] {
+        for mut cluster in [authors, successors] {
             for engine in &mut cluster.engines {
                 for id in Vec::from_iter(engine.partitions().map(Partition::id)) {
                     let parts = legs.iter().flat_map(Writes::by_partition).filter(|it| it.0 == id);

@@ -4,7 +4,7 @@ use epochwright_engine::{FieldId, TypeSchema};
 
 use crate::application::Declaration;
 use crate::frame::Context;
-use crate::route::{Heard, Unheard};
+use crate::route::{ResultDropped, ResultUsed};
 
 /// What every entity can do. Inside a `#[functions]` block it needs no import.
 #[diagnostic::on_unimplemented(
@@ -18,8 +18,8 @@ pub trait Entity: Sized + 'static {
     /// A typed reference to the entity of type `E` with this key, which may be `self`.
     ///
     /// Its methods are `E`'s functions. They run as part of this transaction, in program order.
-    fn entity<'a, E: Functions>(&'a self, key: &'a str) -> E::Ref<Heard<'a, Self>> {
-        E::reference(Heard { caller: self, key })
+    fn entity<'a, E: Functions>(&'a self, key: &'a str) -> E::Ref<ResultUsed<'a, Self>> {
+        E::reference(ResultUsed { caller: self, key })
     }
 
     /// This entity's own key.
@@ -42,8 +42,11 @@ pub trait Entity: Sized + 'static {
     const FIELDS_FINGERPRINT: u64;
 
     #[doc(hidden)]
-    fn entity_unheard<'a, E: Functions>(&'a self, key: &'a str) -> E::Ref<Unheard<'a, Self>> {
-        E::reference(Unheard(Heard { caller: self, key }))
+    fn entity_dropping_result<'a, E: Functions>(
+        &'a self,
+        key: &'a str,
+    ) -> E::Ref<ResultDropped<'a, Self>> {
+        E::reference(ResultDropped(ResultUsed { caller: self, key }))
     }
 
     #[doc(hidden)]

@@ -23,15 +23,15 @@ pub trait Route {
 }
 
 /// From a running function that gets the result.
-pub struct Heard<'a, C> {
+pub struct ResultUsed<'a, C> {
     pub(crate) caller: &'a C,
     pub(crate) key: &'a str,
 }
 
 /// From a running function that drops the result, and so need not wait for it.
-pub struct Unheard<'a, C>(pub(crate) Heard<'a, C>);
+pub struct ResultDropped<'a, C>(pub(crate) ResultUsed<'a, C>);
 
-impl<C: Entity> Heard<'_, C> {
+impl<C: Entity> ResultUsed<'_, C> {
     fn send<E: Entity>(&self, index: usize, arguments: &[u8], result_used: bool) -> Result<Json> {
         self.caller.save_fields();
         Frame::with(|frame| {
@@ -47,7 +47,7 @@ impl<C: Entity> Heard<'_, C> {
     }
 }
 
-impl<C: Entity> Route for Heard<'_, C> {
+impl<C: Entity> Route for ResultUsed<'_, C> {
     type Reply<T> = Result<T>;
 
     fn call<E: Functions, T: DeserializeOwned + 'static>(
@@ -67,7 +67,7 @@ impl<C: Entity> Route for Heard<'_, C> {
     }
 }
 
-impl<C: Entity> Route for Unheard<'_, C> {
+impl<C: Entity> Route for ResultDropped<'_, C> {
     type Reply<T> = Result<()>;
 
     fn call<E: Functions, T>(&self, function: usize, arguments: &[u8]) -> Result<()> {

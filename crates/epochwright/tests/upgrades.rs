@@ -8,7 +8,7 @@ use std::sync::Arc;
 use epochwright::{Application, application, entity, functions, value};
 use epochwright_engine::{
     Action, Answer, Batch, BatchWriter, Call, Engine, GatewayId, Input, Lockstep, Placement, Reply,
-    Request, SchemaHistory, Unmonitored, vet,
+    Request, SchemaHistory, Unmonitored, check_schema,
 };
 
 struct Cluster {
@@ -33,7 +33,8 @@ impl Cluster {
         let is_other = |engine: &&Engine| engine.application().version() != next.version();
         let engines = self.engines.engines.iter().filter(is_other);
         for partition in engines.flat_map(|engine| engine.partitions()) {
-            vet(&*next, &self.history, partition, || ()).map_err(|error| error.to_string())?;
+            check_schema(&*next, &self.history, partition, || ())
+                .map_err(|error| error.to_string())?;
         }
         let mut engines = Lockstep::new(&next, &Placement::even(8, 1), || Box::new(Unmonitored));
         for partition in self.engines.engines.iter_mut().flat_map(|engine| engine.leave()) {

@@ -15,7 +15,7 @@ use std::ops::Range;
 use crate::limits;
 
 /// A number that would need more zeros than this is written with an exponent.
-const MOST_ZEROS: i64 = 64;
+const MAX_ZEROS: i64 = 64;
 
 /// What is wrong with the text, and at which byte.
 #[derive(Debug, PartialEq, Eq)]
@@ -293,7 +293,7 @@ impl<'a> Pass<'a> {
 fn write_decimal(digits: &str, exponent: i64, out: &mut String) {
     let zeros = |count: i64| std::iter::repeat_n('0', count as usize);
     let before_point = digits.len() as i64 + exponent;
-    if exponent > MOST_ZEROS || before_point < -MOST_ZEROS {
+    if exponent > MAX_ZEROS || before_point < -MAX_ZEROS {
         out.extend([digits, "e", itoa::Buffer::new().format(exponent)]);
     } else if exponent >= 0 {
         out.push_str(digits);

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use crate::{Access, http, serve_on, threads};
 
 /// With more threads, each finds fewer calls when it wakes.
-const MOST_DEFAULT_THREADS: usize = 6;
+const MAX_DEFAULT_THREADS: usize = 6;
 /// Room for a crowd of clients that connect at once, as they do when another gateway dies.
 const WAITING_CONNECTIONS: u32 = 4096;
 
@@ -44,8 +44,8 @@ impl Args {
     pub fn run(self, application: Arc<dyn Application>) -> anyhow::Result<()> {
         let tokens = self.tokens.read(self.security.credentials().as_ref())?;
         let links = self.security.links()?;
-        let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-        if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files) {
+        let (_, max_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        if let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, max_files, max_files) {
             tracing::warn!(%error, "cannot raise the limit on open files; see `ulimit -n`");
         }
         // Grow the file table now. It grows by doubling, and each doubling briefly blocks every
@@ -53,7 +53,7 @@ impl Args {
         let last_file = FcntlArg::F_DUPFD(http::max_connections() as i32);
         let _ = fcntl(std::io::stderr(), last_file).and_then(close);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads = self.threads.map_or(cores.min(MOST_DEFAULT_THREADS), usize::from);
+        let threads = self.threads.map_or(cores.min(MAX_DEFAULT_THREADS), usize::from);
         let threads = threads::start("connections", threads)?;
         let reads = threads::start("reads", 1)?.remove(0);
 

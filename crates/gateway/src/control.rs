@@ -101,7 +101,7 @@ impl Status {
             checkpoint_epoch: control.checkpoint().map_or(0, |checkpoint| checkpoint.epoch),
             view: control.view_number(),
             partitions: view.map_or(0, |view| view.placement.owners.len()),
-            max_epochs_to_finish: cut.map_or(0, |cut| cut.most_epochs),
+            max_epochs_to_finish: cut.map_or(0, |cut| cut.max_epochs),
             busy_workers: cut.map_or(0.0, |cut| f64::from(cut.busy_permille) / 1000.0),
             workers: workers.filter(|worker| worker.partitions > 0).collect(),
         }

@@ -278,8 +278,8 @@ impl InFlight {
         last: &mut Option<(&'a [u8], SharedLine)>,
         now: Instant,
     ) -> bool {
-        if *reply == Reply::CRAMPED {
-            self.out_of_memory_until = now + limits::CRAMPED;
+        if *reply == Reply::OUT_OF_MEMORY {
+            self.out_of_memory_until = now + limits::OUT_OF_MEMORY;
         }
         let (number, index) = (reply.ticket / TICKETS_EACH, reply.ticket % TICKETS_EACH);
         let Some(pending) = self.pending.get_mut(&number) else { return false };

@@ -36,7 +36,7 @@ pub(crate) const SMALL_RESULT_BYTES: usize = KIB;
 pub(crate) const QUEUED_SUBMISSIONS: usize = 4096;
 pub(crate) const QUEUED_FRAMES: usize = 64;
 /// How long calls are refused after a worker says that it has no room for its partitions.
-pub(crate) const CRAMPED: Duration = Duration::from_secs(1);
+pub(crate) const OUT_OF_MEMORY: Duration = Duration::from_secs(1);
 
 // The way to the log and back.
 pub(crate) const SUBMISSION_CALLS: usize = 1024;
@@ -44,8 +44,8 @@ pub(crate) const SUBMISSION_BYTES: usize = 256 * KIB;
 /// Small, because an epoch cannot take part of a record.
 pub(crate) const RECORD_BYTES: usize = 64 * KIB;
 /// The bounds on the time between two appends, while one is in flight.
-pub(crate) const LEAST_SPACING: Duration = Duration::from_millis(2);
-pub(crate) const MOST_SPACING: Duration = Duration::from_millis(6);
+pub(crate) const MIN_SPACING: Duration = Duration::from_millis(2);
+pub(crate) const MAX_SPACING: Duration = Duration::from_millis(6);
 /// A worker runs a whole batch of reads before it turns to its next step.
 pub(crate) const READ_BATCH_BYTES: usize = 16 * KIB;
 pub(crate) const CHUNK_BYTES: usize = 128 * KIB;
@@ -55,7 +55,7 @@ pub(crate) const DEADLINE: Duration = Duration::from_secs(5);
 pub(crate) const SWEEP: Duration = Duration::from_millis(10);
 /// A sweep that is later than this shows that the process was stopped.
 pub(crate) const LATE_SWEEP: Duration = Duration::from_millis(250);
-pub(crate) const LEAST_STALL: Duration = Duration::from_millis(50);
+pub(crate) const MIN_STALL: Duration = Duration::from_millis(50);
 pub(crate) const SICK_SHARD: Duration = Duration::from_secs(1);
 pub(crate) const UNREAD_SHARD: Duration = Duration::from_millis(300);
 pub(crate) const REPLY_OVERDUE: Duration = Duration::from_secs(1);

@@ -10,7 +10,7 @@ use std::io;
 use std::time::Instant;
 
 use bytes::Bytes;
-use epochwright_cluster::{EpochTimes, Greeting, Member, Timing, TimingFrame};
+use epochwright_cluster::{EpochTimes, Handshake, Member, Timing, TimingFrame};
 use epochwright_engine::GatewayId;
 use epochwright_link::{Link, Links};
 use futures::{SinkExt, TryStreamExt};
@@ -72,9 +72,9 @@ struct WorkerLink {
 impl WorkerLink {
     async fn run(self) {
         loop {
-            let greeting = Greeting::Gateway(self.gateway);
+            let handshake = Handshake::Gateway(self.gateway);
             let direct =
-                self.receive_replies(dial(&self.workers, &greeting, &self.member.address)).await;
+                self.receive_replies(dial(&self.workers, &handshake, &self.member.address)).await;
             // A worker that closed the connection is reachable, and needs no relay.
             if direct.kind() != io::ErrorKind::UnexpectedEof
                 && let Some(through) = self.choose_relay()
@@ -116,8 +116,8 @@ impl WorkerLink {
     }
 
     async fn connect_through_relay(&self, through: &Member) -> io::Result<Frames> {
-        let greeting = Greeting::Detour(self.gateway, self.member.incarnation);
-        let mut link = dial(&self.workers, &greeting, &through.address).await?;
+        let handshake = Handshake::ReplyRelay(self.gateway, self.member.incarnation);
+        let mut link = dial(&self.workers, &handshake, &through.address).await?;
         link.try_next().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
         let (worker, through) = (&self.member.name, &through.name);
         tracing::warn!(worker, through, "cannot reach a worker; another worker relays its replies");
@@ -127,7 +127,7 @@ impl WorkerLink {
     /// Returns once the worker answers directly.
     async fn reachable(&self) {
         let probe = async || {
-            dial(&self.workers, &Greeting::Probe, &self.member.address).await?.try_next().await
+            dial(&self.workers, &Handshake::Probe, &self.member.address).await?.try_next().await
         };
         loop {
             sleep(limits::DETOUR_REVIEW).await;
@@ -142,13 +142,13 @@ type Frames = Framed<Link, LengthDelimitedCodec>;
 
 pub(crate) async fn dial(
     workers: &Links,
-    greeting: &Greeting,
+    handshake: &Handshake,
     address: &str,
 ) -> io::Result<Frames> {
     let socket = workers.dial(address).await?;
     let codec = LengthDelimitedCodec::builder().max_frame_length(FRAME_BYTES).new_codec();
     let mut link = Framed::with_capacity(socket, codec, READ_BUFFER_BYTES);
-    link.send(Bytes::from(greeting.encode())).await?;
+    link.send(Bytes::from(handshake.encode())).await?;
     Ok(link)
 }
 

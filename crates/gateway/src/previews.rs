@@ -4,7 +4,7 @@
 
 use std::io;
 
-use epochwright_cluster::{Greeting, Member, Preview, shard_reader};
+use epochwright_cluster::{Handshake, Member, Preview, shard_reader};
 use epochwright_link::Links;
 use futures::SinkExt;
 use tokio::sync::{mpsc, watch};
@@ -75,8 +75,8 @@ async fn send_to(
     previews: &mut mpsc::Receiver<Preview>,
 ) -> io::Result<()> {
     previews.recv().await;
-    let greeting = Greeting::Previews(reader.incarnation);
-    let mut link = timeout(limits::DIALLING, dial(workers, &greeting, &reader.address)).await??;
+    let handshake = Handshake::Previews(reader.incarnation);
+    let mut link = timeout(limits::DIALLING, dial(workers, &handshake, &reader.address)).await??;
     while let Some(preview) = previews.recv().await {
         timeout(limits::SILENT_WORKER, link.send(bytes::Bytes::from(preview.encode()))).await??;
     }

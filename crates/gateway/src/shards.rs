@@ -93,7 +93,7 @@ impl Shards {
     /// The earliest time at which a record that is not full may be appended, if that is in the
     /// future.
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {
-        let spacing = (self.usual_latency / 2).clamp(limits::LEAST_SPACING, limits::MOST_SPACING);
+        let spacing = (self.usual_latency / 2).clamp(limits::MIN_SPACING, limits::MAX_SPACING);
         let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
@@ -101,7 +101,7 @@ impl Shards {
     /// The next idle shard. An unhealthy shard is chosen only if all are unhealthy or stalled.
     pub(crate) fn choose(&self, now: Instant) -> Option<u16> {
         let any_healthy = self.shards.iter().any(|shard| shard.is_healthy(now));
-        let rest = if any_healthy { limits::SICK_SHARD } else { limits::LEAST_STALL };
+        let rest = if any_healthy { limits::SICK_SHARD } else { limits::MIN_STALL };
         let mut in_turn = (self.turn..self.shards.len()).chain(0..self.turn);
         let ready = |shard: &Shard| shard.append.is_none() && shard.has_cooled_down(rest, now);
         in_turn.find(|index| ready(&self.shards[*index])).map(|index| index as u16)
@@ -146,7 +146,7 @@ impl Shards {
     }
 
     fn stall(&self) -> Duration {
-        (self.usual_latency * STALL_FACTOR).clamp(limits::LEAST_STALL, limits::SICK_SHARD)
+        (self.usual_latency * STALL_FACTOR).clamp(limits::MIN_STALL, limits::SICK_SHARD)
     }
 
     /// Returns the submissions of the appends that have stalled since the last call.
@@ -203,7 +203,7 @@ mod tests {
         assert_eq!(shards.earliest_for_preview(0, now), Some(7));
 
         shards.begin(1, Vec::new(), now);
-        let stalled = now + limits::LEAST_STALL;
+        let stalled = now + limits::MIN_STALL;
         shards.newly_stalled(stalled);
         assert_eq!(shards.earliest_for_preview(0, stalled), None);
         shards.finish(1, None, stalled);

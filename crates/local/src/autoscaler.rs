@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 
-pub(crate) const MOST_WORKERS: u16 = 900;
+pub(crate) const MAX_WORKERS: u16 = 900;
 
 // Shares of a worker's time. Workers wait for each other at every step and serve sockets too, so
 // they are saturated long before 1.
@@ -36,8 +36,8 @@ impl FromStr for WorkerRange {
         let (min, max) = text.split_once("..").unwrap_or((text, text));
         let (min, max) = (min.parse()?, max.parse()?);
         ensure!(
-            1 <= min && min <= max && max <= MOST_WORKERS,
-            "expected a number from 1 to {MOST_WORKERS}, or a range of them such as 4..12"
+            1 <= min && min <= max && max <= MAX_WORKERS,
+            "expected a number from 1 to {MAX_WORKERS}, or a range of them such as 4..12"
         );
         Ok(Self { min, max })
     }

@@ -14,7 +14,7 @@ use crate::readiness::wait_until;
 const LAYOUT_FILE: &str = "shape.json";
 
 /// How long an `up` that was just killed may take to let go of the lock.
-const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A cluster's folder, locked by this process.
 pub(crate) struct Folder {
@@ -45,7 +45,7 @@ impl Folder {
         ensure!(path.to_str().is_some(), "choose a --dir whose path is valid UTF-8");
         let lock = File::create(path.join("up.lock"))?;
         let held = || matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
-        if !wait_until(LOCK_PATIENCE, || !held()) {
+        if !wait_until(LOCK_TIMEOUT, || !held()) {
             bail!(
                 "a cluster is already running in {}; stop it, or choose another --dir",
                 path.display()

@@ -14,7 +14,7 @@ use crate::readiness::wait_until;
 const SPAN: u16 = 1000;
 
 /// How long a process that was just killed may take to let go of its ports.
-const RELEASE_PATIENCE: Duration = Duration::from_secs(3);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Allocates ports in ascending order, skipping those that other programs use.
 pub struct Ports {
@@ -34,7 +34,7 @@ impl Ports {
 
     /// Reserves one particular port. Returns false if it is in use.
     pub(crate) fn reserve(&mut self, port: u16) -> bool {
-        self.reserved.insert(port) && wait_until(RELEASE_PATIENCE, || is_free(port))
+        self.reserved.insert(port) && wait_until(RELEASE_TIMEOUT, || is_free(port))
     }
 
     /// Allocates `count` consecutive free ports, and returns the first.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Program;
 
-const REQUEST_PATIENCE: Duration = Duration::from_millis(500);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -54,7 +54,7 @@ impl Requests {
 
     pub(crate) fn take(&self) -> Option<(Request, Caller)> {
         let (socket, _) = self.0.accept().ok()?;
-        socket.set_read_timeout(Some(REQUEST_PATIENCE)).ok()?;
+        socket.set_read_timeout(Some(REQUEST_TIMEOUT)).ok()?;
         Some((read_line(&socket)?, Caller(socket)))
     }
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::value_parser;
 
-use crate::autoscaler::MOST_WORKERS;
+use crate::autoscaler::MAX_WORKERS;
 use crate::requests::Request;
 
 #[derive(clap::Args)]
@@ -13,7 +13,7 @@ pub struct ScaleArgs {
     #[arg(long, default_value = "data")]
     dir: PathBuf,
     /// How many workers there should be
-    #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(MOST_WORKERS)))]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(MAX_WORKERS)))]
     workers: u16,
 }
 

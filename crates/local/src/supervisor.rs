@@ -11,7 +11,7 @@ use crate::manifest::{Process, Role};
 use crate::{Program, folder, processes};
 
 const FIRST_DELAY: Duration = Duration::from_millis(100);
-const LONGEST_DELAY: Duration = Duration::from_secs(3);
+const MAX_DELAY: Duration = Duration::from_secs(3);
 
 /// How often all of `/proc` is searched for a node that was left dead.
 const SEARCH_EVERY: Duration = Duration::from_millis(250);
@@ -290,7 +290,7 @@ impl Node {
     fn mark_dead(&mut self, early: bool) {
         self.early_deaths = if early { self.early_deaths + 1 } else { 0 };
         let delay = FIRST_DELAY.saturating_mul(2u32.saturating_pow(self.early_deaths));
-        self.state = State::Dead { until: Instant::now() + delay.min(LONGEST_DELAY) };
+        self.state = State::Dead { until: Instant::now() + delay.min(MAX_DELAY) };
     }
 
     fn restart(&mut self) {

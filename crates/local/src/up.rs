@@ -26,7 +26,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// How long a cluster that can commit waits for its last replicas before it is announced. Whoever
 /// is about to harm it needs them all, but one that waits for its peers must not keep clients out.
-const REPLICA_PATIENCE: Duration = Duration::from_secs(20);
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct UpArgs {
@@ -99,7 +99,7 @@ pub fn run(args: &UpArgs, build: Build, drain: impl FnOnce(&Process)) -> anyhow:
     }
     // There is no deadline for commits, because a recovery may have much to replay.
     if await_ready(&mut supervisor, topology.checks, Duration::MAX, &interrupt)?
-        && await_ready(&mut supervisor, topology.replica_checks, REPLICA_PATIENCE, &interrupt)?
+        && await_ready(&mut supervisor, topology.replica_checks, REPLICA_TIMEOUT, &interrupt)?
     {
         let manifest = Manifest {
             gateways: topology.gateways,

@@ -18,7 +18,7 @@ use crate::supervisor::Supervisor;
 use crate::topology::WorkerFactory;
 
 const READING_GAP: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(crate) struct WorkerManager<'a> {
     worker_factory: WorkerFactory<'a>,
@@ -70,7 +70,7 @@ impl<'a> WorkerManager<'a> {
         } else if let Some(mut resizing) = self.resizing.take() {
             if self.has_moved(&mut resizing, supervisor) {
                 resizing.end(&Ok(()));
-            } else if resizing.began.elapsed() > PATIENCE {
+            } else if resizing.began.elapsed() > TIMEOUT {
                 let error = anyhow!("the partitions have not moved; see the coordinators' logs");
                 resizing.end(&Err(error));
             } else {

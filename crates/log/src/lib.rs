@@ -30,7 +30,7 @@ pub const MAX_RECORD_BYTES: usize = 8 << 20;
 const DEFAULT_SHARDS: u16 = 8;
 
 /// How long an append, a trim or a question about bounds may wait for the log.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How many bytes of one client's appends to one stream may await their outcome.
 const MAX_PENDING_BYTES: usize = 64 << 20;

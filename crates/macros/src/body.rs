@@ -6,7 +6,7 @@
 //! | `self.f = v` | `(*self.f.overwrite()) = v` | the old value is not loaded at all |
 //! | `self.f += n`, `-=` | first `Addition(&self.f, &n).add_unread()` | an integer is not loaded either |
 //! | `self.now()` | `self.__context.now()` | `self.log.push(self.now())` borrows two fields |
-//! | `self.entity(k).f()?;` | `self.entity_unheard(k).f()?;` | nobody waits for the result |
+//! | `self.entity(k).f()?;` | `self.entity_dropping_result(k).f()?;` | nobody waits for the result |
 //!
 //! The first two and the fourth work on tokens, not syntax, so that they reach inside `format!` and
 //! its like.
@@ -36,7 +36,7 @@ impl VisitMut for DroppedResults {
             && reference.method == "entity"
             && matches!(&*reference.receiver, Expr::Path(path) if path.path.is_ident("self"))
         {
-            reference.method = Ident::new("entity_unheard", reference.method.span());
+            reference.method = Ident::new("entity_dropping_result", reference.method.span());
         }
         visit_mut::visit_stmt_mut(self, statement);
     }

@@ -137,15 +137,15 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
         let Ok(heartbeat) = Heartbeat::decode(&frame) else { break };
         last = Some((heartbeat.member.incarnation, heartbeat.beat));
         let tells_of_death = heartbeat.peers.iter().any(|peer| peer.refused);
-        let sprint = {
+        let cpu_probe = {
             let mut coordinator = shared.coordinator.lock();
             coordinator.heartbeat(shared.started.elapsed(), heartbeat);
-            coordinator.wants_sprints()
+            coordinator.wants_cpu_probes()
         };
         if tells_of_death {
             shared.death.notify_one();
         }
-        if frames.send(Bytes::from(vec![u8::from(sprint)])).await.is_err() {
+        if frames.send(Bytes::from(vec![u8::from(cpu_probe)])).await.is_err() {
             break;
         }
     }

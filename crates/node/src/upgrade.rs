@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use epochwright_cluster::{ControlLog, ControlRecord, Cut, Hold, version_hash};
-use epochwright_engine::{Application, Partition, vet};
+use epochwright_cluster::{ControlLog, ControlRecord, Cut, Drain, version_hash};
+use epochwright_engine::{Application, Partition, check_schema};
 use epochwright_link::{Credentials, Links};
 use epochwright_local::{Manifest, Process, Role, relaunch};
 use epochwright_log::{Log, LogAddress, Stream};
@@ -27,9 +27,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 /// For a first checkpoint, and for the workers to come to rest. Calls wait during the second.
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 /// The same when `up` is stopping, which must not hang on a cluster in trouble.
-const PATIENCE_IN_STOPPING: Duration = Duration::from_secs(3);
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// For the latest calls to reach a checkpoint. An idle cluster has them there, and takes no other.
 const FRESHNESS: Duration = Duration::from_secs(1);
 /// Each part is read from the newest checkpoint, so that clean-up does not overtake it.
@@ -74,9 +74,9 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     };
     let runtime = Runtime::new()?;
     let outcome = runtime.block_on(async {
-        let cluster = timeout(PATIENCE, Cluster::watch(&links, &log)).await;
+        let cluster = timeout(TIMEOUT, Cluster::watch(&links, &log)).await;
         let cluster = cluster.context("the log does not answer, or has no checkpoint yet")??;
-        cluster.vet(&store, application).await.context("nothing was changed")?;
+        cluster.check_schema(&store, application).await.context("nothing was changed")?;
         println!("Version {} can read the stored state.", application.version());
         if args.check { Ok(()) } else { cluster.switch_version(application.version(), dir).await }
     });
@@ -89,11 +89,11 @@ pub(crate) fn drain_for_shutdown(worker: &Process) {
     let draining = async {
         let links = links(worker.option("--credentials").ok())?;
         let cluster = Cluster::watch(&links, &worker.option("--log")?.parse()?).await?;
-        cluster.while_draining(Hold { successor: None }, cluster.await_quiesced()).await;
+        cluster.while_draining(Drain { successor: None }, cluster.await_quiesced()).await;
         anyhow::Ok(())
     };
     let drained = Runtime::new().is_ok_and(|runtime| {
-        let outcome = runtime.block_on(async { timeout(PATIENCE_IN_STOPPING, draining).await });
+        let outcome = runtime.block_on(async { timeout(STOP_TIMEOUT, draining).await });
         runtime.shutdown_background();
         matches!(outcome, Ok(Ok(())))
     });
@@ -121,7 +121,11 @@ impl Cluster {
         Ok(Self { log, control })
     }
 
-    async fn vet(&self, store: &StoreAddress, application: &dyn Application) -> anyhow::Result<()> {
+    async fn check_schema(
+        &self,
+        store: &StoreAddress,
+        application: &dyn Application,
+    ) -> anyhow::Result<()> {
         let store = epochwright_snapshot::open(store)?;
         let snapshots = Snapshots::new(store, Arc::new(TokioSpawner), Default::default());
         let mut control = self.control.clone();
@@ -140,9 +144,9 @@ impl Cluster {
             }
             let partitions = loaded.context("the newest checkpoint cannot be read")?;
             let schema = self.control.borrow().schema().clone();
-            partitions
-                .iter()
-                .try_for_each(|partition| vet(application, &schema, partition, || ()).map(drop))?;
+            partitions.iter().try_for_each(|partition| {
+                check_schema(application, &schema, partition, || ()).map(drop)
+            })?;
         }
         Ok(())
     }
@@ -154,7 +158,7 @@ impl Cluster {
             return Ok(());
         }
         let replacing = async {
-            if timeout(PATIENCE, self.await_quiesced()).await.is_err() {
+            if timeout(TIMEOUT, self.await_quiesced()).await.is_err() {
                 bail!(
                     "the workers did not reach a checkpoint, and will continue with the old \
                      version; see their logs"
@@ -178,26 +182,26 @@ impl Cluster {
             );
             taken_over.await.inspect(|()| println!("Now replace the gateways, one at a time."))
         };
-        self.while_draining(Hold { successor: Some(ours) }, replacing).await
+        self.while_draining(Drain { successor: Some(ours) }, replacing).await
     }
 
-    async fn while_draining<T>(&self, hold: Hold, work: impl Future<Output = T>) -> T {
+    async fn while_draining<T>(&self, drain: Drain, work: impl Future<Output = T>) -> T {
         tokio::select! {
-            never = self.repeat(hold) => match never {},
+            never = self.repeat(drain) => match never {},
             done = work => done,
         }
     }
 
-    async fn repeat(&self, hold: Hold) -> Infallible {
+    async fn repeat(&self, drain: Drain) -> Infallible {
         loop {
             // If this append fails, the next one replaces it.
-            drop(self.log.append(Stream::Control, ControlRecord::Hold(hold).encode().into()));
-            sleep(Hold::REPEAT).await;
+            drop(self.log.append(Stream::Control, ControlRecord::Drain(drain).encode().into()));
+            sleep(Drain::REPEAT).await;
         }
     }
 
     async fn await_quiesced(&self) {
-        self.next_cut(|cut| cut.resting).await;
+        self.next_cut(|cut| cut.quiesced).await;
     }
 
     /// Waits for a new cut, because an older one may be left from an earlier drain that has lapsed.

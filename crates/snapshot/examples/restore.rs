@@ -196,7 +196,7 @@ impl Run {
         Ok(())
     }
 
-    async fn sample(&self, aged: &Checkpoint, changed: usize, most_stored: u64) -> Result<()> {
+    async fn sample(&self, aged: &Checkpoint, changed: usize, max_stored: u64) -> Result<()> {
         let written = self.store.written.load(Relaxed);
         let (fresh, live) = self.rewrite(aged).await?;
         self.store.written.store(written, Relaxed);
@@ -216,7 +216,7 @@ impl Run {
             live as f64 / 1e6,
             time.div_duration_f64(fresh_time),
             written as f64 / changed as f64,
-            most_stored as f64 / live as f64,
+            max_stored as f64 / live as f64,
         );
         Ok(())
     }
@@ -249,7 +249,7 @@ async fn main() -> Result<()> {
 
     let writer = run.snapshots.resume(&run.view, 0, None).await?;
     let mut random = SmallRng::seed_from_u64(1);
-    let (mut changed, mut most_stored) = (0, 0);
+    let (mut changed, mut max_stored) = (0, 0);
     let (mut staging, mut compacting) = (Duration::ZERO, Duration::ZERO);
     eprintln!(
         "checkpoint  live MB   restore     fresh  ratio      bare     fresh   GETs  fresh  writes  space"
@@ -266,10 +266,10 @@ async fn main() -> Result<()> {
         let sampled = samples.contains(&epoch);
         if sampled || (epoch % 4 == 0 && !args.no_compaction) {
             let cleaned = run.snapshots.clean(&at(epoch - 1)).await?;
-            most_stored = most_stored.max(cleaned.bytes + cleaned.kept_bytes);
+            max_stored = max_stored.max(cleaned.bytes + cleaned.kept_bytes);
         }
         if sampled {
-            run.sample(&at(epoch), changed, std::mem::take(&mut most_stored)).await?;
+            run.sample(&at(epoch), changed, std::mem::take(&mut max_stored)).await?;
         }
         let start = Instant::now();
         while !args.no_compaction

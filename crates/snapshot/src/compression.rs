@@ -20,7 +20,7 @@ const LEVEL: i32 = 1;
 const HASH_BITS: u32 = 10;
 
 /// A bigger body is stored uncompressed, so that a reader can bound the memory for decompression.
-const MOST_PACKED_BYTES: usize = 4 << 20;
+const MAX_PACKED_BYTES: usize = 4 << 20;
 
 thread_local! {
     // Reused, because creating a context costs more than compressing a small block.
@@ -42,7 +42,7 @@ pub(crate) fn begin(bytes: &mut Vec<u8>) {
 /// Compresses the body that runs from `start` to the end, if that saves an eighth.
 pub(crate) fn compress(bytes: &mut Vec<u8>, start: usize) {
     let entries = &bytes[start + 1..];
-    if entries.len() > MOST_PACKED_BYTES {
+    if entries.len() > MAX_PACKED_BYTES {
         return;
     }
     let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(entries));
@@ -65,7 +65,7 @@ pub(crate) fn decode(body: &[u8]) -> Result<Cow<'_, [u8]>, &'static str> {
 }
 
 fn decompress(frame: &[u8]) -> Option<Vec<u8>> {
-    let length = get_frame_content_size(frame).ok()??.min(MOST_PACKED_BYTES as u64);
+    let length = get_frame_content_size(frame).ok()??.min(MAX_PACKED_BYTES as u64);
     DECOMPRESSOR
         .with_borrow_mut(|decompressor| decompressor.decompress(frame, length as usize))
         .ok()

@@ -29,7 +29,7 @@ const FOOTER_BYTES: usize = 9;
 const NO_OFFSET: u64 = u64::MAX;
 
 /// Far larger than any real object, but small enough that no sum of sizes overflows.
-const MOST_OBJECT_BYTES: u64 = 1 << 40;
+const MAX_OBJECT_BYTES: u64 = 1 << 40;
 
 /// A generous guess, so that one request usually gets the whole manifest.
 const BYTES_PER_PARTITION: u64 = 4096;
@@ -165,7 +165,7 @@ impl Snapshots {
         }
         let is_placed = |segment: &Segment| {
             let size = manifest.objects.get(&segment.object);
-            size.is_some_and(|&size| size <= MOST_OBJECT_BYTES && segment.lies_within(size))
+            size.is_some_and(|&size| size <= MAX_OBJECT_BYTES && segment.lies_within(size))
         };
         if !manifest.segments().all(is_placed) {
             return Err(Error::corrupt(name, "it names a segment outside its objects"));

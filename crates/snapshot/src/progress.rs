@@ -18,12 +18,12 @@ use crate::{Error, Listed, ObjectStore, Part, Snapshots, Spawner};
 #[derive(Clone)]
 pub struct LoadProgress {
     counter: ProgressCounter,
-    most_steps: Arc<AtomicU64>,
+    max_steps: Arc<AtomicU64>,
 }
 
 impl LoadProgress {
     pub fn new(counter: &ProgressCounter) -> Self {
-        Self { counter: counter.clone(), most_steps: Arc::default() }
+        Self { counter: counter.clone(), max_steps: Arc::default() }
     }
 
     /// Wraps `snapshots` for the next attempt, so that its steps are counted.
@@ -35,7 +35,7 @@ impl LoadProgress {
 
     fn step(&self, steps: &AtomicU64) {
         let taken = steps.fetch_add(1, Relaxed) + 1;
-        if self.most_steps.fetch_max(taken, Relaxed) < taken {
+        if self.max_steps.fetch_max(taken, Relaxed) < taken {
             self.counter.advance();
         }
     }

@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochwright_engine::{Recall, expiry};
+use epochwright_engine::{ReplyLookup, expiry};
 
 use crate::fetch::Extent;
 use crate::manifest::StackId;
@@ -25,8 +25,8 @@ const FIRST_ROUND_BLOCKS: usize = 64;
 /// The runs of each stack of replies, biggest first.
 type Runs = BTreeMap<StackId, Vec<Vec<Segment>>>;
 
-fn stack_of(recall: &Recall) -> StackId {
-    StackId { partition: recall.partition, kind: expiry::reply_kind(&recall.id) }
+fn stack_of(lookup: &ReplyLookup) -> StackId {
+    StackId { partition: lookup.partition, kind: expiry::reply_kind(&lookup.id) }
 }
 
 /// A two-generation cache of recently used indexes and blocks.
@@ -56,13 +56,16 @@ impl Cache {
 
 impl Writer {
     /// Fills in each reply that is found in a checkpoint that this writer has inherited or stored.
-    pub async fn recall(&self, mut recalls: Vec<Recall>) -> Result<Vec<Recall>, Error> {
+    pub async fn look_up_replies(
+        &self,
+        mut lookups: Vec<ReplyLookup>,
+    ) -> Result<Vec<ReplyLookup>, Error> {
         loop {
-            let runs = self.reply_runs(&recalls);
-            match self.search(&runs, &mut recalls).await {
+            let runs = self.reply_runs(&lookups);
+            match self.search(&runs, &mut lookups).await {
                 // The segments were merged meanwhile, and clean-up has deleted the inputs.
                 Err(Error::Missing { object }) if !self.names(&object) => {}
-                outcome => return outcome.map(|()| recalls),
+                outcome => return outcome.map(|()| lookups),
             }
         }
     }
@@ -71,9 +74,9 @@ impl Writer {
         self.state.lock().manifest.objects.keys().any(|name| name.to_string() == object)
     }
 
-    fn reply_runs(&self, recalls: &[Recall]) -> Runs {
+    fn reply_runs(&self, lookups: &[ReplyLookup]) -> Runs {
         let (state, mut all) = (self.state.lock(), Runs::new());
-        for id in recalls.iter().map(stack_of) {
+        for id in lookups.iter().map(stack_of) {
             all.entry(id).or_insert_with(|| {
                 let stack = state.manifest.partitions[&id.partition].get(&id.kind);
                 let mut runs =
@@ -85,20 +88,20 @@ impl Writer {
         all
     }
 
-    async fn search(&self, runs: &Runs, recalls: &mut [Recall]) -> Result<(), Error> {
-        let (mut searched, mut width) = (0, FIRST_ROUND_BLOCKS.div_ceil(recalls.len().max(1)));
-        let is_open = |(_, it): &(usize, &Recall)| it.reply.is_none() && !it.is_deferred;
+    async fn search(&self, runs: &Runs, lookups: &mut [ReplyLookup]) -> Result<(), Error> {
+        let (mut searched, mut width) = (0, FIRST_ROUND_BLOCKS.div_ceil(lookups.len().max(1)));
+        let is_open = |(_, it): &(usize, &ReplyLookup)| it.reply.is_none() && !it.is_deferred;
         while runs.values().any(|runs| runs.len() > searched) {
             let mut seekers: BTreeMap<Segment, Vec<usize>> = BTreeMap::new();
-            for (at, recall) in recalls.iter().enumerate().filter(is_open) {
-                let second = expiry::of(&recall.id);
-                for segment in runs[&stack_of(recall)].iter().skip(searched).take(width).flatten() {
+            for (at, lookup) in lookups.iter().enumerate().filter(is_open) {
+                let second = expiry::of(&lookup.id);
+                for segment in runs[&stack_of(lookup)].iter().skip(searched).take(width).flatten() {
                     if segment.expiry.zip(second).is_none_or(|(it, second)| it.spans(second)) {
                         seekers.entry(*segment).or_default().push(at);
                     }
                 }
             }
-            self.search_segments(&seekers, recalls).await?;
+            self.search_segments(&seekers, lookups).await?;
             (searched, width) = (searched + width, 2 * width);
         }
         Ok(())
@@ -108,14 +111,14 @@ impl Writer {
     async fn search_segments(
         &self,
         seekers: &BTreeMap<Segment, Vec<usize>>,
-        recalls: &mut [Recall],
+        lookups: &mut [ReplyLookup],
     ) -> Result<(), Error> {
         let indexes = self.read(seekers.keys().map(Segment::index)).await?;
         let mut candidates: BTreeMap<usize, Vec<Extent>> = BTreeMap::new();
         for (segment, seekers) in seekers {
             let index = segment.decode_index(&indexes[&segment.index()])?;
             for &at in seekers {
-                let id = &recalls[at].id[..];
+                let id = &lookups[at].id[..];
                 let block = index.get(index.partition_point(|block| &block.last[1..] < id));
                 if let Some(block) = block.filter(|block| &block.first[1..] <= id) {
                     let (object, offset, bytes) = (segment.object, block.offset, block.bytes);
@@ -126,24 +129,24 @@ impl Writer {
         let usual = 2 * self.snapshots.tuning.block_bytes;
         candidates.retain(|at, blocks| {
             let large = blocks.iter().map(|block| block.bytes).filter(|bytes| *bytes > usual);
-            recalls[*at].reserve(large.sum::<u64>() as usize)
+            lookups[*at].reserve(large.sum::<u64>() as usize)
         });
         let blocks = self.read(candidates.values().flatten().copied()).await?;
         for (at, extents) in candidates {
-            let (recall, mut found) = (&mut recalls[at], None);
+            let (lookup, mut found) = (&mut lookups[at], None);
             for extent in extents {
                 let block = Blocks::open(extent, &blocks[&extent])?;
                 let mut entries = block.entries();
                 while let Some((key, reply)) =
-                    entries.next()?.filter(|(key, _)| key[1..] <= *recall.id)
+                    entries.next()?.filter(|(key, _)| key[1..] <= *lookup.id)
                 {
-                    if key[1..] == recall.id {
+                    if key[1..] == lookup.id {
                         found = reply.map(Vec::from);
                     }
                 }
             }
-            if recall.reserve(found.as_ref().map_or(0, Vec::len)) {
-                recall.reply = found;
+            if lookup.reserve(found.as_ref().map_or(0, Vec::len)) {
+                lookup.reply = found;
             }
         }
         Ok(())

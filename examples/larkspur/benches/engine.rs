@@ -5,7 +5,7 @@
 mod rig;
 
 use epochwright::{Result, abort, entity, functions};
-use epochwright_engine::testing::Dice;
+use epochwright_engine::testing::SeededRng;
 use rig::{Line, Workload};
 
 const FANS: u64 = 1_000_000;
@@ -57,8 +57,9 @@ fn workloads(calls: u64) -> Vec<Workload> {
     };
     // One fan in fifty has no money.
     let fans = move || (0..FANS).filter(|n| n % 50 > 0).map(move |n| fund(n, 1_000_000));
-    let fan = |dice: &mut Dice| format!(r#"{{"fan":"fan-{}"}}"#, dice.below(FANS));
-    let buy = move |seat, dice: &mut Dice| ("seat", format!("seat-{seat}"), "purchase", fan(dice));
+    let fan = |rng: &mut SeededRng| format!(r#"{{"fan":"fan-{}"}}"#, rng.below(FANS));
+    let buy =
+        move |seat, rng: &mut SeededRng| ("seat", format!("seat-{seat}"), "purchase", fan(rng));
     let seats = |count, promoters| {
         (0..count).map(move |n: u64| {
             let offer = format!(r#"{{"price":100,"promoter":"promoter-{}"}}"#, n % promoters);
@@ -71,13 +72,13 @@ fn workloads(calls: u64) -> Vec<Workload> {
             let keys: Vec<_> = (0..length).map(|i| format!("seat-{}", n * length + i)).collect();
             ("section", n.to_string(), "open", format!(r#"{{"seats":{keys:?}}}"#))
         });
-        let dice = &mut Dice(0);
-        let presold: Vec<_> = (0..calls / 5).map(|_| buy(dice.below(calls * 2), dice)).collect();
+        let rng = &mut SeededRng(0);
+        let presold: Vec<_> = (0..calls / 5).map(|_| buy(rng.below(calls * 2), rng)).collect();
         Workload {
             name: if count == 1 { "best-available-1" } else { "best-available" },
             setup: Box::new(fans().chain(seats(calls * 2, 1)).chain(open).chain(presold)),
-            call: Box::new(move |_, dice| {
-                ("section", dice.below(count).to_string(), "best_available", fan(dice))
+            call: Box::new(move |_, rng| {
+                ("section", rng.below(count).to_string(), "best_available", fan(rng))
             }),
         }
     };
@@ -86,14 +87,13 @@ fn workloads(calls: u64) -> Vec<Workload> {
             Some(*sum + (rank as f64).powf(-exponent)).inspect(|next| *sum = *next)
         });
         let weights: Vec<f64> = weights.collect();
-        let trader = move |dice: &mut Dice| {
-            let point = dice.roll() as f64 / u64::MAX as f64 * weights[weights.len() - 1];
+        let trader = move |rng: &mut SeededRng| {
+            let point = rng.roll() as f64 / u64::MAX as f64 * weights[weights.len() - 1];
             format!("fan-{}", weights.partition_point(|weight| *weight < point))
         };
-        let call = move |_, dice: &mut Dice| {
-            let arguments =
-                format!(r#"{{"amount":{},"to":"{}"}}"#, 1 + dice.below(99), trader(dice));
-            ("wallet", trader(dice), "transfer", arguments)
+        let call = move |_, rng: &mut SeededRng| {
+            let arguments = format!(r#"{{"amount":{},"to":"{}"}}"#, 1 + rng.below(99), trader(rng));
+            ("wallet", trader(rng), "transfer", arguments)
         };
         Workload {
             name,
@@ -111,9 +111,9 @@ fn workloads(calls: u64) -> Vec<Workload> {
         setup: Box::new(
             [("price_list", "all".into(), "publish", r#"{"items":500}"#.into())].into_iter(),
         ),
-        call: Box::new(move |_, dice| {
-            let item = format!(r#"{{"item":{}}}"#, dice.below(500));
-            ("basket", dice.below(FANS).to_string(), function, item)
+        call: Box::new(move |_, rng| {
+            let item = format!(r#"{{"item":{}}}"#, rng.below(500));
+            ("basket", rng.below(FANS).to_string(), function, item)
         }),
     };
     let floor = r#"{"capacity":1000000000,"price":100,"promoter":"promoter-0"}"#;
@@ -121,7 +121,7 @@ fn workloads(calls: u64) -> Vec<Workload> {
         Workload {
             name: "sale",
             setup: Box::new(fans().chain(seats(calls + 5_000, 1))),
-            call: Box::new(move |n, dice| buy(n + dice.below(5_000), dice)),
+            call: Box::new(move |n, rng| buy(n + rng.below(5_000), rng)),
         },
         all_buy("all-buy", 1),
         all_buy("all-buy-1000", 1000),
@@ -130,7 +130,7 @@ fn workloads(calls: u64) -> Vec<Workload> {
         Workload {
             name: "floor",
             setup: Box::new(fans().chain([("floor", "pit".into(), "open", floor.into())])),
-            call: Box::new(move |_, dice| ("floor", "pit".into(), "purchase", fan(dice))),
+            call: Box::new(move |_, rng| ("floor", "pit".into(), "purchase", fan(rng))),
         },
         sections(50),
         sections(1),
@@ -141,21 +141,21 @@ fn workloads(calls: u64) -> Vec<Workload> {
         Workload {
             name: "sale-beside-mixed",
             setup: Box::new(fans().chain(seats(calls + 5_000, 1)).chain(mixed_setup(calls / 20))),
-            call: Box::new(move |n, dice| match n % 20 {
-                0 => mixed(n / 20, dice),
-                _ => buy(n + dice.below(5_000), dice),
+            call: Box::new(move |n, rng| match n % 20 {
+                0 => mixed(n / 20, rng),
+                _ => buy(n + rng.below(5_000), rng),
             }),
         },
         // A truly serial chain beside ordinary purchases: one cent, passed from hand to hand.
         Workload {
             name: "relay",
             setup: Box::new(fans().chain(seats(calls, 1)).chain([fund(FANS, 1)])),
-            call: Box::new(move |n, dice| match (n % 8, FANS + n / 8) {
+            call: Box::new(move |n, rng| match (n % 8, FANS + n / 8) {
                 (0, from) => {
                     let arguments = format!(r#"{{"amount":1,"to":"fan-{}"}}"#, from + 1);
                     ("wallet", format!("fan-{from}"), "transfer", arguments)
                 }
-                _ => buy(n, dice),
+                _ => buy(n, rng),
             }),
         },
     ]
@@ -183,27 +183,27 @@ fn mixed_setup(calls: u64) -> impl Iterator<Item = Line> {
 }
 
 /// Much like the workload of that name in `larkspur bench`: every function, on few entities.
-fn mixed(n: u64, dice: &mut Dice) -> Line {
+fn mixed(n: u64, rng: &mut SeededRng) -> Line {
     let (show, key) = (n / SHOW_CALLS, |n: u64| format!("m{n}"));
-    let seat = show * SHOW_SEATS + dice.below(SHOW_SEATS);
-    let (wallet, to) = (dice.below(MIXED_FANS), key(dice.below(MIXED_FANS)));
-    let fan = format!(r#""fan":"m{}""#, (seat + dice.below(2)) % MIXED_FANS);
+    let seat = show * SHOW_SEATS + rng.below(SHOW_SEATS);
+    let (wallet, to) = (rng.below(MIXED_FANS), key(rng.below(MIXED_FANS)));
+    let fan = format!(r#""fan":"m{}""#, (seat + rng.below(2)) % MIXED_FANS);
     let payment = |amount| format!(r#"{{"amount":{amount},"to":"{to}"}}"#);
     let keys = |first, count| Vec::from_iter((first..first + count).map(key));
-    match dice.below(100) {
+    match rng.below(100) {
         0..20 => ("seat", key(seat), "purchase", format!("{{{fan}}}")),
         20..34 => ("seat", key(seat), "refund", format!("{{{fan}}}")),
-        34..46 => ("wallet", key(wallet), "transfer", payment(1 + dice.below(20_000))),
+        34..46 => ("wallet", key(wallet), "transfer", payment(1 + rng.below(20_000))),
         46..48 => ("wallet", key(wallet), "deposit", r#"{"amount":10000}"#.into()),
-        48..55 => ("promoter", "m".into(), "payout", payment(1 + dice.below(60_000))),
+        48..55 => ("promoter", "m".into(), "payout", payment(1 + rng.below(60_000))),
         55..60 => ("floor", key(show), "purchase", format!(r#"{{"fan":"{to}"}}"#)),
         60..65 => ("section", key(show), "best_available", format!(r#"{{"fan":"{to}"}}"#)),
         65..70 => {
-            let seats = keys(seat, dice.below(5));
+            let seats = keys(seat, rng.below(5));
             ("order", key(n), "place", format!(r#"{{{fan},"seats":{seats:?}}}"#))
         }
         70..73 => {
-            let wallets = keys(wallet, dice.below(30));
+            let wallets = keys(wallet, rng.below(30));
             ("report", key(n), "total", format!(r#"{{"promoters":["m"],"wallets":{wallets:?}}}"#))
         }
         73..82 => ("wallet", key(wallet), "get", "{}".into()),

@@ -67,7 +67,7 @@ fn main() {
         cluster.run(&input);
         times.push(began.elapsed());
         let engine = &mut cluster.engines[0];
-        mistaken += engine.take_recalls().len();
+        mistaken += engine.take_reply_lookups().len();
         if epoch % EPOCHS_PER_CHECKPOINT == 0 {
             engine.checkpoint(cluster.epoch);
             engine.release(cluster.epoch);

@@ -14,10 +14,10 @@ use crate::testbed::{Moment, Testbed, time_of_day};
 /// The promise: commits resume within this time.
 pub(crate) const PROMISED: Duration = Duration::from_secs(30);
 /// For every worker to own partitions again. Probation can take half a minute of it.
-const REJOIN_PATIENCE: Duration = Duration::from_secs(90);
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(90);
 /// For a cluster that placed by load to see that it is idle, and to make counts equal again.
-const EVENING_PATIENCE: Duration = Duration::from_secs(60);
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(300);
+const EVENING_TIMEOUT: Duration = Duration::from_secs(60);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(crate) struct Round {
     pub injections: Vec<Injection>,
@@ -97,7 +97,7 @@ impl Round {
     pub(crate) fn await_workers(&mut self, testbed: &Testbed) -> anyhow::Result<()> {
         let workers = testbed.manifest().with_role(Role::Worker).count();
         let is_whole = || testbed.observer.status().workers.len() == workers;
-        self.rejoin = if testbed.wait_until(REJOIN_PATIENCE, is_whole)? {
+        self.rejoin = if testbed.wait_until(REJOIN_TIMEOUT, is_whole)? {
             let after = self.healing.after.elapsed().unwrap_or_default();
             Rejoin::Whole { after, is_fair: testbed.observer.shares_are_fair() }
         } else {
@@ -112,7 +112,7 @@ impl Round {
         let workers = testbed.manifest().with_role(Role::Worker).count();
         let is_even = || testbed.observer.status().is_even_among(workers);
         if let Rejoin::Whole { is_fair, .. } = &mut self.rejoin
-            && !testbed.wait_until(EVENING_PATIENCE, is_even)?
+            && !testbed.wait_until(EVENING_TIMEOUT, is_even)?
         {
             testbed.say("the load has ended, and the shares have stayed uneven");
             *is_fair = false;
@@ -124,8 +124,8 @@ impl Round {
     pub(crate) fn await_replicas(&self, testbed: &Testbed) -> anyhow::Result<()> {
         if Damage::of(&self.injections, testbed.manifest()).touches_replicas() {
             let caught_up =
-                testbed.wait_until(CATCH_UP_PATIENCE, || testbed.replicas_caught_up())?;
-            anyhow::ensure!(caught_up, "the replicas did not catch up in {CATCH_UP_PATIENCE:?}");
+                testbed.wait_until(CATCH_UP_TIMEOUT, || testbed.replicas_caught_up())?;
+            anyhow::ensure!(caught_up, "the replicas did not catch up in {CATCH_UP_TIMEOUT:?}");
             testbed.say("the replicas have caught up");
         }
         Ok(())

@@ -3,8 +3,8 @@
 //! The first byte chooses the decoder. What it accepts must survive being encoded again.
 
 use bytes::Bytes;
-use epochwright_cluster::worker::{Note, PeerFrame};
-use epochwright_cluster::{Bulletin, ControlLog, ControlRecord, Greeting, Heartbeat, Preview};
+use epochwright_cluster::worker::{PeerFrame, PeerMessage};
+use epochwright_cluster::{ControlLog, ControlRecord, Handshake, Heartbeat, Preview, WorkerStats};
 use epochwright_engine::{Batch, BatchWriter, Malformed, Reply};
 use epochwright_snapshot::SharedRead;
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,16 +15,16 @@ const CONTROL_VARIANTS: u8 = 4;
 pub(crate) fn wire(input: &[u8]) -> bool {
     let Some((kind, bytes)) = input.split_first() else { return false };
     match kind % WIRE_KINDS {
-        0 => is_stable(bytes, |bytes| Ok(Greeting::decode(bytes)?.encode())),
+        0 => is_stable(bytes, |bytes| Ok(Handshake::decode(bytes)?.encode())),
         1 => is_stable(bytes, |bytes| Ok(Heartbeat::decode(bytes)?.encode())),
-        2 => is_stable(bytes, |bytes| Ok(Bulletin::decode(bytes)?.encode())),
+        2 => is_stable(bytes, |bytes| Ok(WorkerStats::decode(bytes)?.encode())),
         3 => is_stable(bytes, |bytes| Ok(Preview::decode(bytes)?.encode())),
         4 => is_stable(bytes, |bytes| {
             let mut again = Vec::new();
             PeerFrame::decode(&Bytes::copy_from_slice(bytes))?.encode(&mut again);
             Ok(again)
         }),
-        5 => is_stable(bytes, |bytes| Ok(Note::decode(bytes)?.encode())),
+        5 => is_stable(bytes, |bytes| Ok(PeerMessage::decode(bytes)?.encode())),
         6 => is_stable(bytes, |frame| {
             let read = SharedRead::decode(frame)?;
             read.cut(&Bytes::from_static(b"a span"));

@@ -4,7 +4,9 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, View};
-use epochwright_engine::{Changes, Malformed, Partition, PartitionId, Placement, Recall, Secret};
+use epochwright_engine::{
+    Changes, Malformed, Partition, PartitionId, Placement, ReplyLookup, Secret,
+};
 use epochwright_snapshot::{
     Error, InlineSpawner, MemoryStore, ObjectStore, Part, Sink, Snapshots, Tuning,
 };
@@ -76,13 +78,14 @@ pub(crate) fn run(input: &[u8]) -> bool {
         let loaded = snapshots.load::<Rows>(&checkpoint, &[0]).await;
         let lean = snapshots.load_without_values::<Rows>(&checkpoint, &[0]).await;
         let writer = snapshots.resume(&view(2), 0, Some(&checkpoint)).await?;
-        let recall = |id: [u8; 2]| Recall { id: id[..].into(), ..Recall::default() };
-        let recalled = writer.recall([[0, 1], [2, 2], [9, 9]].map(recall).into()).await;
+        let lookup = |id: [u8; 2]| ReplyLookup { id: id[..].into(), ..ReplyLookup::default() };
+        let replies_looked_up =
+            writer.look_up_replies([[0, 1], [2, 2], [9, 9]].map(lookup).into()).await;
         if let Some(mut compaction) = writer.compaction() {
             while compaction.step().await?.is_some() {}
         }
         snapshots.clean(&checkpoint).await?;
-        loaded.and(lean).and(recalled)
+        loaded.and(lean).and(replies_looked_up)
     };
     block_on(read).is_ok()
 }

@@ -13,7 +13,7 @@ use crate::Lease;
 use crate::replicas;
 
 /// Enough for a first replicated start, which installs Kafka and Ceph, on a small machine.
-const START_PATIENCE: Duration = Duration::from_secs(600);
+const START_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A cluster under a child `up` process, on free ports. Dropping it kills everything.
 ///
@@ -82,7 +82,7 @@ impl Cluster {
             .with_context(|| format!("cannot run {}", self.program.path))?;
         let up = self.up.insert(up);
         let mut manifest = None;
-        wait_until(START_PATIENCE, || {
+        wait_until(START_TIMEOUT, || {
             manifest = Manifest::read(&self.dir).ok().flatten();
             manifest.is_some() || !matches!(up.try_wait(), Ok(None))
         });

@@ -10,7 +10,7 @@ use epochwright_local::http_client;
 use reqwest::blocking::Response;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Writes objects, and remembers how many were confirmed.
 struct Client {
@@ -44,16 +44,16 @@ impl Client {
         let contents = |index: usize| format!("object {index};").repeat(1000);
         let (credentials, began) = (Some(&self.credentials), Instant::now());
         for index in self.saved..self.saved + 24 {
-            let url = self.bucket.put_object(credentials, &index.to_string()).sign(PATIENCE);
+            let url = self.bucket.put_object(credentials, &index.to_string()).sign(TIMEOUT);
             // A new connection each time, as `get` makes.
-            let response = http_client(PATIENCE).put(url).body(contents(index)).send();
+            let response = http_client(TIMEOUT).put(url).body(contents(index)).send();
             response.and_then(Response::error_for_status).context(when.to_owned())?;
             self.saved += 1;
         }
         println!("{:5.1?}: {when}, writes took {:.1?}", self.started.elapsed(), began.elapsed());
         for index in 0..self.saved {
-            let url = self.bucket.get_object(credentials, &index.to_string()).sign(PATIENCE);
-            let response = get(url.as_str(), PATIENCE);
+            let url = self.bucket.get_object(credentials, &index.to_string()).sign(TIMEOUT);
+            let response = get(url.as_str(), TIMEOUT);
             let body = response.with_context(|| format!("object {index}, {when}"))?;
             ensure!(body == contents(index), "{index}, {when}");
         }
@@ -173,7 +173,7 @@ fn a_move_drops_the_file_times_and_the_good_replica_is_late() -> anyhow::Result<
     store.revive()?;
     let start = Instant::now();
     while store.freeze("osd-2").is_err() {
-        ensure!(start.elapsed() < PATIENCE, "the good replica did not start");
+        ensure!(start.elapsed() < TIMEOUT, "the good replica did not start");
         std::thread::sleep(Duration::from_millis(10));
     }
     store.await_answering(2)?;

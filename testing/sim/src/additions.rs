@@ -37,17 +37,17 @@ pub fn additions(seed: u64, trace: bool) -> Run {
     let play = async |world: Rc<World>| {
         join(scenario::play(Rc::clone(&world)), nudge_clocks(&world)).await;
     };
-    crate::simulate(seed, trace, |world| world.shape.has_additions = true, play)
+    crate::simulate(seed, trace, |world| world.config.has_additions = true, play)
 }
 
 /// Sets one machine's clocks a few seconds wrong now and then, either way, in one run of two.
 async fn nudge_clocks(world: &World) {
     let is_steady = world.one_in(2);
-    while world.is_stormy() && !is_steady {
-        world.linger(0..2000).await;
-        let host = world.below(world.size.get()) % world.shape.hosts;
+    while world.is_fault_period() && !is_steady {
+        world.sleep_random(0..2000).await;
+        let host = world.below(world.size.get()) % world.config.hosts;
         let clock = TRUE_CLOCK + world.below(6_000_000) as u64 - 3_000_000;
-        let workers = (0..world.size.get()).filter(|index| index % world.shape.hosts == host);
+        let workers = (0..world.size.get()).filter(|index| index % world.config.hosts == host);
         for worker in workers.filter_map(|index| world.live_worker(index)) {
             worker.clock.set(clock);
             world.clocks.borrow_mut().wrong.insert(worker.member.host().into());
@@ -58,7 +58,7 @@ async fn nudge_clocks(world: &World) {
 impl World {
     /// Makes most IDs expire, if this run has such IDs.
     pub(crate) fn give_lifetime(&self, id: String) -> String {
-        if !self.shape.has_additions || self.one_in(3) {
+        if !self.config.has_additions || self.one_in(3) {
             return id;
         }
         format!("until:{}:{id}", self.cluster_time() / 1_000_000 + self.below(5) as u64)
@@ -83,7 +83,7 @@ impl World {
             self.count("epochs with a wrong clock outvoted");
         }
         // No worker begins an epoch before it has read this earlier one's cut.
-        let earlier = cut.epoch.saturating_sub(self.shape.settings.unconfirmed_epochs as Epoch);
+        let earlier = cut.epoch.saturating_sub(self.config.settings.unconfirmed_epochs as Epoch);
         let earliest = log.cuts.get(&earlier).map_or(Duration::ZERO, |(_, counted_at)| *counted_at);
         let [from, to] =
             [earliest, self.scheduler.now()].map(|at| TRUE_CLOCK + at.as_micros() as u64);
@@ -111,7 +111,7 @@ impl World {
                 let arguments = String::from_utf8_lossy(arguments).into();
                 let [entity, key, function] = [entity, key, function].map(String::from);
                 let call = OwnedCall { entity, key, function, arguments };
-                self.judge.borrow_mut().took_effect(&id, Some(&call), answer)?;
+                self.checker.borrow_mut().took_effect(&id, Some(&call), answer)?;
             }
         }
         Ok(())

@@ -8,7 +8,7 @@ use epochwright_cluster::Hop;
 use epochwright_cluster::worker::{Effect, Observation, Settings};
 use futures::future::join_all;
 
-use crate::scenario::{self, Shape};
+use crate::scenario::{self, RunConfig};
 use crate::world::World;
 use crate::{nemesis, worker};
 
@@ -31,8 +31,8 @@ pub(crate) struct Traffic {
 impl Traffic {
     pub(crate) fn note(&mut self, effect: &Effect) {
         match effect {
-            Effect::Observe(Observation::Epoch { tally, .. }) => {
-                (self.epochs, self.steps) = (self.epochs + 1, self.steps + tally.steps);
+            Effect::Observe(Observation::Epoch { stats, .. }) => {
+                (self.epochs, self.steps) = (self.epochs + 1, self.steps + stats.steps);
             }
             // A hub summons its crew once an epoch, however many steps that has.
             Effect::Send(frame)
@@ -57,8 +57,8 @@ pub struct Census {
 
 /// Runs `workers` that are spread over `hosts`. Fails with the first broken promise.
 pub fn census(workers: usize, hosts: usize) -> Result<Census, String> {
-    let reshape = |world: &mut World| {
-        world.shape = Shape {
+    let configure = |world: &mut World| {
+        world.config = RunConfig {
             workers,
             hosts,
             partitions: 1024,
@@ -68,19 +68,19 @@ pub fn census(workers: usize, hosts: usize) -> Result<Census, String> {
             store_latency: Duration::from_millis(5),
             settings: Settings::default(),
             batch_calls: 50,
-            exaggeration: 1,
-            ..world.shape.clone()
+            work_factor: 1,
+            ..world.config.clone()
         };
         world.size.set(workers);
-        world.vices = worker::Vices::default();
+        world.bad_calls = worker::BadCalls::default();
     };
     let found = Rc::new(Cell::default());
-    let run = crate::simulate(0, false, reshape, |world| take(world, Rc::clone(&found)));
+    let run = crate::simulate(0, false, configure, |world| take(world, Rc::clone(&found)));
     run.failure.map_or(Ok(found.get()), Err)
 }
 
 async fn take(world: Rc<World>, found: Rc<Cell<Census>>) {
-    nemesis::resize(&world, world.shape.workers);
+    nemesis::resize(&world, world.config.workers);
     world.start_coordinator(0);
     scenario::settle(&world).await;
     let traffic = || Vec::from_iter(world.workers.borrow().values().map(|it| it.traffic.take()));

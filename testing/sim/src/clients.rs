@@ -8,7 +8,7 @@ use epochwright_cluster::{Preview, shard_reader};
 use epochwright_engine::testing::OwnedCall;
 use epochwright_engine::{Action, Answer, Backlog, BatchWriter, GatewayId, Reply, Request};
 
-use crate::judge::Question;
+use crate::checker::Question;
 use crate::log::Stream;
 use crate::network::Node;
 use crate::worker::machine_of;
@@ -25,23 +25,23 @@ impl World {
     pub(crate) async fn act_as_client(self: &Rc<Self>, client: usize, end: Duration) {
         let mut ids = (0..).map(|number| self.give_lifetime(format!("{client}-{number}")));
         while self.scheduler.now() < end {
-            let size = 1 + self.below(self.shape.batch_calls);
+            let size = 1 + self.below(self.config.batch_calls);
             let batch = ids.by_ref().take(size).map(|id| self.draw_question(id)).collect();
-            self.insist(batch).await;
+            self.send_until_answered(batch).await;
             // Often at once, which is where the order of real time is at risk.
             if !self.one_in(3) {
-                self.linger(0..800).await;
+                self.sleep_random(0..800).await;
             }
         }
     }
 
     /// Sends a few bursts of calls, each in one batch and so to one epoch. A burst's calls share a
     /// root, a function, both or neither. Most of the calls that they make go to the application's hubs.
-    pub(crate) async fn heat_keys(self: &Rc<Self>, end: Duration) {
-        let (most, mut sent) = (self.shape.hot_calls, 0);
-        let draw = || self.application.random_call(&mut self.dice.borrow_mut());
+    pub(crate) async fn send_hot_bursts(self: &Rc<Self>, end: Duration) {
+        let (most, mut sent) = (self.config.hot_calls, 0);
+        let draw = || self.application.random_call(&mut self.rng.borrow_mut());
         while sent < (4 * most).min(HOT_CALLS_A_RUN) && self.scheduler.now() < end {
-            self.linger(0..1000).await;
+            self.sleep_random(0..1000).await;
             let (model, size, shared) = (draw(), most - self.below(most / 2), self.below(6));
             let vary = |OwnedCall { entity, key, function, arguments }| match shared {
                 0 => OwnedCall { entity, function, arguments, ..model.clone() },
@@ -54,23 +54,23 @@ impl World {
                 call: Some(vary(draw())),
             };
             self.count("bursts at a hot key");
-            self.insist((sent..sent + size).map(question).collect()).await;
+            self.send_until_answered((sent..sent + size).map(question).collect()).await;
             sent += size;
         }
     }
 
     /// Sends the questions again and again, until each has been answered.
-    pub(crate) async fn insist(self: &Rc<Self>, questions: Vec<Question>) {
+    pub(crate) async fn send_until_answered(self: &Rc<Self>, questions: Vec<Question>) {
         let mut open = Vec::from_iter(questions.into_iter().map(|question| (question, Vec::new())));
         while !open.is_empty() {
             let gateway = self.below(GATEWAYS);
             let mut batch = BatchWriter::new(GatewayId(gateway as u64));
-            if self.is_stormy() && self.one_in(4) {
+            if self.is_fault_period() && self.one_in(4) {
                 let (age, throttled) = (self.millis(0..8000), self.below(1000) as u32);
                 batch.set_backlog(Backlog { age, throttled, ..Backlog::default() });
             }
             for (question, tickets) in &mut open {
-                let ticket = self.judge.borrow_mut().sent(question, self.cluster_time());
+                let ticket = self.checker.borrow_mut().sent(question, self.cluster_time());
                 tickets.push(ticket);
                 self.poison
                     .tickets
@@ -82,11 +82,11 @@ impl World {
             }
             self.submit(Node::Gateway(gateway), batch.finish().into());
 
-            let patience = self.scheduler.now() + self.millis(20..2500);
-            while !open.is_empty() && self.scheduler.now() < patience {
+            let deadline = self.scheduler.now() + self.millis(20..2500);
+            while !open.is_empty() && self.scheduler.now() < deadline {
                 self.scheduler.sleep(POLL).await;
-                let judge = self.judge.borrow();
-                open.retain(|(_, tickets)| !tickets.iter().any(|t| judge.is_answered(*t)));
+                let checker = self.checker.borrow();
+                open.retain(|(_, tickets)| !tickets.iter().any(|t| checker.is_answered(*t)));
                 let mut newest = open.iter().filter_map(|(_, tickets)| tickets.last());
                 if newest.any(|ticket| self.asked_again.borrow().contains(ticket)) {
                     break;
@@ -97,9 +97,9 @@ impl World {
 
     /// Appends a record, and mostly previews it too. Sometimes the gateway dies between the two.
     fn submit(self: &Rc<Self>, gateway: Node, record: Bytes) {
-        let shard = self.below(self.shape.shards.into()) as u16;
+        let shard = self.below(self.config.shards.into()) as u16;
         let reader = self.log.borrow().control.view().map(|view| {
-            let index = shard_reader(shard, self.shape.shards.into(), view.members.len());
+            let index = shard_reader(shard, self.config.shards.into(), view.members.len());
             machine_of(&view.members[usize::from(index)])
         });
         if let Some(reader) = reader.filter(|_| !self.one_in(4)) {
@@ -111,7 +111,7 @@ impl World {
                     process.preview(preview, world.scheduler.now());
                 }
             });
-            if self.is_stormy() && self.one_in(30) {
+            if self.is_fault_period() && self.one_in(30) {
                 return;
             }
         }
@@ -120,7 +120,7 @@ impl World {
 
     /// Takes replies as they leave a worker.
     pub(crate) fn reply(self: &Rc<Self>, from: Node, gateway: GatewayId, replies: &[u8]) {
-        self.witness(replies);
+        self.add_to_fingerprint(replies);
         let mut tickets = Vec::new();
         for reply in Reply::read_all(replies) {
             let reply = reply.expect("a worker writes whole replies");
@@ -144,7 +144,7 @@ impl World {
                 Answer::SendAgain => "replies: send again",
                 Answer::Quarantined => "replies: quarantined",
             });
-            if let Err(broken) = self.judge.borrow_mut().replied(&reply, self.cluster_time()) {
+            if let Err(broken) = self.checker.borrow_mut().replied(&reply, self.cluster_time()) {
                 self.fail(broken);
             }
             if reply.answer == Answer::SendAgain {
@@ -158,15 +158,15 @@ impl World {
         }
         let world = Rc::clone(self);
         self.send(from, Node::Gateway(gateway.0 as usize), move || {
-            tickets.into_iter().for_each(|ticket| world.judge.borrow_mut().heard(ticket));
+            tickets.into_iter().for_each(|ticket| world.checker.borrow_mut().heard(ticket));
         });
     }
 
     fn draw_question(&self, id: String) -> Question {
-        let call = Some(self.application.random_call(&mut self.dice.borrow_mut()));
+        let call = Some(self.application.random_call(&mut self.rng.borrow_mut()));
         // Mostly a recent one, which may still be running.
         let choose = |count: usize| count - 1 - self.below(count.min(1 << self.below(10)));
-        let (roll, earlier) = (self.below(10), self.judge.borrow().earlier(choose).cloned());
+        let (roll, earlier) = (self.below(10), self.checker.borrow().earlier(choose).cloned());
         match (roll, earlier.filter(|it| it.id != poison::ID)) {
             (0, Some(repeated)) => repeated,
             (1, Some(Question { id, .. })) => Question { id, call },

@@ -14,14 +14,14 @@ use crate::scheduler::Scope;
 use crate::world::World;
 
 /// What arrives on a worker's connection.
-pub(crate) enum Word {
+pub(crate) enum Received {
     Heartbeat(epochwright_cluster::Heartbeat),
     Closed { incarnation: u64, beat: u64 },
 }
 
 pub(crate) struct Process {
     pub(crate) scope: Rc<Scope>,
-    pub(crate) inbox: mpsc::UnboundedSender<Word>,
+    pub(crate) inbox: mpsc::UnboundedSender<Received>,
     node: Node,
     coordinator: RefCell<Coordinator>,
 }
@@ -31,7 +31,7 @@ impl World {
     pub(crate) fn start_coordinator(self: &Rc<Self>, index: usize) {
         let expected_workers = (!self.one_in(4)).then(|| self.size.get());
         let secret = self.secrets[index % self.secrets.len()];
-        let settings = Settings { partitions: self.shape.partitions, secret, expected_workers };
+        let settings = Settings { partitions: self.config.partitions, secret, expected_workers };
         let (inbox, words) = mpsc::unbounded();
         let (node, coordinator) = (Node::Coordinator(index), Coordinator::new(settings).into());
         let process = Rc::new(Process { scope: Rc::default(), inbox, node, coordinator });
@@ -45,12 +45,17 @@ impl World {
     }
 }
 
-async fn listen((world, me): (Rc<World>, Rc<Process>), mut words: mpsc::UnboundedReceiver<Word>) {
+async fn listen(
+    (world, me): (Rc<World>, Rc<Process>),
+    mut words: mpsc::UnboundedReceiver<Received>,
+) {
     while let Some(word) = words.next().await {
         let mut coordinator = me.coordinator.borrow_mut();
         match word {
-            Word::Heartbeat(heartbeat) => coordinator.heartbeat(world.scheduler.now(), heartbeat),
-            Word::Closed { incarnation, beat } => coordinator.disconnected(incarnation, beat),
+            Received::Heartbeat(heartbeat) => {
+                coordinator.heartbeat(world.scheduler.now(), heartbeat)
+            }
+            Received::Closed { incarnation, beat } => coordinator.disconnected(incarnation, beat),
         }
     }
 }

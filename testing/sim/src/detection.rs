@@ -6,8 +6,8 @@ use std::time::Duration;
 use epochwright_cluster::shard_reader;
 use futures::future::{join, join_all};
 
-use crate::network::{Node, Trouble};
-use crate::scenario::{self, Shape};
+use crate::network::{NetworkFault, Node};
+use crate::scenario::{self, RunConfig};
 use crate::world::World;
 use crate::{nemesis, worker};
 
@@ -17,8 +17,8 @@ const CLIENTS: usize = 40;
 
 /// Plays `trouble` on six workers with quick networks, and checks every promise afterwards.
 fn under_load(hosts: usize, seconds: u64, trouble: impl AsyncFnOnce(&Rc<World>) + 'static) {
-    let reshape = |world: &mut World| {
-        world.shape = Shape {
+    let configure = |world: &mut World| {
+        world.config = RunConfig {
             workers: WORKERS,
             hosts,
             partitions: 16,
@@ -27,12 +27,12 @@ fn under_load(hosts: usize, seconds: u64, trouble: impl AsyncFnOnce(&Rc<World>) 
             store_latency: Duration::from_millis(3),
             settings: Default::default(),
             snapshots: Default::default(),
-            exaggeration: 1,
+            work_factor: 1,
             damages_redos: false,
-            ..world.shape.clone()
+            ..world.config.clone()
         };
         world.size.set(WORKERS);
-        world.vices = worker::Vices::default();
+        world.bad_calls = worker::BadCalls::default();
     };
     let play = async move |world: Rc<World>| {
         nemesis::resize(&world, WORKERS);
@@ -42,13 +42,13 @@ fn under_load(hosts: usize, seconds: u64, trouble: impl AsyncFnOnce(&Rc<World>) 
         world.scheduler.sleep(Duration::from_secs(12)).await;
         let end = world.scheduler.now() + Duration::from_secs(seconds);
         let trouble = async {
-            world.linger(500..501).await;
+            world.sleep_random(500..501).await;
             trouble(&world).await;
         };
         join(join_all((0..CLIENTS).map(|client| world.act_as_client(client, end))), trouble).await;
         scenario::conclude(&world).await;
     };
-    assert_eq!(crate::simulate(0, false, reshape, play).failure, None);
+    assert_eq!(crate::simulate(0, false, configure, play).failure, None);
 }
 
 fn members(world: &World) -> Vec<usize> {
@@ -60,7 +60,7 @@ async fn within(world: &World, millis: u64, what: &str, is_done: impl Fn() -> bo
     let limit = world.scheduler.now() + Duration::from_millis(millis);
     while !is_done() {
         assert!(world.scheduler.now() < limit, "{what} took over {millis} ms");
-        world.linger(1..2).await;
+        world.sleep_random(1..2).await;
     }
 }
 
@@ -104,13 +104,13 @@ fn a_reader_that_cannot_read_its_shard_does_not_stop_cuts_for_long() {
     under_load(1, 20, async |world| {
         let view = world.log.borrow().control.view().unwrap().clone();
         let reader =
-            members(world)[usize::from(shard_reader(0, world.shape.shards.into(), WORKERS))];
+            members(world)[usize::from(shard_reader(0, world.config.shards.into(), WORKERS))];
         let has_run_a_preview = || world.live_worker(reader).unwrap().awaits_record.get();
         within(world, 5000, "a preview", has_run_a_preview).await;
-        world.network.borrow_mut().troubles.push(Trouble::NoInput(Node::Worker(reader)));
+        world.network.borrow_mut().troubles.push(NetworkFault::NoInput(Node::Worker(reader)));
         let last_cut = || world.log.borrow().control.last_cut().map(|cut| cut.epoch);
         for _ in 0..20 {
-            world.linger(500..501).await;
+            world.sleep_random(500..501).await;
             let before = last_cut();
             within(world, 2500, "the next cut", || last_cut() > before).await;
         }
@@ -124,13 +124,13 @@ fn a_reader_that_cannot_read_its_shard_does_not_stop_cuts_for_long() {
 fn nor_does_a_reader_whose_reads_are_stuck_although_its_probes_are_answered() {
     under_load(1, 20, async |world| {
         let reader =
-            members(world)[usize::from(shard_reader(0, world.shape.shards.into(), WORKERS))];
+            members(world)[usize::from(shard_reader(0, world.config.shards.into(), WORKERS))];
         let has_run_a_preview = || world.live_worker(reader).unwrap().awaits_record.get();
         within(world, 5000, "a preview", has_run_a_preview).await;
-        world.network.borrow_mut().troubles.push(Trouble::StuckInput(Node::Worker(reader)));
+        world.network.borrow_mut().troubles.push(NetworkFault::StuckInput(Node::Worker(reader)));
         let last_cut = || world.log.borrow().control.last_cut().map(|cut| cut.epoch);
         for _ in 0..20 {
-            world.linger(500..501).await;
+            world.sleep_random(500..501).await;
             let before = last_cut();
             within(world, 2500, "the next cut", || last_cut() > before).await;
         }
@@ -167,7 +167,7 @@ fn a_worker_with_a_tenth_of_a_cpu_is_relieved_within_one_and_a_half_seconds() {
 #[test]
 fn a_worker_with_50_ms_of_delay_is_relieved_within_one_and_a_half_seconds() {
     under_load(usize::MAX, 3, async |world| {
-        let delay = Trouble::Delay(Node::Worker(2), Duration::from_millis(25));
+        let delay = NetworkFault::Delay(Node::Worker(2), Duration::from_millis(25));
         world.network.borrow_mut().troubles.push(delay);
         within(world, 1500, "relief", || !members(world).contains(&2)).await;
         assert_eq!(members(world).len(), WORKERS - 1);

@@ -7,7 +7,7 @@
 //!
 //! A run has three parts (`scenario`): load under faults (`nemesis`); calm, in which every call
 //! must finish and every worker rejoin; and an audit, which sends every ID again and reads the
-//! whole state. Every reply that leaves a worker, heard or not, goes before the `judge`. A panic, or
+//! whole state. Every reply that leaves a worker, heard or not, goes before the `checker`. A panic, or
 //! a worker that stops itself, fails the run too.
 //!
 //! Left out: the processes around the state machines (sockets, threads, HTTP, the gateway's own
@@ -15,11 +15,11 @@
 
 mod additions;
 mod census;
+mod checker;
 mod clients;
 mod coordinator;
 #[cfg(test)]
 mod detection;
-mod judge;
 mod log;
 mod nemesis;
 mod network;
@@ -73,12 +73,12 @@ pub fn run(seed: u64, trace: bool) -> Run {
 fn simulate<F: Future<Output = ()> + 'static>(
     seed: u64,
     trace: bool,
-    reshape: impl FnOnce(&mut World),
+    configure: impl FnOnce(&mut World),
     play: impl FnOnce(Rc<World>) -> F,
 ) -> Run {
     let mut pool = LocalPool::new();
     let mut world = World::new(seed, pool.spawner(), trace);
-    reshape(&mut world);
+    configure(&mut world);
     let world = Rc::new(world);
     world.scheduler.spawn(play(Rc::clone(&world)));
     let ended = catch_unwind(AssertUnwindSafe(|| {
@@ -104,13 +104,13 @@ pub struct Survey {
     pub failures: BTreeMap<u64, String>,
 }
 
-/// Runs seeds on every core, until they run out or `most_failures` have failed.
-pub fn survey(seeds: Range<u64>, most_failures: usize) -> Survey {
-    survey_of(run, seeds, most_failures)
+/// Runs seeds on every core, until they run out or `max_failures` have failed.
+pub fn survey(seeds: Range<u64>, max_failures: usize) -> Survey {
+    survey_of(run, seeds, max_failures)
 }
 
 /// The same for another kind of run.
-pub fn survey_of(run: fn(u64, bool) -> Run, seeds: Range<u64>, most_failures: usize) -> Survey {
+pub fn survey_of(run: fn(u64, bool) -> Run, seeds: Range<u64>, max_failures: usize) -> Survey {
     let (seeds, survey) = (Mutex::new(seeds), Mutex::new(Survey::default()));
     let enough = AtomicBool::new(false);
     let next = || seeds.lock().next().filter(|_| !enough.load(Ordering::Relaxed));
@@ -122,7 +122,7 @@ pub fn survey_of(run: fn(u64, bool) -> Run, seeds: Range<u64>, most_failures: us
                 *survey.counts.entry(what).or_default() += count;
             }
             survey.failures.extend(failure.map(|failure| (seed, failure)));
-            enough.store(survey.failures.len() >= most_failures, Ordering::Relaxed);
+            enough.store(survey.failures.len() >= max_failures, Ordering::Relaxed);
         }
     };
     thread::scope(|scope| {

@@ -56,7 +56,7 @@ impl World {
     ) -> impl Future<Output = Option<()>> + use<> {
         let world = Rc::clone(self);
         self.request(from, Node::Log, move || {
-            world.witness(&record);
+            world.add_to_fingerprint(&record);
             let mut log = world.log.borrow_mut();
             let records = log.stream(stream);
             let offset = records.all.len() as u64;
@@ -141,19 +141,19 @@ impl World {
                     self.count("prepared moves");
                 }
             }
-            ControlRecord::Accusation(accusation) => {
-                self.trace(format_args!("{from:?}: {accusation:?} {verdict}"));
-                self.count(if accusation.on_trial {
+            ControlRecord::CrashReport(crash_report) => {
+                self.trace(format_args!("{from:?}: {crash_report:?} {verdict}"));
+                self.count(if crash_report.is_isolated_retry {
                     "accusations on trial"
                 } else {
                     "accusations"
                 });
             }
-            ControlRecord::Attempt(attempt) => {
-                self.trace(format_args!("{from:?}: {attempt:?} {verdict}"));
+            ControlRecord::ScreenedBatch(screened) => {
+                self.trace(format_args!("{from:?}: {screened:?} {verdict}"));
                 self.count("attempts");
             }
-            ControlRecord::Intent(_) | ControlRecord::Hold(_) => {}
+            ControlRecord::Intent(_) | ControlRecord::Drain(_) => {}
             ControlRecord::Cut(cut) => {
                 let (view, epoch, ends) = (cut.view, cut.epoch, &cut.ends);
                 let checkpoint = cut.checkpoint.as_ref().map(|checkpoint| checkpoint.epoch);

@@ -19,7 +19,7 @@ enum Command {
         seeds: u64,
         /// Stop once this many have failed
         #[arg(long, default_value_t = 10)]
-        most_failures: usize,
+        max_failures: usize,
         #[command(flatten)]
         kind: Kind,
     },
@@ -60,9 +60,8 @@ impl Kind {
 
 fn main() -> ExitCode {
     let failures = match Command::parse() {
-        Command::Run { first, seeds, most_failures, kind } => {
-            let survey =
-                epochwright_sim::survey_of(kind.run(), first..first + seeds, most_failures);
+        Command::Run { first, seeds, max_failures, kind } => {
+            let survey = epochwright_sim::survey_of(kind.run(), first..first + seeds, max_failures);
             survey.counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
             Vec::from_iter(survey.failures)
         }

@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 
 use crate::clients::GATEWAYS;
 use crate::log::Stream;
-use crate::network::{Node, Trouble};
-use crate::scenario::Shape;
+use crate::network::{NetworkFault, Node};
+use crate::scenario::RunConfig;
 use crate::scheduler::Scope;
 use crate::world::World;
 
@@ -47,7 +47,7 @@ enum Fault {
     /// Another version takes over, and often the operator dies or dawdles halfway.
     Upgrade,
     /// A view with no reason, since no answer may depend on a coordinator being right.
-    Whim,
+    ArbitraryView,
     /// An intent with no reason, which shuffles the partitions and may be called ready too soon.
     Shuffle,
 }
@@ -57,12 +57,12 @@ use Fault::*;
 #[rustfmt::skip]
 const FAULTS: [Fault; 23] = [
     Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, Cut, Isolation,
-    Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, Whim,
+    Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, ArbitraryView,
     Shuffle, ShortOfMemory, Upgrade, Starvation, Stalls,
 ];
 
 /// Starts faults until `end`, and returns when all are over.
-pub(crate) async fn rage(world: &Rc<World>, end: Duration) {
+pub(crate) async fn inject_faults(world: &Rc<World>, end: Duration) {
     // With only some kinds in each run, each gets to pile up.
     let mut kinds = Vec::from_iter(FAULTS.into_iter().filter(|_| world.one_in(3)));
     kinds.push(FAULTS[world.below(FAULTS.len())]);
@@ -78,7 +78,7 @@ pub(crate) async fn rage(world: &Rc<World>, end: Duration) {
             world.count("faults");
             strike(world, fault).await;
         });
-        start += world.millis(0..world.shape.fault_gap_millis);
+        start += world.millis(0..world.config.fault_gap_millis);
     }
     while episodes.next().await.is_some() {}
 }
@@ -88,27 +88,27 @@ async fn await_recovery(world: &World) {
     let view = || world.log.borrow().control.view_number();
     let (before, limit) = (view(), world.scheduler.now() + Duration::from_secs(1));
     while view() == before && world.scheduler.now() < limit {
-        world.linger(0..20).await;
+        world.sleep_random(0..20).await;
     }
 }
 
 /// Nor would it often hit a compaction, a clean-up or a fetch. This ends at any point of one.
-async fn await_chore(world: &World, victim: usize) {
-    let is_idle = || world.live_worker(victim).is_some_and(|w| w.chores.borrow().is_empty());
+async fn await_store_task(world: &World, victim: usize) {
+    let is_idle = || world.live_worker(victim).is_some_and(|w| w.tasks.borrow().is_empty());
     let limit = world.scheduler.now() + Duration::from_secs(1);
     while is_idle() && world.scheduler.now() < limit {
-        world.linger(0..5).await;
+        world.sleep_random(0..5).await;
     }
-    world.scheduler.sleep(world.shape.store_latency * world.below(8) as u32).await;
+    world.scheduler.sleep(world.config.store_latency * world.below(8) as u32).await;
 }
 
 async fn strike(world: &Rc<World>, fault: Fault) {
     let victim = victim(world);
     if matches!(fault, Crash | PowerCut) && world.one_in(2) {
-        await_chore(world, victim).await;
+        await_store_task(world, victim).await;
     }
     let worker = world.live_worker(victim);
-    let coordinator = world.below(world.shape.coordinators);
+    let coordinator = world.below(world.config.coordinators);
     let coordinator_scope = || Rc::clone(&world.coordinators.borrow()[&coordinator].scope);
     let nodes = nodes(world);
     let any_node = || nodes[world.below(nodes.len())];
@@ -126,7 +126,7 @@ async fn strike(world: &Rc<World>, fault: Fault) {
         }
         (Slowness, Some(worker)) => {
             worker.slowdown.set(10);
-            world.linger(0..8000).await;
+            world.sleep_random(0..8000).await;
             worker.slowdown.set(1);
         }
         (ClockJump, Some(worker)) => {
@@ -157,17 +157,19 @@ async fn strike(world: &Rc<World>, fault: Fault) {
             let (these, those): (Vec<_>, Vec<_>) = machines.partition(|_| world.one_in(2));
             trouble(world, cuts(world, &these, &those)).await;
         }
-        (Delay, _) => trouble(world, vec![Trouble::Delay(any_node(), world.millis(0..300))]).await,
-        (Loss, _) => trouble(world, vec![Trouble::Loss(any_node(), world.below(50))]).await,
+        (Delay, _) => {
+            trouble(world, vec![NetworkFault::Delay(any_node(), world.millis(0..300))]).await
+        }
+        (Loss, _) => trouble(world, vec![NetworkFault::Loss(any_node(), world.below(50))]).await,
         (LogTrouble | StoreTrouble, _) => {
             let node = if matches!(fault, LogTrouble) { Node::Log } else { Node::Store };
-            trouble(world, vec![Trouble::Loss(node, [5, 20, 50, 100][world.below(4)])]).await;
+            trouble(world, vec![NetworkFault::Loss(node, [5, 20, 50, 100][world.below(4)])]).await;
         }
         (Resize, _) => resize(world, world.size.get().max(3) - 2 + world.below(5)),
         (Move, _) => planned_move(world).await,
         (RestartAll, _) => restart_all(world).await,
         (Upgrade, _) => crate::upgrade::upgrade(world).await,
-        (Whim, _) => whim(world),
+        (ArbitraryView, _) => arbitrary_view(world),
         (Shuffle, _) => shuffle(world).await,
     }
 }
@@ -176,17 +178,17 @@ async fn strike(world: &Rc<World>, fault: Fault) {
 pub(crate) async fn restart_all(world: &Rc<World>) {
     resize(world, 0);
     world.coordinators.borrow().values().for_each(|coordinator| coordinator.scope.end());
-    world.linger(0..500).await;
-    let size = Shape::draw_workers(&mut world.dice.borrow_mut());
+    world.sleep_random(0..500).await;
+    let size = RunConfig::draw_workers(&mut world.rng.borrow_mut());
     resize(world, size);
-    (0..world.shape.coordinators).for_each(|index| world.start_coordinator(index));
+    (0..world.config.coordinators).for_each(|index| world.start_coordinator(index));
 }
 
 async fn stalls(world: &World) {
     for _ in 0..=world.below(6) {
         let Some(victim) = world.live_worker(victim(world)) else { continue };
         let workers = (0..world.size.get()).filter_map(|index| world.live_worker(index));
-        let is_alone = world.shape.hosts == 1;
+        let is_alone = world.config.hosts == 1;
         let stalled = Vec::from_iter(workers.filter(|it| {
             if is_alone {
                 it.member == victim.member
@@ -196,12 +198,12 @@ async fn stalls(world: &World) {
         }));
         let view = world.log.borrow().control.view_number();
         stalled.iter().for_each(|worker| worker.scope.pause());
-        world.linger(40..600).await;
+        world.sleep_random(40..600).await;
         stalled.iter().for_each(|worker| worker.scope.resume());
         if world.log.borrow().control.view_number() > view {
             world.count("views in a short stall");
         }
-        world.linger(0..500).await;
+        world.sleep_random(0..500).await;
     }
 }
 
@@ -211,9 +213,9 @@ async fn starve(world: &World) {
         while world.scheduler.now() < end {
             let Some(worker) = world.live_worker(index) else { return };
             worker.slowdown.set(2 + world.below(19) as u32);
-            world.linger(0..2000).await;
+            world.sleep_random(0..2000).await;
             let service = [Node::Log, Node::Store][world.below(2)];
-            trouble(world, vec![Trouble::Cut(service, Node::Worker(index))]).await;
+            trouble(world, vec![NetworkFault::Cut(service, Node::Worker(index))]).await;
             worker.slowdown.set(1);
         }
     };
@@ -224,7 +226,7 @@ async fn planned_move(world: &Rc<World>) {
     let (before, view) = (world.size.get(), world.log.borrow().control.view_number());
     let size = (before.max(2) - 2 + world.below(5)).max(1);
     let dismissed = Vec::from_iter((size..before).filter_map(|index| world.live_worker(index)));
-    (size..before).for_each(|index| world.dismiss_worker(index));
+    (size..before).for_each(|index| world.request_shutdown(index));
     (before..size).for_each(|index| world.start_worker(index));
     world.size.set(size);
 
@@ -232,14 +234,14 @@ async fn planned_move(world: &Rc<World>) {
         // Anywhere in the move, or else in the moments around its view.
         let limit = world.scheduler.now() + world.millis(300..3000);
         while world.log.borrow().control.view_number() == view && world.scheduler.now() < limit {
-            world.linger(0..10).await;
+            world.sleep_random(0..10).await;
         }
         world.count("crashes in a move");
         world.kill_worker(world.below(before.max(size)), !world.one_in(4));
     }
     // The calm must not begin while a worker that it counts on is still on its way out.
     while dismissed.iter().any(|worker| !worker.scope.has_ended()) {
-        world.linger(10..50).await;
+        world.sleep_random(10..50).await;
     }
     (0..world.size.get()).for_each(|index| world.start_worker(index));
 }
@@ -254,27 +256,27 @@ pub(crate) fn resize(world: &Rc<World>, size: usize) {
 /// Often the member that appends the cuts.
 fn victim(world: &World) -> usize {
     let log = world.log.borrow();
-    let scribe = log.control.view().and_then(|view| view.members[0].name.parse().ok());
-    scribe.filter(|_| world.one_in(3)).unwrap_or_else(|| world.below(world.size.get()))
+    let cut_writer = log.control.view().and_then(|view| view.members[0].name.parse().ok());
+    cut_writer.filter(|_| world.one_in(3)).unwrap_or_else(|| world.below(world.size.get()))
 }
 
 fn nodes(world: &World) -> Vec<Node> {
     let workers = (0..world.size.get()).map(Node::Worker);
-    let coordinators = (0..world.shape.coordinators).map(Node::Coordinator);
+    let coordinators = (0..world.config.coordinators).map(Node::Coordinator);
     let gateways = (0..GATEWAYS).map(Node::Gateway);
     workers.chain(coordinators).chain(gateways).chain([Node::Log, Node::Store]).collect()
 }
 
-fn cuts(world: &World, these: &[Node], those: &[Node]) -> Vec<Trouble> {
+fn cuts(world: &World, these: &[Node], those: &[Node]) -> Vec<NetworkFault> {
     let directions = [0..1, 1..2, 0..2, 0..2][world.below(4)].clone();
     let pairs = these.iter().flat_map(|a| those.iter().map(move |b| (*a, *b)));
-    let both = pairs.map(|(a, b)| [Trouble::Cut(a, b), Trouble::Cut(b, a)]);
+    let both = pairs.map(|(a, b)| [NetworkFault::Cut(a, b), NetworkFault::Cut(b, a)]);
     both.flat_map(|both| both[directions.clone()].to_vec()).collect()
 }
 
 /// Too short to be noticed, about as long as the timeouts, or well beyond them.
 async fn last(world: &World) {
-    world.linger([0..100, 100..1500, 1500..4000][world.below(3)].clone()).await;
+    world.sleep_random([0..100, 100..1500, 1500..4000][world.below(3)].clone()).await;
 }
 
 async fn pause(world: &World, scope: &Scope) {
@@ -283,7 +285,7 @@ async fn pause(world: &World, scope: &Scope) {
     scope.resume();
 }
 
-async fn trouble(world: &World, troubles: Vec<Trouble>) {
+async fn trouble(world: &World, troubles: Vec<NetworkFault>) {
     world.trace(format_args!("begins: {troubles:?}"));
     world.network.borrow_mut().troubles.extend(&troubles);
     last(world).await;
@@ -294,7 +296,7 @@ async fn trouble(world: &World, troubles: Vec<Trouble>) {
     }
 }
 
-fn whim(world: &Rc<World>) {
+fn arbitrary_view(world: &Rc<World>) {
     let workers = world.workers.borrow();
     let chosen = workers.values().filter(|w| !w.scope.has_ended() && !world.one_in(3));
     let members = Vec::from_iter(chosen.map(|worker| worker.member.clone()));
@@ -302,7 +304,7 @@ fn whim(world: &Rc<World>) {
         let view = next_view(
             world.log.borrow().control.view(),
             members,
-            world.shape.partitions,
+            world.config.partitions,
             world.secrets[0],
         );
         let record = ControlRecord::View(view).encode().into();
@@ -319,6 +321,6 @@ async fn shuffle(world: &Rc<World>) {
     for ready in [false, true] {
         let record = ControlRecord::Intent(Intent { view: view.clone(), ready }).encode().into();
         drop(world.append(Node::Coordinator(0), Stream::Control, record));
-        world.linger(0..500).await;
+        world.sleep_random(0..500).await;
     }
 }

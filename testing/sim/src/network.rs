@@ -19,7 +19,7 @@ pub(crate) enum Node {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Trouble {
+pub(crate) enum NetworkFault {
     /// Nothing gets from the first to the second.
     Cut(Node, Node),
     /// Added to all that it sends or receives.
@@ -34,7 +34,7 @@ pub(crate) enum Trouble {
 
 #[derive(Default)]
 pub(crate) struct Network {
-    pub(crate) troubles: Vec<Trouble>,
+    pub(crate) troubles: Vec<NetworkFault>,
     /// When each node's last request reaches the log, which takes them in order.
     last_arrivals: BTreeMap<Node, Duration>,
 }
@@ -44,9 +44,9 @@ impl World {
     pub(crate) fn transit(&self, from: Node, to: Node) -> Option<Duration> {
         let is_end = |node| node == from || node == to;
         let mut time = match from.max(to) {
-            Node::Log => self.shape.log_latency,
-            Node::Store => self.shape.store_latency,
-            _ => self.shape.latency,
+            Node::Log => self.config.log_latency,
+            Node::Store => self.config.store_latency,
+            _ => self.config.latency,
         };
         time = time * (1 + self.below(16) as u32) / 8;
         if self.one_in(200) {
@@ -54,11 +54,11 @@ impl World {
         }
         for trouble in &self.network.borrow().troubles {
             match *trouble {
-                Trouble::Cut(a, b) if (a, b) == (from, to) => return None,
-                Trouble::Loss(node, percent) if is_end(node) && self.below(100) < percent => {
+                NetworkFault::Cut(a, b) if (a, b) == (from, to) => return None,
+                NetworkFault::Loss(node, percent) if is_end(node) && self.below(100) < percent => {
                     return None;
                 }
-                Trouble::Delay(node, delay) if is_end(node) => time += delay,
+                NetworkFault::Delay(node, delay) if is_end(node) => time += delay,
                 _ => {}
             }
         }
@@ -81,7 +81,7 @@ impl World {
         loop {
             match self.transit(from, to) {
                 Some(time) => return self.scheduler.sleep(time).await,
-                None => self.linger(20..200).await,
+                None => self.sleep_random(20..200).await,
             }
         }
     }
@@ -111,7 +111,7 @@ impl World {
         async move {
             let result = answered.await.ok();
             if result.is_none() {
-                world.linger(5..500).await;
+                world.sleep_random(5..500).await;
             }
             result
         }

@@ -11,15 +11,15 @@ use std::time::Duration;
 use epochwright_engine::{Answer, Reply};
 use futures::future::{join, join_all};
 
-use crate::judge::Question;
+use crate::checker::Question;
 use crate::world::World;
 use crate::{Run, nemesis, scenario, worker};
 
 pub(crate) const ID: &str = "poison";
 /// The longest time that another client may wait, after the faults.
-const RESUMPTION: Duration = Duration::from_secs(30);
+const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 /// For the innocent calls to finish, and for the deaths to become rare.
-const NARROWING: Duration = Duration::from_secs(60);
+const NARROWING_TIME: Duration = Duration::from_secs(60);
 const WATCH: Duration = Duration::from_secs(30);
 /// One as a delay ends, and one more if the next is short too.
 const MAX_LATE_DEATHS: u32 = 2;
@@ -53,29 +53,29 @@ impl Poison {
 
 /// Runs one seed. `trace` prints what happens.
 pub fn poison(seed: u64, trace: bool) -> Run {
-    let reshape = |world: &mut World| {
-        world.vices = worker::Vices::default();
-        world.shape.settings.retention.repeat_bytes = [1, 200, 1 << 20][world.below(3)];
+    let configure = |world: &mut World| {
+        world.bad_calls = worker::BadCalls::default();
+        world.config.settings.retention.repeat_bytes = [1, 200, 1 << 20][world.below(3)];
         world.poison.kind.set([Kind::AfterRunning, Kind::BeforeReplying][seed as usize % 2]);
     };
-    crate::simulate(seed, trace, reshape, play)
+    crate::simulate(seed, trace, configure, play)
 }
 
 async fn play(world: Rc<World>) {
-    world.trace(format_args!("{:?}", world.shape));
-    nemesis::resize(&world, world.shape.workers);
-    (0..world.shape.coordinators).for_each(|index| world.start_coordinator(index));
+    world.trace(format_args!("{:?}", world.config));
+    nemesis::resize(&world, world.config.workers);
+    (0..world.config.coordinators).for_each(|index| world.start_coordinator(index));
 
     let innocent = (0..[0, 3, 40][world.below(3)]).map(|n| format!("beside-{n}"));
     let mut batch = Vec::from_iter(innocent.chain([ID.to_owned()]).map(|id| Question {
         id,
-        call: Some(world.application.random_call(&mut world.dice.borrow_mut())),
+        call: Some(world.application.random_call(&mut world.rng.borrow_mut())),
     }));
     let place = world.below(batch.len());
     batch.rotate_right(place);
     let rogue = async {
-        world.linger(0..3000).await;
-        world.insist(batch).await;
+        world.sleep_random(0..3000).await;
+        world.send_until_answered(batch).await;
     };
     join(rogue, watch(&world)).await;
     scenario::settle(&world).await;
@@ -84,18 +84,18 @@ async fn play(world: Rc<World>) {
 }
 
 async fn watch(world: &Rc<World>) {
-    let end = world.shape.storm + NARROWING;
-    let clients =
-        (0..world.shape.clients).map(|client| world.act_as_client(client, world.shape.storm));
+    let end = world.config.fault_period + NARROWING_TIME;
+    let clients = (0..world.config.clients)
+        .map(|client| world.act_as_client(client, world.config.fault_period));
     let clients = join_all(clients);
     let faults = async {
-        nemesis::rage(world, world.shape.storm).await;
+        nemesis::inject_faults(world, world.config.fault_period).await;
         nemesis::resize(world, world.size.get());
         world.scheduler.spawn(demand_commits(Rc::clone(world), end));
     };
     join(clients, faults).await;
     world.scheduler.sleep(end.saturating_sub(world.scheduler.now())).await;
-    if let Some(id) = world.judge.borrow().unanswered().find(|id| *id != ID) {
+    if let Some(id) = world.checker.borrow().unanswered().find(|id| *id != ID) {
         world.fail(format!("the innocent {id} is still held back"));
     }
 
@@ -113,12 +113,13 @@ async fn watch(world: &Rc<World>) {
 
 /// Sends one new call after another until `end`.
 async fn demand_commits(world: Rc<World>, end: Duration) {
-    for number in (0..).take_while(|_| world.scheduler.now() + RESUMPTION < end) {
-        let call = Some(world.application.random_call(&mut world.dice.borrow_mut()));
-        let answered = world.insist(vec![Question { id: format!("bystander-{number}"), call }]);
-        if world.scheduler.timeout(RESUMPTION, answered).await.is_none() {
+    for number in (0..).take_while(|_| world.scheduler.now() + RESUME_TIMEOUT < end) {
+        let call = Some(world.application.random_call(&mut world.rng.borrow_mut()));
+        let answered =
+            world.send_until_answered(vec![Question { id: format!("bystander-{number}"), call }]);
+        if world.scheduler.timeout(RESUME_TIMEOUT, answered).await.is_none() {
             world.fail("commits did not resume".into());
         }
-        world.linger(0..1000).await;
+        world.sleep_random(0..1000).await;
     }
 }

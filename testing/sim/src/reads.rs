@@ -12,8 +12,8 @@ use epochwright_engine::{
     Action, Answer, BatchWriter, Epoch, GatewayId, Position, Reply, Request, Stamp,
 };
 
+use crate::checker::decode;
 use crate::clients::GATEWAYS;
-use crate::judge::decode;
 use crate::network::Node;
 use crate::world::World;
 
@@ -55,7 +55,7 @@ impl World {
         let audit = Vec::from_iter(self.application.audit());
         let draw = || match self.one_in(3) {
             true => audit[self.below(audit.len())].clone(),
-            false => self.application.random_call(&mut self.dice.borrow_mut()),
+            false => self.application.random_call(&mut self.rng.borrow_mut()),
         };
         let mut open = Vec::new();
         while self.scheduler.now() < end || !open.is_empty() {
@@ -64,28 +64,30 @@ impl World {
             }
             let first = self.send_reads(&open);
             // Often at once, which is where the order of real time is at risk.
-            self.linger(0..if self.one_in(2) && self.is_stormy() { 5 } else { 300 }).await;
+            self.sleep_random(0..if self.one_in(2) && self.is_fault_period() { 5 } else { 300 })
+                .await;
             if self.scheduler.now() >= end {
-                self.linger(1000..2000).await;
-                let (judge, mut tickets) = (self.judge.borrow(), first..);
-                open.retain(|_| tickets.next().is_some_and(|at| judge.reads[at].reply.is_none()));
+                self.sleep_random(1000..2000).await;
+                let (checker, mut tickets) = (self.checker.borrow(), first..);
+                open.retain(|_| tickets.next().is_some_and(|at| checker.reads[at].reply.is_none()));
             }
         }
     }
 
     /// Returns the number of the first.
     fn send_reads(self: &Rc<Self>, calls: &[OwnedCall]) -> usize {
-        let (gateway, mut judge) = (self.below(GATEWAYS), self.judge.borrow_mut());
-        let (first, known) = (judge.reads.len(), judge.highest);
+        let (gateway, mut checker) = (self.below(GATEWAYS), self.checker.borrow_mut());
+        let (first, known) = (checker.reads.len(), checker.highest);
         let mut batch = BatchWriter::new(GatewayId(gateway as u64));
         for (ticket, call) in (FIRST_TICKET + first as u64..).zip(calls) {
             batch.push(&Request { ticket, id: "", action: Action::Run(call.borrow()) });
-            judge.reads.push(Read { call: call.clone(), known, reply: None });
+            checker.reads.push(Read { call: call.clone(), known, reply: None });
         }
         let view = if self.one_in(4) { self.log.borrow().control.view_number() } else { 0 };
         let reads = ReadBatch::decode(ReadBatch::encode(view, batch.finish()));
         // After the faults, a machine beyond the cluster's size is gone for good.
-        let machines = if self.is_stormy() { self.workers.borrow().len() } else { self.size.get() };
+        let machines =
+            if self.is_fault_period() { self.workers.borrow().len() } else { self.size.get() };
         let (world, worker) = (Rc::clone(self), self.below(machines.max(1)));
         self.send(Node::Gateway(gateway), Node::Worker(worker), move || {
             if let Some(process) = world.live_worker(worker) {
@@ -97,8 +99,8 @@ impl World {
 
     /// Takes the reply to a read, as it leaves a worker.
     pub(crate) fn read_replied(&self, Reply { ticket, answer }: Reply<'_>) -> Result<(), String> {
-        let judge = &mut *self.judge.borrow_mut();
-        let read = &mut judge.reads[(ticket - FIRST_TICKET) as usize];
+        let checker = &mut *self.checker.borrow_mut();
+        let read = &mut checker.reads[(ticket - FIRST_TICKET) as usize];
         match answer {
             Answer::Committed { position, .. } | Answer::Aborted { position, .. } => {
                 if read.known > Some(position) {
@@ -107,7 +109,7 @@ impl World {
                         read.known
                     ));
                 }
-                judge.highest = judge.highest.max(Some(position));
+                checker.highest = checker.highest.max(Some(position));
                 self.count("reads: answered");
             }
             Answer::NotReadOnly => self.count("reads: not read-only"),

@@ -6,10 +6,10 @@ use std::time::Duration;
 use epochwright_cluster::overload::Tuning;
 use epochwright_cluster::worker::Settings;
 use epochwright_engine::Retention;
-use epochwright_engine::testing::{Dice, Oracle};
+use epochwright_engine::testing::{Oracle, SeededRng};
 use futures::future::{join, join_all};
 
-use crate::judge::Question;
+use crate::checker::Question;
 use crate::nemesis;
 use crate::world::World;
 
@@ -18,17 +18,17 @@ const EAGER_TO_SHED: Tuning = Tuning {
     overload_wait: Duration::from_millis(1),
     queue_wait: Duration::from_millis(2),
     hold: Duration::from_millis(20),
-    flood_refusals: 0.5,
+    overloaded_flow_refusals: 0.5,
     ..Tuning::DEFAULT
 };
 
 /// After the last fault, for every call to finish.
-const RESUMPTION: Duration = Duration::from_secs(30);
+const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
 /// After the last fault, for every worker to serve its probation and rejoin, and for the audit.
-const GRACE: Duration = Duration::from_secs(60);
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
-pub(crate) struct Shape {
+pub(crate) struct RunConfig {
     pub(crate) workers: usize,
     /// How many host names the workers share, which decides their routes.
     pub(crate) hosts: usize,
@@ -43,10 +43,10 @@ pub(crate) struct Shape {
     pub(crate) batch_calls: usize,
     pub(crate) fault_gap_millis: usize,
     /// Multiplies the time that workers say they have worked, so that placement goes by load.
-    pub(crate) exaggeration: u32,
+    pub(crate) work_factor: u32,
     pub(crate) clients: usize,
     pub(crate) damages_redos: bool,
-    pub(crate) storm: Duration,
+    pub(crate) fault_period: Duration,
     /// The most calls in a burst at a hot key, or 0 for a run without any.
     pub(crate) hot_calls: usize,
     /// No call seems slow, so that whole bursts reach the commit rule and no time budget thins them.
@@ -55,93 +55,96 @@ pub(crate) struct Shape {
     pub(crate) has_additions: bool,
 }
 
-fn pick<T: Copy>(dice: &mut Dice, choices: &[T]) -> T {
-    choices[dice.below(choices.len() as u64) as usize]
+fn pick<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
+    choices[rng.below(choices.len() as u64) as usize]
 }
 
-impl Shape {
+impl RunConfig {
     /// Bounds are often tiny, so that a few hundred calls reach them.
-    pub(crate) fn draw(dice: &mut Dice) -> Self {
-        let millis = |dice: &mut Dice, choices| Duration::from_millis(pick(dice, choices));
+    pub(crate) fn draw(rng: &mut SeededRng) -> Self {
+        let millis = |rng: &mut SeededRng, choices| Duration::from_millis(pick(rng, choices));
         let usual = Settings::default();
         Self {
-            workers: Self::draw_workers(dice),
-            hosts: pick(dice, &[1, 2, 3, usize::MAX]),
-            coordinators: pick(dice, &[1, 2, 3]),
-            partitions: pick(dice, &[1, 3, 8, 16, 32]),
-            shards: pick(dice, &[1, 2, 3, 8]),
-            latency: Duration::from_micros(pick(dice, &[50, 300, 1000])),
-            log_latency: millis(dice, &[1, 5, 25]),
-            store_latency: millis(dice, &[1, 5, 25]),
+            workers: Self::draw_workers(rng),
+            hosts: pick(rng, &[1, 2, 3, usize::MAX]),
+            coordinators: pick(rng, &[1, 2, 3]),
+            partitions: pick(rng, &[1, 3, 8, 16, 32]),
+            shards: pick(rng, &[1, 2, 3, 8]),
+            latency: Duration::from_micros(pick(rng, &[50, 300, 1000])),
+            log_latency: millis(rng, &[1, 5, 25]),
+            store_latency: millis(rng, &[1, 5, 25]),
             settings: Settings {
-                epoch_gap: millis(dice, &[0, 2, 20]),
-                epoch_bytes: pick(dice, &[1, usual.epoch_bytes, usual.epoch_bytes]),
-                read_ahead_bytes: pick(dice, &[200, usual.read_ahead_bytes]),
-                preview_timeout: millis(dice, &[5, 100, 100]),
-                unconfirmed_epochs: pick(dice, &[1, 3, usual.unconfirmed_epochs]),
-                checkpoint_gap: millis(dice, &[20, 200, 500]),
-                idle_checkpoint_gap: millis(dice, &[1000, 30_000]),
-                unsaved_bytes: pick(dice, &[2000, usual.unsaved_bytes, usual.unsaved_bytes]),
-                unsaved_time: millis(dice, &[5, 200, 20_000, 20_000]),
-                trail_bytes: pick(dice, &[0, 2000, usual.trail_bytes, usual.trail_bytes]),
-                retire_gap: millis(dice, &[0, 200, 2000]),
+                epoch_gap: millis(rng, &[0, 2, 20]),
+                epoch_bytes: pick(rng, &[1, usual.epoch_bytes, usual.epoch_bytes]),
+                read_ahead_bytes: pick(rng, &[200, usual.read_ahead_bytes]),
+                preview_timeout: millis(rng, &[5, 100, 100]),
+                unconfirmed_epochs: pick(rng, &[1, 3, usual.unconfirmed_epochs]),
+                checkpoint_gap: millis(rng, &[20, 200, 500]),
+                idle_checkpoint_gap: millis(rng, &[1000, 30_000]),
+                unsaved_bytes: pick(rng, &[2000, usual.unsaved_bytes, usual.unsaved_bytes]),
+                unsaved_time: millis(rng, &[5, 200, 20_000, 20_000]),
+                redo_log_bytes: pick(rng, &[0, 2000, usual.redo_log_bytes, usual.redo_log_bytes]),
+                trim_gap: millis(rng, &[0, 200, 2000]),
                 retention: Retention {
-                    reply_bytes: pick(dice, &[0, 0, 2000, usual.retention.reply_bytes]),
-                    mistake_one_in: pick(dice, &[0, 4, 20]),
+                    reply_bytes: pick(rng, &[0, 0, 2000, usual.retention.reply_bytes]),
+                    mistake_one_in: pick(rng, &[0, 4, 20]),
                     ..usual.retention
                 },
-                load_pause: millis(dice, &[20, 500]),
-                fetch_bytes: pick(dice, &[1, usual.fetch_bytes]),
-                state_bytes: pick(dice, &[0, 0, 8000, usual.state_bytes]),
-                overload: pick(dice, &[usual.overload, usual.overload, EAGER_TO_SHED]),
+                load_pause: millis(rng, &[20, 500]),
+                fetch_bytes: pick(rng, &[1, usual.fetch_bytes]),
+                state_bytes: pick(rng, &[0, 0, 8000, usual.state_bytes]),
+                overload: pick(rng, &[usual.overload, usual.overload, EAGER_TO_SHED]),
                 ..usual
             },
-            snapshots: pick(dice, &[epochwright_snapshot::Tuning::TINY, Default::default()]),
-            batch_calls: pick(dice, &[1, 4, 12]),
-            fault_gap_millis: pick(dice, &[400, 1200, 3000]),
-            exaggeration: pick(dice, &[1, 1000]),
+            snapshots: pick(rng, &[epochwright_snapshot::Tuning::TINY, Default::default()]),
+            batch_calls: pick(rng, &[1, 4, 12]),
+            fault_gap_millis: pick(rng, &[400, 1200, 3000]),
+            work_factor: pick(rng, &[1, 1000]),
             damages_redos: true,
-            clients: pick(dice, &[2, 3, 5]),
-            storm: millis(dice, &[3000, 5000, 8000]),
-            hot_calls: match dice.below(100) {
+            clients: pick(rng, &[2, 3, 5]),
+            fault_period: millis(rng, &[3000, 5000, 8000]),
+            hot_calls: match rng.below(100) {
                 0 => 10_000,
-                1..25 => pick(dice, &[20, 200, 600]),
+                1..25 => pick(rng, &[20, 200, 600]),
                 _ => 0,
             },
-            has_cheap_calls: dice.below(2) == 0,
+            has_cheap_calls: rng.below(2) == 0,
             has_additions: false,
         }
     }
 
     /// Now and then enough for the exchange's grid, which costs as much as dozens of other seeds.
-    pub(crate) fn draw_workers(dice: &mut Dice) -> usize {
-        match dice.below(100) {
-            0 => pick(dice, &[25, 26, 29]),
-            _ => pick(dice, &[1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
+    pub(crate) fn draw_workers(rng: &mut SeededRng) -> usize {
+        match rng.below(100) {
+            0 => pick(rng, &[25, 26, 29]),
+            _ => pick(rng, &[1, 2, 2, 3, 3, 3, 4, 4, 5, 7]),
         }
     }
 }
 
 pub(crate) async fn play(world: Rc<World>) {
-    world.trace(format_args!("{:?}", world.shape));
-    nemesis::resize(&world, world.shape.workers);
-    (0..world.shape.coordinators).for_each(|index| world.start_coordinator(index));
+    world.trace(format_args!("{:?}", world.config));
+    nemesis::resize(&world, world.config.workers);
+    (0..world.config.coordinators).for_each(|index| world.start_coordinator(index));
 
-    let end = world.shape.storm;
-    let clients = join_all((0..world.shape.clients).map(|client| world.act_as_client(client, end)));
+    let end = world.config.fault_period;
+    let clients =
+        join_all((0..world.config.clients).map(|client| world.act_as_client(client, end)));
     let readers =
-        (0..if world.shape.has_additions { 3 } else { 0 }).map(|_| world.act_as_reader(end));
-    let clients = join(join(clients, world.heat_keys(end)), join_all(readers));
+        (0..if world.config.has_additions { 3 } else { 0 }).map(|_| world.act_as_reader(end));
+    let clients = join(join(clients, world.send_hot_bursts(end)), join_all(readers));
     let faults = async {
-        nemesis::rage(&world, end).await;
+        nemesis::inject_faults(&world, end).await;
         nemesis::resize(&world, world.size.get());
         world.trace(format_args!("calm"));
         let late = Rc::clone(&world);
-        world.scheduler.after(GRACE, move || late.fail("no progress after the faults".into()));
+        world
+            .scheduler
+            .after(REJOIN_TIMEOUT, move || late.fail("no progress after the faults".into()));
         world.scheduler.now()
     };
     let (_, calm) = join(clients, faults).await;
-    if world.scheduler.now() - calm > RESUMPTION {
+    if world.scheduler.now() - calm > RESUME_TIMEOUT {
         world.fail("calls resumed too late after the faults".into());
     }
     settle(&world).await;
@@ -151,12 +154,12 @@ pub(crate) async fn play(world: Rc<World>) {
 
 pub(crate) async fn conclude(world: &World) {
     // Replies may still be on their way out.
-    world.linger(500..1000).await;
+    world.sleep_random(500..1000).await;
 
     let secret = world.log.borrow().control.view().expect("a view has counted").secret;
     let oracle = Oracle::new(world.application.clone(), secret);
     let verdict = world.reveal_outcomes().and_then(|()| {
-        world.judge.borrow().sum_up(oracle, &world.log.borrow().stamps, &world.vices)
+        world.checker.borrow().check_history(oracle, &world.log.borrow().stamps, &world.bad_calls)
     });
     world.conclude(verdict);
 }
@@ -173,7 +176,7 @@ pub(crate) async fn settle(world: &World) {
         })
     };
     while !is_settled() {
-        world.linger(50..100).await;
+        world.sleep_random(50..100).await;
     }
 }
 
@@ -185,10 +188,10 @@ pub(crate) async fn audit(world: &Rc<World>) {
         nemesis::restart_all(world).await;
         settle(world).await;
     }
-    let repeats = Vec::from_iter(world.judge.borrow().winners());
+    let repeats = Vec::from_iter(world.checker.borrow().winners());
     let reads = world.application.audit().enumerate();
     let reads = reads.map(|(n, call)| Question { id: format!("audit-{n}"), call: Some(call) });
     let questions = Vec::from_iter(repeats.into_iter().chain(reads));
     world.audit_calls.set(questions.len());
-    world.insist(questions).await;
+    world.send_until_answered(questions).await;
 }

@@ -42,15 +42,15 @@ impl World {
             }
         });
         let remote = Remote { objects: Arc::clone(&self.objects), requests };
-        Snapshots::new(Arc::new(remote), Arc::new(InlineSpawner), self.shape.snapshots)
+        Snapshots::new(Arc::new(remote), Arc::new(InlineSpawner), self.config.snapshots)
     }
 
     /// Every worker could die now, so the newest checkpoint must be whole at every moment.
     pub(crate) fn inspect_checkpoint(&self) {
         let Some(checkpoint) = self.log.borrow().control.checkpoint().cloned() else { return };
         let store = Arc::clone(&self.objects.present);
-        let snapshots = Snapshots::new(store, Arc::new(InlineSpawner), self.shape.snapshots);
-        let partitions = Vec::from_iter(0..self.shape.partitions);
+        let snapshots = Snapshots::new(store, Arc::new(InlineSpawner), self.config.snapshots);
+        let partitions = Vec::from_iter(0..self.config.partitions);
         let load = async {
             snapshots.check_claim(checkpoint.view.secret).await?;
             snapshots.load::<Discard>(&checkpoint, &partitions).await

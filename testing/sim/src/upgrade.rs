@@ -5,7 +5,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use epochwright_cluster::{ControlRecord, Hold, version_hash};
+use epochwright_cluster::{ControlRecord, Drain, version_hash};
 use epochwright_engine::Epoch;
 
 use crate::log::Stream;
@@ -18,7 +18,7 @@ pub(crate) struct Releases {
     running: Cell<u32>,
     newest: Cell<u32>,
     /// The last cut that the operator saw resting. No version may stumble over any up to it.
-    rested: Cell<Epoch>,
+    quiesced_at: Cell<Epoch>,
 }
 
 impl Releases {
@@ -35,23 +35,23 @@ pub(crate) async fn upgrade(world: &Rc<World>) {
     let releases = &world.releases;
     releases.newest.update(|newest| newest + 1);
     let next = releases.newest.get();
-    let hold = ControlRecord::Hold(Hold { successor: Some(hash(next)) }).encode();
-    let resting = || world.log.borrow().control.last_cut().filter(|c| c.resting).map(|c| c.epoch);
+    let drain = ControlRecord::Drain(Drain { successor: Some(hash(next)) }).encode();
+    let quiesced = || world.log.borrow().control.last_cut().filter(|c| c.quiesced).map(|c| c.epoch);
 
     let dies = world.scheduler.now() + world.millis(0..if world.one_in(3) { 200 } else { 4000 });
-    let rested = loop {
-        drop(world.append(Node::Coordinator(0), Stream::Control, hold.clone().into()));
-        world.linger(0..200).await;
-        match resting() {
+    let quiesced_at = loop {
+        drop(world.append(Node::Coordinator(0), Stream::Control, drain.clone().into()));
+        world.sleep_random(0..200).await;
+        match quiesced() {
             Some(epoch) => break epoch,
             None if world.scheduler.now() > dies => return world.count("upgrades given up"),
             None => {}
         }
     };
-    releases.rested.set(rested);
+    releases.quiesced_at.set(quiesced_at);
     if !world.one_in(4) {
         // Mostly for so long that the hold lapses, and sometimes just as it does.
-        world.linger(1900..4000).await;
+        world.sleep_random(1900..4000).await;
     }
     world.count("upgrades");
     switch(world, next);
@@ -59,7 +59,7 @@ pub(crate) async fn upgrade(world: &Rc<World>) {
 
 /// Does as a worker advises that cannot replay `epoch`.
 pub(crate) fn go_back(world: &Rc<World>, epoch: Epoch) {
-    if epoch <= world.releases.rested.get() {
+    if epoch <= world.releases.quiesced_at.get() {
         return world.fail(format!("epoch {epoch} must be replayed, though the view came to rest"));
     }
     world.count("upgrades taken back");

@@ -8,33 +8,33 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_cluster::{Accusation, ViewNumber};
+use epochwright_cluster::{CrashReport, ViewNumber};
 use epochwright_engine::Secret;
-use epochwright_engine::testing::{Dice, RandomApplication};
+use epochwright_engine::testing::{RandomApplication, SeededRng};
 use futures::executor::LocalSpawner;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::additions::{Clocks, Outcome};
-use crate::judge::Judge;
+use crate::checker::Checker;
 use crate::log::Log;
 use crate::network::Network;
 use crate::poison::Poison;
-use crate::scenario::Shape;
+use crate::scenario::RunConfig;
 use crate::scheduler::Scheduler;
 use crate::store::Objects;
 use crate::upgrade::Releases;
 use crate::{Counts, Run, coordinator, worker};
 
 pub(crate) struct World {
-    pub(crate) shape: Shape,
+    pub(crate) config: RunConfig,
     pub(crate) application: Arc<RandomApplication>,
     pub(crate) releases: Releases,
     pub(crate) scheduler: Scheduler,
-    pub(crate) dice: RefCell<Dice>,
+    pub(crate) rng: RefCell<SeededRng>,
     pub(crate) network: RefCell<Network>,
     pub(crate) log: RefCell<Log>,
     pub(crate) objects: Arc<Objects>,
-    pub(crate) judge: RefCell<Judge>,
+    pub(crate) checker: RefCell<Checker>,
     /// How many workers the operator wants.
     pub(crate) size: Cell<usize>,
     /// The last process on each machine, which may be dead.
@@ -42,13 +42,13 @@ pub(crate) struct World {
     pub(crate) coordinators: RefCell<BTreeMap<usize, Rc<coordinator::Process>>>,
     /// One for each coordinator. The first view that counts decides which is the cluster's.
     pub(crate) secrets: [Secret; 3],
-    pub(crate) vices: worker::Vices,
+    pub(crate) bad_calls: worker::BadCalls,
     pub(crate) poison: Poison,
     pub(crate) clocks: RefCell<Clocks>,
     /// Of the calls whose IDs expire, each with the view of the worker that ran it.
     pub(crate) outcomes: RefCell<Vec<(ViewNumber, Outcome)>>,
     /// By machine: what its next worker will find.
-    pub(crate) breadcrumbs: RefCell<BTreeMap<usize, Accusation>>,
+    pub(crate) breadcrumbs: RefCell<BTreeMap<usize, CrashReport>>,
     /// Those whose redo was handed damaged writes.
     pub(crate) damaged_views: RefCell<BTreeSet<ViewNumber>>,
     /// The tickets that were told to come again. Clients obey at once, as a gateway does.
@@ -65,31 +65,31 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn new(seed: u64, spawner: LocalSpawner, trace: bool) -> Self {
-        let mut dice = Dice(Dice(seed).roll());
-        let shape = Shape::draw(&mut dice);
-        let mut aside = Dice(seed.rotate_left(32) ^ 1);
+        let mut rng = SeededRng(SeededRng(seed).roll());
+        let config = RunConfig::draw(&mut rng);
+        let mut aside = SeededRng(seed.rotate_left(32) ^ 1);
         let secrets = [(); 3]
             .map(|()| Secret::new(u128::from(aside.roll()) << 64 | u128::from(aside.roll())));
-        let application = match shape.hot_calls {
-            _ if seed >= crate::COUNTING_SEEDS => RandomApplication::with_counters(dice.roll()),
-            0 => RandomApplication::new(dice.roll()),
-            _ => RandomApplication::with_hubs(dice.roll()),
+        let application = match config.hot_calls {
+            _ if seed >= crate::COUNTING_SEEDS => RandomApplication::with_counters(rng.roll()),
+            0 => RandomApplication::new(rng.roll()),
+            _ => RandomApplication::with_hot_entities(rng.roll()),
         };
         Self {
-            size: shape.workers.into(),
-            shape,
+            size: config.workers.into(),
+            config,
             application: Arc::new(application),
             releases: Releases::default(),
             scheduler: Scheduler::new(spawner),
-            dice: dice.into(),
+            rng: rng.into(),
             network: RefCell::default(),
             log: RefCell::default(),
             objects: Arc::default(),
-            judge: RefCell::default(),
+            checker: RefCell::default(),
             workers: RefCell::default(),
             coordinators: RefCell::default(),
             secrets,
-            vices: worker::Vices::draw(Dice(!seed), &secrets),
+            bad_calls: worker::BadCalls::draw(SeededRng(!seed), &secrets),
             poison: Poison::default(),
             clocks: RefCell::default(),
             outcomes: RefCell::default(),
@@ -106,7 +106,7 @@ impl World {
     }
 
     pub(crate) fn below(&self, bound: usize) -> usize {
-        self.dice.borrow_mut().below(bound as u64) as usize
+        self.rng.borrow_mut().below(bound as u64) as usize
     }
 
     pub(crate) fn one_in(&self, chances: usize) -> bool {
@@ -118,7 +118,7 @@ impl World {
     }
 
     /// Waits for a random number of milliseconds.
-    pub(crate) async fn linger(&self, range: Range<usize>) {
+    pub(crate) async fn sleep_random(&self, range: Range<usize>) {
         self.scheduler.sleep(self.millis(range)).await;
     }
 
@@ -133,7 +133,7 @@ impl World {
     }
 
     /// Makes the run's fingerprint depend on these bytes, and on the time.
-    pub(crate) fn witness(&self, bytes: &[u8]) {
+    pub(crate) fn add_to_fingerprint(&self, bytes: &[u8]) {
         let now = self.scheduler.now().as_nanos() as u64;
         self.fingerprint.update(|before| xxh3_64_with_seed(bytes, before ^ now));
     }
@@ -147,8 +147,8 @@ impl World {
         self.verdict.borrow_mut().get_or_insert(verdict);
     }
 
-    pub(crate) fn is_stormy(&self) -> bool {
-        self.scheduler.now() < self.shape.storm
+    pub(crate) fn is_fault_period(&self) -> bool {
+        self.scheduler.now() < self.config.fault_period
     }
 
     pub(crate) fn is_over(&self) -> bool {

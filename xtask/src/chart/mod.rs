@@ -27,7 +27,7 @@ const COLOURS: [RGBColor; 6] = [
 type Line = (String, Vec<(f64, f64)>);
 
 /// A long timeline is drawn as the worst of each so-manyth of it.
-const MOST_POINTS: usize = 1200;
+const MAX_POINTS: usize = 1200;
 
 #[derive(Args)]
 pub(crate) struct Chart {
@@ -169,7 +169,7 @@ impl Axis {
                     intervals.filter_map(|it| point(&it["at_s"], &it[latency])).collect();
                 let worst =
                     |some: &[(f64, f64)]| some.iter().copied().max_by(|a, b| a.1.total_cmp(&b.1));
-                all.chunks(all.len().div_ceil(MOST_POINTS).max(1)).filter_map(worst).collect()
+                all.chunks(all.len().div_ceil(MAX_POINTS).max(1)).filter_map(worst).collect()
             }
             Self::Size => runs
                 .iter()

@@ -22,7 +22,7 @@ const VICTIM: &str = "worker-1";
 const P99_LIMIT_MS: f64 = 100.0;
 /// What a search raises or lowers the rate by.
 const RATE_STEP: f64 = 1.2;
-const MOST_RUNGS: usize = 12;
+const MAX_RUNGS: usize = 12;
 /// By how much a neighbour outlasts the load beside it.
 const CALM_SECONDS: u32 = 10;
 
@@ -195,7 +195,7 @@ impl Figures {
         let holds = |rate| at(rate).map(|run| run.p99_ms() <= P99_LIMIT_MS && run.retried() == 0);
         let mut rate = self.from.unwrap_or(target);
         let climbing = holds(rate)?;
-        for _ in 0..MOST_RUNGS {
+        for _ in 0..MAX_RUNGS {
             let next =
                 (rate as f64 * if climbing { RATE_STEP } else { 1.0 / RATE_STEP }).round() as u64;
             if holds(next)? != climbing {

@@ -26,7 +26,7 @@ impl Intent {
     /// Under overload none is ever young, and that is when more workers are needed most.
     pub(crate) const READY_TIMEOUT: Duration = Duration::from_secs(3);
     /// After this long the view changes, prepared or not, since clean-up cannot wait for ever.
-    pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+    pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
 
     /// What a worker calls it by, when it says that it has prepared.
     pub fn fingerprint(&self) -> u64 {

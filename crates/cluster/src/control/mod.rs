@@ -5,7 +5,7 @@
 //!
 //! - A view counts if its number is the next one.
 //! - A cut counts if it was made in the newest view and names the last cut that counted.
-//! - An accusation counts if it is news to the [`Docket`].
+//! - An accusation counts if it is news to the [`Quarantine`].
 //! - An attempt counts if it was made in the newest view, and is its worker's newest.
 //! - An intent counts if its view would. It decides nothing.
 //! - A hold always counts, and decides nothing either.
@@ -20,7 +20,7 @@
 //! decides nothing until some record names an anchor that it has seen, and then goes on from that
 //! anchor. The log is trimmed only up to an anchor that has been named.
 
-pub(crate) mod hold;
+pub(crate) mod drain;
 pub(crate) mod intent;
 pub(crate) mod placement;
 pub(crate) mod view;
@@ -31,8 +31,10 @@ use bytes::Bytes;
 use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::health::strikes::{Attempts, Strikes};
-use crate::{Accusation, Attempt, Docket, Hold, Intent, Rulings, View, ViewNumber};
+use crate::health::strikes::{ScreenedBatches, Strikes};
+use crate::{
+    CrashReport, Drain, Intent, Quarantine, QuarantineDecisions, ScreenedBatch, View, ViewNumber,
+};
 
 const FORMAT: u8 = 1;
 
@@ -53,15 +55,15 @@ pub struct Cut {
     /// A hash of the application's version.
     pub application: u64,
     /// The most epochs that any transaction has taken in this view.
-    pub most_epochs: u32,
+    pub max_epochs: u32,
     /// How busy the workers have lately been, together, in thousandths of one worker's time.
     pub busy_permille: u32,
-    /// Every worker is under a [`Hold`], and all that has run is in an announced checkpoint.
-    pub resting: bool,
+    /// Every worker is under a [`Drain`], and all that has run is in an announced checkpoint.
+    pub quiesced: bool,
     /// An earlier epoch that every partition has now persisted.
     pub checkpoint: Option<Checkpoint>,
     /// Empty without a checkpoint.
-    pub legacy: Legacy,
+    pub metadata: CheckpointMetadata,
 }
 
 /// How a cut names one record of its input.
@@ -84,15 +86,15 @@ impl InputRecord {
 
 /// What must outlive the records that established it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Legacy {
-    docket: Docket,
+pub struct CheckpointMetadata {
+    quarantine: Quarantine,
     /// The offset of the newest anchor that the cut's writer had read, or 0.
-    anchor: u64,
+    checkpoint_cut: u64,
     /// The names of what the checkpoint may hold.
     schema: Box<SchemaHistory>,
 }
 
-impl Legacy {
+impl CheckpointMetadata {
     /// Notes that `application` took the checkpoint.
     pub(crate) fn taken_by(self, application: &dyn Application) -> Self {
         Self { schema: self.schema.with(application).into(), ..self }
@@ -119,10 +121,10 @@ pub struct Checkpoint {
 pub enum ControlRecord {
     View(View),
     Cut(Cut),
-    Accusation(Accusation),
+    CrashReport(CrashReport),
     Intent(Intent),
-    Hold(Hold),
-    Attempt(Attempt),
+    Drain(Drain),
+    ScreenedBatch(ScreenedBatch),
 }
 
 impl ControlRecord {
@@ -150,11 +152,11 @@ pub struct ControlLog {
     view: Option<View>,
     last_cut: Option<(Cut, u128)>,
     checkpoint: Option<Checkpoint>,
-    legacy: Legacy,
-    rulings: Rulings,
-    attempts: Attempts,
+    metadata: CheckpointMetadata,
+    decisions: QuarantineDecisions,
+    screened_batches: ScreenedBatches,
     /// The offset of the newest anchor, or 0.
-    anchor: u64,
+    checkpoint_cut: u64,
     next_offset: u64,
     /// All records since a start after offset 0, until one of them is known to be an anchor.
     undecided: Vec<(u64, ControlRecord)>,
@@ -164,9 +166,9 @@ impl ControlLog {
     /// Takes the next record, and says whether it is known to count. Reading may start at any
     /// offset, and starts afresh after a jump.
     pub fn accept(&mut self, offset: u64, record: &ControlRecord) -> bool {
-        let mut counts = false;
-        self.read(offset, record, |at, _| counts = at == offset);
-        counts
+        let mut is_accepted = false;
+        self.read(offset, record, |at, _| is_accepted = at == offset);
+        is_accepted
     }
 
     /// The same, but hands over each record that is now known to count, in order. Those may include
@@ -175,22 +177,28 @@ impl ControlLog {
         &mut self,
         offset: u64,
         record: &ControlRecord,
-        mut counted: impl FnMut(u64, &ControlRecord),
+        mut accepted: impl FnMut(u64, &ControlRecord),
     ) {
         if offset != self.next_offset {
             *self = Self::default();
         }
-        let knows_history = offset == self.next_offset && !self.seeks_anchor();
+        let knows_history = offset == self.next_offset && !self.seeks_checkpoint_cut();
         self.next_offset = offset + 1;
         if knows_history {
-            if self.judge(offset, record) {
-                counted(offset, record);
+            if self.apply_rules(offset, record) {
+                accepted(offset, record);
             }
             return;
         }
         self.undecided.push((offset, record.clone()));
-        let ControlRecord::Cut(Cut { legacy: Legacy { anchor, .. }, .. }) = record else { return };
-        let Ok(place) = self.undecided.binary_search_by_key(anchor, |(at, _)| *at) else { return };
+        let ControlRecord::Cut(Cut { metadata: CheckpointMetadata { checkpoint_cut, .. }, .. }) =
+            record
+        else {
+            return;
+        };
+        let Ok(place) = self.undecided.binary_search_by_key(checkpoint_cut, |(at, _)| *at) else {
+            return;
+        };
         for (at, record) in std::mem::take(&mut self.undecided).into_iter().skip(place) {
             match &record {
                 ControlRecord::Cut(cut @ Cut { checkpoint: Some(checkpoint), .. })
@@ -198,66 +206,67 @@ impl ControlLog {
                 {
                     self.view = Some(checkpoint.view.clone());
                     self.take_cut(at, cut);
-                    counted(at, &record);
+                    accepted(at, &record);
                 }
-                _ if self.judge(at, &record) => counted(at, &record),
+                _ if self.apply_rules(at, &record) => accepted(at, &record),
                 _ => {}
             }
         }
     }
 
     /// Applies the rules, and says whether the record counts.
-    fn judge(&mut self, offset: u64, record: &ControlRecord) -> bool {
+    fn apply_rules(&mut self, offset: u64, record: &ControlRecord) -> bool {
         match record {
             ControlRecord::View(view) => {
-                let counts = view.number == self.view_number() + 1;
-                if counts {
+                let is_accepted = view.number == self.view_number() + 1;
+                if is_accepted {
                     if let Some(ended) = &self.view {
-                        let open = std::mem::take(&mut self.attempts);
-                        self.legacy.docket.end_view(ended, view, open);
+                        let open = std::mem::take(&mut self.screened_batches);
+                        self.metadata.quarantine.end_view(ended, view, open);
                     }
-                    self.rulings = self.legacy.docket.rulings(view, self.last_epoch());
+                    self.decisions = self.metadata.quarantine.decisions(view, self.last_epoch());
                     self.view = Some(view.clone());
                 }
-                counts
+                is_accepted
             }
             ControlRecord::Intent(intent) => intent.view.number == self.view_number() + 1,
-            ControlRecord::Hold(_) => true,
-            ControlRecord::Attempt(attempt) => {
-                attempt.view == self.view_number()
-                    && self.legacy.docket.strikes.hear(attempt, &mut self.attempts)
+            ControlRecord::Drain(_) => true,
+            ControlRecord::ScreenedBatch(screened) => {
+                screened.view == self.view_number()
+                    && self.metadata.quarantine.strikes.accept(screened, &mut self.screened_batches)
             }
             ControlRecord::Cut(cut) => {
-                let counts = cut.view == self.view_number() && cut.previous == self.last_hash();
-                if counts {
+                let is_accepted =
+                    cut.view == self.view_number() && cut.previous == self.last_hash();
+                if is_accepted {
                     self.take_cut(offset, cut);
                 }
-                counts
+                is_accepted
             }
-            ControlRecord::Accusation(accusation) => {
+            ControlRecord::CrashReport(crash_report) => {
                 let epoch = self.last_epoch();
-                self.view.is_some() && self.legacy.docket.hear(accusation, epoch)
+                self.view.is_some() && self.metadata.quarantine.accept(crash_report, epoch)
             }
         }
     }
 
     fn take_cut(&mut self, offset: u64, cut: &Cut) {
         if cut.checkpoint.is_some() {
-            (self.checkpoint, self.legacy) = (cut.checkpoint.clone(), cut.legacy.clone());
-            self.anchor = offset;
+            (self.checkpoint, self.metadata) = (cut.checkpoint.clone(), cut.metadata.clone());
+            self.checkpoint_cut = offset;
         }
-        self.legacy.docket.strikes.cut(cut.stamp.time);
+        self.metadata.quarantine.strikes.cut(cut.stamp.time);
         self.last_cut = Some((cut.clone(), cut.hash()));
     }
 
     /// Whether it has read records that it cannot judge yet. Until then the log seems empty.
-    pub(crate) fn seeks_anchor(&self) -> bool {
+    pub(crate) fn seeks_checkpoint_cut(&self) -> bool {
         !self.undecided.is_empty()
     }
 
     /// The anchor that the newest one names. Nobody needs the records before it.
     pub(crate) fn trim_offset(&self) -> u64 {
-        self.legacy.anchor
+        self.metadata.checkpoint_cut
     }
 
     pub fn view(&self) -> Option<&View> {
@@ -278,29 +287,29 @@ impl ControlLog {
 
     /// That of the newest checkpoint.
     pub fn schema(&self) -> &SchemaHistory {
-        &self.legacy.schema
+        &self.metadata.schema
     }
 
     /// The newest view's, for a reader that has read that view's own record, as its members have.
-    pub fn rulings(&self) -> &Rulings {
-        &self.rulings
+    pub fn decisions(&self) -> &QuarantineDecisions {
+        &self.decisions
     }
 
     pub(crate) fn strikes(&self) -> &Strikes {
-        &self.legacy.docket.strikes
+        &self.metadata.quarantine.strikes
     }
 
     /// That member's newest attempt, with the requests that it may run.
-    pub fn attempt(&self, worker: WorkerIndex) -> Option<&Attempt> {
-        self.attempts.get(&worker)
+    pub fn screened(&self, worker: WorkerIndex) -> Option<&ScreenedBatch> {
+        self.screened_batches.get(&worker)
     }
 
     /// What the cut of `epoch` must pass on, if it announces a checkpoint.
-    pub fn legacy(&self, epoch: Epoch) -> Legacy {
-        Legacy {
-            docket: self.legacy.docket.open_at(epoch),
-            anchor: self.anchor,
-            ..self.legacy.clone()
+    pub fn metadata(&self, epoch: Epoch) -> CheckpointMetadata {
+        CheckpointMetadata {
+            quarantine: self.metadata.quarantine.open_at(epoch),
+            checkpoint_cut: self.checkpoint_cut,
+            ..self.metadata.clone()
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use epochwright_engine::Placement;
 
-use super::roll::Standing;
+use super::heartbeats::ClusterHealth;
 use crate::control::placement::{Takers, next_view_by_load};
 use crate::{Member, View, next_view};
 
@@ -45,8 +45,8 @@ pub(super) struct Balance {
 }
 
 impl Balance {
-    pub(super) fn examine(&mut self, now: Duration, view: &View, standing: &Standing<'_>) {
-        let loads = || standing.heard.iter().map(|member| &member.load);
+    pub(super) fn examine(&mut self, now: Duration, view: &View, health: &ClusterHealth<'_>) {
+        let loads = || health.heard.iter().map(|member| &member.load);
         let is_whole =
             loads().filter(|load| load.view == view.number).count() == view.members.len();
         if now < self.next_sample || !is_whole {
@@ -75,7 +75,7 @@ impl Balance {
         if keeps_counts { by_count } else { by_load }
     }
 
-    pub(super) fn remedy(&self, view: &View, imbalance: Imbalance) -> View {
+    pub(super) fn rebalanced(&self, view: &View, imbalance: Imbalance) -> View {
         let members = view.members.clone();
         match imbalance {
             Imbalance::Load => {
@@ -88,7 +88,7 @@ impl Balance {
     fn diagnose(&self, view: &View) -> Option<Imbalance> {
         let weights = self.weights(view);
         let [by_load, by_count] =
-            [Imbalance::Load, Imbalance::Counts].map(|it| self.remedy(view, it));
+            [Imbalance::Load, Imbalance::Counts].map(|it| self.rebalanced(view, it));
         if !has_equal_counts(&view.placement)
             && heaviest(&by_count, &weights) <= heaviest(&by_load, &weights).max(TOLERABLE)
         {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::roll::Standing;
+use super::heartbeats::ClusterHealth;
 use super::{Coordinator, Fault, Imbalance, Reason};
 use crate::health::tuning::Backoff;
 use crate::{Activity, Member};
@@ -18,12 +18,12 @@ const RENEWAL_DELAY: Duration = Duration::from_millis(150);
 /// Lets workers that were started or stopped together move together.
 const RESIZE_DELAY: Duration = Duration::from_millis(400);
 /// Even a prepared move has a price, so an imbalance must last.
-const RELIEF_DELAY: Duration = Duration::from_secs(10);
-const EVENING_DELAY: Duration = Duration::from_secs(20);
+const REBALANCE_DELAY: Duration = Duration::from_secs(10);
+const EQUAL_COUNTS_DELAY: Duration = Duration::from_secs(20);
 /// Since the last spare arrived, if nobody said how many to expect, or it outlived the members.
-const FOUNDING_DELAY: Duration = Duration::from_secs(1);
+const BOOTSTRAP_DELAY: Duration = Duration::from_secs(1);
 /// For expected workers that do not come, and for a cut from members that may still be alive.
-const FOUNDING_PATIENCE: Duration = Duration::from_secs(3);
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(3);
 /// With no cut for this long, a member that only its peers can hear is presumed to be the cause.
 const STALL: Duration = Duration::from_secs(10);
 
@@ -38,59 +38,64 @@ impl Coordinator {
     /// The most urgent one.
     pub(super) fn wanted_change(&mut self, now: Duration) -> Option<Change> {
         let number = self.log.view_number();
-        if self.roll.present().any(|worker| worker.condition.view > number) {
+        if self.heartbeats.present().any(|worker| worker.condition.view > number) {
             return None;
         }
-        let standing = self.roll.standing(self.log.view());
-        let faults = self.suspicions.examine(now, &standing);
-        let ready = self.probation.examine(now, &standing);
-        if standing.heard.is_empty() {
-            return self.founding(&standing);
+        let health = self.heartbeats.health(self.log.view());
+        let faults = self.suspicions.examine(now, &health);
+        let ready = self.probation.examine(now, &health);
+        if health.heard.is_empty() {
+            return self.bootstrap(&health);
         }
-        self.log.view().into_iter().for_each(|view| self.balance.examine(now, view, &standing));
-        self.eviction(&standing, faults)
-            .or_else(|| self.eviction(&standing, self.unheard_in_a_stall(now, &standing)))
-            .or_else(|| self.renewal(&standing))
-            .or_else(|| self.reinforcement(&standing, &ready))
-            .or_else(|| self.resize(&standing, ready))
-            .or_else(|| self.rebalance(&standing))
+        self.log.view().into_iter().for_each(|view| self.balance.examine(now, view, &health));
+        self.eviction(&health, faults)
+            .or_else(|| self.eviction(&health, self.unheard_in_a_stall(now, &health)))
+            .or_else(|| self.renewal(&health))
+            .or_else(|| self.add_memory(&health, &ready))
+            .or_else(|| self.resize(&health, ready))
+            .or_else(|| self.rebalance(&health))
     }
 
-    fn founding(&self, standing: &Standing<'_>) -> Option<Change> {
-        let members: Vec<Member> = standing.spares.iter().map(|s| s.member.clone()).collect();
+    fn bootstrap(&self, health: &ClusterHealth<'_>) -> Option<Change> {
+        let members: Vec<Member> = health.spares.iter().map(|s| s.member.clone()).collect();
         let is_refused = |member| {
-            standing.spares.iter().filter_map(|s| s.report_on(member)).any(|report| report.refused)
+            health.spares.iter().filter_map(|s| s.report_on(member)).any(|report| report.refused)
         };
         // Evicted spares may be the losing side of a split, behind a firewall that refuses.
-        let is_fresh_start = standing.members.iter().all(is_refused)
+        let is_fresh_start = health.members.iter().all(is_refused)
             && !members.iter().any(|member| self.probation.was_evicted(member));
         // No recovery needs time if another process has the address of every member.
         let is_replaced = |old: &Member| members.iter().any(|new| new.address == old.address);
-        let is_over = standing.members.iter().all(|old| is_refused(old) && is_replaced(old));
+        let is_over = health.members.iter().all(|old| is_refused(old) && is_replaced(old));
         // Then this is no restart of everything, and others are not on their way.
-        let has_outlived = |spare: &Member| self.roll.was_heard_before(spare, self.progressed);
+        let has_outlived =
+            |spare: &Member| self.heartbeats.was_heard_before(spare, self.progressed);
         let delay = match self.settings.expected_workers {
-            _ if !is_fresh_start && is_over => FOUNDING_PATIENCE,
+            _ if !is_fresh_start && is_over => BOOTSTRAP_TIMEOUT,
             // The sides of a split may take over from each other in turns. Evictions are no sign of that.
-            _ if !is_fresh_start => backed_off(FOUNDING_PATIENCE, self.takeovers_since_cut),
+            _ if !is_fresh_start => backed_off(BOOTSTRAP_TIMEOUT, self.takeovers_since_cut),
             _ if is_over && self.has_seen_news => START_DELAY,
             Some(expected) if members.len() >= expected => START_DELAY,
-            Some(_) if standing.members.is_empty() || !members.iter().any(has_outlived) => {
-                FOUNDING_PATIENCE
+            Some(_) if health.members.is_empty() || !members.iter().any(has_outlived) => {
+                BOOTSTRAP_TIMEOUT
             }
-            _ => FOUNDING_DELAY,
+            _ => BOOTSTRAP_DELAY,
         };
-        (!members.is_empty()).then_some(Change { members, reason: Reason::Founding, delay })
+        (!members.is_empty()).then_some(Change { members, reason: Reason::Bootstrap, delay })
     }
 
-    fn eviction(&self, standing: &Standing<'_>, faults: Vec<(&Member, Fault)>) -> Option<Change> {
+    fn eviction(
+        &self,
+        health: &ClusterHealth<'_>,
+        faults: Vec<(&Member, Fault)>,
+    ) -> Option<Change> {
         // Without the store nobody could take over, whereas the member may yet come back.
-        if faults.is_empty() || !standing.any_worker(|worker| worker.vitals.reaches_store) {
+        if faults.is_empty() || !health.any_worker(|worker| worker.self_check.reaches_store) {
             return None;
         }
         let is_evicted = |member: &Member| faults.iter().any(|(faulty, _)| *faulty == member);
         let mut members: Vec<Member> =
-            standing.members.iter().filter(|member| !is_evicted(member)).cloned().collect();
+            health.members.iter().filter(|member| !is_evicted(member)).cloned().collect();
         let alive = faults.iter().filter(|(_, fault)| *fault != Fault::Dead).count();
         let delay = if alive > members.len() { MINORITY_DELAY } else { EVICTION_DELAY };
         // Other spares would make survivors give up partitions, and lengthen the recovery.
@@ -99,7 +104,7 @@ impl Coordinator {
                 && !self.probation.was_evicted(spare)
         };
         let nobody_left = members.is_empty();
-        let spares = standing.spares.iter().map(|spare| &spare.member);
+        let spares = health.spares.iter().map(|spare| &spare.member);
         members.extend(spares.filter(|spare| nobody_left || is_successor(spare)).cloned());
         let named = faults.iter().map(|(member, fault)| (member.name.clone(), *fault));
         let reason = Reason::Eviction(named.collect());
@@ -110,46 +115,49 @@ impl Coordinator {
     fn unheard_in_a_stall<'a>(
         &self,
         now: Duration,
-        standing: &Standing<'a>,
+        health: &ClusterHealth<'a>,
     ) -> Vec<(&'a Member, Fault)> {
         let is_stalled = now - self.progressed >= backed_off(STALL, self.views_since_cut)
-            && !standing.any_is(Activity::Loading)
-            && standing.heard.iter().all(|member| member.vitals.reaches_log);
-        let unheard = standing.members.iter().filter(|m| is_stalled && !standing.is_heard(m));
+            && !health.any_is(Activity::Loading)
+            && health.heard.iter().all(|member| member.self_check.reaches_log);
+        let unheard = health.members.iter().filter(|m| is_stalled && !health.is_heard(m));
         unheard.map(|member| (member, Fault::Silent)).collect()
     }
 
-    fn renewal(&self, standing: &Standing<'_>) -> Option<Change> {
-        (standing.any_is(Activity::Stranded) && !self.suspicions.doubts_a_link()).then(|| Change {
-            members: standing.members.to_vec(),
+    fn renewal(&self, health: &ClusterHealth<'_>) -> Option<Change> {
+        (health.any_is(Activity::NeedsView) && !self.suspicions.doubts_a_link()).then(|| Change {
+            members: health.members.to_vec(),
             reason: Reason::Renewal,
             delay: backed_off(RENEWAL_DELAY, self.views_since_cut),
         })
     }
 
     /// Spares join at once, since a view that cannot start would never prepare a move.
-    fn reinforcement(&self, standing: &Standing<'_>, ready: &[&Member]) -> Option<Change> {
-        let is_new = |spare: &&Member| standing.members.iter().all(|m| m.name != spare.name);
+    fn add_memory(&self, health: &ClusterHealth<'_>, ready: &[&Member]) -> Option<Change> {
+        let is_new = |spare: &&Member| health.members.iter().all(|m| m.name != spare.name);
         let joining = ready.iter().copied().filter(is_new);
-        let members = Vec::from_iter(standing.members.iter().chain(joining).cloned());
-        (standing.any_is(Activity::Cramped) && members.len() > standing.members.len())
-            .then_some(Change { members, reason: Reason::Cramped, delay: RESIZE_DELAY })
+        let members = Vec::from_iter(health.members.iter().chain(joining).cloned());
+        (health.any_is(Activity::OutOfMemory) && members.len() > health.members.len())
+            .then_some(Change { members, reason: Reason::OutOfMemory, delay: RESIZE_DELAY })
     }
 
-    fn resize(&self, standing: &Standing<'_>, mut ready: Vec<&Member>) -> Option<Change> {
-        let is_leaving = |member| standing.heard_from(member).is_some_and(|m| m.condition.leaving);
-        let staying = || standing.members.iter().filter(|member| !is_leaving(member));
+    fn resize(&self, health: &ClusterHealth<'_>, mut ready: Vec<&Member>) -> Option<Change> {
+        let is_leaving = |member| health.heard_from(member).is_some_and(|m| m.condition.leaving);
+        let staying = || health.members.iter().filter(|member| !is_leaving(member));
         ready.retain(|spare| staying().all(|member| member.name != spare.name));
         let members = Vec::from_iter(staying().chain(ready).cloned());
-        (self.is_settled() && !members.is_empty() && members != standing.members)
-            .then_some(Change { members, reason: Reason::Resize, delay: RESIZE_DELAY })
+        (self.is_settled() && !members.is_empty() && members != health.members).then_some(Change {
+            members,
+            reason: Reason::Resize,
+            delay: RESIZE_DELAY,
+        })
     }
 
-    fn rebalance(&self, standing: &Standing<'_>) -> Option<Change> {
+    fn rebalance(&self, health: &ClusterHealth<'_>) -> Option<Change> {
         let imbalance = self.balance.imbalance.filter(|_| self.is_settled())?;
-        let delay = if imbalance == Imbalance::Load { RELIEF_DELAY } else { EVENING_DELAY };
+        let delay = if imbalance == Imbalance::Load { REBALANCE_DELAY } else { EQUAL_COUNTS_DELAY };
         Some(Change {
-            members: standing.members.to_vec(),
+            members: health.members.to_vec(),
             reason: Reason::Imbalance(imbalance),
             delay,
         })

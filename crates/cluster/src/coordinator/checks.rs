@@ -7,31 +7,31 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Fault;
-use super::roll::Standing;
-use super::slowness::Pace;
+use super::heartbeats::ClusterHealth;
+use super::slowness::Baseline;
 use crate::health::tuning::TUNING;
 use crate::{Activity, Heartbeat, Member};
 
 /// Returns since when each member, by its incarnation, has failed each check.
 pub(super) fn run(
     now: Duration,
-    standing: &Standing<'_>,
+    health: &ClusterHealth<'_>,
     before: &BTreeMap<(u64, Fault), Duration>,
 ) -> BTreeMap<(u64, Fault), Duration> {
     let mut failed = BTreeMap::new();
     let mut timed_by_probers = |member: &Member, fault, lasted| {
         failed.insert((member.incarnation, fault), now.saturating_sub(lasted));
     };
-    let dead = dead(standing);
+    let dead = dead(health);
     dead.iter().for_each(|member| timed_by_probers(member, Fault::Dead, Duration::ZERO));
-    for member in standing.members {
-        silence(standing, member).inspect(|it| timed_by_probers(member, Fault::Silent, *it));
+    for member in health.members {
+        silence(health, member).inspect(|it| timed_by_probers(member, Fault::Silent, *it));
     }
-    for (member, lasted) in ends_of_broken_links(standing, dead) {
+    for (member, lasted) in ends_of_broken_links(health, dead) {
         timed_by_probers(member, Fault::CutFromPeers, lasted);
     }
 
-    let anyone_reaches_log = standing.any_worker(|it| it.vitals.reaches_log);
+    let anyone_reaches_log = health.any_worker(|it| it.self_check.reaches_log);
     let mut fail = |members: Vec<&Member>, fault| {
         for member in members {
             // Evicting a member in mid-recovery only makes another start the same work again. But
@@ -39,37 +39,37 @@ pub(super) fn run(
             let not_before = match fault {
                 Fault::CutFromLog if anyone_reaches_log => Duration::ZERO,
                 Fault::CutFromLog => now + TUNING.after_outage,
-                _ => standing.progressed(member),
+                _ => health.progressed(member),
             };
             let key = (member.incarnation, fault);
             failed.insert(key, not_before.max(*before.get(&key).unwrap_or(&now)));
         }
     };
     let failing = |passes: &dyn Fn(&Heartbeat) -> bool| {
-        let anyone_passes = standing.any_worker(passes);
-        let failing = standing.heard.iter().filter(|heard| anyone_passes && !passes(heard));
+        let anyone_passes = health.any_worker(passes);
+        let failing = health.heard.iter().filter(|heard| anyone_passes && !passes(heard));
         Vec::from_iter(failing.map(|heard| &heard.member))
     };
-    let pace = Pace::of(standing);
-    fail(standing.members.iter().filter(|it| pace.is_slow(it)).collect(), Fault::Slow);
+    let baseline = Baseline::of(health);
+    fail(health.members.iter().filter(|it| baseline.is_slow(it)).collect(), Fault::Slow);
     // An overloaded store answers some workers and not others, and every new view adds to its load.
-    let without_store = failing(&|it| it.vitals.reaches_store);
-    let is_shared = without_store.len() > (standing.heard.len() / 16).max(2);
+    let without_store = failing(&|it| it.self_check.reaches_store);
+    let is_shared = without_store.len() > (health.heard.len() / 16).max(2);
     fail(without_store, if is_shared { Fault::ManyCutFromStore } else { Fault::CutFromStore });
     let is_not_loading = |it: &Heartbeat| it.condition.activity != Activity::Loading;
-    fail(failing(&|it| is_not_loading(it) || !it.vitals.reaches_store), Fault::StuckLoading);
-    let behind = failing(&|it| it.vitals.reaches_log && it.condition.view == standing.number);
-    let without_log = if anyone_reaches_log { behind } else { standing.members.iter().collect() };
+    fail(failing(&|it| is_not_loading(it) || !it.self_check.reaches_store), Fault::StuckLoading);
+    let behind = failing(&|it| it.self_check.reaches_log && it.condition.view == health.number);
+    let without_log = if anyone_reaches_log { behind } else { health.members.iter().collect() };
     fail(without_log, Fault::CutFromLog);
     failed
 }
 
 /// A peer's connection was refused. In a large view, all of a member's probers may have died with it.
-fn dead<'a>(standing: &Standing<'a>) -> Vec<&'a Member> {
-    let is_refused = |member| standing.reports_on(member).any(|(_, report)| report.refused);
-    let unheard = || standing.members.iter().filter(|member| !standing.is_heard(member));
+fn dead<'a>(health: &ClusterHealth<'a>) -> Vec<&'a Member> {
+    let is_refused = |member| health.reports_on(member).any(|(_, report)| report.refused);
+    let unheard = || health.members.iter().filter(|member| !health.is_heard(member));
     let has_died_unseen =
-        |member| standing.has_hung_up(member) && standing.reports_on(member).next().is_none();
+        |member| health.has_hung_up(member) && health.reports_on(member).next().is_none();
     let anyone_died = unheard().any(is_refused);
     unheard().filter(|it| is_refused(it) || (anyone_died && has_died_unseen(it))).collect()
 }
@@ -79,17 +79,17 @@ fn dead<'a>(standing: &Standing<'a>) -> Vec<&'a Member> {
 /// One lost packet silences one connection for 200 ms, so two probers must have asked in vain. A prober
 /// that is itself silent may have heard it last. And a coordinator that hears less than half of the view
 /// may be the one that is cut off.
-fn silence(standing: &Standing<'_>, member: &Member) -> Option<Duration> {
-    let mut lasted = standing.running_but_unheard_for(member)?;
+fn silence(health: &ClusterHealth<'_>, member: &Member) -> Option<Duration> {
+    let mut lasted = health.running_but_unheard_for(member)?;
     let mut silences = Vec::new();
-    for (prober, report) in standing.reports_on(member).filter(|it| it.1.round_trip.is_some()) {
-        lasted = lasted.min(report.silence + standing.unheard_for(prober));
+    for (prober, report) in health.reports_on(member).filter(|it| it.1.round_trip.is_some()) {
+        lasted = lasted.min(report.silence + health.unheard_for(prober));
         silences.push(report.silence);
     }
     silences.sort_unstable();
     let lasted = lasted.min(*silences.iter().nth_back(1).filter(|it| **it >= TUNING.stall)?);
-    let audible = standing.members.iter().filter(|other| standing.unheard_for(other) < lasted);
-    (2 * audible.count() >= standing.members.len()).then_some(lasted)
+    let audible = health.members.iter().filter(|other| health.unheard_for(other) < lasted);
+    (2 * audible.count() >= health.members.len()).then_some(lasted)
 }
 
 /// The members that must go so that the rest all reach each other, each with its longest silence.
@@ -97,23 +97,22 @@ fn silence(standing: &Standing<'_>, member: &Member) -> Option<Duration> {
 /// A ping needs both directions, so a one-way cut is just a broken link. An end that the coordinator
 /// cannot hear goes first, then the one with most broken links, and then the later one in the view.
 fn ends_of_broken_links<'a>(
-    standing: &Standing<'a>,
+    health: &ClusterHealth<'a>,
     mut gone: Vec<&'a Member>,
 ) -> Vec<(&'a Member, Duration)> {
     let mut links = Vec::new();
-    for member in standing.members {
+    for member in health.members {
         // One cut silences many links, whose timers run out one by one. Waiting for each could blame
         // the wrong end of the first.
-        let broken =
-            standing.reports_on(member).filter(|it| it.1.silence >= TUNING.broken_link / 2);
+        let broken = health.reports_on(member).filter(|it| it.1.silence >= TUNING.broken_link / 2);
         links.extend(broken.map(|(prober, report)| ([prober, member], report.silence)));
     }
     let mut ends = Vec::new();
     loop {
         links.retain(|(ends, _)| !gone.iter().any(|member| ends.contains(member)));
         let of = |member| links.iter().filter(move |(ends, _)| ends.contains(&member));
-        let worst = (standing.members.iter().filter(|member| of(member).next().is_some()))
-            .max_by_key(|member| (!standing.is_heard(member), of(member).count()));
+        let worst = (health.members.iter().filter(|member| of(member).next().is_some()))
+            .max_by_key(|member| (!health.is_heard(member), of(member).count()));
         let Some(worst) = worst else { return ends };
         ends.extend(of(worst).map(|(_, silence)| (worst, *silence)).max());
         gone = vec![worst];

@@ -21,10 +21,10 @@
 mod balance;
 mod change;
 mod checks;
+mod heartbeats;
 mod moves;
 mod probation;
 mod proposal;
-mod roll;
 mod slowness;
 mod suspicion;
 
@@ -36,10 +36,10 @@ use epochwright_engine::Secret;
 use self::balance::Balance;
 pub use self::balance::Imbalance;
 use self::change::Change;
+use self::heartbeats::HeartbeatTable;
 use self::moves::Moves;
 use self::probation::Probation;
 pub use self::proposal::{Fault, Proposal, Reason};
-use self::roll::Roll;
 use self::suspicion::Suspicions;
 use crate::health::awake::AwakeClock;
 use crate::health::tuning::TUNING;
@@ -73,7 +73,7 @@ pub struct Coordinator {
     takeovers_since_cut: u32,
     /// It has seen a record arrive, so this is not the whole cluster starting.
     has_seen_news: bool,
-    roll: Roll,
+    heartbeats: HeartbeatTable,
     suspicions: Suspicions,
     probation: Probation,
     moves: Moves,
@@ -95,7 +95,7 @@ impl Coordinator {
             views_since_cut: 0,
             takeovers_since_cut: 0,
             has_seen_news: false,
-            roll: Roll::default(),
+            heartbeats: HeartbeatTable::default(),
             suspicions: Suspicions::new(),
             probation: Probation::default(),
             moves: Moves::default(),
@@ -123,7 +123,9 @@ impl Coordinator {
             return;
         }
         match record {
-            ControlRecord::Accusation(_) | ControlRecord::Attempt(_) | ControlRecord::Hold(_) => {
+            ControlRecord::CrashReport(_)
+            | ControlRecord::ScreenedBatch(_)
+            | ControlRecord::Drain(_) => {
                 return;
             }
             ControlRecord::Intent(intent) => return self.moves.read(now, intent),
@@ -139,7 +141,7 @@ impl Coordinator {
                 (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
                 self.suspicions.cut(now);
                 // It takes every member to make a cut, so they are alive, heard or not.
-                self.pending.take_if(|(change, _)| change.reason == Reason::Founding);
+                self.pending.take_if(|(change, _)| change.reason == Reason::Bootstrap);
             }
         }
         self.progressed = now;
@@ -147,17 +149,17 @@ impl Coordinator {
     }
 
     pub fn heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) {
-        self.roll.hear(self.clock.read(now), heartbeat);
+        self.heartbeats.hear(self.clock.read(now), heartbeat);
     }
 
     /// The connection that brought heartbeat number `beat` has closed.
     pub fn disconnected(&mut self, incarnation: u64, beat: u64) {
-        self.roll.hang_up(incarnation, beat);
+        self.heartbeats.hang_up(incarnation, beat);
     }
 
     /// Whether workers should sprint, because a slow sprint must be compared with theirs.
-    pub fn wants_sprints(&self) -> bool {
-        self.roll.present().any(|it| it.vitals.sprint_slowdown > Some(TUNING.slowdown))
+    pub fn wants_cpu_probes(&self) -> bool {
+        self.heartbeats.present().any(|it| it.self_check.cpu_probe_slowdown > Some(TUNING.slowdown))
     }
 
     /// The longest recent stall that ended by itself. No timeout is less than a few times this.
@@ -171,7 +173,7 @@ impl Coordinator {
 
     pub fn poll(&mut self, now: Duration) -> Option<Proposal> {
         let now = self.clock.read(now);
-        self.roll.advance(now);
+        self.heartbeats.advance(now);
         self.suspicions.note_stall(std::mem::take(&mut self.clock.pause));
         let wanted = if self.is_caught_up() { self.wanted_change(now) } else { None };
         if wanted.as_ref() != self.pending.as_ref().map(|(change, _)| change) {
@@ -182,17 +184,22 @@ impl Coordinator {
         }
         let (change, due) = self.pending.as_mut().filter(|(_, due)| *due <= now)?;
         let plan = || match (&change.reason, self.log.view()) {
-            (Reason::Founding, view) | (_, view @ None) => next_view(
+            (Reason::Bootstrap, view) | (_, view @ None) => next_view(
                 view,
                 change.members.clone(),
                 self.settings.partitions,
                 self.settings.secret,
             ),
-            (Reason::Imbalance(imbalance), Some(view)) => self.balance.remedy(view, *imbalance),
+            (Reason::Imbalance(imbalance), Some(view)) => self.balance.rebalanced(view, *imbalance),
             (_, Some(view)) => self.balance.plan(view, change.members.clone()),
         };
         let record = if matches!(change.reason, Reason::Resize | Reason::Imbalance(_)) {
-            self.moves.pursue(now, &self.roll.standing(self.log.view()), &change.members, plan)?
+            self.moves.pursue(
+                now,
+                &self.heartbeats.health(self.log.view()),
+                &change.members,
+                plan,
+            )?
         } else {
             *due = now + PROPOSAL_TIMEOUT;
             ControlRecord::View(plan())
@@ -208,6 +215,6 @@ impl Coordinator {
     }
 
     fn is_caught_up(&self) -> bool {
-        self.unread.as_ref().is_some_and(Range::is_empty) && !self.log.seeks_anchor()
+        self.unread.as_ref().is_some_and(Range::is_empty) && !self.log.seeks_checkpoint_cut()
     }
 }

@@ -7,12 +7,12 @@
 use std::time::Duration;
 
 use super::PROPOSAL_TIMEOUT;
-use super::roll::Standing;
+use super::heartbeats::ClusterHealth;
 use crate::{ControlRecord, Intent, Member, View};
 
 #[derive(Debug, Default)]
 pub(super) struct Moves {
-    standing: Option<Notice>,
+    current: Option<Notice>,
     /// Until then, the last record that this coordinator proposed may be on its way.
     quiet_until: Duration,
 }
@@ -34,14 +34,14 @@ impl Moves {
         let ready_since = same.and_then(|it| it.ready_since).or(intent.ready.then_some(now));
         let notice =
             Notice { intent: intent.clone(), fingerprint, first_read, ready_since, last_read: now };
-        *self = Self { standing: Some(notice), quiet_until: now };
+        *self = Self { current: Some(notice), quiet_until: now };
     }
 
     /// What to append now, if anything, on the way to a view with these members.
     pub(super) fn pursue(
         &mut self,
         now: Duration,
-        standing: &Standing<'_>,
+        health: &ClusterHealth<'_>,
         members: &[Member],
         plan: impl FnOnce() -> View,
     ) -> Option<ControlRecord> {
@@ -49,9 +49,9 @@ impl Moves {
             return None;
         }
         let record = match self.notice(now) {
-            Some(notice) if !goes_as_far(standing, members, &notice.intent.view.members) => None,
-            Some(notice) if goes_as_far(standing, &notice.intent.view.members, members) => {
-                notice.follow_up(now, standing)
+            Some(notice) if !goes_as_far(health, members, &notice.intent.view.members) => None,
+            Some(notice) if goes_as_far(health, &notice.intent.view.members, members) => {
+                notice.follow_up(now, health)
             }
             _ => Some(ControlRecord::Intent(Intent { view: plan(), ready: false })),
         }?;
@@ -60,21 +60,20 @@ impl Moves {
     }
 
     fn notice(&self, now: Duration) -> Option<&Notice> {
-        self.standing.as_ref().filter(|notice| now - notice.last_read < Intent::LAPSE)
+        self.current.as_ref().filter(|notice| now - notice.last_read < Intent::LAPSE)
     }
 }
 
 impl Notice {
-    fn follow_up(&self, now: Duration, standing: &Standing<'_>) -> Option<ControlRecord> {
+    fn follow_up(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<ControlRecord> {
         let view = &self.intent.view;
         let is_overdue = self.ready_since.is_some_and(|since| now - since >= Intent::READY_TIMEOUT);
-        if (is_overdue && view.adds_to(standing.members))
-            || now - self.first_read >= Intent::PATIENCE
+        if (is_overdue && view.adds_to(health.members)) || now - self.first_read >= Intent::TIMEOUT
         {
             return Some(ControlRecord::View(view.clone()));
         }
         let is_prepared = |member: &Member| {
-            standing.any_worker(|worker| {
+            health.any_worker(|worker| {
                 worker.member == *member && worker.condition.prepared == Some(self.fingerprint)
             })
         };
@@ -85,8 +84,8 @@ impl Notice {
 }
 
 /// Whether `these` admit everyone whom `those` admit, and release everyone whom `those` release.
-fn goes_as_far(standing: &Standing<'_>, these: &[Member], those: &[Member]) -> bool {
-    let mut admitted = those.iter().filter(|member| !standing.members.contains(member));
-    let mut released = standing.members.iter().filter(|member| !those.contains(member));
+fn goes_as_far(health: &ClusterHealth<'_>, these: &[Member], those: &[Member]) -> bool {
+    let mut admitted = those.iter().filter(|member| !health.members.contains(member));
+    let mut released = health.members.iter().filter(|member| !those.contains(member));
     admitted.all(|member| these.contains(member)) && released.all(|member| !these.contains(member))
 }

@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::roll::Standing;
-use super::slowness::Pace;
+use super::heartbeats::ClusterHealth;
+use super::slowness::Baseline;
 use crate::health::tuning::TUNING;
 use crate::health::watchlist::sample;
 use crate::{Heartbeat, Member, View};
@@ -54,14 +54,14 @@ impl Probation {
     pub(super) fn examine<'a>(
         &mut self,
         now: Duration,
-        standing: &Standing<'a>,
+        health: &ClusterHealth<'a>,
     ) -> Vec<&'a Member> {
         let (mut healthy, mut ready) = (Vec::new(), Vec::new());
-        let pace = std::cell::LazyCell::new(|| Pace::of(standing));
-        for spare in &standing.spares {
+        let baseline = std::cell::LazyCell::new(|| Baseline::of(health));
+        for spare in &health.spares {
             let record = self.0.entry(spare.member.incarnation).or_default();
             record.last_seen = now;
-            if reaches_all(spare, standing) && (record.has_passed || pace.keeps_up(spare)) {
+            if reaches_all(spare, health) && (record.has_passed || baseline.keeps_up(spare)) {
                 healthy.push(spare.member.incarnation);
                 let term = record.failures.checked_sub(1).map(|it| TUNING.rejoin.after(it));
                 record.has_passed = Some(now - *record.healthy_since.get_or_insert(now)) >= term;
@@ -79,9 +79,9 @@ impl Probation {
     }
 }
 
-fn reaches_all(spare: &Heartbeat, standing: &Standing<'_>) -> bool {
-    sample(standing.members, &spare.member).all(|member| spare.report_on(member).is_some())
-        && standing.members.iter().filter_map(|member| spare.report_on(member)).all(|report| {
+fn reaches_all(spare: &Heartbeat, health: &ClusterHealth<'_>) -> bool {
+    sample(health.members, &spare.member).all(|member| spare.report_on(member).is_some())
+        && health.members.iter().filter_map(|member| spare.report_on(member)).all(|report| {
             report.round_trip.is_some()
                 && !report.refused
                 && report.silence < TUNING.broken_link / 2

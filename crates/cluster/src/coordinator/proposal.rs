@@ -23,10 +23,10 @@ pub enum Fault {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reason {
-    Founding,
+    Bootstrap,
     Eviction(Vec<(String, Fault)>),
     Renewal,
-    Cramped,
+    OutOfMemory,
     Resize,
     Imbalance(Imbalance),
 }
@@ -34,13 +34,13 @@ pub enum Reason {
 impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Founding => f.write_str("no member of an earlier view is left"),
+            Self::Bootstrap => f.write_str("no member of an earlier view is left"),
             Self::Eviction(faults) => {
                 f.write_str("evicting")?;
                 faults.iter().try_for_each(|(name, fault)| write!(f, " {name} ({fault:?})"))
             }
             Self::Renewal => f.write_str("a member is stranded"),
-            Self::Cramped => f.write_str("a member has no room for its partitions"),
+            Self::OutOfMemory => f.write_str("a member has no room for its partitions"),
             Self::Resize => f.write_str("workers are joining or leaving"),
             Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),
             Self::Imbalance(Imbalance::Counts) => f.write_str("equal counts would do again"),

@@ -12,36 +12,37 @@
 
 use std::time::Duration;
 
-use super::roll::Standing;
+use super::heartbeats::ClusterHealth;
 use crate::health::tuning::TUNING;
 use crate::{Heartbeat, Member};
 
 /// The median member's measures.
-pub(super) struct Pace<'a> {
-    standing: &'a Standing<'a>,
+pub(super) struct Baseline<'a> {
+    health: &'a ClusterHealth<'a>,
     lag: Option<Duration>,
     round_trip: Option<Duration>,
     slowdown: Option<f32>,
 }
 
-impl<'a> Pace<'a> {
-    pub(super) fn of(standing: &'a Standing<'a>) -> Self {
-        let vitals = || standing.heard.iter().map(|member| member.vitals);
+impl<'a> Baseline<'a> {
+    pub(super) fn of(health: &'a ClusterHealth<'a>) -> Self {
+        let self_check = || health.heard.iter().map(|member| member.self_check);
         Self {
-            standing,
-            lag: median(standing.members.iter().map(|member| lag(standing, member))),
-            round_trip: median(vitals().map(|it| it.round_trip)),
-            slowdown: median(vitals().map(|it| it.sprint_slowdown)),
+            health,
+            lag: median(health.members.iter().map(|member| lag(health, member))),
+            round_trip: median(self_check().map(|it| it.round_trip)),
+            slowdown: median(self_check().map(|it| it.cpu_probe_slowdown)),
         }
     }
 
     pub(super) fn is_slow(&self, member: &Member) -> bool {
-        let lag = lag(self.standing, member);
-        let own = self.standing.heard_from(member).map(|it| it.vitals).unwrap_or_default();
+        let lag = lag(self.health, member);
+        let own = self.health.heard_from(member).map(|it| it.self_check).unwrap_or_default();
         // Two members see the same lag. The way to the coordinators shows whose it is.
         is_far_above(lag, self.lag)
             || (is_far_above(own.round_trip, self.round_trip) && lag > Some(TUNING.lag_margin))
-            || (own.starved && own.sprint_slowdown > self.slowdown.map(|it| it * TUNING.slowdown))
+            || (own.starved
+                && own.cpu_probe_slowdown > self.slowdown.map(|it| it * TUNING.slowdown))
     }
 
     /// A spare must do clearly better than what gets a member evicted, or it would come and go.
@@ -49,12 +50,12 @@ impl<'a> Pace<'a> {
         let lag = median(spare.peers.iter().map(|report| report.round_trip));
         let limit = TUNING.slowdown.max(2.0 * self.slowdown.unwrap_or_default());
         !is_far_above(lag.map(|lag| 2 * lag), self.lag.max(self.round_trip))
-            && spare.vitals.sprint_slowdown.is_some_and(|slowdown| slowdown <= limit)
+            && spare.self_check.cpu_probe_slowdown.is_some_and(|slowdown| slowdown <= limit)
     }
 }
 
-fn lag(standing: &Standing<'_>, member: &Member) -> Option<Duration> {
-    median(standing.reports_on(member).map(|(_, report)| report.round_trip))
+fn lag(health: &ClusterHealth<'_>, member: &Member) -> Option<Duration> {
+    median(health.reports_on(member).map(|(_, report)| report.round_trip))
 }
 
 fn is_far_above(time: Option<Duration>, usual: Option<Duration>) -> bool {

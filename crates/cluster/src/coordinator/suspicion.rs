@@ -18,7 +18,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::roll::Standing;
+use super::heartbeats::ClusterHealth;
 use super::{Fault, checks};
 use crate::Member;
 use crate::health::tuning::{TUNING, timeout};
@@ -66,11 +66,11 @@ impl Suspicions {
     pub(super) fn examine<'a>(
         &mut self,
         now: Duration,
-        standing: &Standing<'a>,
+        health: &ClusterHealth<'a>,
     ) -> Vec<(&'a Member, Fault)> {
-        self.since = checks::run(now, standing, &self.since);
-        self.measure_noise(now, standing);
-        self.raise_alarms(now, standing);
+        self.since = checks::run(now, health, &self.since);
+        self.measure_noise(now, health);
+        self.raise_alarms(now, health);
 
         let at = |level| {
             let keys = self.since.keys().copied();
@@ -79,7 +79,7 @@ impl Suspicions {
         let (due, mut evicted): (Vec<_>, Vec<_>) = (at(1.0), at(0.5));
         evicted.retain(|(_, fault)| due.iter().any(|(_, other)| other == fault));
         evicted.dedup_by_key(|(worker, _)| *worker);
-        evicted.iter().filter_map(|(it, fault)| Some((standing.member(*it)?, *fault))).collect()
+        evicted.iter().filter_map(|(it, fault)| Some((health.member(*it)?, *fault))).collect()
     }
 
     pub(super) fn cut(&mut self, now: Duration) {
@@ -123,7 +123,7 @@ impl Suspicions {
         alarms.filter(|it| !it.was_eviction || it.raised > self.last_cut).skip(1).count()
     }
 
-    fn raise_alarms(&mut self, now: Duration, standing: &Standing<'_>) {
+    fn raise_alarms(&mut self, now: Duration, health: &ClusterHealth<'_>) {
         let mut suspects = self.since.clone();
         suspects.retain(|key, _| self.level(now, *key, 0) >= 0.5);
         for ((worker, fault), since) in std::mem::replace(&mut self.suspects, suspects) {
@@ -131,7 +131,7 @@ impl Suspicions {
                 continue;
             }
             self.calm = Duration::ZERO;
-            let was_eviction = standing.member(worker).is_none();
+            let was_eviction = health.member(worker).is_none();
             match self.alarms.first_mut() {
                 _ if self.suspects.contains_key(&(worker, fault)) => {}
                 Some(last) if since < last.raised => last.workers.push(worker),
@@ -143,7 +143,7 @@ impl Suspicions {
         self.alarms.truncate(MAX_ALARMS);
     }
 
-    fn measure_noise(&mut self, now: Duration, standing: &Standing<'_>) {
+    fn measure_noise(&mut self, now: Duration, health: &ClusterHealth<'_>) {
         // Processes that are starting stall each other, so a young coordinator forgets sooner, unless
         // stalls keep coming.
         let memory = (now / 2 + MIN_MEMORY * self.stalls).clamp(MIN_MEMORY, TUNING.memory);
@@ -151,9 +151,9 @@ impl Suspicions {
         self.noise = self.noise.mul_f64(memory.div_duration_f64(memory + elapsed));
 
         for (worker, since) in std::mem::take(&mut self.silences) {
-            let is_cleared = standing.member(worker).is_some()
+            let is_cleared = health.member(worker).is_some()
                 && !self.since.contains_key(&(worker, Fault::Silent));
-            if standing.was_heard_after(worker, since) {
+            if health.was_heard_after(worker, since) {
                 self.note_stall(now - since);
                 self.stalls += u32::from(now - since >= TUNING.stall);
             } else if !is_cleared && now - since < TUNING.broken_link {

@@ -32,7 +32,7 @@ impl Hop {
 
 /// What one engine says to another in one step. Empty parcels do not travel.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Parcel {
+pub struct MessageBatch {
     pub from: WorkerIndex,
     pub to: WorkerIndex,
     pub bytes: Bytes,
@@ -44,8 +44,8 @@ pub struct Frame<F> {
     pub hop: Hop,
     pub from: WorkerIndex,
     pub to: WorkerIndex,
-    pub facts: F,
-    pub parcels: Vec<Parcel>,
+    pub summary: F,
+    pub message_batches: Vec<MessageBatch>,
 }
 
 /// Precedes the parcels' bytes, which are kept out of it so that decoding need not copy them.
@@ -55,34 +55,38 @@ struct Head<F> {
     hop: Hop,
     from: WorkerIndex,
     to: WorkerIndex,
-    facts: F,
+    summary: F,
     /// Sender, receiver and length.
-    parcels: Vec<(WorkerIndex, WorkerIndex, usize)>,
+    message_batches: Vec<(WorkerIndex, WorkerIndex, usize)>,
 }
 
 impl<F: Serialize + DeserializeOwned> Frame<F> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         self.encode_head(out);
-        self.parcels.iter().for_each(|parcel| out.extend_from_slice(&parcel.bytes));
+        self.message_batches
+            .iter()
+            .for_each(|message_batch| out.extend_from_slice(&message_batch.bytes));
     }
 
     /// All but the parcels' bytes, which must follow in order.
     pub fn encode_head(&self, out: &mut Vec<u8>) {
-        let Self { step, hop, from, to, ref facts, ref parcels } = *self;
-        let lengths = parcels.iter().map(|p| (p.from, p.to, p.bytes.len())).collect();
-        postcard::to_io(&Head { step, hop, from, to, facts, parcels: lengths }, out)
+        let Self { step, hop, from, to, ref summary, ref message_batches } = *self;
+        let lengths = message_batches.iter().map(|p| (p.from, p.to, p.bytes.len())).collect();
+        postcard::to_io(&Head { step, hop, from, to, summary, message_batches: lengths }, out)
             .expect("a vector takes any write");
     }
 
     pub fn decode(bytes: &Bytes) -> Result<Self, Malformed> {
         const MALFORMED: Malformed = Malformed("frame from a peer");
-        let (Head { step, hop, from, to, facts, parcels: lengths }, mut rest) =
+        let (Head { step, hop, from, to, summary, message_batches: lengths }, mut rest) =
             postcard::take_from_bytes(bytes).map_err(|_| MALFORMED)?;
-        let mut parcels = Vec::with_capacity(lengths.len());
+        let mut message_batches = Vec::with_capacity(lengths.len());
         for (from, to, length) in lengths {
-            let parcel = rest.split_off(..length).ok_or(MALFORMED)?;
-            parcels.push(Parcel { from, to, bytes: bytes.slice_ref(parcel) });
+            let message_batch = rest.split_off(..length).ok_or(MALFORMED)?;
+            message_batches.push(MessageBatch { from, to, bytes: bytes.slice_ref(message_batch) });
         }
-        rest.is_empty().then_some(Self { step, hop, from, to, facts, parcels }).ok_or(MALFORMED)
+        rest.is_empty()
+            .then_some(Self { step, hop, from, to, summary, message_batches })
+            .ok_or(MALFORMED)
     }
 }

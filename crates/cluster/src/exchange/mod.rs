@@ -22,7 +22,7 @@ mod tests;
 use bytes::Bytes;
 use epochwright_engine::WorkerIndex;
 
-pub use frame::{Frame, Hop, Parcel, StepId};
+pub use frame::{Frame, Hop, MessageBatch, StepId};
 pub(crate) use mailbox::Mailbox;
 pub use routes::Routes;
 
@@ -34,8 +34,8 @@ pub(crate) trait Merge: Clone {
 /// What a completed step brought.
 pub(crate) struct Delivery<F> {
     /// By sender.
-    pub(crate) parcels: Vec<Bytes>,
-    pub(crate) facts: F,
+    pub(crate) message_batches: Vec<Bytes>,
+    pub(crate) summary: F,
 }
 
 /// One worker's end of the exchange, in one view.
@@ -50,8 +50,8 @@ pub(crate) struct Exchange<F> {
 struct Waiting<F> {
     step: StepId,
     hop: Hop,
-    parcels: Vec<Parcel>,
-    facts: F,
+    message_batches: Vec<MessageBatch>,
+    summary: F,
 }
 
 impl<F: Merge> Exchange<F> {
@@ -60,31 +60,32 @@ impl<F: Merge> Exchange<F> {
     }
 
     /// Begins a step, with one parcel for each worker.
-    pub(crate) fn post(
+    pub(crate) fn begin_step(
         &mut self,
         step: StepId,
-        parcels: Vec<Bytes>,
-        facts: F,
+        message_batches: Vec<Bytes>,
+        summary: F,
         mut send: impl FnMut(Frame<F>),
     ) {
         assert!(self.waiting.is_none(), "a step began before the last one completed");
-        assert_eq!(parcels.len(), usize::from(self.routes.workers()));
+        assert_eq!(message_batches.len(), usize::from(self.routes.workers()));
         let previous = self.sent.last().map(|frame| frame.step);
         self.sent.retain(|frame| Some(frame.step) == previous);
 
         let from = self.routes.me();
-        let parcels = (0..).zip(parcels).filter(|(_, bytes)| !bytes.is_empty());
-        let parcels = parcels.map(|(to, bytes)| Parcel { from, to, bytes }).collect();
+        let message_batches = (0..).zip(message_batches).filter(|(_, bytes)| !bytes.is_empty());
+        let message_batches =
+            message_batches.map(|(to, bytes)| MessageBatch { from, to, bytes }).collect();
         if step.step == 1 {
             // A crew hears only from its hub, so this is how it learns that an epoch has begun.
             for &to in self.routes.senders(Hop::ToHub) {
-                let (hop, facts) = (Hop::ToHub, facts.clone());
-                let summons = Frame { step, hop, from, to, facts, parcels: Vec::new() };
+                let (hop, summary) = (Hop::ToHub, summary.clone());
+                let summons = Frame { step, hop, from, to, summary, message_batches: Vec::new() };
                 self.sent.push(summons.clone());
                 send(summons);
             }
         }
-        self.forward(Waiting { step, hop: Hop::ToHub, parcels, facts }, &mut send);
+        self.forward(Waiting { step, hop: Hop::ToHub, message_batches, summary }, &mut send);
     }
 
     /// Takes every hop but the last whose frames are all here, and passes their parcels on.
@@ -100,11 +101,11 @@ impl<F: Merge> Exchange<F> {
     /// Completes the step, once the last hop's parcels are here.
     pub(crate) fn deliver(&mut self, mailbox: &mut Mailbox<F>) -> Option<Delivery<F>> {
         let held = self.receive(Hop::FromHub, mailbox)?;
-        let mut parcels = vec![Bytes::new(); self.routes.workers().into()];
-        for parcel in held.parcels {
-            parcels[usize::from(parcel.from)] = parcel.bytes;
+        let mut message_batches = vec![Bytes::new(); self.routes.workers().into()];
+        for message_batch in held.message_batches {
+            message_batches[usize::from(message_batch.from)] = message_batch.bytes;
         }
-        Some(Delivery { parcels, facts: held.facts })
+        Some(Delivery { message_batches, summary: held.summary })
     }
 
     /// The frames that `peer` may still lack.
@@ -119,10 +120,10 @@ impl<F: Merge> Exchange<F> {
         for frame in frames {
             match hop {
                 // The hub has merged this worker's already.
-                Hop::FromHub => held.facts = frame.facts,
-                _ => held.facts.merge(&frame.facts),
+                Hop::FromHub => held.summary = frame.summary,
+                _ => held.summary.merge(&frame.summary),
             }
-            held.parcels.extend(frame.parcels);
+            held.message_batches.extend(frame.message_batches);
         }
         Some(held)
     }
@@ -132,14 +133,15 @@ impl<F: Merge> Exchange<F> {
         let (step, hop, from) = (held.step, held.hop, self.routes.me());
         let receivers = self.routes.receivers(hop);
         let mut loads = vec![Vec::new(); receivers.len()];
-        for parcel in std::mem::take(&mut held.parcels) {
-            match receivers.binary_search(&self.routes.next(hop, parcel.to)) {
-                Ok(receiver) => loads[receiver].push(parcel),
-                Err(_) => held.parcels.push(parcel),
+        for message_batch in std::mem::take(&mut held.message_batches) {
+            match receivers.binary_search(&self.routes.next(hop, message_batch.to)) {
+                Ok(receiver) => loads[receiver].push(message_batch),
+                Err(_) => held.message_batches.push(message_batch),
             }
         }
-        for (&to, parcels) in receivers.iter().zip(loads) {
-            let frame = Frame { step, hop, from, to, facts: held.facts.clone(), parcels };
+        for (&to, message_batches) in receivers.iter().zip(loads) {
+            let frame =
+                Frame { step, hop, from, to, summary: held.summary.clone(), message_batches };
             self.sent.push(frame.clone());
             send(frame);
         }

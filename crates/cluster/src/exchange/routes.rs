@@ -10,18 +10,18 @@ use super::Hop;
 use crate::View;
 
 /// Up to this many hubs, one hop with more frames is quicker than two with fewer.
-const MOST_IN_ONE_ROW: usize = 24;
+const MAX_HUBS_IN_ONE_ROW: usize = 24;
 /// The same for hubs that each spare a crew its frames.
-const MOST_CREWS_IN_ONE_ROW: usize = 32;
+const MAX_SHARED_HUBS_IN_ONE_ROW: usize = 32;
 /// A larger crew is split, so that no hub's frames grow with the size of its machine.
-const LARGEST_CREW: usize = 16;
+const MAX_WORKERS_PER_HUB: usize = 16;
 
 /// One worker's routes in one view.
 #[derive(Clone, Debug)]
 pub struct Routes {
     me: WorkerIndex,
     /// The number of each worker's crew.
-    crews: Vec<usize>,
+    hub_of: Vec<usize>,
     /// By crew, which is also in ascending order.
     hubs: Vec<WorkerIndex>,
     grid: Grid,
@@ -54,36 +54,36 @@ impl Routes {
     /// `machines` has each worker's. Those that share one must be next to each other to gain by it.
     pub(crate) fn new(machines: &[impl PartialEq], me: WorkerIndex) -> Self {
         let has_network = machines.iter().any(|machine| *machine != machines[0]);
-        let largest = if has_network { LARGEST_CREW } else { 1 };
-        let (mut crews, mut hubs) = (Vec::new(), Vec::new());
-        for crew in machines.chunk_by(PartialEq::eq).flat_map(|all| all.chunks(largest)) {
-            hubs.push(crews.len() as WorkerIndex);
-            crews.extend(crew.iter().map(|_| hubs.len() - 1));
+        let largest = if has_network { MAX_WORKERS_PER_HUB } else { 1 };
+        let (mut hub_of, mut hubs) = (Vec::new(), Vec::new());
+        for spokes in machines.chunk_by(PartialEq::eq).flat_map(|all| all.chunks(largest)) {
+            hubs.push(hub_of.len() as WorkerIndex);
+            hub_of.extend(spokes.iter().map(|_| hubs.len() - 1));
         }
         let places = hubs.len();
-        let row = if places < crews.len() { MOST_CREWS_IN_ONE_ROW } else { MOST_IN_ONE_ROW };
+        let row =
+            if places < hub_of.len() { MAX_SHARED_HUBS_IN_ONE_ROW } else { MAX_HUBS_IN_ONE_ROW };
         let columns = if places <= row { places } else { (places - 1).isqrt() + 1 };
         let grid = Grid { places, columns };
 
-        let here = crews[usize::from(me)];
+        let here = hub_of[usize::from(me)];
         let (receivers, senders) = if hubs[here] == me {
             let others = |linked: &dyn Fn(usize) -> bool| {
                 let places = (0..places).filter(|&other| other != here && linked(other));
                 Vec::from_iter(places.map(|other| hubs[other]))
             };
-            let crew =
-                Vec::from_iter((0..).zip(&crews).filter_map(|(worker, crew)| {
-                    (*crew == here && worker != me).then_some(worker)
-                }));
+            let spokes = Vec::from_iter((0..).zip(&hub_of).filter_map(|(worker, spokes)| {
+                (*spokes == here && worker != me).then_some(worker)
+            }));
             let row_out = others(&|other| grid.relay(here, other) == other);
             let row_in = others(&|other| grid.relay(other, here) == here);
             let column = others(&|other| other % columns == here % columns);
-            ([vec![], row_out, column.clone(), crew.clone()], [crew, row_in, column, vec![]])
+            ([vec![], row_out, column.clone(), spokes.clone()], [spokes, row_in, column, vec![]])
         } else {
             let hub = || vec![hubs[here]];
             ([hub(), vec![], vec![], vec![]], [vec![], vec![], vec![], hub()])
         };
-        Self { me, crews, hubs, grid, receivers, senders }
+        Self { me, hub_of, hubs, grid, receivers, senders }
     }
 
     /// All that this worker sends to or hears from, in order. The relation is symmetric.
@@ -96,11 +96,11 @@ impl Routes {
 
     /// This worker itself, if it is one.
     pub(crate) fn hub(&self) -> WorkerIndex {
-        self.hubs[self.crews[usize::from(self.me)]]
+        self.hubs[self.hub_of[usize::from(self.me)]]
     }
 
     /// The others whose hub this worker is.
-    pub(crate) fn crew(&self) -> &[WorkerIndex] {
+    pub(crate) fn spokes(&self) -> &[WorkerIndex] {
         self.receivers(Hop::FromHub)
     }
 
@@ -115,7 +115,7 @@ impl Routes {
     }
 
     pub(super) fn workers(&self) -> u16 {
-        self.crews.len() as u16
+        self.hub_of.len() as u16
     }
 
     pub(super) fn receivers(&self, hop: Hop) -> &[WorkerIndex] {
@@ -128,7 +128,7 @@ impl Routes {
 
     /// Where a parcel for `to` that is here must be after `hop`.
     pub(super) fn next(&self, hop: Hop, to: WorkerIndex) -> WorkerIndex {
-        let [here, there] = [self.me, to].map(|worker| self.crews[usize::from(worker)]);
+        let [here, there] = [self.me, to].map(|worker| self.hub_of[usize::from(worker)]);
         match hop {
             _ if to == self.me => to,
             Hop::ToHub => self.hubs[here],

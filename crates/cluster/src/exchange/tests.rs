@@ -15,15 +15,15 @@ impl Merge for Roll {
 
 const STEPS: u32 = 3;
 
-fn parcel(step: u32, from: WorkerIndex, to: WorkerIndex) -> Bytes {
+fn message_batch(step: u32, from: WorkerIndex, to: WorkerIndex) -> Bytes {
     let empty = (step + u32::from(from + to)).is_multiple_of(3);
     if empty { Bytes::new() } else { format!("{step}:{from}>{to}").into() }
 }
 
 /// Each worker's machine, where a machine has up to `most` of them.
 fn machines(workers: u16, most: usize, random: &mut StdRng) -> Vec<usize> {
-    let crew = |machine| vec![machine; random.random_range(1..=most)];
-    (0..).flat_map(crew).take(workers.into()).collect()
+    let spokes = |machine| vec![machine; random.random_range(1..=most)];
+    (0..).flat_map(spokes).take(workers.into()).collect()
 }
 
 struct Peer {
@@ -37,9 +37,9 @@ impl Peer {
         self.step += 1;
         if self.step <= STEPS {
             let (me, workers) = (self.exchange.routes.me(), self.exchange.routes.workers());
-            let parcels = (0..workers).map(|to| parcel(self.step, me, to)).collect();
+            let message_batches = (0..workers).map(|to| message_batch(self.step, me, to)).collect();
             let step = StepId { view: 1, epoch: 1, step: self.step };
-            self.exchange.post(step, parcels, vec![me], |frame| wire.push(frame));
+            self.exchange.begin_step(step, message_batches, vec![me], |frame| wire.push(frame));
         }
     }
 
@@ -51,9 +51,12 @@ impl Peer {
             self.exchange.relay(&mut self.mailbox, |frame| wire.push(frame));
             let Some(mut got) = self.exchange.deliver(&mut self.mailbox) else { return };
             let (me, all) = (self.exchange.routes.me(), 0..self.exchange.routes.workers());
-            got.facts.sort_unstable();
-            assert_eq!(got.facts, Vec::from_iter(all.clone()));
-            assert_eq!(got.parcels, Vec::from_iter(all.map(|from| parcel(self.step, from, me))));
+            got.summary.sort_unstable();
+            assert_eq!(got.summary, Vec::from_iter(all.clone()));
+            assert_eq!(
+                got.message_batches,
+                Vec::from_iter(all.map(|from| message_batch(self.step, from, me)))
+            );
             self.begin_next(wire);
         }
     }
@@ -65,7 +68,7 @@ proptest! {
     /// One worker begins, and the others when they hear of it. Frames arrive in any order, some
     /// twice, and some are lost with their link, which comes back only when nothing else is moving.
     #[test]
-    fn every_parcel_and_fact_arrives_exactly_once(
+    fn every_message_batch_and_fact_arrives_exactly_once(
         workers in 1..110_u16,
         most in proptest::sample::select(&[1, 3, 8, 40]),
         seed: u64,
@@ -133,7 +136,14 @@ proptest! {
 fn frames_wait_for_their_view_unless_a_newer_one_is_seen() {
     let frame = |view| {
         let step = StepId { view, epoch: 7, step: 1 };
-        Frame { step, hop: Hop::Row, from: 1, to: 0, facts: Roll::new(), parcels: Vec::new() }
+        Frame {
+            step,
+            hop: Hop::Row,
+            from: 1,
+            to: 0,
+            summary: Roll::new(),
+            message_batches: Vec::new(),
+        }
     };
     let mut mailbox = Mailbox::default();
     mailbox.enter(2);
@@ -150,9 +160,9 @@ fn frames_of_a_step(workers: u16, on_each_machine: u16) -> (usize, usize) {
     let machines = Vec::from_iter((0..workers).map(|worker| worker / on_each_machine));
     let start = |me| {
         let (mut exchange, mut wire) = (Exchange::new(Routes::new(&machines, me)), Vec::new());
-        let parcels = vec![Bytes::from_static(b"parcel"); workers.into()];
+        let message_batches = vec![Bytes::from_static(b"parcel"); workers.into()];
         let (step, mut mailbox) = (StepId { view: 0, epoch: 1, step: 2 }, Mailbox::default());
-        exchange.post(step, parcels, vec![me], |frame| wire.push(frame));
+        exchange.begin_step(step, message_batches, vec![me], |frame| wire.push(frame));
         exchange.relay(&mut mailbox, |frame| wire.push(frame));
         ((exchange, mailbox), wire)
     };

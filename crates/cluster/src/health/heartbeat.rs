@@ -14,11 +14,11 @@ pub enum Activity {
     Spare,
     Loading,
     /// It has no room for the partitions that this view gives it. Evicting it would not help.
-    Cramped,
+    OutOfMemory,
     Replaying,
     Running,
     /// It cannot go on in this view, for example because frames were lost, and needs a new one.
-    Stranded,
+    NeedsView,
 }
 
 /// What a worker's state machine is doing.
@@ -50,7 +50,7 @@ pub struct ProbeReport {
 
 /// What a worker has measured of itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Vitals {
+pub struct SelfCheck {
     pub reaches_log: bool,
     pub reaches_store: bool,
     /// Its [`ProgressCounter`](crate::ProgressCounter).
@@ -58,7 +58,7 @@ pub struct Vitals {
     /// Its engine has just spent most of its working time waiting for a CPU, or half its timers were late.
     pub starved: bool,
     /// Wall time over CPU time in its last sprint: the same short loop on every worker.
-    pub sprint_slowdown: Option<f32>,
+    pub cpu_probe_slowdown: Option<f32>,
     /// To the nearest coordinator.
     pub round_trip: Option<Duration>,
 }
@@ -79,7 +79,7 @@ pub struct Heartbeat {
     /// Counts up, so that one that was held up on an old connection can be ignored.
     pub beat: u64,
     pub condition: Condition,
-    pub vitals: Vitals,
+    pub self_check: SelfCheck,
     pub load: Load,
     /// Of the members that it watches.
     pub peers: Vec<ProbeReport>,
@@ -97,7 +97,7 @@ impl Heartbeat {
     /// Its view and progress, if it is recovering.
     pub(crate) fn recovery(&self) -> Option<(ViewNumber, u64)> {
         matches!(self.condition.activity, Activity::Loading | Activity::Replaying)
-            .then_some((self.condition.view, self.vitals.progress))
+            .then_some((self.condition.view, self.self_check.progress))
     }
 
     pub(crate) fn report_on(&self, member: &Member) -> Option<&ProbeReport> {

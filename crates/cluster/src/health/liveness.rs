@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::health::awake::AwakeClock;
 use crate::health::tuning::{Service, TUNING};
 use crate::health::watchlist::to_watch;
-use crate::{Activity, Condition, Heartbeat, Load, Member, ProbeReport, View, Vitals};
+use crate::{Activity, Condition, Heartbeat, Load, Member, ProbeReport, SelfCheck, View};
 
 /// Rises whenever a recovery gets further. Clones share it, so that it reaches the heartbeats from
 /// any thread, also in the middle of a long piece of work.
@@ -38,8 +38,8 @@ pub struct Tick {
     /// Ping each watched peer that has no ping on its way.
     pub ping: bool,
     pub heartbeat: bool,
-    /// Spin briefly on another thread, and then call [`Liveness::sprinted`].
-    pub sprint: bool,
+    /// Spin briefly on another thread, and then call [`Liveness::cpu_probe_finished`].
+    pub cpu_probe: bool,
     /// The peers, by incarnation, that have just stopped answering. The worker wants to know.
     pub fallen_silent: Vec<u64>,
     /// Until the next tick.
@@ -78,10 +78,10 @@ pub struct Liveness {
     late_ticks: u8,
     /// When it last had to wait long for a CPU.
     starved: Option<Duration>,
-    sprint_began: Option<Duration>,
-    sprint_slowdown: Option<f32>,
-    sprinted_while_starved: bool,
-    is_sprint_wanted: bool,
+    cpu_probe_began: Option<Duration>,
+    cpu_probe_slowdown: Option<f32>,
+    probed_while_starved: bool,
+    is_cpu_probe_wanted: bool,
     coordinators: RoundTrips,
 }
 
@@ -150,24 +150,24 @@ impl Liveness {
         let has_woken = std::mem::take(&mut self.clock.pause) >= TUNING.tick;
         let heartbeat = is_round || has_woken || wait >= Some(TUNING.stall);
         // A spare has no work that would show that it is still starved.
-        self.is_sprint_wanted |= condition.activity == Activity::Spare;
-        let sprint = self.begin_sprint(now);
-        Tick { ping, heartbeat, sprint, fallen_silent, sleep: self.clock.sleep }
+        self.is_cpu_probe_wanted |= condition.activity == Activity::Spare;
+        let cpu_probe = self.begin_cpu_probe(now);
+        Tick { ping, heartbeat, cpu_probe, fallen_silent, sleep: self.clock.sleep }
     }
 
     /// A worker sprints at its start, when it seems starved and when a coordinator asks. It repeats a slow
     /// sprint soon, since an eviction takes several. After a quick one it rests three times as long,
     /// unless it has only since then begun to seem starved.
-    fn begin_sprint(&mut self, now: Duration) -> bool {
-        let was_slow = self.sprint_slowdown > Some(TUNING.slowdown);
+    fn begin_cpu_probe(&mut self, now: Duration) -> bool {
+        let was_slow = self.cpu_probe_slowdown > Some(TUNING.slowdown);
         let seems_starved = self.seems_starved(now);
-        let is_urgent = was_slow || (seems_starved && !self.sprinted_while_starved);
-        let interval = TUNING.sprint_interval * if is_urgent { 1 } else { 3 };
-        let is_wanted = was_slow || self.starved > self.sprint_began || self.is_sprint_wanted;
-        let is_due = self.sprint_began.is_none_or(|began| is_wanted && now - began >= interval);
+        let is_urgent = was_slow || (seems_starved && !self.probed_while_starved);
+        let interval = TUNING.cpu_probe_interval * if is_urgent { 1 } else { 3 };
+        let is_wanted = was_slow || self.starved > self.cpu_probe_began || self.is_cpu_probe_wanted;
+        let is_due = self.cpu_probe_began.is_none_or(|began| is_wanted && now - began >= interval);
         if is_due {
-            (self.sprint_began, self.is_sprint_wanted) = (Some(now), false);
-            self.sprinted_while_starved = seems_starved;
+            (self.cpu_probe_began, self.is_cpu_probe_wanted) = (Some(now), false);
+            self.probed_while_starved = seems_starved;
         }
         is_due
     }
@@ -190,9 +190,9 @@ impl Liveness {
         watch.is_some_and(|watch| !std::mem::replace(&mut watch.refused, true))
     }
 
-    pub fn coordinator_answered(&mut self, round_trip: Duration, wants_sprint: bool) {
+    pub fn coordinator_answered(&mut self, round_trip: Duration, wants_cpu_probe: bool) {
         self.coordinators.push(round_trip);
-        self.is_sprint_wanted |= wants_sprint;
+        self.is_cpu_probe_wanted |= wants_cpu_probe;
     }
 
     pub fn service_answered(&mut self, now: Duration, service: Service) {
@@ -214,8 +214,8 @@ impl Liveness {
         }
     }
 
-    pub fn sprinted(&mut self, slowdown: f32) {
-        self.sprint_slowdown = Some(slowdown);
+    pub fn cpu_probe_finished(&mut self, slowdown: f32) {
+        self.cpu_probe_slowdown = Some(slowdown);
     }
 
     pub fn heartbeat(&mut self, now: Duration, condition: Condition) -> Heartbeat {
@@ -225,12 +225,12 @@ impl Liveness {
             let (interval, _) = service.interval_and_timeout();
             self.reached.get(&service).is_some_and(|at| now - *at <= 3 * interval)
         };
-        let vitals = Vitals {
+        let self_check = SelfCheck {
             reaches_log: reaches(Service::Log),
             reaches_store: reaches(Service::Store),
             progress: self.progress.read(),
             starved: self.seems_starved(now),
-            sprint_slowdown: self.sprint_slowdown,
+            cpu_probe_slowdown: self.cpu_probe_slowdown,
             round_trip: self.coordinators.0.iter().min().copied(),
         };
         let peers = self.watches.values().map(|watch| ProbeReport {
@@ -240,7 +240,7 @@ impl Liveness {
             round_trip: watch.round_trips.mean(),
         });
         let (member, load, peers) = (self.me.clone(), self.load.clone(), peers.collect());
-        Heartbeat { member, beat: self.beat, condition, vitals, load, peers }
+        Heartbeat { member, beat: self.beat, condition, self_check, load, peers }
     }
 }
 

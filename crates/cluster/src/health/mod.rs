@@ -2,9 +2,9 @@
 //! suspected of killing workers. The [`coordinator`](crate::coordinator) acts on it.
 
 pub(crate) mod awake;
-pub(crate) mod docket;
 pub(crate) mod heartbeat;
 pub(crate) mod liveness;
+pub(crate) mod quarantine;
 pub(crate) mod strikes;
 pub(crate) mod tuning;
 pub(crate) mod watchlist;

@@ -3,7 +3,7 @@
 //! Such input stays in the log, so it kills each view that takes over, soon after the recovery. The
 //! control log shows that, whatever the cause and even if every disk is lost: views end early, one
 //! after another. The next view then *screens* its input. A reader of the input log lists the requests
-//! that it is about to run in an [`Attempt`], reads that back, and closes it once they have run.
+//! that it is about to run in an [`ScreenedBatch`], reads that back, and closes it once they have run.
 //!
 //! A view that ends with an attempt open gives each of its requests a *strike*. Those are refused for
 //! a while, so that others commit, and are then attempted in smaller groups, and at last alone. The
@@ -20,7 +20,7 @@ use std::time::Duration;
 use epochwright_engine::{RequestHash, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::{Accusation, Offence, ViewNumber};
+use crate::{CrashKind, CrashReport, ViewNumber};
 
 /// A view is short if its cuts span less than this, and are fewer than that.
 const SHORT_VIEW: Duration = Duration::from_secs(2);
@@ -46,7 +46,7 @@ const MAX_STRUCK: usize = 32_768;
 /// The requests that one worker is about to run. It replaces that worker's last, so an empty one
 /// closes it. It may be appended any number of times.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attempt {
+pub struct ScreenedBatch {
     pub view: ViewNumber,
     pub worker: WorkerIndex,
     /// From 1 in each view.
@@ -55,7 +55,7 @@ pub struct Attempt {
 }
 
 /// Each member's newest attempt.
-pub(crate) type Attempts = BTreeMap<WorkerIndex, Attempt>;
+pub(crate) type ScreenedBatches = BTreeMap<WorkerIndex, ScreenedBatch>;
 
 /// Times are the cluster's, in microseconds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,25 +112,25 @@ impl Struck {
 impl Strikes {
     /// Says whether the attempt counts. Only one worker at a time may run a request alone, or an
     /// innocent one would share its strike. The log takes such requests out of the others' attempts.
-    pub(crate) fn hear(&mut self, attempt: &Attempt, open: &mut Attempts) -> bool {
-        if open.get(&attempt.worker).is_some_and(|last| last.number >= attempt.number) {
+    pub(crate) fn accept(&mut self, screened: &ScreenedBatch, open: &mut ScreenedBatches) -> bool {
+        if open.get(&screened.worker).is_some_and(|last| last.number >= screened.number) {
             return false;
         }
         // A call that has run is over, but a read is asked again and again. So it must be cleared, or
         // it would be in an attempt at every later failure.
-        for request in open.remove(&attempt.worker).into_iter().flat_map(|last| last.requests) {
+        for request in open.remove(&screened.worker).into_iter().flat_map(|last| last.requests) {
             if request.is_of_read() {
                 self.struck.remove(&request);
             }
         }
         let runs_alone = |request: &RequestHash| self.of(request).is_some_and(Struck::runs_alone);
-        let mut attempt = attempt.clone();
-        if attempt.requests.iter().any(runs_alone)
+        let mut screened = screened.clone();
+        if screened.requests.iter().any(runs_alone)
             && open.values().flat_map(|other| &other.requests).any(runs_alone)
         {
-            attempt.requests.retain(|request| !runs_alone(request));
+            screened.requests.retain(|request| !runs_alone(request));
         }
-        open.insert(attempt.worker, attempt);
+        open.insert(screened.worker, screened);
         true
     }
 
@@ -165,11 +165,11 @@ impl Strikes {
     }
 
     /// A call has been accused. If that is more than a guess, it explains the views that ended early.
-    pub(crate) fn explain(&mut self, accusation: &Accusation) {
-        self.struck.remove(&accusation.request);
-        if accusation.offence != Offence::Killed || accusation.on_trial {
+    pub(crate) fn explain(&mut self, crash_report: &CrashReport) {
+        self.struck.remove(&crash_report.request);
+        if crash_report.crash_kind != CrashKind::Killed || crash_report.is_isolated_retry {
             self.short_views = 0;
-            self.struck.retain(|_, it| it.view != accusation.view || it.is_quarantined());
+            self.struck.retain(|_, it| it.view != crash_report.view || it.is_quarantined());
         }
     }
 

@@ -83,9 +83,9 @@ pub struct Tuning {
     /// Timers on an idle machine are less late than this.
     pub(crate) late_timer: Duration,
     /// CPU time: several time slices of a scheduler, and over two periods' quota at a tenth of a CPU.
-    pub sprint: Duration,
+    pub cpu_probe: Duration,
     /// From a slow sprint to the next. It also bounds their length.
-    pub sprint_interval: Duration,
+    pub cpu_probe_interval: Duration,
 }
 
 const fn ms(millis: u64) -> Duration {
@@ -108,6 +108,6 @@ pub const TUNING: Tuning = Tuning {
     lag_factor: 4,
     slowdown: 3.0,
     late_timer: ms(3),
-    sprint: ms(25),
-    sprint_interval: ms(250),
+    cpu_probe: ms(25),
+    cpu_probe_interval: ms(250),
 };

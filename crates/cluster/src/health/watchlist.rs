@@ -5,7 +5,7 @@ use crate::{Member, Routes, View};
 /// A spare watches all of a view up to this size, and about this many of a larger one.
 const SAMPLE: usize = 24;
 /// How many members on other machines watch each member, besides its neighbours.
-const WITNESSES: usize = 2;
+const REMOTE_PROBERS: usize = 2;
 
 /// A member watches its neighbours in the exchange. Those may all be on its own machine, and die
 /// with it, so each also has witnesses elsewhere.
@@ -14,15 +14,15 @@ pub(crate) fn to_watch<'a>(view: &'a View, me: &'a Member) -> Vec<&'a Member> {
     let Some(index) = view.index_of(me) else { return sample(members, me).collect() };
     let neighbours = Routes::of(view, index).neighbours().into_iter().map(usize::from);
     let distant = (0..members.len()).filter(|&other| {
-        members[other].host() != me.host() && witnesses(members, other).any(|it| it == me)
+        members[other].host() != me.host() && remote_probers(members, other).any(|it| it == me)
     });
     neighbours.chain(distant).map(|other| &members[other]).collect()
 }
 
 /// They are evenly spaced around the view.
-fn witnesses(members: &[Member], place: usize) -> impl Iterator<Item = &Member> {
-    (1..=WITNESSES).filter_map(move |nth| {
-        let first = place + members.len() * nth / (WITNESSES + 1);
+fn remote_probers(members: &[Member], place: usize) -> impl Iterator<Item = &Member> {
+    (1..=REMOTE_PROBERS).filter_map(move |nth| {
+        let first = place + members.len() * nth / (REMOTE_PROBERS + 1);
         let mut onwards =
             (first..first + members.len()).map(|other| &members[other % members.len()]);
         onwards.find(|other| other.host() != members[place].host())
@@ -66,10 +66,10 @@ mod tests {
                 Secret::PUBLIC,
             );
             let mut unwatched = Vec::from_iter(view.members.iter().map(|_| true));
-            for witness in &view.members {
-                let watched = to_watch(&view, witness);
+            for prober in &view.members {
+                let watched = to_watch(&view, prober);
                 assert!(watched.len() < 100);
-                for member in watched.iter().filter(|member| member.host() != witness.host()) {
+                for member in watched.iter().filter(|member| member.host() != prober.host()) {
                     unwatched[member.incarnation as usize] = false;
                 }
             }

@@ -78,7 +78,7 @@ mod tests {
     #[test]
     fn the_reply_with_the_longest_ticket_is_not_taken_for_timing() {
         let mut frame = Vec::new();
-        Reply::CRAMPED.write(&mut frame);
+        Reply::OUT_OF_MEMORY.write(&mut frame);
         assert!(TimingFrame::decode(&frame).is_none());
     }
 }

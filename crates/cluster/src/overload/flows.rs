@@ -12,7 +12,7 @@ use epochwright_engine::{Action, Request};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::size::MIN_COST;
-use super::{KEPT, Size, Usage};
+use super::{EpochSizer, KEPT, Usage};
 
 /// The hash of a function's or an entity's name. It needs no secret: a client that makes two collide
 /// could as well have called the other.
@@ -55,7 +55,7 @@ impl Demand {
         requests: impl Iterator<Item = Request<'a>>,
         quota: usize,
         waited: Duration,
-        size: &Size,
+        size: &EpochSizer,
         now: Duration,
         usage: &mut Usage,
     ) -> Vec<(usize, Flow)> {
@@ -70,7 +70,7 @@ impl Demand {
         self.last_shed.retain(|_, at| now - *at < size.hold());
         // A throttled flood may look smaller than the other flows, which are safe while epochs are short.
         let is_calm = size.last_epoch < size.tuning.overload_wait;
-        if size.has_flood(now) && is_calm && !self.last_shed.is_empty() {
+        if size.has_overloaded_flow(now) && is_calm && !self.last_shed.is_empty() {
             heavy = self.last_shed.keys().copied().collect();
         }
 
@@ -80,7 +80,7 @@ impl Demand {
             if heavy.contains(&flow) || size.is_backed_up(flows.function) {
                 shed.push((index, flow));
             } else if !self.last_shed.contains_key(&flow) {
-                usage.bystanders += 1;
+                usage.other_calls += 1;
             }
         }
         // The newest calls run.
@@ -93,7 +93,12 @@ impl Demand {
     }
 
     /// Adds a sample of a share's calls to the flows. Returns the hot entities.
-    fn count(&mut self, calls: &[(usize, Flows)], waited: Duration, size: &Size) -> Vec<Flow> {
+    fn count(
+        &mut self,
+        calls: &[(usize, Flows)],
+        waited: Duration,
+        size: &EpochSizer,
+    ) -> Vec<Flow> {
         // Odd, so that it does not fall in step with clients that take turns.
         let stride = (calls.len() / SAMPLES) | 1;
         let (sample, weight) = (calls.iter().step_by(stride).map(|it| it.1), stride as f64);

@@ -3,7 +3,7 @@
 //! Calls queue at their shard's reader, so that is where they are metered and shed. It needs no
 //! estimate of the network's or the log's latency, and it sees the calls of every gateway.
 //!
-//! **[`Size`].** The calls in progress, new and deferred, are limited to what the cluster has lately
+//! **[`EpochSizer`].** The calls in progress, new and deferred, are limited to what the cluster has lately
 //! finished in a fixed time of its busiest worker. That is a bandwidth-delay product, as in BBR
 //! (Cardwell et al., 2016). Where larger epochs conflict more, the rate falls and so does the size,
 //! so a backlog cannot make epochs less efficient.
@@ -31,7 +31,7 @@ use std::time::Duration;
 use epochwright_engine::Batch;
 use flows::Demand;
 pub use flows::{Flow, Flows};
-pub use size::Size;
+pub use size::EpochSizer;
 pub use tuning::Tuning;
 pub use usage::Usage;
 
@@ -60,7 +60,7 @@ impl Waiting {
 }
 
 /// What a shard gives one epoch.
-pub struct Share {
+pub struct Selection {
     /// How many records from the front of the queue, and how many requests of the last one.
     pub records: usize,
     pub last_requests: usize,
@@ -85,21 +85,25 @@ impl Shedder {
         &mut self,
         queue: &[&Waiting],
         max_bytes: usize,
-        size: &Size,
+        size: &EpochSizer,
         now: Duration,
         usage: &mut Usage,
-    ) -> Share {
+    ) -> Selection {
         let queue_wait = size.tuning.queue_wait;
         // Overload ends soon after the queue does, so that the next burst may wait. Beside a flood
         // there is no queue.
-        let hold = if size.has_flood(now) { size.hold() } else { queue_wait + 2 * size.last_epoch };
+        let hold = if size.has_overloaded_flow(now) {
+            size.hold()
+        } else {
+            queue_wait + 2 * size.last_epoch
+        };
         if self.is_overloaded(queue, size, now) {
             self.shedding_until = now + hold;
         }
         let is_shedding = now < self.shedding_until;
-        let is_flooded = is_shedding && size.has_flood(now);
-        let mut quota = size.quota(is_flooded);
-        if is_flooded {
+        let has_overloaded_flow = is_shedding && size.has_overloaded_flow(now);
+        let mut quota = size.quota(has_overloaded_flow);
+        if has_overloaded_flow {
             // Nothing waits, and so short an epoch finds records in only a few shards.
             let (unused, epochs) = self.unused;
             let most = quota * size.shards as usize;
@@ -109,8 +113,8 @@ impl Shedder {
         let (mut requests, mut bytes, mut records, mut last_requests) = (0, 0, 0, 0);
         for record in queue {
             // By the next epoch it would have waited too long.
-            let is_late =
-                is_shedding && now - record.read_at + size.last_epoch > queue_wait || is_flooded;
+            let is_late = is_shedding && now - record.read_at + size.last_epoch > queue_wait
+                || has_overloaded_flow;
             bytes += record.batch.bytes();
             if records > 0 && (bytes > max_bytes || requests >= quota && !is_late) {
                 break;
@@ -126,20 +130,21 @@ impl Shedder {
         if !is_shedding {
             self.demand = Demand::default();
             usage.metered += requests as u64;
-            return Share { records, last_requests, shed: Vec::new() };
+            return Selection { records, last_requests, shed: Vec::new() };
         }
         let share = queue.iter().flat_map(|record| record.batch.requests()).take(requests);
         let metered = usage.metered;
         let shed = self.demand.shed(share, quota, now - queue[0].read_at, size, now, usage);
-        let unused = if is_flooded { quota - (usage.metered - metered) as usize } else { 0 };
+        let unused =
+            if has_overloaded_flow { quota - (usage.metered - metered) as usize } else { 0 };
         self.unused = (unused, size.epochs);
         if leaves_some || !shed.is_empty() {
             self.shedding_until = now + hold;
         }
-        Share { records, last_requests, shed }
+        Selection { records, last_requests, shed }
     }
 
-    fn is_overloaded(&self, queue: &[&Waiting], size: &Size, now: Duration) -> bool {
+    fn is_overloaded(&self, queue: &[&Waiting], size: &EpochSizer, now: Duration) -> bool {
         let waited = now - queue[0].read_at;
         let Some((since, taken)) = self.busy.filter(|_| waited > size.tuning.overload_wait) else {
             return false;

@@ -9,7 +9,7 @@ use super::{Flow, KEPT, Tuning, Usage};
 pub(super) const MIN_COST: f64 = 0.5e-6;
 
 /// Every worker has one, and all hear the same [`Usage`].
-pub struct Size {
+pub struct EpochSizer {
     pub(super) tuning: Tuning,
     pub(super) shards: f64,
     /// Metered calls finished for each second of work: in the last epoch that had any, and expected.
@@ -31,16 +31,16 @@ pub struct Size {
     metered: f64,
     refused: f64,
     shed_flows: usize,
-    bystanders_until: Duration,
+    other_calls_until: Duration,
     /// The seconds that an epoch's calls cost, at their recent peak.
     pub(super) spent: f64,
     /// By function, the same, how many calls that finished, and how often those had been deferred.
     costs: BTreeMap<Flow, [f64; 3]>,
 }
 
-impl Size {
+impl EpochSizer {
     pub fn new(tuning: Tuning, shards: u16) -> Self {
-        let (deferred, working_time, last_epoch, bystanders_until, costs) = Default::default();
+        let (deferred, working_time, last_epoch, other_calls_until, costs) = Default::default();
         let (longest_run, metered, refused, shed_flows, spent) = Default::default();
         Self {
             tuning,
@@ -59,7 +59,7 @@ impl Size {
             metered,
             refused,
             shed_flows,
-            bystanders_until,
+            other_calls_until,
             spent,
             costs,
         }
@@ -113,8 +113,8 @@ impl Size {
         self.metered = self.metered * kept + usage.metered as f64;
         self.refused = self.refused * kept + usage.refused as f64;
         self.shed_flows = usage.shed_flows;
-        if usage.bystanders > 0 {
-            self.bystanders_until = now + self.hold();
+        if usage.other_calls > 0 {
+            self.other_calls_until = now + self.hold();
         }
     }
 
@@ -125,19 +125,19 @@ impl Size {
     }
 
     /// How many metered calls one shard may add to those in progress.
-    pub(super) fn quota(&self, is_flooded: bool) -> usize {
-        let Tuning { min_work, max_work, work_per_wait, flood_work, .. } = self.tuning;
+    pub(super) fn quota(&self, has_overloaded_flow: bool) -> usize {
+        let Tuning { min_work, max_work, work_per_wait, overloaded_flow_work, .. } = self.tuning;
         // Larger epochs spread the wait over more calls, but lengthen every chain of conflicts.
         let efficiency = (self.finished / self.runs).min(1.0).powi(2);
         let best = (self.wait * work_per_wait).min(max_work.as_secs_f64() + self.wait) * efficiency;
-        let work = match is_flooded {
-            true => flood_work.as_secs_f64().max(self.wait / 2.0),
+        let work = match has_overloaded_flow {
+            true => overloaded_flow_work.as_secs_f64().max(self.wait / 2.0),
             false => min_work.as_secs_f64().max(self.wait).max(best),
         };
         // No size would make an epoch shorter than one run.
         let work = work.max(2.0 * self.longest_run);
         let in_progress =
-            (self.rate * work).max(if is_flooded { 1.0 } else { self.tuning.min_calls });
+            (self.rate * work).max(if has_overloaded_flow { 1.0 } else { self.tuning.min_calls });
         // Deferred calls may be waiting for the store, so they do not keep all others out.
         let new = (in_progress - self.deferred as f64).max(in_progress / 4.0);
         (new / self.shards).ceil().min(1e9) as usize
@@ -149,10 +149,10 @@ impl Size {
     }
 
     /// Whether one flow has most of its calls refused, while others have none.
-    pub fn has_flood(&self, now: Duration) -> bool {
+    pub fn has_overloaded_flow(&self, now: Duration) -> bool {
         self.shed_flows <= 1
-            && self.refused > self.metered * self.tuning.flood_refusals
-            && now < self.bystanders_until
+            && self.refused > self.metered * self.tuning.overloaded_flow_refusals
+            && now < self.other_calls_until
     }
 
     /// Whether this function's calls pile up in the engine, however little time they take.

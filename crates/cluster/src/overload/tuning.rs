@@ -15,7 +15,7 @@ pub struct Tuning {
     /// So many calls may be in progress, except in a flood. Time budgets hold them if they are slow.
     pub min_calls: f64,
     /// The least work of an epoch beside a flood. It is otherwise half of that wait.
-    pub flood_work: Duration,
+    pub overloaded_flow_work: Duration,
     /// A queue in which calls have waited this long, and which still grows, is overload.
     pub overload_wait: Duration,
     /// So is one that does not grow, once clients are about to give up. Gateways then take no more.
@@ -31,7 +31,7 @@ pub struct Tuning {
     /// An entity with this part of all calls is a flow of its own.
     pub hot_share: f64,
     /// A flood has more calls than this refused for each that runs.
-    pub flood_refusals: f64,
+    pub overloaded_flow_refusals: f64,
     /// A gateway passes this many times the calls of a flow that have lately run. It is the second
     /// figure while none are being shed.
     pub surplus: (f64, f64),
@@ -48,7 +48,7 @@ impl Tuning {
         work_per_wait: 16.0,
         first_rate: 20_000.0,
         min_calls: 128.0,
-        flood_work: Duration::from_millis(4),
+        overloaded_flow_work: Duration::from_millis(4),
         overload_wait: Duration::from_millis(100),
         hopeless_wait: Duration::from_millis(3500),
         queue_wait: Duration::from_millis(80),
@@ -56,7 +56,7 @@ impl Tuning {
         light_share: 2.0 / 3.0,
         light_deferrals: 2.0,
         hot_share: 0.125,
-        flood_refusals: 5.0,
+        overloaded_flow_refusals: 5.0,
         surplus: (1.1, 1.5),
         min_rate: 1000.0,
         rate_window: Duration::from_millis(150),

@@ -19,7 +19,7 @@ pub struct Usage {
     /// The new calls that counted against the readers' quotas.
     pub(super) metered: u64,
     /// Those that did not, and whose flows have lost no call lately.
-    pub(super) bystanders: u64,
+    pub(super) other_calls: u64,
     /// The calls that readers shed, and that gateways throttled.
     pub(super) refused: u64,
     /// The most flows of which one reader has lately shed calls.
@@ -51,7 +51,7 @@ impl Usage {
         self.deferred = self.deferred.max(other.deferred);
         self.expected = self.expected.max(other.expected);
         self.metered += other.metered;
-        self.bystanders += other.bystanders;
+        self.other_calls += other.other_calls;
         self.refused += other.refused;
         self.shed_flows = self.shed_flows.max(other.shed_flows);
         for (flow, Cost { time, runs, finished, deferrals }) in &other.costs {

@@ -6,14 +6,14 @@ use std::time::Duration;
 use epochwright_engine::{Engine, Epoch};
 
 use super::checkpoint::history::History;
-use super::checkpoint::trail::Trails;
-use super::epoch::meter::Meter;
+use super::checkpoint::redo_log::RedoLogs;
+use super::control_relay::ControlRelay;
+use super::epoch::load_meter::LoadMeter;
 use super::epoch::read_queue::ReadQueue;
-use super::recovery::prospect::Prospect;
-use super::relay::Relay;
-use super::{Effect, Identity, Now, Pressure, Settings, StepFacts};
+use super::recovery::planned_view::PlannedView;
+use super::{Effect, Identity, Now, PeerSummary, Pressure, Settings};
 use crate::exchange::Mailbox;
-use crate::overload::Size;
+use crate::overload::EpochSizer;
 use crate::{ProgressCounter, ViewNumber, version_hash};
 
 pub(super) struct Context {
@@ -24,20 +24,20 @@ pub(super) struct Context {
     pub(super) now: Now,
     pub(super) engine: Engine,
     pub(super) history: History,
-    pub(super) relay: Relay,
+    pub(super) relay: ControlRelay,
     pub(super) reads: ReadQueue,
-    pub(super) trails: Trails,
-    pub(super) prospect: Option<Prospect>,
-    /// When the last [`Hold`](crate::Hold) that binds this version lapses.
-    pub(super) held_until: Duration,
+    pub(super) redo_logs: RedoLogs,
+    pub(super) planned_view: Option<PlannedView>,
+    /// When the last [`Drain`](crate::Drain) that binds this version lapses.
+    pub(super) draining_until: Duration,
     /// When this worker began to run new epochs in each of its recent views.
     pub(super) running_since: BTreeMap<ViewNumber, Duration>,
-    pub(super) meter: Meter,
+    pub(super) meter: LoadMeter,
     /// It outlives views, so that a recovery begins with epochs of the right size.
-    pub(super) size: Size,
+    pub(super) size: EpochSizer,
     pub(super) progress: ProgressCounter,
     pub(super) pressure: Pressure,
-    pub(super) mailbox: Mailbox<StepFacts>,
+    pub(super) mailbox: Mailbox<PeerSummary>,
     pub(super) effects: VecDeque<Effect>,
 }
 
@@ -51,19 +51,19 @@ impl Context {
         engine.retain(settings.retention);
         Self {
             application: version_hash(&identity.application_version),
-            size: Size::new(settings.overload, identity.shards),
+            size: EpochSizer::new(settings.overload, identity.shards),
             identity,
-            trails: Trails::new(settings.trail_bytes),
+            redo_logs: RedoLogs::new(settings.redo_log_bytes),
             settings,
             now: Now::default(),
             engine,
             history: History::default(),
-            relay: Relay::default(),
+            relay: ControlRelay::default(),
             reads: ReadQueue::default(),
-            prospect: None,
-            held_until: Duration::ZERO,
+            planned_view: None,
+            draining_until: Duration::ZERO,
             running_since: BTreeMap::new(),
-            meter: Meter::default(),
+            meter: LoadMeter::default(),
             progress,
             pressure: Pressure::Low,
             mailbox: Mailbox::default(),
@@ -71,23 +71,23 @@ impl Context {
         }
     }
 
-    pub(super) fn release_trails(&mut self) {
-        self.trails.release(self.history.checkpoint());
+    pub(super) fn release_redo_logs(&mut self) {
+        self.redo_logs.release(self.history.checkpoint());
     }
 
     /// Where each shard ended after `epoch`, unless its cut has been trimmed.
     pub(super) fn ends_after(&self, epoch: Epoch) -> Option<Vec<u64>> {
-        let logged = self.history.counted(epoch).map(|counted| counted.cut().ends.clone());
+        let logged = self.history.accepted(epoch).map(|accepted| accepted.cut().ends.clone());
         logged.or_else(|| (epoch == 0).then(|| vec![0; self.identity.shards.into()]))
     }
 
-    pub(super) fn is_held(&self) -> bool {
-        self.now.elapsed < self.held_until
+    pub(super) fn is_draining(&self) -> bool {
+        self.now.elapsed < self.draining_until
     }
 
     /// Whether another version of the application took the newest checkpoint.
     pub(super) fn inherits(&self) -> bool {
-        let taken = self.history.counted(self.history.base());
-        taken.is_some_and(|counted| counted.cut().application != self.application)
+        let taken = self.history.accepted(self.history.base());
+        taken.is_some_and(|accepted| accepted.cut().application != self.application)
     }
 }

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{
-    Absent, Epoch, GatewayId, Partition, PartitionId, Recall, Secret, Tally, WorkerIndex,
+    Absent, Epoch, EpochStats, GatewayId, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex,
 };
 
-use super::{Note, PeerFrame, Replies, Snapshot};
+use super::{PeerFrame, PeerMessage, Replies, Snapshot};
 use crate::{Checkpoint, Load, Member, StepId, View, ViewNumber};
 
 pub enum Effect {
@@ -61,7 +61,7 @@ pub enum Effect {
     /// Send a frame to its `to`, or drop it if that link is down.
     Send(PeerFrame),
     /// The same for a note.
-    Tell(Note),
+    SendMessage(PeerMessage),
     Reply(Replies),
 
     /// Mark the store as this cluster's, unless it is another's. It outlives the view. Every other
@@ -75,7 +75,7 @@ pub enum Effect {
     },
     Save(Snapshot),
     /// Look for these IDs' replies in this view's snapshots.
-    Recall(Vec<Recall>),
+    LookUpReplies(Vec<ReplyLookup>),
     /// Load partitions, without their large values. Loads outlive the view that asked for them.
     Load {
         checkpoint: Checkpoint,
@@ -104,7 +104,7 @@ pub enum Effect {
     LeaveView,
 
     /// Delete what lies behind the horizon. If that fails, the next one makes up for it.
-    Retire(Horizon),
+    Trim(TrimPoint),
     /// Free these, where it delays nothing.
     Discard(Vec<Partition>),
     Observe(Observation),
@@ -114,7 +114,7 @@ pub enum Effect {
 
 /// The oldest things that recovery from an announced checkpoint needs.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Horizon {
+pub struct TrimPoint {
     pub checkpoint: Checkpoint,
     /// The first offset to keep in the control log.
     pub control: u64,
@@ -148,7 +148,7 @@ pub enum Observation {
     /// An epoch ran for the first time.
     Epoch {
         epoch: Epoch,
-        tally: Tally,
+        stats: EpochStats,
         took: Duration,
         unsaved_bytes: usize,
     },
@@ -158,7 +158,7 @@ pub enum Observation {
     },
     Checkpoint(Epoch),
     /// What its partitions hold, as of each checkpoint.
-    Holding {
+    MemoryUse {
         live_bytes: usize,
         /// The part of that which is in large values, in memory or not.
         value_bytes: usize,

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Found, Partition, Recall, Secret};
+use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret};
 
-use super::{Note, PeerFrame, Pressure};
+use super::{PeerFrame, PeerMessage, Pressure};
 use crate::{Member, Preview, ReadBatch, ViewNumber};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,7 +22,7 @@ pub struct Now {
 #[allow(clippy::large_enum_variant, reason = "most events are frames")]
 pub enum Event {
     /// The operator wants this worker to hand its partitions over, and stop.
-    Dismissed,
+    ShutdownRequested,
 
     /// The offsets that the control log held when it was opened. Its records follow, in order.
     ControlOpened {
@@ -74,7 +74,7 @@ pub enum Event {
     },
 
     Frame(PeerFrame),
-    Note(Note),
+    PeerMessage(PeerMessage),
     /// A link to this peer is up, for the first time or again. Earlier frames may have been lost.
     Connected(Member),
     /// The peer with this incarnation has stopped answering pings, perhaps only for a moment.
@@ -108,10 +108,10 @@ pub enum Event {
         view: ViewNumber,
         epoch: Epoch,
     },
-    /// Some of what `Recall` asked for, with the replies that there are.
-    Recalled {
+    /// Some of what `ReplyLookup` asked for, with the replies that there are.
+    RepliesLookedUp {
         view: ViewNumber,
-        answers: Vec<Recall>,
+        answers: Vec<ReplyLookup>,
     },
     /// It has changed. This answers no effect.
     Memory(Pressure),

@@ -12,7 +12,7 @@
 //! 4. *Running*: they agree on new epochs, which worker 0 appends as cuts.
 //!
 //! The next view may come in any phase, and starts from the top. One that is planned is prepared
-//! for, so that the first three phases are short (`prospect`). The invariants:
+//! for, so that the first three phases are short (`planned_view`). The invariants:
 //!
 //! - Nothing of an epoch, neither a reply nor a snapshot, leaves until this worker has itself read
 //!   that epoch's cut as counted. An evicted worker therefore has nothing to say.
@@ -28,39 +28,39 @@
 
 mod checkpoint;
 mod context;
+mod control_relay;
 mod effect;
 mod epoch;
 mod event;
 mod halt;
-mod note;
+mod memory_guard;
+mod peer_message;
 mod reactions;
 mod recovery;
-mod relay;
-mod room;
 mod settings;
 
 use std::time::Duration;
 
 use epochwright_engine::{Engine, Epoch, Secret};
 
-pub use effect::{Effect, Horizon, Observation, RecoveryTimes};
-pub use epoch::agenda::{PeerFrame, StepFacts};
+pub use effect::{Effect, Observation, RecoveryTimes, TrimPoint};
 pub use epoch::confirm::{Replies, Snapshot};
+pub use epoch::status::{PeerFrame, PeerSummary};
 pub use event::{Event, Now};
 pub use halt::Halt;
-pub use note::Note;
-pub use room::Pressure;
+pub use memory_guard::Pressure;
+pub use peer_message::PeerMessage;
 pub use settings::Settings;
 
 use crate::{Activity, Condition, Member, ProgressCounter, ViewNumber};
-use checkpoint::holdings::Holdings;
+use checkpoint::owned_partitions::OwnedPartitions;
 use context::Context;
 use epoch::membership::Membership;
 use epoch::running::Running;
-use recovery::departure::Departure;
+use memory_guard::MemoryGuard;
 use recovery::preload::Preloads;
+use recovery::shutdown::Shutdown;
 use recovery::{Loading, Replaying};
-use room::Room;
 
 /// What stays the same for the life of a worker's process.
 #[derive(Clone, Debug)]
@@ -77,10 +77,10 @@ pub struct Identity {
 /// out every [`next_effect`](Self::next_effect), and repeat.
 pub struct Worker {
     context: Context,
-    holdings: Holdings,
+    owned_partitions: OwnedPartitions,
     preloads: Preloads,
-    room: Room,
-    departure: Option<Departure>,
+    memory_guard: MemoryGuard,
+    shutdown: Option<Shutdown>,
     phase: Phase,
     /// The newest view that this worker has taken part in.
     entered: ViewNumber,
@@ -105,8 +105,8 @@ enum Phase {
     },
     Spare,
     /// A member of a view that it has entered before or given up, and so cannot enter again.
-    Stranded,
-    Called,
+    NeedsView,
+    Joining,
     Loading(Box<Loading>),
     Replaying(Box<Replaying>),
     Running(Box<Running>),
@@ -126,10 +126,10 @@ impl Worker {
     ) -> Self {
         Self {
             context: Context::new(identity, settings, engine, progress),
-            holdings: Holdings::default(),
+            owned_partitions: OwnedPartitions::default(),
             preloads: Preloads::default(),
-            room: Room::default(),
-            departure: None,
+            memory_guard: MemoryGuard::default(),
+            shutdown: None,
             phase: Phase::CatchingUp { end: None },
             entered: 0,
             doubt: None,
@@ -151,12 +151,12 @@ impl Worker {
     /// Returns the [`Now::elapsed`] at which to call again if no event comes first.
     pub fn advance(&mut self, now: Now) -> Result<Option<Duration>, Halt> {
         self.context.now = now;
-        self.context.prospect.take_if(|prospect| prospect.is_forgotten(now.elapsed));
-        let Self { context, phase, holdings, preloads, room, .. } = self;
-        let retry = room.advance(context, phase, holdings, preloads);
+        self.context.planned_view.take_if(|planned_view| planned_view.is_forgotten(now.elapsed));
+        let Self { context, phase, owned_partitions, preloads, memory_guard, .. } = self;
+        let retry = memory_guard.advance(context, phase, owned_partitions, preloads);
         // A view that has called gets its chance to claim the preload, before that is given up.
-        if !matches!(self.phase, Phase::Called) && self.room.allows_preloads() {
-            self.preloads.advance(&mut self.context, &mut self.holdings);
+        if !matches!(self.phase, Phase::Joining) && self.memory_guard.allows_preloads() {
+            self.preloads.advance(&mut self.context, &mut self.owned_partitions);
         }
         let phase = std::mem::replace(&mut self.phase, Phase::Spare);
         let (phase, wake) = self.proceed(phase).unwrap_or_else(|halt| (Phase::Halted(halt), None));
@@ -166,7 +166,7 @@ impl Worker {
             self.context.effects.clear();
             return Err(halt.clone());
         }
-        Ok([wake, self.depart()].into_iter().flatten().min())
+        Ok([wake, self.advance_shutdown()].into_iter().flatten().min())
     }
 
     /// Takes note of how long a call of `advance` took.
@@ -182,11 +182,11 @@ impl Worker {
     pub fn condition(&self) -> Condition {
         let activity = match self.phase {
             Phase::CatchingUp { .. } | Phase::Spare => Activity::Spare,
-            Phase::Loading(_) if self.holdings.has_given_up() => Activity::Cramped,
-            Phase::Called | Phase::Loading(_) => Activity::Loading,
+            Phase::Loading(_) if self.owned_partitions.has_given_up() => Activity::OutOfMemory,
+            Phase::Joining | Phase::Loading(_) => Activity::Loading,
             Phase::Replaying(_) => Activity::Replaying,
             Phase::Running(_) => Activity::Running,
-            Phase::Stranded | Phase::Halted(_) => Activity::Stranded,
+            Phase::NeedsView | Phase::Halted(_) => Activity::NeedsView,
         };
         let caught_up = !matches!(self.phase, Phase::CatchingUp { .. });
         let view = if caught_up { self.context.history.view_number() } else { 0 };
@@ -195,14 +195,14 @@ impl Worker {
             activity,
             epoch: self.epoch(),
             step: if let Phase::Running(it) = &self.phase { it.membership.step() } else { 0 },
-            leaving: self.departure.is_some(),
+            leaving: self.shutdown.is_some(),
             prepared: self.preloads.prepared(&self.context),
         }
     }
 
     /// Whether an epoch has run a preview whose record has not come from the log.
     pub fn awaits_record(&self) -> bool {
-        matches!(&self.phase, Phase::Running(it) if it.membership.intake.awaits_record())
+        matches!(&self.phase, Phase::Running(it) if it.membership.input_reader.awaits_record())
     }
 
     /// Whether this worker appends the cuts, or would after one failure.
@@ -224,9 +224,9 @@ impl Worker {
         }
     }
 
-    fn depart(&mut self) -> Wake {
+    fn advance_shutdown(&mut self) -> Wake {
         let (now, activity) = (self.context.now.elapsed, self.condition().activity);
-        let due = self.departure.as_mut()?.due(now, activity);
+        let due = self.shutdown.as_mut()?.due(now, activity);
         if due <= now {
             self.context.effects.push_back(Effect::Exit);
         }
@@ -236,7 +236,7 @@ impl Worker {
     fn proceed(&mut self, phase: Phase) -> Result<(Phase, Wake), Halt> {
         let cx = &mut self.context;
         match phase {
-            Phase::Called => {
+            Phase::Joining => {
                 let secret = cx.history.view().expect("a view called").secret;
                 if cx.history.last_cut().is_none() && self.claim != StoreClaim::Made(secret) {
                     if std::mem::replace(&mut self.claim, StoreClaim::Asked(secret))
@@ -244,19 +244,19 @@ impl Worker {
                     {
                         cx.effects.push_back(Effect::ClaimStore(secret));
                     }
-                    return Ok((Phase::Called, None));
+                    return Ok((Phase::Joining, None));
                 }
                 self.entered = cx.history.view_number();
-                let loading = Loading::begin(cx, &mut self.holdings, &mut self.preloads)?;
+                let loading = Loading::begin(cx, &mut self.owned_partitions, &mut self.preloads)?;
                 Ok((Phase::Loading(Box::new(loading)), Some(cx.now.elapsed)))
             }
-            Phase::Loading(loading) => loading.advance(cx, &mut self.holdings),
+            Phase::Loading(loading) => loading.advance(cx, &mut self.owned_partitions),
             Phase::Replaying(replaying) => replaying.advance(cx),
             Phase::Running(mut running) => {
                 let wake = running.advance(cx)?;
                 if running.has_given_up() {
                     cx.effects.push_back(Effect::LeaveView);
-                    return Ok((Phase::Stranded, None));
+                    return Ok((Phase::NeedsView, None));
                 }
                 Ok((Phase::Running(running), wake))
             }
@@ -267,8 +267,8 @@ impl Worker {
     fn manage_values(&mut self) -> Wake {
         let is_loading = matches!(self.phase, Phase::Loading(_));
         let fetches = &mut self.phase.membership()?.fetches;
-        let fetching = fetches.advance(&mut self.context, self.holdings.unchecked());
-        room::drop_values(&mut self.context, is_loading).or(fetching)
+        let fetching = fetches.advance(&mut self.context, self.owned_partitions.unchecked());
+        memory_guard::drop_values(&mut self.context, is_loading).or(fetching)
     }
 }
 

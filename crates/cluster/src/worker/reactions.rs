@@ -3,27 +3,29 @@
 use bytes::Bytes;
 
 use super::checkpoint::history::{Entry, History};
+use super::control_relay::ControlRelay;
 use super::epoch::fetches::Fetches;
 use super::epoch::read_queue::ReadQueue;
-use super::note::News;
-use super::recovery::departure::Departure;
-use super::recovery::prospect::Prospect;
-use super::relay::Relay;
+use super::peer_message::Payload;
+use super::recovery::planned_view::PlannedView;
+use super::recovery::shutdown::Shutdown;
 use super::{Effect, Event, Halt, Observation, Phase, Pressure, StoreClaim, Worker};
-use crate::Hold;
+use crate::Drain;
 
 impl Worker {
     pub(super) fn take(&mut self, event: Event) -> Result<(), Halt> {
         let cx = &mut self.context;
         match (event, self.phase.membership()) {
             (Event::Frame(frame), _) => cx.mailbox.put(frame),
-            (Event::Note(note), _) if note.incarnation == cx.identity.member.incarnation => {
-                self.hear(note.news)?;
+            (Event::PeerMessage(message), _)
+                if message.incarnation == cx.identity.member.incarnation =>
+            {
+                self.hear(message.payload)?;
             }
             (Event::Reads(reads), _) => ReadQueue::arrive(cx, reads),
-            (Event::PeerSilent(peer), _) => Relay::peer_is_silent(cx, peer),
-            (Event::Dismissed, _) => {
-                self.departure.get_or_insert(Departure::hoping(cx.now.elapsed));
+            (Event::PeerSilent(peer), _) => ControlRelay::peer_is_silent(cx, peer),
+            (Event::ShutdownRequested, _) => {
+                self.shutdown.get_or_insert(Shutdown::requested(cx.now.elapsed));
             }
             (Event::Preloaded { ticket, partitions }, _) => {
                 self.preloads.answered(cx, ticket, partitions);
@@ -35,16 +37,16 @@ impl Worker {
                 self.finish_catching_up()?;
             }
             (Event::Control { offset, bytes }, _) => self.read_control(offset, &bytes)?,
-            (Event::ControlTrimmed, _) if cx.relay.reads_slowly => Relay::read(cx, false),
+            (Event::ControlTrimmed, _) if cx.relay.reads_slowly => ControlRelay::read(cx, false),
             (Event::ControlTrimmed, _) => self.start_over(),
             (Event::ControlDamaged(detail), _) => return Err(Halt::ControlLog(detail)),
             (Event::Input { view, shard, offset, bytes, read_at }, Some(membership))
                 if membership.is_in(view) =>
             {
-                membership.intake.accept(cx, shard, offset, bytes, read_at)?;
+                membership.input_reader.accept(cx, shard, offset, bytes, read_at)?;
             }
             (Event::Preview { preview, read_at }, Some(membership)) => {
-                membership.intake.preview(preview, read_at);
+                membership.input_reader.preview(preview, read_at);
             }
             (Event::InputLost { view, shard, detail }, Some(membership))
                 if membership.is_in(view) =>
@@ -69,9 +71,11 @@ impl Worker {
                 self.claim = StoreClaim::Made(claimed.map_err(Halt::Claim)?)
             }
             (Event::Loaded { checkpoint, partitions }, _) => {
-                self.holdings.install(cx, checkpoint, partitions);
+                self.owned_partitions.install(cx, checkpoint, partitions);
             }
-            (Event::LoadFailed { checkpoint, detail }, _) if self.holdings.is_at(checkpoint) => {
+            (Event::LoadFailed { checkpoint, detail }, _)
+                if self.owned_partitions.is_at(checkpoint) =>
+            {
                 self.doubt(Halt::Snapshot(detail));
             }
             (Event::Fetched { view, key, found }, Some(membership)) if membership.is_in(view) => {
@@ -80,7 +84,7 @@ impl Worker {
                 let wanted = membership.fetches.answered(cx, &key);
                 match found {
                     Ok(found) => {
-                        self.holdings.vet_fetched(cx, &found)?;
+                        self.owned_partitions.check_fetched_schemas(cx, &found)?;
                         Fetches::deliver(cx, &wanted, &found);
                     }
                     Err(detail) if cx.engine.still_lacks(&wanted) => {
@@ -99,8 +103,10 @@ impl Worker {
                     running.saved(epoch);
                 }
             }
-            (Event::Recalled { view, answers }, Some(membership)) if membership.is_in(view) => {
-                cx.engine.recalled(answers);
+            (Event::RepliesLookedUp { view, answers }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                cx.engine.replies_looked_up(answers);
             }
             (Event::Memory(pressure), _) => {
                 cx.pressure = pressure;
@@ -117,14 +123,14 @@ impl Worker {
         Ok(())
     }
 
-    fn hear(&mut self, news: News) -> Result<(), Halt> {
-        match news {
-            News::Control { .. } if matches!(self.phase, Phase::CatchingUp { .. }) => {}
-            News::Control { offset, bytes } => {
-                Relay::heard(&mut self.context, offset);
+    fn hear(&mut self, payload: Payload) -> Result<(), Halt> {
+        match payload {
+            Payload::Control { .. } if matches!(self.phase, Phase::CatchingUp { .. }) => {}
+            Payload::Control { offset, bytes } => {
+                ControlRelay::heard(&mut self.context, offset);
                 self.read_control(offset, &bytes)?;
             }
-            News::Logged { view, inputs } => {
+            Payload::Logged { view, inputs } => {
                 if let Phase::Running(running) = &mut self.phase
                     && running.membership.is_in(view)
                 {
@@ -144,7 +150,7 @@ impl Worker {
             return self.finish_catching_up();
         }
         if offset == cx.history.next_offset() {
-            Relay::pass_on(cx, offset, bytes);
+            ControlRelay::pass_on(cx, offset, bytes);
         }
         match cx.history.read(offset, bytes)? {
             Entry::View => {
@@ -155,22 +161,22 @@ impl Worker {
                 self.change_view();
             }
             Entry::Intent(intent) => {
-                if self.departure.is_some() && intent.view.index_of(&cx.identity.member).is_none() {
-                    self.departure = Some(Departure::hoping(cx.now.elapsed));
+                if self.shutdown.is_some() && intent.view.index_of(&cx.identity.member).is_none() {
+                    self.shutdown = Some(Shutdown::requested(cx.now.elapsed));
                 }
-                Prospect::read(cx, intent);
+                PlannedView::read(cx, intent);
             }
             Entry::Announcement(checkpoint) => {
                 self.preloads.announced(cx);
-                cx.release_trails();
+                cx.release_redo_logs();
                 if matches!(self.phase, Phase::Running(_)) {
-                    self.holdings.release(cx, checkpoint);
+                    self.owned_partitions.release(cx, checkpoint);
                 }
             }
-            Entry::Hold(hold) if hold.successor != Some(cx.application) => {
-                cx.held_until = cx.now.elapsed + Hold::LAPSE;
+            Entry::Drain(drain) if drain.successor != Some(cx.application) => {
+                cx.draining_until = cx.now.elapsed + Drain::LAPSE;
             }
-            Entry::Hold(_) | Entry::Other => {}
+            Entry::Drain(_) | Entry::Other => {}
         }
         Ok(())
     }
@@ -189,17 +195,17 @@ impl Worker {
     fn change_view(&mut self) {
         self.leave(Phase::Spare);
         let cx = &mut self.context;
-        Relay::view_changed(cx);
+        ControlRelay::view_changed(cx);
         let Some(view) = cx.history.view() else { return };
         cx.mailbox.enter(view.number);
         cx.effects.push_back(Effect::Observe(Observation::View(view.clone())));
         self.phase = match view.index_of(&cx.identity.member) {
-            Some(_) if view.number > self.entered => Phase::Called,
-            Some(_) => Phase::Stranded,
+            Some(_) if view.number > self.entered => Phase::Joining,
+            Some(_) => Phase::NeedsView,
             None => Phase::Spare,
         };
-        if !matches!(self.phase, Phase::Called) {
-            self.holdings.clear(cx);
+        if !matches!(self.phase, Phase::Joining) {
+            self.owned_partitions.clear(cx);
             cx.relay.serve([]);
             cx.effects.push_back(Effect::Link(Vec::new()));
         }
@@ -213,14 +219,14 @@ impl Worker {
 
     fn start_over(&mut self) {
         self.leave(Phase::CatchingUp { end: None });
-        self.holdings.clear(&mut self.context);
+        self.owned_partitions.clear(&mut self.context);
         self.preloads.abandon(&mut self.context);
-        self.context.relay = Relay::default();
+        self.context.relay = ControlRelay::default();
         self.context.effects.push_back(Effect::OpenControl);
     }
 
     fn leave(&mut self, next: Phase) {
-        self.context.prospect = None;
+        self.context.planned_view = None;
         self.context.reads.leave_view();
         if std::mem::replace(&mut self.phase, next).membership().is_some() {
             self.context.effects.push_back(Effect::LeaveView);

@@ -47,11 +47,11 @@ pub struct Settings {
     /// recovery would take about as long. From a tenth of it on, trails are spilled to the log.
     pub unsaved_time: Duration,
     /// The most that is kept of one worker's writes since the checkpoint. Each worker keeps two.
-    pub trail_bytes: usize,
+    pub redo_log_bytes: usize,
     pub retention: Retention,
     /// How often the logs and the store are cleaned, each time up to the newest checkpoint of the
     /// time before.
-    pub retire_gap: Duration,
+    pub trim_gap: Duration,
     /// The most that one compaction may read in a second. At zero there are none.
     pub compaction_rate: f64,
     /// The memory for rows, replies and large values. Cold values are dropped to stay within it.
@@ -92,9 +92,9 @@ impl Default for Settings {
             news_delay: Duration::from_millis(20),
             unsaved_bytes: 1 << 30,
             unsaved_time: Duration::from_secs(20),
-            trail_bytes: 256 << 20,
+            redo_log_bytes: 256 << 20,
             retention: Retention::default(),
-            retire_gap: Duration::from_secs(2),
+            trim_gap: Duration::from_secs(2),
             compaction_rate: f64::INFINITY,
             state_bytes: usize::MAX,
             fetch_bytes: 8 << 20,

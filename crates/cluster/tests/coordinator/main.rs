@@ -203,9 +203,9 @@ fn a_recovery_is_evicted_only_once_its_progress_ends() {
 }
 
 #[test]
-fn a_cramped_worker_is_never_evicted_and_spares_join_it_at_once() {
+fn a_out_of_memory_worker_is_never_evicted_and_spares_join_it_at_once() {
     let mut rig = Rig::running(3);
-    rig.workers[1].stuck = Some(Activity::Cramped);
+    rig.workers[1].stuck = Some(Activity::OutOfMemory);
     rig.kill(2);
     assert_eq!((rig.run(200), rig.run(120_000)), (1, 0));
     rig.start(3);
@@ -293,7 +293,7 @@ fn workers_that_all_want_to_leave_stay_until_someone_can_take_over() {
 #[test]
 fn a_last_member_that_restarts_is_not_waited_for_however_many_views_have_failed() {
     let mut rig = Rig::running(2);
-    rig.workers[0].stuck = Some(Activity::Stranded);
+    rig.workers[0].stuck = Some(Activity::NeedsView);
     rig.separate(&[Worker(0)], &[Worker(1)]);
     assert!(rig.run(5000) > 3);
     rig.kill(0);
@@ -318,7 +318,7 @@ fn evictions_do_not_delay_the_spare_that_takes_over_from_silent_members() {
 #[test]
 fn a_stranded_worker_gets_new_views_ever_more_slowly() {
     let mut rig = Rig::running(3);
-    rig.workers[1].stuck = Some(Activity::Stranded);
+    rig.workers[1].stuck = Some(Activity::NeedsView);
     assert_eq!(rig.run(300), 1);
     assert!((5..12).contains(&rig.run(10_000)));
     assert_eq!(rig.members(), [0, 1, 2]);
@@ -327,7 +327,7 @@ fn a_stranded_worker_gets_new_views_ever_more_slowly() {
 #[test]
 fn a_slow_worker_is_relieved_until_it_is_well() {
     let slow_network = |worker: &mut rig::Worker| worker.delay = Duration::from_millis(100);
-    let slow_processor = |w: &mut rig::Worker| (w.engine_share, w.sprint_share) = (0.1, 0.1);
+    let slow_processor = |w: &mut rig::Worker| (w.engine_share, w.cpu_probe_share) = (0.1, 0.1);
     for (workers, slow_down) in [2, 3, 8]
         .into_iter()
         .flat_map(|workers| [slow_network, slow_processor].map(|slow_down| (workers, slow_down)))
@@ -337,7 +337,7 @@ fn a_slow_worker_is_relieved_until_it_is_well() {
         assert_eq!((rig.run(6000), rig.run(60_000)), (1, 0));
         assert_eq!(rig.members(), Vec::from_iter(1..workers));
         let worker = &mut rig.workers[0];
-        (worker.delay, worker.engine_share, worker.sprint_share) = (Duration::ZERO, 1.0, 1.0);
+        (worker.delay, worker.engine_share, worker.cpu_probe_share) = (Duration::ZERO, 1.0, 1.0);
         assert_eq!((rig.run(5000), rig.run(20_000)), (1, 0));
     }
 }
@@ -369,7 +369,7 @@ fn nobody_is_evicted_while_nobody_could_load_its_partitions() {
 #[test]
 fn a_worker_with_little_work_and_short_turns_on_a_processor_is_slow() {
     let mut rig = Rig::running(4);
-    (rig.workers[0].oversleep, rig.workers[0].sprint_share) = (Duration::from_millis(5), 0.1);
+    (rig.workers[0].oversleep, rig.workers[0].cpu_probe_share) = (Duration::from_millis(5), 0.1);
     assert_eq!((rig.run(6000), rig.members()), (1, vec![1, 2, 3]));
 }
 
@@ -377,7 +377,7 @@ fn a_worker_with_little_work_and_short_turns_on_a_processor_is_slow() {
 fn a_hot_key_on_a_crowded_machine_with_a_slow_network_evicts_nobody() {
     let mut rig = Rig::running(4);
     for worker in &mut rig.workers {
-        (worker.delay, worker.sprint_share) = (Duration::from_millis(100), 0.1);
+        (worker.delay, worker.cpu_probe_share) = (Duration::from_millis(100), 0.1);
     }
     rig.workers[0].engine_share = 0.1;
     assert_eq!(rig.run(60_000), 0);

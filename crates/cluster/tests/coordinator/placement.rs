@@ -22,9 +22,9 @@ fn each_heir_gets_neighbours_among_a_dead_workers_partitions() {
     let before = next_view(None, (0..8).map(member).collect(), 1024, Secret::PUBLIC);
     let after = next_view(Some(&before), (1..8).map(member).collect(), 0, Secret::PUBLIC);
     let orphans = owners(&before).zip(owners(&after)).filter(|(old, _)| **old == member(0));
-    let mut heirs = Vec::from_iter(orphans.map(|(_, heir)| heir));
-    heirs.dedup();
-    assert_eq!(heirs.len(), 7);
+    let mut successors = Vec::from_iter(orphans.map(|(_, successor)| successor));
+    successors.dedup();
+    assert_eq!(successors.len(), 7);
 }
 
 proptest! {

@@ -31,11 +31,11 @@ pub(crate) struct Worker {
     dead: bool,
     /// When each ping was sent that waits for a frozen peer.
     asked: BTreeMap<u64, Duration>,
-    sprint_ends: Option<Duration>,
+    cpu_probe_ends: Option<Duration>,
     pub(crate) delay: Duration,
     pub(crate) oversleep: Duration,
     pub(crate) engine_share: f64,
-    pub(crate) sprint_share: f64,
+    pub(crate) cpu_probe_share: f64,
     pub(crate) stuck: Option<Activity>,
     pub(crate) leaving: bool,
     pub(crate) preloads: bool,
@@ -119,11 +119,11 @@ impl Rig {
             beat: 0,
             dead: false,
             asked: BTreeMap::new(),
-            sprint_ends: None,
+            cpu_probe_ends: None,
             delay: Duration::ZERO,
             oversleep: Duration::ZERO,
             engine_share: 1.0,
-            sprint_share: 1.0,
+            cpu_probe_share: 1.0,
             stuck: None,
             leaving: false,
             preloads: true,
@@ -199,12 +199,12 @@ impl Rig {
         let (epoch, step) = if activity == Activity::Running { (self.epoch, 1) } else { (0, 0) };
         let condition = Condition { view, activity, epoch, step, leaving, prepared };
         let tick = worker.liveness.tick(now, condition);
-        if worker.sprint_ends.take_if(|end| *end <= now).is_some() {
-            worker.liveness.sprinted(1.0 / worker.sprint_share as f32);
+        if worker.cpu_probe_ends.take_if(|end| *end <= now).is_some() {
+            worker.liveness.cpu_probe_finished(1.0 / worker.cpu_probe_share as f32);
         }
-        if tick.sprint {
-            let length = TUNING.sprint.div_f64(worker.sprint_share);
-            worker.sprint_ends = Some(now + length.min(TUNING.sprint_interval));
+        if tick.cpu_probe {
+            let length = TUNING.cpu_probe.div_f64(worker.cpu_probe_share);
+            worker.cpu_probe_ends = Some(now + length.min(TUNING.cpu_probe_interval));
         }
         if tick.ping || is_round {
             self.ping(i);
@@ -258,8 +258,10 @@ impl Rig {
             worker.liveness.worked(now, ran, ROUND - ran);
         }
         worker.liveness.overslept(now, worker.oversleep);
-        let wants_sprint = self.coordinators[0].0.wants_sprints();
-        worker.liveness.coordinator_answered(Duration::from_millis(1) + worker.delay, wants_sprint);
+        let wants_cpu_probe = self.coordinators[0].0.wants_cpu_probes();
+        worker
+            .liveness
+            .coordinator_answered(Duration::from_millis(1) + worker.delay, wants_cpu_probe);
         if let Some(view) = self.log.view()
             && let Some(me) = view.index_of(&worker.member)
         {
@@ -296,11 +298,11 @@ impl Rig {
                 plan: Default::default(),
                 digest: 0,
                 application: 0,
-                most_epochs: 1,
+                max_epochs: 1,
                 busy_permille: 0,
-                resting: false,
+                quiesced: false,
                 checkpoint: None,
-                legacy: Default::default(),
+                metadata: Default::default(),
             }));
         }
     }

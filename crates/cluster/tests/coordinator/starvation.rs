@@ -9,8 +9,8 @@ use crate::rig::Rig;
 
 /// Gives each of `workers` in turn one of the three symptoms. Returns the number of new views.
 fn afflict_in_turn(rig: &mut Rig, workers: impl Iterator<Item = usize>, millis: u64) -> u64 {
-    let afflict = |(turn, worker): (usize, usize)| {
-        match turn % 3 {
+    let afflict = |(next_step, worker): (usize, usize)| {
+        match next_step % 3 {
             0 => rig.separate(&[Log], &[Worker(worker)]),
             1 => rig.separate(&[Store], &[Worker(worker)]),
             _ => rig.workers[worker].delay = Duration::from_millis(100),
@@ -115,7 +115,9 @@ fn false_alarms_delay_it_by_a_few_seconds_at_most() {
 }
 
 fn starve(rig: &mut Rig, workers: std::ops::Range<usize>) {
-    rig.workers[workers].iter_mut().for_each(|it| (it.engine_share, it.sprint_share) = (0.1, 0.1));
+    rig.workers[workers]
+        .iter_mut()
+        .for_each(|it| (it.engine_share, it.cpu_probe_share) = (0.1, 0.1));
 }
 
 #[test]
@@ -137,7 +139,7 @@ fn starving_most_of_the_workers_evicts_none() {
 #[test]
 fn the_owner_of_a_hot_key_stays_when_its_machine_becomes_crowded() {
     let mut rig = Rig::running(4).quiet();
-    rig.workers.iter_mut().for_each(|worker| worker.sprint_share = 0.1);
+    rig.workers.iter_mut().for_each(|worker| worker.cpu_probe_share = 0.1);
     starve(&mut rig, 0..1);
     assert_eq!(rig.run(20_000), 0);
 }
@@ -145,7 +147,7 @@ fn the_owner_of_a_hot_key_stays_when_its_machine_becomes_crowded() {
 #[test]
 fn a_throttled_worker_that_only_its_lag_gave_away_stays_out() {
     let mut rig = Rig::running(4).quiet();
-    (rig.workers[0].delay, rig.workers[0].sprint_share) = (Duration::from_millis(50), 0.1);
+    (rig.workers[0].delay, rig.workers[0].cpu_probe_share) = (Duration::from_millis(50), 0.1);
     assert_eq!(rig.run(1500), 1);
     rig.workers[0].delay = Duration::ZERO;
     assert_eq!(rig.run(20_000), 0);

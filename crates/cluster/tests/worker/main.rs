@@ -118,8 +118,8 @@ scenarios! {
     dead_worker
     evicted_first_worker
     failure_during_recovery
-    trails
-    long_trails
+    redo_logs
+    long_redo_logs
     all_workers_lost
     planned_move
     stalled_store

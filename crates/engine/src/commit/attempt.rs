@@ -7,17 +7,17 @@
 
 use std::collections::BTreeSet;
 
-use super::budget::{Budget, Payer};
-use super::policy::{self, Setback};
+use super::budget::{Budget, BudgetKey};
+use super::policy::{self, DeferReason};
 use crate::FunctionId;
 use crate::commit::Context;
+use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
-use crate::model::need::Need;
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, PackedTransaction, Transaction};
-use crate::run::{Footprint, Manner, Outcome, Run, Want};
+use crate::run::{CopyRequest, Footprint, Outcome, Run, RunMode};
 use crate::state::{State, Work};
-use crate::step::directions::Direction;
+use crate::step::directives::Directive;
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Status {
@@ -44,12 +44,12 @@ pub(crate) struct Attempt {
     pub(super) is_suspect: bool,
     /// One of its runs lacked an entity, so it takes its place among those that scout.
     lacks: bool,
-    second_look: Option<Look>,
+    second_dry_run: Option<SecondDryRun>,
 }
 
 /// What a second look has that the first had not.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Look {
+pub(super) enum SecondDryRun {
     /// The root, as the serial lane has left it.
     AtRoot,
     /// Also the entities that the first one lacked.
@@ -71,22 +71,24 @@ pub(super) struct Scratch {
 
 /// What kept a run from finishing.
 #[derive(Default)]
-pub(super) struct Lack {
+pub(super) struct MissingInput {
     reach: u32,
     is_too_large: bool,
     /// It had to guess a result.
     has_guessed: bool,
     /// An entity whose large value it lacks.
-    pub(super) value: Option<(EntityKey, Need)>,
+    pub(super) value: Option<(EntityKey, CopyExtent)>,
 }
 
-impl Lack {
+impl MissingInput {
     /// `is_final` says of an entity whether its owner had no more to give.
-    pub(super) fn setback(&self, is_final: impl Fn(&EntityKey, Need) -> bool) -> Setback {
+    pub(super) fn reason(&self, is_final: impl Fn(&EntityKey, CopyExtent) -> bool) -> DeferReason {
         match self {
-            Self { is_too_large: true, .. } => Setback::TooLarge,
-            Self { value: Some((key, need)), .. } if is_final(key, *need) => Setback::AwaitsStore,
-            Self { reach, .. } => Setback::Lacks { reach: *reach },
+            Self { is_too_large: true, .. } => DeferReason::TooLarge,
+            Self { value: Some((key, extent)), .. } if is_final(key, *extent) => {
+                DeferReason::AwaitsStore
+            }
+            Self { reach, .. } => DeferReason::Lacks { reach: *reach },
         }
     }
 }
@@ -94,16 +96,16 @@ impl Lack {
 impl Attempt {
     pub(super) fn new(packed: &PackedTransaction, cx: &Context) -> Self {
         let transaction = packed.unpack();
-        let status = match cx.directions.direct(&transaction) {
-            Direction::Run => Status::Ready,
-            Direction::Defer(lane) => policy::defer(transaction.order, lane),
-            Direction::Shed => Status::Shed,
-            Direction::SetAside => Status::SetAside,
-            Direction::OutOfStack => Status::OutOfStack,
-            Direction::Drop => Status::Elsewhere,
+        let status = match cx.directives.for_call(&transaction) {
+            Directive::Run => Status::Ready,
+            Directive::Defer(lane) => policy::defer(transaction.order, lane),
+            Directive::Shed => Status::Shed,
+            Directive::SetAside => Status::SetAside,
+            Directive::OutOfStack => Status::OutOfStack,
+            Directive::Drop => Status::Elsewhere,
         };
-        let must_finish = cx.directions.is_replay() && status == Status::Ready;
-        let is_suspect = cx.directions.suspects(transaction.request);
+        let must_finish = cx.directives.is_replay() && status == Status::Ready;
+        let is_suspect = cx.directives.suspects(transaction.request);
         Self {
             transaction,
             status,
@@ -111,31 +113,31 @@ impl Attempt {
             must_finish,
             is_suspect,
             lacks: false,
-            second_look: None,
+            second_dry_run: None,
         }
     }
 
-    pub(super) fn payer(&self) -> Payer {
+    pub(super) fn budget_key(&self) -> BudgetKey {
         let Transaction { root, function, order, .. } = &self.transaction;
-        Payer { entity: root.hash(), function: *function, order: *order }
+        BudgetKey { entity: root.hash(), function: *function, order: *order }
     }
 
     /// The entities to copy for its next run.
-    pub(crate) fn wants(&self) -> impl Iterator<Item = Want<'_>> {
-        let root = Want::to_write(self.transaction.root.as_ref(), Need::Row);
+    pub(crate) fn copy_requests(&self) -> impl Iterator<Item = CopyRequest<'_>> {
+        let root = CopyRequest::to_write(self.transaction.root.as_ref(), CopyExtent::Row);
         let root = (self.footprint.bytes() == 0).then_some(root);
         self.footprint.iter().chain(root)
     }
 
     /// Decides whether it scouts a second time in this epoch.
-    pub(super) fn plan_second_look(&mut self, cx: &Context) -> Option<Look> {
+    pub(super) fn plan_second_dry_run(&mut self, cx: &Context) -> Option<SecondDryRun> {
         let Status::Deferred(lane) = self.status else { return None };
-        self.second_look = match self.lacks && !self.is_suspect {
-            true if cx.policy.peeks(&self.transaction, lane) => Some(Look::WithCopies),
-            true if cx.lent.has_root_of(&self.transaction) => Some(Look::AtRoot),
+        self.second_dry_run = match self.lacks && !self.is_suspect {
+            true if cx.policy.peeks(&self.transaction, lane) => Some(SecondDryRun::WithCopies),
+            true if cx.lent.has_root_of(&self.transaction) => Some(SecondDryRun::AtRoot),
             _ => None,
         };
-        self.second_look
+        self.second_dry_run
     }
 
     /// The lane in which the next epoch needs copies of those. If it has aborted, the transactions
@@ -154,57 +156,57 @@ impl Attempt {
         (has_run && policy::needs_hints(&self.transaction)).then_some(&self.footprint)
     }
 
-    pub(super) fn set_back(&mut self, setback: Setback, cx: &mut Context) {
+    pub(super) fn defer_or_shed(&mut self, reason: DeferReason, cx: &mut Context) {
         self.status = match self.must_finish {
             true => Status::Ready,
-            false => cx.policy.decide(&mut self.transaction, setback, cx.lent),
+            false => cx.policy.decide(&mut self.transaction, reason, cx.lent),
         };
     }
 
     /// Runs it once.
     pub(super) fn run(
         &self,
-        manner: Manner,
+        mode: RunMode,
         view: &mut impl View,
         budget: &mut Budget,
         cx: &mut Context,
     ) -> Run {
-        let Context { state, runner, policy, tally, .. } = cx;
-        let manner = if self.is_suspect { Manner::Careful } else { manner };
-        let on_trial = self.is_suspect && !self.must_finish;
-        let run = runner.run(&self.transaction, manner, on_trial, |key| view(key, state));
-        let (now, cost) = (runner.monitor.elapsed(), tally.cost(self.transaction.function));
+        let Context { state, runner, policy, stats, .. } = cx;
+        let mode = if self.is_suspect { RunMode::NoGuessing } else { mode };
+        let is_isolated_retry = self.is_suspect && !self.must_finish;
+        let run = runner.run(&self.transaction, mode, is_isolated_retry, |key| view(key, state));
+        let (now, cost) = (runner.monitor.elapsed(), stats.cost(self.transaction.function));
         (cost.time, cost.runs) = (cost.time + (now - budget.since), cost.runs + 1);
-        if budget.charge(self.payer(), now, run.output) {
+        if budget.charge(self.budget_key(), now, run.output) {
             policy.note_slow(self.transaction.request);
         }
         state.charge(self.transaction.root.hash(), Work::Run);
-        tally.runs += 1;
+        stats.runs += 1;
         run
     }
 
     /// Runs it to its end, or else finds out what it will need.
     pub(super) fn try_run(
         &mut self,
-        manner: Manner,
+        mode: RunMode,
         view: &mut impl View,
         scratch: &mut Scratch,
         budget: &mut Budget,
         cx: &mut Context,
-    ) -> Result<Run, Lack> {
+    ) -> Result<Run, MissingInput> {
         self.footprint = Footprint::default();
-        let may_scout = !self.is_suspect && scratch.rows.len() > 0;
+        let may_dry_run = !self.is_suspect && scratch.rows.len() > 0;
         let kind = (self.transaction.root.hash(), self.transaction.function);
         // Behind another like it, its real run would most likely only repeat that one's.
-        let scouts_first = may_scout
+        let dry_runs_first = may_dry_run
             && !self.must_finish
             && scratch.lacking.contains(&kind)
             && scratch.rows.get(&self.transaction.root).is_some();
-        let mut lack = Lack::default();
-        if scouts_first && !self.scout(manner, view, scratch, &mut lack, budget, cx) {
-            return Err(lack);
+        let mut missing = MissingInput::default();
+        if dry_runs_first && !self.dry_run(mode, view, scratch, &mut missing, budget, cx) {
+            return Err(missing);
         }
-        let run = self.run(manner, view, budget, cx);
+        let run = self.run(mode, view, budget, cx);
         if run.outcome.is_some() {
             self.footprint = Footprint::default();
             if policy::needs_hints(&self.transaction) {
@@ -215,21 +217,21 @@ impl Attempt {
         }
         scratch.lacking.insert(kind);
         let is_behind =
-            may_scout && run.touches.iter().any(|(key, _)| scratch.rows.get(key).is_some());
-        self.learn(run, (!is_behind).then_some(&mut *scratch), &mut lack, cx);
-        if is_behind && !scouts_first {
-            self.scout(manner, view, scratch, &mut lack, budget, cx);
+            may_dry_run && run.touches.iter().any(|(key, _)| scratch.rows.get(key).is_some());
+        self.learn(run, (!is_behind).then_some(&mut *scratch), &mut missing, cx);
+        if is_behind && !dry_runs_first {
+            self.dry_run(mode, view, scratch, &mut missing, budget, cx);
         }
-        Err(lack)
+        Err(missing)
     }
 
     /// Runs it on the scratch pad, only to learn its footprint. Says whether it lacked nothing.
-    pub(super) fn scout(
+    pub(super) fn dry_run(
         &mut self,
-        manner: Manner,
+        mode: RunMode,
         view: &mut impl View,
         scratch: &mut Scratch,
-        lack: &mut Lack,
+        missing: &mut MissingInput,
         budget: &mut Budget,
         cx: &mut Context,
     ) -> bool {
@@ -237,24 +239,25 @@ impl Attempt {
         let view = &mut |key: &EntityKey, state: &State| {
             scratch.rows.get(key).cloned().or_else(|| view(key, state))
         };
-        let run = self.run(manner, view, budget, cx);
+        let run = self.run(mode, view, budget, cx);
         let is_complete = run.outcome.is_some();
-        self.learn(run, Some(scratch), lack, cx);
+        self.learn(run, Some(scratch), missing, cx);
         is_complete
     }
 
     /// In a replay, scouts for one that the plan defers, so that the next epoch has its copies.
-    pub(super) fn look_ahead(
+    pub(super) fn dry_run_deferred(
         &mut self,
-        manner: Manner,
+        mode: RunMode,
         view: &mut impl View,
         scratch: &mut Scratch,
         budget: &mut Budget,
         cx: &mut Context,
     ) {
-        let is_deferred = cx.directions.looks_ahead && matches!(self.status, Status::Deferred(_));
-        if is_deferred && !self.is_suspect && budget.has_room(self.payer()) {
-            self.scout(manner, view, scratch, &mut Lack::default(), budget, cx);
+        let is_deferred =
+            cx.directives.dry_runs_deferred && matches!(self.status, Status::Deferred(_));
+        if is_deferred && !self.is_suspect && budget.has_room(self.budget_key()) {
+            self.dry_run(mode, view, scratch, &mut MissingInput::default(), budget, cx);
         }
     }
 
@@ -263,7 +266,7 @@ impl Attempt {
         &mut self,
         run: Run,
         scratch: Option<&mut Scratch>,
-        lack: &mut Lack,
+        missing: &mut MissingInput,
         cx: &mut Context,
     ) {
         self.footprint.add(&run);
@@ -272,18 +275,18 @@ impl Attempt {
             run.writes().for_each(|(key, row)| scratch.rows.set(key, row.clone()));
         }
         let reach = run.touches.iter().filter(|(_, touch)| touch.copy.is_some()).count();
-        lack.reach = lack.reach.max(reach as u32);
-        lack.has_guessed |= run.touches.iter().any(|(_, it)| it.is_read && it.copy.is_none());
-        lack.is_too_large |= run.is_too_large() && self.transaction.order.lane() != Lane::Serial;
+        missing.reach = missing.reach.max(reach as u32);
+        missing.has_guessed |= run.touches.iter().any(|(_, it)| it.is_read && it.copy.is_none());
+        missing.is_too_large |= run.is_too_large() && self.transaction.order.lane() != Lane::Serial;
         if let Some((key, touch)) = run.touches.iter().find(|(_, touch)| touch.lacks_value) {
-            lack.value = Some((key.clone(), touch.need));
+            missing.value = Some((key.clone(), touch.extent));
         }
         cx.runner.discard(run);
     }
 }
 
 /// Has those of these attempts scout again that have asked to.
-pub(super) fn look_again<'a>(
+pub(super) fn dry_run_again<'a>(
     attempts: impl Iterator<Item = &'a mut Attempt>,
     view: &mut impl View,
     cx: &mut Context,
@@ -291,14 +294,14 @@ pub(super) fn look_again<'a>(
     let budget = &mut Budget::new(cx.runner.monitor.elapsed(), true);
     let scratch = &mut Scratch::default();
     for attempt in attempts {
-        if attempt.second_look.is_some() && budget.has_room(attempt.payer()) {
-            let lack = &mut Lack::default();
-            attempt.scout(Manner::Exact, view, scratch, lack, budget, cx);
-            if attempt.second_look == Some(Look::WithCopies) {
-                cx.policy.note_peek(attempt.transaction.function, lack.has_guessed);
+        if attempt.second_dry_run.is_some() && budget.has_room(attempt.budget_key()) {
+            let missing = &mut MissingInput::default();
+            attempt.dry_run(RunMode::Exact, view, scratch, missing, budget, cx);
+            if attempt.second_dry_run == Some(SecondDryRun::WithCopies) {
+                cx.policy.note_peek(attempt.transaction.function, missing.has_guessed);
             }
-            let record = &mut attempt.transaction.record;
-            record.reach = record.reach.max(lack.reach);
+            let history = &mut attempt.transaction.history;
+            history.reach = history.reach.max(missing.reach);
         }
     }
 }

@@ -28,7 +28,7 @@ const BACKLOG: Duration = Duration::from_millis(250);
 
 /// Who pays for a run or a check.
 #[derive(Clone, Copy)]
-pub(crate) struct Payer {
+pub(crate) struct BudgetKey {
     /// The hash of its key.
     pub(crate) entity: u64,
     pub(crate) function: FunctionId,
@@ -41,7 +41,7 @@ enum Name {
     Function(FunctionId, Lane),
 }
 
-impl Payer {
+impl BudgetKey {
     fn accounts(self) -> [(Name, Duration); 2] {
         let function = Name::Function(self.function, self.order.lane());
         [(Name::Entity(self.entity), ENTITY_BUDGET), (function, FUNCTION_BUDGET)]
@@ -91,17 +91,17 @@ impl Budget {
 
     /// Charges the time since the last call, and the bytes that were made in it. Says whether that
     /// alone was a function's whole budget.
-    pub(crate) fn charge(&mut self, payer: Payer, now: Duration, bytes: usize) -> bool {
+    pub(crate) fn charge(&mut self, budget_key: BudgetKey, now: Duration, bytes: usize) -> bool {
         let time = now - std::mem::replace(&mut self.since, now);
         if time <= FREE_TIME && bytes <= FREE_BYTES && self.accounts.is_empty() {
             return false;
         }
         let bytes = u32::try_from(bytes.saturating_sub(FREE_BYTES)).unwrap_or(u32::MAX);
         let cost = time.saturating_sub(FREE_TIME) + BYTE * bytes;
-        for (name, _) in payer.accounts() {
+        for (name, _) in budget_key.accounts() {
             if !cost.is_zero() {
                 let account = self.accounts.entry(name).or_default();
-                account.first.get_or_insert(payer.order);
+                account.first.get_or_insert(budget_key.order);
                 account.spent += cost;
                 account.charged += 1;
             } else if let Some(account) = self.accounts.get_mut(&name) {
@@ -112,21 +112,21 @@ impl Budget {
     }
 
     /// Whether there is time for work that nothing depends on.
-    pub(crate) fn has_room(&self, payer: Payer) -> bool {
+    pub(crate) fn has_room(&self, budget_key: BudgetKey) -> bool {
         let is_spent =
             |(name, budget)| self.accounts.get(&name).is_some_and(|it| it.is_spent(budget));
-        self.accounts.is_empty() || !payer.accounts().into_iter().any(is_spent)
+        self.accounts.is_empty() || !budget_key.accounts().into_iter().any(is_spent)
     }
 
     /// Turns a transaction away if one of its accounts is spent.
-    pub(crate) fn admit(&mut self, payer: Payer) -> Result<(), Cause> {
-        if !self.is_enforced || self.has_room(payer) {
+    pub(crate) fn admit(&mut self, budget_key: BudgetKey) -> Result<(), Cause> {
+        if !self.is_enforced || self.has_room(budget_key) {
             return Ok(());
         }
         let mut cause = Cause::Busy;
-        for (name, budget) in payer.accounts() {
+        for (name, budget) in budget_key.accounts() {
             if let Some(account) = self.accounts.get_mut(&name).filter(|it| it.is_spent(budget)) {
-                if account.first == Some(payer.order) {
+                if account.first == Some(budget_key.order) {
                     return Err(Cause::TooLong);
                 }
                 account.waiting += 1;

@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use super::loans::Right;
 use super::policy::POPULAR_READERS;
+use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
-use crate::model::need::Need;
 use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::Lane;
-use crate::run::Want;
+use crate::run::CopyRequest;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Copy<'a> {
@@ -17,7 +17,7 @@ pub(crate) struct Copy<'a> {
     #[serde(borrow)]
     pub(crate) key: KeyRef<'a>,
     /// A value that this covers, and the row lacks, is still in the store.
-    pub(super) need: Need,
+    pub(super) extent: CopyExtent,
     pub(super) row: PackedRow<'a>,
 }
 
@@ -26,7 +26,7 @@ pub(super) type Version = u32;
 
 struct Held {
     right: Right,
-    need: Need,
+    extent: CopyExtent,
     received: Version,
     /// As the lane's own transactions have left it.
     current: Version,
@@ -41,18 +41,20 @@ pub(super) struct Copies {
 }
 
 impl Copies {
-    pub(super) fn receive(&mut self, &Copy { key, right, need, ref row, .. }: &Copy) {
+    pub(super) fn receive(&mut self, &Copy { key, right, extent, ref row, .. }: &Copy) {
         let received = self.add(row.unpack());
         let Some(at) = self.table.find_ref(key) else {
-            self.table
-                .push(key.to_key(), Held { right, need, received, current: received, readers: 0 });
+            self.table.push(
+                key.to_key(),
+                Held { right, extent, received, current: received, readers: 0 },
+            );
             return;
         };
         // It comes again with its large values or the right to write, and the lane may have written it meanwhile.
         let Held { current, received: earlier, readers, .. } = self.table[at];
         let filled = self.row(current).clone().filled_from(self.row(received));
         let current = if current == earlier { received } else { self.add(filled) };
-        self.table[at] = Held { right, need, received, current, readers };
+        self.table[at] = Held { right, extent, received, current, readers };
     }
 
     pub(super) fn version(&self, key: &EntityKey) -> Option<Version> {
@@ -83,24 +85,24 @@ impl Copies {
     }
 
     /// Those that new calls will probably read in the next epoch too, as they would a price list.
-    pub(super) fn popular(&self) -> impl Iterator<Item = (KeyRef<'_>, Need)> {
+    pub(super) fn popular(&self) -> impl Iterator<Item = (KeyRef<'_>, CopyExtent)> {
         let is_popular =
             |held: &Held| held.readers >= POPULAR_READERS && held.current == held.received;
         let popular = self.table.iter().filter(move |(_, held)| is_popular(held));
-        popular.map(|(key, held)| (key.as_ref(), held.need))
+        popular.map(|(key, held)| (key.as_ref(), held.extent))
     }
 
     /// Whether its owner has sent all that it has for this need.
-    pub(super) fn has(&self, key: KeyRef, need: Need) -> bool {
-        self.table.find_ref(key).is_some_and(|at| self.table[at].need >= need)
+    pub(super) fn has(&self, key: KeyRef, extent: CopyExtent) -> bool {
+        self.table.find_ref(key).is_some_and(|at| self.table[at].extent >= extent)
     }
 
     pub(super) fn may_write(&self, key: KeyRef) -> bool {
         self.table.find_ref(key).is_some_and(|at| self.table[at].right == Right::Write)
     }
 
-    pub(super) fn satisfies(&self, Want { key, need, may_write }: Want) -> bool {
-        self.has(key, need) && (!may_write || self.may_write(key))
+    pub(super) fn satisfies(&self, CopyRequest { key, extent, may_write }: CopyRequest) -> bool {
+        self.has(key, extent) && (!may_write || self.may_write(key))
     }
 
     /// Those that were written, without the large values that their owners have.

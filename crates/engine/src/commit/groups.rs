@@ -24,7 +24,7 @@ use smallvec::SmallVec;
 use super::Message;
 use super::entities::{Entities, EntityId, RowId, Writers};
 use super::failures::Failures;
-use super::optimistic::Visitor;
+use super::optimistic::VisitHeader;
 use crate::commit::Context;
 use crate::model::encoding::{append, read_all};
 use crate::model::key::KeyRef;
@@ -66,8 +66,8 @@ pub(crate) struct PackedGroup<'a> {
 
 impl<'a> PackedGroup<'a> {
     #[cfg(test)]
-    pub(crate) fn visitors(&self) -> impl Iterator<Item = Visitor> + use<'a> {
-        read_all::<(Visitor, &[u8])>(self.visits).map(|(visitor, _)| visitor)
+    pub(crate) fn headers(&self) -> impl Iterator<Item = VisitHeader> + use<'a> {
+        read_all::<(VisitHeader, &[u8])>(self.visits).map(|(header, _)| header)
     }
 }
 
@@ -90,14 +90,14 @@ impl Outgoing {
     pub(super) fn push(
         &mut self,
         key: KeyRef,
-        visitor: Visitor,
+        header: VisitHeader,
         accesses: &[Access],
         room: usize,
         trace: &[u8],
     ) {
         let Self { members, bytes } = self;
         let start = bytes.len();
-        append(bytes, &(key, visitor.aborted));
+        append(bytes, &(key, header.aborted));
         for access in accesses {
             match *access {
                 Access::Read(field) => append(bytes, &Use::Read(field)),
@@ -108,14 +108,14 @@ impl Outgoing {
         for access in accesses {
             if let Access::Add(_, amount) = access {
                 if bytes.len() == heading.end {
-                    bytes.extend_from_slice(&visitor.order.0.to_le_bytes());
-                    bytes.extend_from_slice(&visitor.chain);
+                    bytes.extend_from_slice(&header.order.0.to_le_bytes());
+                    bytes.extend_from_slice(&header.chain);
                 }
                 bytes.extend_from_slice(&amount.to_le_bytes());
             }
         }
         let start = bytes.len();
-        append(bytes, &(visitor, serde_bytes::Bytes::new(trace)));
+        append(bytes, &(header, serde_bytes::Bytes::new(trace)));
         members.push(Member {
             hash: key.hash(),
             heading,
@@ -141,7 +141,7 @@ impl Outgoing {
             let count = members.len() as u32;
             let group =
                 PackedGroup { key, aborted, uses, count, room, amounts: &amounts, visits: &visits };
-            cx.post.send(cx.state.owner(key.hash()), &Message::Group(group));
+            cx.outbox.send(cx.state.owner(key.hash()), &Message::Group(group));
             amounts.clear();
             visits.clear();
         }
@@ -192,7 +192,7 @@ struct Visited {
 pub(super) struct Unpacked<'a> {
     pub(super) entity: EntityId,
     pub(super) from: WorkerIndex,
-    pub(super) visitor: Visitor,
+    pub(super) header: VisitHeader,
     pub(super) trace: &'a [u8],
 }
 
@@ -333,9 +333,9 @@ impl Visited {
                 continue;
             }
             let disturbed = Order(after.0 + 1)..group.end;
-            for (visitor, trace) in read_all::<(Visitor, &[u8])>(&bytes[group.visits.clone()]) {
-                if disturbed.contains(&visitor.order) {
-                    unpack(Unpacked { entity: self.entity, from: group.from, visitor, trace });
+            for (header, trace) in read_all::<(VisitHeader, &[u8])>(&bytes[group.visits.clone()]) {
+                if disturbed.contains(&header.order) {
+                    unpack(Unpacked { entity: self.entity, from: group.from, header, trace });
                 }
             }
             group.end = disturbed.start;

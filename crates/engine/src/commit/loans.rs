@@ -10,13 +10,13 @@ use super::copies::Copy;
 use super::entities::Entities;
 use crate::WorkerIndex;
 use crate::commit::Context;
+use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
-use crate::model::need::Need;
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, Transaction};
-use crate::run::Want;
+use crate::run::CopyRequest;
 use crate::state::{State, WARMED_AT_ONCE};
-use crate::step::shares::{Share, Shares};
+use crate::step::sublanes::{Sublane, Sublanes};
 
 /// The large values that a worker lends in one step, shared equally by the borrowers. So none
 /// receives more either. A transaction that goes without ends up in the serial lane's rounds, which
@@ -28,50 +28,55 @@ const WHOLE_BYTES: usize = 4 << 10;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Borrower {
     /// Which worker that is depends on the epoch.
-    Serial(Share),
+    Serial(Sublane),
     Retry(WorkerIndex),
 }
 
 /// What an owner has been asked for: how much of each entity, and whether it may be written.
 #[derive(Default)]
-pub(crate) struct Loans(BTreeMap<Borrower, KeyMap<(Need, bool)>>);
+pub(crate) struct Loans(BTreeMap<Borrower, KeyMap<(CopyExtent, bool)>>);
 
 impl Loans {
-    pub(crate) fn ask(&mut self, borrower: Borrower, Want { key, need, may_write }: Want) {
+    pub(crate) fn ask(
+        &mut self,
+        borrower: Borrower,
+        CopyRequest { key, extent, may_write }: CopyRequest,
+    ) {
         let asked = self.0.entry(borrower).or_default();
         match asked.find_ref(key) {
-            Some(at) => asked[at] = (asked[at].0.max(need), asked[at].1 | may_write),
-            None => drop(asked.push(key.to_key(), (need, may_write))),
+            Some(at) => asked[at] = (asked[at].0.max(extent), asked[at].1 | may_write),
+            None => drop(asked.push(key.to_key(), (extent, may_write))),
         }
     }
 
-    pub(crate) fn needs(&self) -> impl Iterator<Item = (&EntityKey, Need)> {
-        self.0.values().flat_map(|asked| asked.iter().map(|(key, (need, _))| (key, *need)))
+    pub(crate) fn extents(&self) -> impl Iterator<Item = (&EntityKey, CopyExtent)> {
+        self.0.values().flat_map(|asked| asked.iter().map(|(key, (extent, _))| (key, *extent)))
     }
 
     /// Sends them all, as the last epoch left them.
     pub(crate) fn lend(self, cx: &mut Context, send: impl Fn(&mut Context, WorkerIndex, Copy)) {
         for (borrower, asked) in self.0 {
             let (lane, to) = match borrower {
-                Borrower::Serial(share) => (Lane::Serial, cx.directions.worker_of(share)),
+                Borrower::Serial(sublane) => (Lane::Serial, cx.directives.worker_of(sublane)),
                 // A worker reads its own entities without copies.
                 Borrower::Retry(worker) if worker == cx.state.me => continue,
                 Borrower::Retry(worker) => (Lane::Retry, worker),
             };
-            let mut room = Room::new(cx.state);
-            for (at, &(ref key, (need, may_write))) in asked.iter().enumerate() {
+            let mut room = LoanBudget::new(cx.state);
+            for (at, &(ref key, (extent, may_write))) in asked.iter().enumerate() {
                 if at.is_multiple_of(WARMED_AT_ONCE) {
                     let next = at..asked.len().min(at + WARMED_AT_ONCE);
                     cx.state.warm(next.map(|at| asked.key(at).hash()));
                 }
                 let right = match lane {
-                    Lane::Serial => cx.lent.grant(key, to, may_write, &cx.directions.shares),
+                    Lane::Serial => cx.lent.grant(key, to, may_write, &cx.directives.sublanes),
                     _ => Some(Right::Read),
                 };
                 let Some(right) = right else { continue };
                 let row = cx.state.read(key);
-                let need = if bytes_for(need, &row) <= room.0 { need } else { Need::Row };
-                send(cx, to, room.copy(lane, right, key, need, &row));
+                let extent =
+                    if bytes_for(extent, &row) <= room.0 { extent } else { CopyExtent::Row };
+                send(cx, to, room.copy(lane, right, key, extent, &row));
             }
         }
     }
@@ -79,13 +84,15 @@ impl Loans {
     /// Sends what the serial lane has asked for in the middle of an epoch.
     pub(super) fn lend_now(self, entities: &mut Entities, cx: &mut Context) {
         for (borrower, asked) in self.0 {
-            let Borrower::Serial(share) = borrower else { unreachable!("only that lane fetches") };
-            let (to, mut room) = (cx.directions.worker_of(share), Room::new(cx.state));
-            for &(ref key, (need, may_write)) in asked.iter() {
-                if let Some(right) = cx.lent.grant(key, to, may_write, &cx.directions.shares) {
+            let Borrower::Serial(sublane) = borrower else {
+                unreachable!("only that lane fetches")
+            };
+            let (to, mut room) = (cx.directives.worker_of(sublane), LoanBudget::new(cx.state));
+            for &(ref key, (extent, may_write)) in asked.iter() {
+                if let Some(right) = cx.lent.grant(key, to, may_write, &cx.directives.sublanes) {
                     let row = entities.start(key.as_ref(), cx.state);
-                    cx.post
-                        .send(to, &Message::Copy(room.copy(Lane::Serial, right, key, need, row)));
+                    cx.outbox
+                        .send(to, &Message::Copy(room.copy(Lane::Serial, right, key, extent, row)));
                 }
             }
         }
@@ -93,9 +100,9 @@ impl Loans {
 }
 
 /// How many more bytes of large values may go to one borrower.
-pub(super) struct Room(usize);
+pub(super) struct LoanBudget(usize);
 
-impl Room {
+impl LoanBudget {
     pub(super) fn new(state: &State) -> Self {
         Self(MAX_LENT_BYTES / usize::from(state.placement.workers))
     }
@@ -106,25 +113,25 @@ impl Room {
         lane: Lane,
         right: Right,
         key: &'a EntityKey,
-        need: Need,
+        extent: CopyExtent,
         row: &'a Row,
     ) -> Copy<'a> {
-        let is_whole = bytes_for(Need::ALL, row) <= WHOLE_BYTES.min(self.0);
-        let sent = if is_whole { Need::ALL } else { need };
+        let is_whole = bytes_for(CopyExtent::ALL, row) <= WHOLE_BYTES.min(self.0);
+        let sent = if is_whole { CopyExtent::ALL } else { extent };
         self.0 = self.0.saturating_sub(bytes_for(sent, row));
         Copy {
             lane,
             right,
             key: key.as_ref(),
-            need,
+            extent,
             row: row.pack(|_, it| sent.covers(it.bytes())),
         }
     }
 }
 
-fn bytes_for(need: Need, row: &Row) -> usize {
+fn bytes_for(extent: CopyExtent, row: &Row) -> usize {
     let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
-    lengths.filter(|bytes| need.covers(*bytes)).sum()
+    lengths.filter(|bytes| extent.covers(*bytes)).sum()
 }
 
 /// What the serial lane may do with a copy. The other lanes' writes are all checked by the owner.
@@ -162,11 +169,11 @@ impl Lent {
         key: &EntityKey,
         to: WorkerIndex,
         may_write: bool,
-        shares: &Shares,
+        sublanes: &Sublanes,
     ) -> Option<Right> {
         let first = || Loan { holder: Holder::Reader(to), is_write_expected: false };
         let at = self.0.find_or_push(key, first);
-        let (loan, wants_to_write) = (&mut self.0[at], may_write || !shares.is_divided());
+        let (loan, wants_to_write) = (&mut self.0[at], may_write || !sublanes.is_divided());
         loan.is_write_expected |= may_write;
         loan.holder = match loan.holder {
             Holder::Writer(writer) if writer != to => return None,

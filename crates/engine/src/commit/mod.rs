@@ -21,7 +21,7 @@
 //! touched, much as after a reconnaissance query in Calvin (Thomson et al., 2012). At first it runs
 //! at its root again. If it keeps conflicting it moves to the [serial lane](serial), which runs
 //! ahead of everything else, and in the same steps. Transactions that might conflict there go to the
-//! same worker, and others to different ones: see [shares](crate::step::shares).
+//! same worker, and others to different ones: see [shares](crate::step::sublanes).
 //!
 //! ```text
 //! step  new: Ada buys seat 1, Bob too       deferred: Cy's transfer, in the serial lane
@@ -42,7 +42,6 @@ mod attempt;
 mod budget;
 mod context;
 mod copies;
-mod demands;
 mod entities;
 mod failures;
 mod groups;
@@ -51,33 +50,34 @@ mod optimistic;
 mod pass;
 mod policy;
 mod serial;
+mod serial_footprints;
 
-use attempt::Look;
+use attempt::SecondDryRun;
 pub(crate) use attempt::{Attempt, Status};
-pub(crate) use budget::{Budget, Payer};
+pub(crate) use budget::{Budget, BudgetKey};
 use bytes::Bytes;
 pub(crate) use context::Context;
 use copies::Copies;
 pub(crate) use copies::Copy;
-pub(crate) use demands::Demands;
 use entities::Entities;
 use groups::PackedGroup;
 pub(crate) use loans::{Borrower, Lent, Loans};
-use loans::{Right, Room};
+use loans::{LoanBudget, Right};
 use optimistic::{Optimistic, PackedVisit};
 use pass::Rules;
 pub(crate) use policy::Policy;
 use serde::{Deserialize, Serialize};
 use serial::Serial;
+pub(crate) use serial_footprints::SerialFootprints;
 
+use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
-use crate::model::need::Need;
 use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::{Lane, Order, PackedTransaction};
-use crate::run::Want;
-use crate::step::post::{Post, likely_messages, messages};
-use crate::step::shares::Share;
-use crate::{Abort, Facts, Sample, WorkerIndex};
+use crate::run::CopyRequest;
+use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
+use crate::step::sublanes::Sublane;
+use crate::{Abort, Sample, StepSummary, WorkerIndex};
 
 /// With the step that dispatches, the step that runs and a last pass, an epoch has at most seven.
 const MAX_PASSES: u32 = 4;
@@ -90,7 +90,7 @@ pub(crate) enum Message<'a> {
     /// To the worker that ran a transaction: one of its visits aborts, with this code and message.
     Aborted(Order, &'a str, &'a str),
     /// To an entity's owner: this share of the serial lane wants a copy now.
-    Fetch(Share, Want<'a>),
+    Fetch(Sublane, CopyRequest<'a>),
     /// To an entity's owner: this lane wants to scout on the entity as the next pass leaves it.
     Peek(Lane, KeyRef<'a>),
     Copy(Copy<'a>),
@@ -103,26 +103,28 @@ pub(crate) enum Message<'a> {
 }
 
 /// The entities whose large values these parcels ask for.
-pub(crate) fn large_fetches(parcels: &[Bytes]) -> impl Iterator<Item = (EntityKey, Need)> {
-    messages(parcels).filter_map(|(_, message)| match message {
-        Message::Fetch(_, Want { key, need: need @ Need::LargeFields(_), .. }) => {
-            Some((key.to_key(), need))
+pub(crate) fn large_fetches(
+    message_batches: &[Bytes],
+) -> impl Iterator<Item = (EntityKey, CopyExtent)> {
+    messages(message_batches).filter_map(|(_, message)| match message {
+        Message::Fetch(_, CopyRequest { key, extent: extent @ CopyExtent::LargeFields(_), .. }) => {
+            Some((key.to_key(), extent))
         }
         _ => None,
     })
 }
 
-pub(crate) fn send_offer(to: WorkerIndex, parcel: &[u8], post: &mut Post) {
-    post.send(to, &Message::Offer(parcel));
+pub(crate) fn send_offer(to: WorkerIndex, message_batch: &[u8], outbox: &mut OutboxBuilder) {
+    outbox.send(to, &Message::Offer(message_batch));
 }
 
 /// The offers among these parcels, by sender.
-pub(crate) fn offers(parcels: &[Bytes]) -> Vec<Bytes> {
-    let mut offers = vec![Bytes::new(); parcels.len()];
-    for (offer, parcel) in offers.iter_mut().zip(parcels) {
+pub(crate) fn offers(message_batches: &[Bytes]) -> Vec<Bytes> {
+    let mut offers = vec![Bytes::new(); message_batches.len()];
+    for (offer, message_batch) in offers.iter_mut().zip(message_batches) {
         // A worker that offers sends nothing else.
-        if let Ok(Message::Offer(offered)) = postcard::from_bytes(parcel) {
-            *offer = parcel.slice_ref(offered);
+        if let Ok(Message::Offer(offered)) = postcard::from_bytes(message_batch) {
+            *offer = message_batch.slice_ref(offered);
         }
     }
     offers
@@ -135,7 +137,7 @@ pub(crate) struct Commit {
     optimistic: Optimistic,
     serial: Serial,
     /// The steps until deferred transactions scout again, on the state that the epoch leaves.
-    second_look: Option<u8>,
+    second_dry_run: Option<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -150,10 +152,10 @@ enum Phase {
 
 /// What a worker has to say after a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Said {
+pub(crate) enum StepActivity {
     /// If every worker says this, the epoch is over.
-    Nothing,
-    Something,
+    Idle,
+    Active,
 }
 
 impl Commit {
@@ -162,7 +164,7 @@ impl Commit {
         transactions: &[PackedTransaction],
         copies: &[Copy],
         cx: &mut Context,
-    ) -> (Self, Said) {
+    ) -> (Self, StepActivity) {
         assert!(transactions.is_sorted_by(|a, b| a.order < b.order), "two share a place");
         let (serial, optimistic) = transactions
             .split_at(transactions.partition_point(|it| it.order.lane() == Lane::Serial));
@@ -171,57 +173,65 @@ impl Commit {
             entities: Entities::for_transactions(optimistic.len()),
             optimistic: Optimistic::default(),
             serial: Serial::default(),
-            second_look: None,
+            second_dry_run: None,
         };
         copies.iter().for_each(|copy| commit.copies(copy.lane).receive(copy));
         serial.iter().for_each(|packed| commit.serial.enqueue(packed, cx));
         commit.serial.step(cx);
         commit.optimistic.run(optimistic, &mut commit.entities, cx);
         if !commit.serial.is_busy() {
-            commit.prepare_second_look(cx);
+            commit.prepare_second_dry_run(cx);
         }
-        let said = commit.said(cx);
-        (commit, said)
+        let activity = commit.activity(cx);
+        (commit, activity)
     }
 
-    /// Whether the step that brought `facts` was the last.
-    pub(crate) fn is_over(&self, facts: &Facts, cx: &Context) -> bool {
-        facts.quiet == cx.state.placement.workers && !self.has_remainder(cx)
+    /// Whether the step that brought `summary` was the last.
+    pub(crate) fn is_over(&self, summary: &StepSummary, cx: &Context) -> bool {
+        summary.quiet == cx.state.placement.workers && !self.has_remainder(cx)
     }
 
-    pub(crate) fn step(&mut self, parcels: &[Bytes], facts: &Facts, cx: &mut Context) -> Said {
-        let peeks = self.receive(parcels, cx);
-        self.optimistic.hear(facts);
-        cx.policy.blame(&facts.blamed);
+    pub(crate) fn step(
+        &mut self,
+        message_batches: &[Bytes],
+        summary: &StepSummary,
+        cx: &mut Context,
+    ) -> StepActivity {
+        let peeks = self.receive(message_batches, cx);
+        self.optimistic.hear(summary);
+        cx.policy.note_late_failures(&summary.late_failures);
         let held_the_lane = self.serial.is_busy() && matches!(self.phase, Phase::Running);
         self.serial.step(cx);
-        let waits = matches!(self.phase, Phase::Running) && facts.serial_busy;
+        let waits = matches!(self.phase, Phase::Running) && summary.serial_busy;
         match self.phase {
             Phase::Finishing => {}
             _ if waits => {}
-            _ if facts.quiet == cx.state.placement.workers => self.hand_over_remainder(cx),
-            Phase::Running => self.pass(1, facts, cx),
-            Phase::Checking(passes) => self.pass(passes + 1, facts, cx),
+            _ if summary.quiet == cx.state.placement.workers => self.hand_over_remainder(cx),
+            Phase::Running => self.pass(1, summary, cx),
+            Phase::Checking(passes) => self.pass(passes + 1, summary, cx),
         }
-        let mut room = Room::new(cx.state);
+        let mut room = LoanBudget::new(cx.state);
         for (from, lane, key) in peeks {
             let (key, row) = (key.to_key(), self.entities.current(key, cx.state));
-            cx.post.send(from, &Message::Copy(room.copy(lane, Right::Read, &key, Need::Row, row)));
+            cx.outbox.send(
+                from,
+                &Message::Copy(room.copy(lane, Right::Read, &key, CopyExtent::Row, row)),
+            );
         }
-        self.second_look = self.second_look.map(|steps| steps.saturating_sub(1));
-        if self.second_look.take_if(|steps| *steps == 0 && !waits).is_some() {
-            self.serial.look_again(cx);
-            self.optimistic.look_again(&mut self.entities, cx);
+        self.second_dry_run = self.second_dry_run.map(|steps| steps.saturating_sub(1));
+        if self.second_dry_run.take_if(|steps| *steps == 0 && !waits).is_some() {
+            self.serial.dry_run_again(cx);
+            self.optimistic.dry_run_again(&mut self.entities, cx);
         }
         if held_the_lane && !self.serial.is_busy() {
-            self.prepare_second_look(cx);
+            self.prepare_second_dry_run(cx);
         }
-        if waits { Said::Something } else { self.said(cx) }
+        if waits { StepActivity::Active } else { self.activity(cx) }
     }
 
     /// Whether this is a replay in which some transactions have yet to finish.
     pub(crate) fn has_remainder(&self, cx: &Context) -> bool {
-        cx.directions.is_replay()
+        cx.directives.is_replay()
             && self.optimistic.end() < Order::END
             && !matches!(self.phase, Phase::Finishing)
     }
@@ -238,14 +248,14 @@ impl Commit {
     }
 
     /// The copies that new calls will probably need in the next epoch.
-    pub(crate) fn popular(&self) -> impl Iterator<Item = (KeyRef<'_>, Need)> {
+    pub(crate) fn popular(&self) -> impl Iterator<Item = (KeyRef<'_>, CopyExtent)> {
         self.optimistic.copies.popular()
     }
 
     /// Adds the copies that other workers will probably gain by, although they have not asked.
     pub(crate) fn lend_unasked(&self, loans: &mut Loans) {
         for (to, key) in self.optimistic.worth_lending(&self.entities) {
-            loans.ask(Borrower::Retry(to), Want::to_write(key.as_ref(), Need::Row));
+            loans.ask(Borrower::Retry(to), CopyRequest::to_write(key.as_ref(), CopyExtent::Row));
         }
     }
 
@@ -257,55 +267,58 @@ impl Commit {
         if lane == Lane::Serial { &mut self.serial.copies } else { &mut self.optimistic.copies }
     }
 
-    fn prepare_second_look(&mut self, cx: &mut Context) {
+    fn prepare_second_dry_run(&mut self, cx: &mut Context) {
         let (mut wanted, mut is_stale) = (Vec::new(), false);
         for attempt in self.attempts() {
-            let (look, lane) = (attempt.plan_second_look(cx), attempt.transaction.order.lane());
-            is_stale |= look.is_some() && cx.lent.has_root_of(&attempt.transaction);
-            if look == Some(Look::WithCopies) {
-                wanted.extend(attempt.wants().map(|want| (lane, want.key.to_key())));
+            let (dry_run, lane) =
+                (attempt.plan_second_dry_run(cx), attempt.transaction.order.lane());
+            is_stale |= dry_run.is_some() && cx.lent.has_root_of(&attempt.transaction);
+            if dry_run == Some(SecondDryRun::WithCopies) {
+                wanted.extend(
+                    attempt.copy_requests().map(|copy_request| (lane, copy_request.key.to_key())),
+                );
             }
         }
-        self.second_look = is_stale.then_some(1);
+        self.second_dry_run = is_stale.then_some(1);
         let mut asked = [KeyMap::default(), KeyMap::default()];
         for (lane, key) in wanted {
             let is_own = lane != Lane::Serial && cx.state.owns(&key);
             let asked = &mut asked[usize::from(lane == Lane::Serial)];
             if !is_own
-                && !self.copies(lane).has(key.as_ref(), Need::Row)
+                && !self.copies(lane).has(key.as_ref(), CopyExtent::Row)
                 && asked.find(&key).is_none()
             {
                 asked.push(key.clone(), ());
-                cx.post.send(cx.state.owner(key.hash()), &Message::Peek(lane, key.as_ref()));
-                self.second_look = Some(2);
+                cx.outbox.send(cx.state.owner(key.hash()), &Message::Peek(lane, key.as_ref()));
+                self.second_dry_run = Some(2);
             }
         }
     }
 
-    fn said(&self, cx: &Context) -> Said {
-        let has_work = self.optimistic.has_postponed() || self.second_look.is_some();
-        if cx.post.is_empty() && !has_work { Said::Nothing } else { Said::Something }
+    fn activity(&self, cx: &Context) -> StepActivity {
+        let has_work = self.optimistic.has_postponed() || self.second_dry_run.is_some();
+        if cx.outbox.is_empty() && !has_work { StepActivity::Idle } else { StepActivity::Active }
     }
 
-    fn pass(&mut self, number: u32, facts: &Facts, cx: &mut Context) {
+    fn pass(&mut self, number: u32, summary: &StepSummary, cx: &mut Context) {
         self.phase = Phase::Checking(number);
-        if number == 2 && !facts.failures.is_empty() {
+        if number == 2 && !summary.failures.is_empty() {
             cx.policy.note_failures();
         }
         let is_last = number > MAX_PASSES;
         if is_last {
             // No visit before the first failure depends on any that comes after it.
-            facts.failures.iter().for_each(|failure| self.optimistic.end_at(failure.order));
+            summary.failures.iter().for_each(|failure| self.optimistic.end_at(failure.order));
         }
-        let is_free = !cx.directions.is_replay() && !is_last;
+        let is_free = !cx.directives.is_replay() && !is_last;
         let rules = Rules {
             postpones: number == 1 && cx.policy.expects_failures(),
             // The second pass is usually the last, and a visit that stands in it needs no caution.
             is_strict: is_free && number != 2,
-            blames: is_free && number > 1,
+            reports_late_failures: is_free && number > 1,
         };
         self.optimistic.pass(rules, &mut self.entities, cx);
-        assert!(!is_last || cx.post.is_empty(), "a visit failed that had stood on the same row");
+        assert!(!is_last || cx.outbox.is_empty(), "a visit failed that had stood on the same row");
     }
 
     fn hand_over_remainder(&mut self, cx: &mut Context) {
@@ -313,36 +326,42 @@ impl Commit {
         self.phase = Phase::Finishing;
         self.entities.settle();
         self.serial.start_again();
-        let (serial_worker, end) = (cx.directions.serial_worker, self.optimistic.end());
+        let (serial_worker, end) = (cx.directives.serial_worker, self.optimistic.end());
         let unfinished = |it: &&mut Attempt| it.must_finish && it.transaction.order >= end;
         for attempt in self.optimistic.attempts().filter(unfinished) {
             attempt.status = Status::Elsewhere;
-            cx.post.send(serial_worker, &Message::Unfinished(attempt.transaction.pack()));
-            for want in attempt.wants() {
-                cx.post.send(cx.state.owner(want.key.hash()), &Message::Fetch(0, want));
+            cx.outbox.send(serial_worker, &Message::Unfinished(attempt.transaction.pack()));
+            for copy_request in attempt.copy_requests() {
+                cx.outbox.send(
+                    cx.state.owner(copy_request.key.hash()),
+                    &Message::Fetch(0, copy_request),
+                );
             }
         }
         if cx.state.me == serial_worker {
-            for want in cx.directions.hints() {
-                cx.post.send(cx.state.owner(want.key.hash()), &Message::Fetch(0, want));
+            for copy_request in cx.directives.hints() {
+                cx.outbox.send(
+                    cx.state.owner(copy_request.key.hash()),
+                    &Message::Fetch(0, copy_request),
+                );
             }
         }
-        cx.post.facts.serial_busy = true;
+        cx.outbox.summary.serial_busy = true;
     }
 
     /// Returns the peeks, with their senders.
     fn receive<'a>(
         &mut self,
-        parcels: &'a [Bytes],
+        message_batches: &'a [Bytes],
         cx: &mut Context,
     ) -> Vec<(WorkerIndex, Lane, KeyRef<'a>)> {
         let mut peeks = Vec::new();
         let (mut visits, mut groups, mut loans) = (Vec::new(), Vec::new(), Loans::default());
-        for (from, message) in messages(parcels) {
+        for (from, message) in messages(message_batches) {
             match message {
                 Message::Visit(visit) => {
                     if visits.is_empty() {
-                        visits.reserve(likely_messages(parcels));
+                        visits.reserve(likely_messages(message_batches));
                     }
                     visits.push((from, visit));
                 }
@@ -350,7 +369,9 @@ impl Commit {
                 Message::Aborted(order, code, message) => self
                     .optimistic
                     .abort(order, Abort { code: code.into(), message: message.into() }),
-                Message::Fetch(share, want) => loans.ask(Borrower::Serial(share), want),
+                Message::Fetch(sublane, copy_request) => {
+                    loans.ask(Borrower::Serial(sublane), copy_request)
+                }
                 Message::Peek(lane, key) => peeks.push((from, lane, key)),
                 Message::Copy(copy) => self.copies(copy.lane).receive(&copy),
                 Message::Return(key, row) => self.entities.replace(key, &row, cx.state),

@@ -6,28 +6,28 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::attempt::{Scratch, View, look_again};
+use super::attempt::{Scratch, View, dry_run_again};
 use super::budget::Budget;
 use super::copies::{Copies, Version};
 use super::entities::{Entities, Entity, EntityId, RowId};
 use super::failures::Failures;
 use super::groups::{Groups, Outgoing, PackedGroup};
 use super::pass::{Pass, Rules};
-use super::policy::{HOT_VISITS, Setback};
+use super::policy::{DeferReason, HOT_VISITS};
 use super::{Attempt, Message, Status};
 use crate::commit::Context;
 use crate::model::encoding::{append, read_all};
+use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyRef};
-use crate::model::need::Need;
 use crate::model::transaction::{Lane, Order, PackedTransaction};
-use crate::run::{Access, Manner, Run, Touch, Want, first_function, limits};
+use crate::run::{Access, CopyRequest, Run, RunMode, TouchedEntity, first_function, limits};
 use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::step::failure::{Cause, Chain};
-use crate::{Abort, Facts, FunctionId, RequestHash, Sample, WorkerIndex};
+use crate::{Abort, FunctionId, RequestHash, Sample, StepSummary, WorkerIndex};
 
 /// What every owner must know of a transaction.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Visitor {
+pub(crate) struct VisitHeader {
     pub(crate) order: Order,
     pub(super) request: RequestHash,
     pub(super) chain: Chain,
@@ -42,7 +42,7 @@ pub(crate) struct Visitor {
 pub(crate) struct PackedVisit<'a> {
     #[serde(borrow)]
     pub(crate) key: KeyRef<'a>,
-    pub(crate) visitor: Visitor,
+    pub(crate) header: VisitHeader,
     #[serde(with = "serde_bytes")]
     trace: &'a [u8],
 }
@@ -52,28 +52,28 @@ pub(crate) struct PackedVisit<'a> {
 pub(super) struct Visit {
     pub(super) entity: EntityId,
     pub(super) function: FunctionId,
-    pub(super) need: Need,
+    pub(super) extent: CopyExtent,
     pub(super) may_write: bool,
     /// Empty for a root.
     pub(super) trace: Range<usize>,
     /// Empty unless it does nothing else.
     pub(super) additions: Range<u32>,
     /// The row on which it last stood, and the row that it then left.
-    pub(super) stood: Option<(RowId, RowId)>,
+    pub(super) validated: Option<(RowId, RowId)>,
 }
 
 /// A visit from another worker.
-pub(super) struct Guest {
-    pub(super) visitor: Visitor,
+pub(super) struct RemoteVisit {
+    pub(super) header: VisitHeader,
     pub(super) from: WorkerIndex,
     pub(super) visit: Visit,
     /// It stands only as long as it aborts like this.
     pub(super) abort: Option<Box<Abort>>,
 }
 
-impl Guest {
+impl RemoteVisit {
     pub(super) fn new(
-        (from, visitor, trace): (WorkerIndex, Visitor, &[u8]),
+        (from, header, trace): (WorkerIndex, VisitHeader, &[u8]),
         entity: EntityId,
         arena: &mut Arena,
     ) -> Self {
@@ -81,20 +81,20 @@ impl Guest {
         let visit = Visit {
             entity,
             function,
-            need: Need::Row,
+            extent: CopyExtent::Row,
             may_write: true,
             trace,
             additions: 0..0,
-            stood: None,
+            validated: None,
         };
-        Self { visitor, from, visit, abort: None }
+        Self { header, from, visit, abort: None }
     }
 }
 
 /// A transaction that runs here.
-pub(super) struct Own {
+pub(super) struct LocalTransaction {
     pub(super) attempt: Attempt,
-    pub(super) visitor: Visitor,
+    pub(super) header: VisitHeader,
     /// Its latest run's visits to this worker's entities, the root first.
     pub(super) visits: Range<usize>,
     /// Its visits to other workers. Without any, it can change its mind and tell nobody.
@@ -106,7 +106,7 @@ pub(super) struct Own {
 pub(super) struct Sent<'a> {
     #[serde(borrow)]
     pub(super) key: KeyRef<'a>,
-    pub(super) need: Need,
+    pub(super) extent: CopyExtent,
     may_write: bool,
     /// The copy on which it ran.
     pub(super) copy: Option<Version>,
@@ -124,21 +124,24 @@ pub(super) struct Arena {
 }
 
 impl Arena {
-    pub(super) fn sent(&self, own: &Own) -> impl Iterator<Item = Sent<'_>> + use<'_> {
-        read_all(&self.sent[own.sent.clone()])
+    pub(super) fn sent(
+        &self,
+        local: &LocalTransaction,
+    ) -> impl Iterator<Item = Sent<'_>> + use<'_> {
+        read_all(&self.sent[local.sent.clone()])
     }
 
     /// Adds the entities of its latest run to a transaction's footprint.
-    pub(super) fn add_footprint(&self, own: &mut Own, entities: &Entities) {
-        for &Visit { entity, need, may_write, .. } in &self.visits[own.visits.clone()] {
-            own.attempt.footprint.push(Want {
+    pub(super) fn add_footprint(&self, local: &mut LocalTransaction, entities: &Entities) {
+        for &Visit { entity, extent, may_write, .. } in &self.visits[local.visits.clone()] {
+            local.attempt.footprint.push(CopyRequest {
                 key: entities.key(entity).as_ref(),
-                need,
+                extent,
                 may_write,
             });
         }
-        for Sent { key, need, may_write, .. } in self.sent(own) {
-            own.attempt.footprint.push(Want { key, need, may_write });
+        for Sent { key, extent, may_write, .. } in self.sent(local) {
+            local.attempt.footprint.push(CopyRequest { key, extent, may_write });
         }
     }
 
@@ -159,12 +162,21 @@ impl Arena {
             };
             entities[entity].visits += 1;
             entities[entity].is_root |= touch.trace.is_empty();
-            let (function, need, trace) = (touch.function, touch.need, self.keep(&touch.trace));
+            let (function, extent, trace) = (touch.function, touch.extent, self.keep(&touch.trace));
             let first = self.additions.len() as u32;
             let adds = |all: &&[Access]| all.iter().all(|access| matches!(access, Access::Add(..)));
             self.additions.extend(touch.accesses.known().filter(adds).unwrap_or_default());
-            let (additions, stood) = (first..self.additions.len() as u32, Some((before, after)));
-            self.visits.push(Visit { entity, function, need, may_write, trace, additions, stood });
+            let (additions, validated) =
+                (first..self.additions.len() as u32, Some((before, after)));
+            self.visits.push(Visit {
+                entity,
+                function,
+                extent,
+                may_write,
+                trace,
+                additions,
+                validated,
+            });
         }
         first..self.visits.len()
     }
@@ -175,7 +187,7 @@ impl Arena {
     }
 }
 
-/// The [`Visitor::allowance`] that a run can give.
+/// The [`VisitHeader::allowance`] that a run can give.
 pub(super) fn allowance(run: &Run) -> u8 {
     let each = (limits::TRANSACTION_BYTES - run.size) / run.touches.len();
     (each + 1).ilog2() as u8
@@ -184,7 +196,7 @@ pub(super) fn allowance(run: &Run) -> u8 {
 /// A visit's accesses, if it may go in a group, and the room that its allowance leaves for small fields.
 fn for_group<'a>(
     key: &EntityKey,
-    touch: &'a Touch,
+    touch: &'a TouchedEntity,
     allowance: u8,
     copies: &Copies,
 ) -> Option<(&'a [Access], usize)> {
@@ -209,8 +221,8 @@ fn view(entities: &mut Entities, copies: &Copies) -> impl View {
 pub(super) struct Optimistic {
     pub(super) copies: Copies,
     /// Both in order.
-    own: Vec<Own>,
-    guests: Vec<Guest>,
+    local: Vec<LocalTransaction>,
+    remote_visits: Vec<RemoteVisit>,
     outgoing: Outgoing,
     groups: Groups,
     arena: Arena,
@@ -226,17 +238,17 @@ impl Optimistic {
         entities: &mut Entities,
         cx: &mut Context,
     ) {
-        self.own.reserve(transactions.len());
+        self.local.reserve(transactions.len());
         self.arena.visits.reserve(transactions.len() * 2);
         let deferred = transactions.iter().take_while(|it| it.order.lane() != Lane::New);
         let mut waiting =
-            Vec::from_iter(deferred.filter(|it| it.record.waits > 0).map(|it| it.request));
+            Vec::from_iter(deferred.filter(|it| it.history.waits > 0).map(|it| it.request));
         waiting.sort_unstable();
         for some in transactions.chunks(WARMED_AT_ONCE) {
             cx.state.warm(some.iter().map(|packed| packed.root.hash()));
             some.iter().for_each(|packed| _ = entities.open(packed.root, cx.state));
         }
-        let budget = &mut Budget::new(cx.runner.monitor.elapsed(), !cx.directions.is_replay());
+        let budget = &mut Budget::new(cx.runner.monitor.elapsed(), !cx.directives.is_replay());
         let scratch = &mut Scratch::default();
         for packed in transactions {
             // Its ID's owner is about to cancel this repeat, which would use up the new calls' time.
@@ -245,13 +257,17 @@ impl Optimistic {
             }
             let PackedTransaction { order, request, .. } = *packed;
             let chain = (request.short() as u32).to_le_bytes();
-            let visitor = Visitor { order, request, chain, aborted: false, allowance: 0 };
-            let mut own =
-                Own { attempt: Attempt::new(packed, cx), visitor, visits: 0..0, sent: 0..0 };
-            if let Some(run) = self.first_run(&mut own.attempt, scratch, budget, entities, cx) {
-                self.adopt(&mut own, run, entities, cx);
+            let header = VisitHeader { order, request, chain, aborted: false, allowance: 0 };
+            let mut local = LocalTransaction {
+                attempt: Attempt::new(packed, cx),
+                header,
+                visits: 0..0,
+                sent: 0..0,
+            };
+            if let Some(run) = self.first_run(&mut local.attempt, scratch, budget, entities, cx) {
+                self.adopt(&mut local, run, entities, cx);
             }
-            self.own.push(own);
+            self.local.push(local);
         }
         std::mem::take(&mut self.outgoing).send(cx);
         self.report_end(cx);
@@ -267,63 +283,70 @@ impl Optimistic {
     ) -> Option<Run> {
         let view = &mut view(entities, &self.copies);
         if attempt.status != Status::Ready || attempt.is_suspect {
-            attempt.look_ahead(Manner::Optimistic, view, scratch, budget, cx);
+            attempt.dry_run_deferred(RunMode::Optimistic, view, scratch, budget, cx);
             return None;
         }
-        let setback = match budget.admit(attempt.payer()) {
-            Err(cause) => Setback::Failed(cause),
+        let reason = match budget.admit(attempt.budget_key()) {
+            Err(cause) => DeferReason::Failed(cause),
             Ok(()) if !attempt.must_finish && cx.policy.is_slow_repeat(&attempt.transaction) => {
-                Setback::Failed(Cause::Busy)
+                DeferReason::Failed(Cause::Busy)
             }
-            Ok(()) => match attempt.try_run(Manner::Optimistic, view, scratch, budget, cx) {
+            Ok(()) => match attempt.try_run(RunMode::Optimistic, view, scratch, budget, cx) {
                 Ok(run) => return Some(run),
-                Err(lack) => lack
-                    .setback(|key, need| cx.state.owns(key) || self.copies.has(key.as_ref(), need)),
+                Err(missing) => missing.reason(|key, extent| {
+                    cx.state.owns(key) || self.copies.has(key.as_ref(), extent)
+                }),
             },
         };
-        attempt.set_back(setback, cx);
+        attempt.defer_or_shed(reason, cx);
         None
     }
 
-    fn adopt(&mut self, own: &mut Own, mut run: Run, entities: &mut Entities, cx: &mut Context) {
+    fn adopt(
+        &mut self,
+        local: &mut LocalTransaction,
+        mut run: Run,
+        entities: &mut Entities,
+        cx: &mut Context,
+    ) {
         let Self { arena, copies, outgoing, .. } = self;
-        (own.visitor.aborted, own.visitor.allowance) = (run.aborted(), allowance(&run));
-        own.visits = arena.file(&mut run, entities, cx.state);
-        let visits = &arena.visits[own.visits.clone()];
-        for visit in visits.iter().filter(|_| !own.visitor.aborted) {
-            entities[visit.entity].current = visit.stood.expect("it has just run").1;
+        (local.header.aborted, local.header.allowance) = (run.aborted(), allowance(&run));
+        local.visits = arena.file(&mut run, entities, cx.state);
+        let visits = &arena.visits[local.visits.clone()];
+        for visit in visits.iter().filter(|_| !local.header.aborted) {
+            entities[visit.entity].current = visit.validated.expect("it has just run").1;
         }
         if entities[visits[0].entity].is_written() {
-            own.visitor.chain = (own.attempt.transaction.root.hash() as u32).to_le_bytes();
+            local.header.chain = (local.attempt.transaction.root.hash() as u32).to_le_bytes();
         }
         let first = arena.sent.len();
         for (key, touch) in run.touches.iter().filter(|(key, _)| !cx.state.owns(key)) {
-            let (need, may_write, trace) = (touch.need, touch.may_write(), &touch.trace[..]);
+            let (extent, may_write, trace) = (touch.extent, touch.may_write(), &touch.trace[..]);
             let copy = touch.copy.as_ref().and_then(|_| copies.version(key));
-            append(&mut arena.sent, &Sent { key: key.as_ref(), need, may_write, copy, trace });
+            append(&mut arena.sent, &Sent { key: key.as_ref(), extent, may_write, copy, trace });
             let mut is_read = touch.is_read;
-            if let Some((accesses, room)) = for_group(key, touch, own.visitor.allowance, copies) {
+            if let Some((accesses, room)) = for_group(key, touch, local.header.allowance, copies) {
                 is_read |= accesses.iter().any(|access| matches!(access, Access::Read(_)));
-                outgoing.push(key.as_ref(), own.visitor, accesses, room, trace);
+                outgoing.push(key.as_ref(), local.header, accesses, room, trace);
             } else {
-                let visit = PackedVisit { key: key.as_ref(), visitor: own.visitor, trace };
-                cx.post.send(cx.state.owner(key.hash()), &Message::Visit(visit));
+                let visit = PackedVisit { key: key.as_ref(), header: local.header, trace };
+                cx.outbox.send(cx.state.owner(key.hash()), &Message::Visit(visit));
             }
             if is_read {
                 copies.note_reader(key);
             }
-            if let Some(row) = touch.written().filter(|_| !own.visitor.aborted) {
+            if let Some(row) = touch.written().filter(|_| !local.header.aborted) {
                 copies.write(key, row.clone());
             }
         }
-        own.sent = first..arena.sent.len();
-        own.attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
+        local.sent = first..arena.sent.len();
+        local.attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
     }
 
     /// Scouts again for the transactions that have been sent more copies.
-    pub(super) fn look_again(&mut self, entities: &mut Entities, cx: &mut Context) {
+    pub(super) fn dry_run_again(&mut self, entities: &mut Entities, cx: &mut Context) {
         let view = &mut view(entities, &self.copies);
-        look_again(self.own.iter_mut().map(|own| &mut own.attempt), view, cx);
+        dry_run_again(self.local.iter_mut().map(|local| &mut local.attempt), view, cx);
     }
 
     /// Files other workers' visits, which all come in one step.
@@ -333,18 +356,22 @@ impl Optimistic {
         entities: &mut Entities,
         state: &State,
     ) {
-        assert!(visits.is_empty() || self.guests.is_empty(), "visits came twice");
-        let mut sorted = Vec::from_iter(visits.iter().map(|it| (it.1.visitor.order, it)));
+        assert!(visits.is_empty() || self.remote_visits.is_empty(), "visits came twice");
+        let mut sorted = Vec::from_iter(visits.iter().map(|it| (it.1.header.order, it)));
         sorted.sort_by_key(|(order, _)| *order);
-        self.guests.reserve(sorted.len());
+        self.remote_visits.reserve(sorted.len());
         entities.reserve(sorted.len());
         for some in sorted.chunks(WARMED_AT_ONCE) {
             let hashes = some.iter().map(|(_, (_, visit))| visit.key.hash());
             state.warm(hashes.filter(|hash| !entities.may_have(*hash)));
-            for &(_, &(from, PackedVisit { key, visitor, trace })) in some {
+            for &(_, &(from, PackedVisit { key, header, trace })) in some {
                 let entity = entities.open(key, state);
                 entities[entity].visits += 1;
-                self.guests.push(Guest::new((from, visitor, trace), entity, &mut self.arena));
+                self.remote_visits.push(RemoteVisit::new(
+                    (from, header, trace),
+                    entity,
+                    &mut self.arena,
+                ));
             }
         }
     }
@@ -367,31 +394,36 @@ impl Optimistic {
     }
 
     /// Takes in what all workers announced in the last step.
-    pub(super) fn hear(&mut self, facts: &Facts) {
-        for &order in &facts.cancelled {
+    pub(super) fn hear(&mut self, summary: &StepSummary) {
+        for &order in &summary.cancelled {
             self.failures.note_alone(order, Cause::Conflict);
-            if let Some(own) = self.find(order) {
-                own.attempt.status = Status::Elsewhere;
+            if let Some(local) = self.find(order) {
+                local.attempt.status = Status::Elsewhere;
             }
         }
-        facts.failures.iter().for_each(|failure| self.failures.note(*failure));
-        facts.end.into_iter().for_each(|order| self.end_at(order));
+        summary.failures.iter().for_each(|failure| self.failures.note(*failure));
+        summary.end.into_iter().for_each(|order| self.end_at(order));
     }
 
     /// Gives a transaction the abort that an owner has found in one of its visits.
     pub(super) fn abort(&mut self, order: Order, abort: Abort) {
-        let own = self.find(order).expect("a visit comes from the worker that ran it");
-        if let Status::Finished(outcome) = &mut own.attempt.status
-            && !own.sent.is_empty()
+        let local = self.find(order).expect("a visit comes from the worker that ran it");
+        if let Status::Finished(outcome) = &mut local.attempt.status
+            && !local.sent.is_empty()
         {
             *outcome = Err(Box::new(abort));
         }
     }
 
     pub(super) fn pass(&mut self, rules: Rules, entities: &mut Entities, cx: &mut Context) {
-        let Self { own, guests, groups, arena, failures, copies, .. } = self;
-        self.has_postponed =
-            Pass::make(rules, own, guests, (entities, groups, arena, failures, copies), cx);
+        let Self { local, remote_visits, groups, arena, failures, copies, .. } = self;
+        self.has_postponed = Pass::make(
+            rules,
+            local,
+            remote_visits,
+            (entities, groups, arena, failures, copies),
+            cx,
+        );
         self.report_end(cx);
     }
 
@@ -409,7 +441,7 @@ impl Optimistic {
     }
 
     pub(super) fn attempts(&mut self) -> impl Iterator<Item = &mut Attempt> {
-        self.own.iter_mut().map(|own| &mut own.attempt)
+        self.local.iter_mut().map(|local| &mut local.attempt)
     }
 
     /// The hot entities that nobody wrote, each with a worker whose visits had to be run. With a copy
@@ -419,13 +451,16 @@ impl Optimistic {
         entities: &'a Entities,
     ) -> impl Iterator<Item = (WorkerIndex, &'a EntityKey)> {
         let is_worth = |entity: &Entity| entity.visits >= HOT_VISITS && !entity.is_written();
-        let guests =
-            self.guests.iter().filter(move |guest| is_worth(&entities[guest.visit.entity]));
-        guests.map(|guest| (guest.from, entities.key(guest.visit.entity)))
+        let remote_visits = self
+            .remote_visits
+            .iter()
+            .filter(move |remote| is_worth(&entities[remote.visit.entity]));
+        remote_visits.map(|remote| (remote.from, entities.key(remote.visit.entity)))
     }
 
     pub(super) fn sample(&self, seed: u64, entities: &Entities) -> Vec<Sample> {
-        let visits = self.arena.visits.iter().chain(self.guests.iter().map(|guest| &guest.visit));
+        let visits =
+            self.arena.visits.iter().chain(self.remote_visits.iter().map(|remote| &remote.visit));
         let grouped = self.groups.counts().flat_map(|(entity, count)| repeat_n(entity, count));
         let sample = Sample::among(visits.map(|visit| visit.entity).chain(grouped), seed);
         sample.map(|entity| Sample(entities.key(entity).clone())).collect()
@@ -433,16 +468,16 @@ impl Optimistic {
 
     /// In a replay no transaction may pass one that has yet to finish.
     fn report_end(&self, cx: &mut Context) {
-        if cx.directions.is_replay() {
-            let attempts = self.own.iter().map(|own| &own.attempt);
+        if cx.directives.is_replay() {
+            let attempts = self.local.iter().map(|local| &local.attempt);
             let unfinished = attempts.filter(|it| it.must_finish && it.status == Status::Ready);
             let mut orders = unfinished.map(|attempt| attempt.transaction.order);
-            cx.post.facts.end = orders.next().filter(|order| *order < self.end());
+            cx.outbox.summary.end = orders.next().filter(|order| *order < self.end());
         }
     }
 
-    fn find(&mut self, order: Order) -> Option<&mut Own> {
-        let at = self.own.binary_search_by_key(&order, |own| own.visitor.order).ok()?;
-        Some(&mut self.own[at])
+    fn find(&mut self, order: Order) -> Option<&mut LocalTransaction> {
+        let at = self.local.binary_search_by_key(&order, |local| local.header.order).ok()?;
+        Some(&mut self.local[at])
     }
 }

@@ -6,20 +6,20 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::attempt::Lack;
-use super::budget::{Budget, Payer};
+use super::attempt::MissingInput;
+use super::budget::{Budget, BudgetKey};
 use super::copies::Copies;
 use super::entities::{Entities, EntityId, Writers};
 use super::failures::Failures;
 use super::groups::{Groups, Unpacked};
-use super::optimistic::{Arena, Guest, Own, Visit, Visitor, allowance};
-use super::policy::{HOT_VISITS, Setback};
+use super::optimistic::{Arena, LocalTransaction, RemoteVisit, Visit, VisitHeader, allowance};
+use super::policy::{DeferReason, HOT_VISITS};
 use super::{Message, Status};
 use crate::commit::Context;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, Order};
-use crate::run::{Checked, Manner, Run, Verdict, add_all};
+use crate::run::{Checked, Run, RunMode, Verdict, add_all};
 use crate::state::{State, Work};
 use crate::step::failure::{Cause, Failure};
 use crate::{Abort, FunctionId};
@@ -31,12 +31,12 @@ pub(super) struct Rules {
     /// The policy's strict functions are treated so.
     pub(super) is_strict: bool,
     /// A failure is late, so its function is to become strict.
-    pub(super) blames: bool,
+    pub(super) reports_late_failures: bool,
 }
 
 /// What a pass finds of one visit.
-enum Finding {
-    Stands,
+enum VisitResult {
+    Valid,
     Postponed,
     Aborts(Box<Abort>),
     Fails(Cause),
@@ -47,7 +47,7 @@ pub(super) struct Pass<'a, 'b> {
     entities: &'a mut Entities,
     groups: &'a mut Groups,
     /// The visits that have left their groups in this pass, and have yet to be checked.
-    unpacked: BTreeMap<(Order, EntityId), Guest>,
+    unpacked: BTreeMap<(Order, EntityId), RemoteVisit>,
     failures: &'a mut Failures,
     copies: &'a Copies,
     budget: Budget,
@@ -59,8 +59,8 @@ impl<'a, 'b> Pass<'a, 'b> {
     /// Says whether it has postponed anything.
     pub(super) fn make(
         rules: Rules,
-        own: &mut [Own],
-        guests: &mut Vec<Guest>,
+        local: &mut [LocalTransaction],
+        remote_visits: &mut Vec<RemoteVisit>,
         (entities, groups, arena, failures, copies): (
             &'a mut Entities,
             &'a mut Groups,
@@ -71,105 +71,112 @@ impl<'a, 'b> Pass<'a, 'b> {
         cx: &'a mut Context<'b>,
     ) -> bool {
         entities.begin_pass();
-        let budget = Budget::new(cx.runner.monitor.elapsed(), !cx.directions.is_replay());
+        let budget = Budget::new(cx.runner.monitor.elapsed(), !cx.directives.is_replay());
         let (mut unpacked, has_postponed) = (BTreeMap::new(), false);
         groups.begin_pass(entities, &mut unpack_into(&mut unpacked, arena));
         let mut pass =
             Self { rules, entities, groups, unpacked, failures, copies, budget, has_postponed, cx };
-        let (mut own, mut rest) = (own.iter_mut().peekable(), guests.iter_mut().peekable());
+        let (mut local, mut rest) =
+            (local.iter_mut().peekable(), remote_visits.iter_mut().peekable());
         let mut checked = Vec::new();
         loop {
-            let next_own = own.peek().map_or(Order::END, |own| own.visitor.order);
+            let next_own = local.peek().map_or(Order::END, |local| local.header.order);
             let first =
                 pass.unpacked.first_key_value().map_or(Order::END, |((order, _), _)| *order);
-            if let Some(guest) = rest.next_if(|guest| guest.visitor.order <= next_own.min(first)) {
-                pass.guest(guest, arena);
-            } else if let Some(own) = own.next_if(|_| next_own < first) {
-                pass.own(own, arena);
-            } else if let Some((_, mut guest)) = pass.unpacked.pop_first() {
-                pass.guest(&mut guest, arena);
-                checked.push(guest);
+            if let Some(remote) = rest.next_if(|remote| remote.header.order <= next_own.min(first))
+            {
+                pass.remote(remote, arena);
+            } else if let Some(local) = local.next_if(|_| next_own < first) {
+                pass.local(local, arena);
+            } else if let Some((_, mut remote)) = pass.unpacked.pop_first() {
+                pass.remote(&mut remote, arena);
+                checked.push(remote);
             } else {
                 break;
             }
         }
         if !checked.is_empty() {
-            checked.iter().for_each(|guest| pass.entities[guest.visit.entity].visits += 1);
-            guests.extend(checked);
-            guests.sort_by_key(|guest| guest.visitor.order);
+            checked.iter().for_each(|remote| pass.entities[remote.visit.entity].visits += 1);
+            remote_visits.extend(checked);
+            remote_visits.sort_by_key(|remote| remote.header.order);
         }
         pass.groups.end_pass(pass.entities, pass.failures);
         pass.has_postponed
     }
 
-    fn guest(&mut self, Guest { visitor, from, visit, abort }: &mut Guest, arena: &mut Arena) {
-        let against = self.failures.against(visitor.order, visitor.chain);
+    fn remote(
+        &mut self,
+        RemoteVisit { header, from, visit, abort }: &mut RemoteVisit,
+        arena: &mut Arena,
+    ) {
+        let against = self.failures.against(header.order, header.chain);
         if against > Some(Cause::Aborts) {
             return;
         }
-        let stood = visit.stood;
-        let cause = match (self.examine(visitor, visit, arena, true), &*abort) {
-            (Finding::Fails(cause), _) => cause,
-            (Finding::Stands | Finding::Postponed, None) => {
-                if against.is_none() && !visitor.aborted {
-                    self.apply(visitor.order, visit, Writers::Of(visitor.chain), arena);
+        let validated = visit.validated;
+        let cause = match (self.examine(header, visit, arena, true), &*abort) {
+            (VisitResult::Fails(cause), _) => cause,
+            (VisitResult::Valid | VisitResult::Postponed, None) => {
+                if against.is_none() && !header.aborted {
+                    self.apply(header.order, visit, Writers::Of(header.chain), arena);
                 }
                 return;
             }
-            (Finding::Stands, Some(_)) if visit.stood == stood => return,
-            (Finding::Aborts(found), Some(known)) if found == *known => return,
-            (Finding::Aborts(found), None) => {
-                let message = Message::Aborted(visitor.order, &found.code, &found.message);
-                self.cx.post.send(*from, &message);
+            (VisitResult::Valid, Some(_)) if visit.validated == validated => return,
+            (VisitResult::Aborts(found), Some(known)) if found == *known => return,
+            (VisitResult::Aborts(found), None) => {
+                let message = Message::Aborted(header.order, &found.code, &found.message);
+                self.cx.outbox.send(*from, &message);
                 *abort = Some(found);
                 Cause::Aborts
             }
             (_, Some(_)) => Cause::Conflict,
         };
-        self.announce(visitor, cause, visit.function);
+        self.announce(header, cause, visit.function);
     }
 
-    fn own(&mut self, own: &mut Own, arena: &mut Arena) {
-        if !matches!(own.attempt.status, Status::Finished(_)) {
+    fn local(&mut self, local: &mut LocalTransaction, arena: &mut Arena) {
+        if !matches!(local.attempt.status, Status::Finished(_)) {
             return;
         }
-        let Visitor { order, chain, .. } = own.visitor;
-        let against = match own.sent.is_empty() {
+        let VisitHeader { order, chain, .. } = local.header;
+        let against = match local.sent.is_empty() {
             true => (order >= self.failures.end).then_some(Cause::Conflict),
             false => self.failures.against(order, chain),
         };
         if let Some(cause) = against.filter(|cause| *cause > Cause::Aborts) {
-            return self.set_back(own, cause, arena);
+            return self.defer_or_shed(local, cause, arena);
         }
-        if against.is_some() && order.lane() == Lane::Retry && own.attempt.footprint.bytes() == 0 {
-            arena.add_footprint(own, self.entities);
+        if against.is_some() && order.lane() == Lane::Retry && local.attempt.footprint.bytes() == 0
+        {
+            arena.add_footprint(local, self.entities);
         }
         let mut inputs = Writers::None;
-        for at in own.visits.clone() {
-            let (mut visit, is_shared) = (arena.visits[at].clone(), !own.sent.is_empty());
-            let (function, finding) =
-                (visit.function, self.examine(&own.visitor, &mut visit, arena, is_shared));
+        for at in local.visits.clone() {
+            let (mut visit, is_shared) = (arena.visits[at].clone(), !local.sent.is_empty());
+            let (function, result) =
+                (visit.function, self.examine(&local.header, &mut visit, arena, is_shared));
             inputs = inputs.and(self.entities[visit.entity].writers);
-            arena.visits[at].stood = visit.stood;
-            let cause = match finding {
-                Finding::Stands | Finding::Postponed => continue,
-                Finding::Aborts(_) | Finding::Fails(Cause::Conflict) => {
-                    match self.rerun(own, function, against.is_some(), arena) {
+            arena.visits[at].validated = visit.validated;
+            let cause = match result {
+                VisitResult::Valid | VisitResult::Postponed => continue,
+                VisitResult::Aborts(_) | VisitResult::Fails(Cause::Conflict) => {
+                    match self.rerun(local, function, against.is_some(), arena) {
                         Ok(()) => break,
                         Err(cause) => cause,
                     }
                 }
-                Finding::Fails(cause) => cause,
+                VisitResult::Fails(cause) => cause,
             };
             if is_shared {
-                self.announce(&own.visitor, cause, function);
+                self.announce(&local.header, cause, function);
             }
-            return self.set_back(own, cause, arena);
+            return self.defer_or_shed(local, cause, arena);
         }
-        if matches!(own.attempt.status, Status::Finished(Ok(_))) {
+        if matches!(local.attempt.status, Status::Finished(Ok(_))) {
             // One that has visited nobody can change only if what it read does.
-            let writers = if own.sent.is_empty() { inputs } else { Writers::Of(chain) };
-            for at in own.visits.clone() {
+            let writers = if local.sent.is_empty() { inputs } else { Writers::Of(chain) };
+            for at in local.visits.clone() {
                 self.apply(order, &arena.visits[at].clone(), writers, arena);
             }
         }
@@ -179,82 +186,83 @@ impl<'a, 'b> Pass<'a, 'b> {
     /// has visits on other workers.
     fn examine(
         &mut self,
-        visitor: &Visitor,
+        header: &VisitHeader,
         visit: &mut Visit,
         arena: &Arena,
         is_shared: bool,
-    ) -> Finding {
-        self.groups.catch_up(visit.entity, visitor.order, self.entities, self.failures);
+    ) -> VisitResult {
+        self.groups.catch_up(visit.entity, header.order, self.entities, self.failures);
         let entity = &self.entities[visit.entity];
         let before = entity.current;
         let is_strict = || self.rules.is_strict && self.cx.policy.is_strict(visit.function);
-        if is_shared && entity.writers.expose(visitor.chain) && is_strict() {
-            return Finding::Fails(Cause::Exposed);
+        if is_shared && entity.writers.expose(header.chain) && is_strict() {
+            return VisitResult::Fails(Cause::Exposed);
         }
         if self.rules.postpones && entity.visits >= HOT_VISITS && !entity.is_root && !is_strict() {
-            (visit.stood, self.has_postponed) = (None, true);
-            return Finding::Postponed;
+            (visit.validated, self.has_postponed) = (None, true);
+            return VisitResult::Postponed;
         }
-        if visit.stood.is_some_and(|(stood_on, _)| stood_on == before) {
-            return Finding::Stands;
+        if visit.validated.is_some_and(|(validated_on, _)| validated_on == before) {
+            return VisitResult::Valid;
         }
         if visit.trace.is_empty() {
-            return Finding::Fails(Cause::Conflict);
+            return VisitResult::Fails(Cause::Conflict);
         }
         let (key, row) = (self.entities.key(visit.entity), self.entities.row(before));
         let Range { start, end } = visit.additions;
         if start < end
-            && row.small.len() >> visitor.allowance == 0
+            && row.small.len() >> header.allowance == 0
             && let Some(after) = add_all(row, &arena.additions[start as usize..end as usize])
         {
-            return self.stand(visit, after);
+            return self.mark_valid(visit, after);
         }
-        let payer = Payer { entity: key.hash(), function: visit.function, order: visitor.order };
-        if let Err(cause) = self.budget.admit(payer) {
-            return Finding::Fails(cause);
+        let budget_key =
+            BudgetKey { entity: key.hash(), function: visit.function, order: header.order };
+        if let Err(cause) = self.budget.admit(budget_key) {
+            return VisitResult::Fails(cause);
         }
-        let Context { runner, state, tally, .. } = &mut *self.cx;
+        let Context { runner, state, stats, .. } = &mut *self.cx;
         let trace = &arena.traces[visit.trace.clone()];
         let Checked { verdict, copy, size, output, .. } =
-            runner.check(key, visitor.request, trace, row);
-        self.budget.charge(payer, runner.monitor.elapsed(), output);
+            runner.check(key, header.request, trace, row);
+        self.budget.charge(budget_key, runner.monitor.elapsed(), output);
         state.charge(key.hash(), Work::Check);
-        tally.checks += 1;
+        stats.checks += 1;
         match verdict {
-            _ if size >> visitor.allowance > 0 => Finding::Fails(Cause::Conflict),
-            Verdict::Different => Finding::Fails(Cause::Conflict),
+            _ if size >> header.allowance > 0 => VisitResult::Fails(Cause::Conflict),
+            Verdict::Different => VisitResult::Fails(Cause::Conflict),
             Verdict::Aborted(abort) => {
-                visit.stood = Some((before, before));
-                Finding::Aborts(abort)
+                visit.validated = Some((before, before));
+                VisitResult::Aborts(abort)
             }
-            Verdict::Same => self.stand(visit, copy.row),
+            Verdict::Same => self.mark_valid(visit, copy.row),
         }
     }
 
     /// Notes that a visit stands on the current row, and leaves this one.
-    fn stand(&mut self, visit: &mut Visit, row: Row) -> Finding {
+    fn mark_valid(&mut self, visit: &mut Visit, row: Row) -> VisitResult {
         let before = self.entities[visit.entity].current;
         // Leaving the same row as last time spares the visits behind it.
-        let mut known = [before].into_iter().chain(visit.stood.map(|(_, after)| after));
+        let mut known = [before].into_iter().chain(visit.validated.map(|(_, after)| after));
         let after = known.find(|id| *self.entities.row(*id) == row);
-        visit.stood = Some((before, after.unwrap_or_else(|| self.entities.add(row))));
-        Finding::Stands
+        visit.validated = Some((before, after.unwrap_or_else(|| self.entities.add(row))));
+        VisitResult::Valid
     }
 
     /// Runs a whole transaction again. It goes on if it would send the same visits, or none.
     fn rerun(
         &mut self,
-        own: &mut Own,
+        local: &mut LocalTransaction,
         function: FunctionId,
         aborts_elsewhere: bool,
         arena: &mut Arena,
     ) -> Result<(), Cause> {
-        self.budget.admit(own.attempt.payer())?;
+        self.budget.admit(local.attempt.budget_key())?;
         let mut held = KeyMap::default();
-        for sent in arena.sent(own) {
+        for sent in arena.sent(local) {
             sent.copy.into_iter().for_each(|copy| _ = held.push(sent.key.to_key(), copy));
         }
-        let order = own.visitor.order;
+        let order = local.header.order;
         let view = &mut |key: &EntityKey, state: &State| match state.owns(key) {
             true => {
                 let entity = self.entities.open(key.as_ref(), state);
@@ -263,23 +271,23 @@ impl<'a, 'b> Pass<'a, 'b> {
             }
             false => held.get(key).map(|version| self.copies.row(*version).clone()),
         };
-        let mut run = own.attempt.run(Manner::Optimistic, view, &mut self.budget, self.cx);
+        let mut run = local.attempt.run(RunMode::Optimistic, view, &mut self.budget, self.cx);
         let state = &*self.cx.state;
         let is_local = run.touches.iter().all(|(key, _)| state.owns(key));
-        if run.outcome.is_none() || !(is_local || sends_the_same(own, &run, arena, state)) {
-            own.attempt.learn(run, None, &mut Lack::default(), self.cx);
+        if run.outcome.is_none() || !(is_local || sends_the_same(local, &run, arena, state)) {
+            local.attempt.learn(run, None, &mut MissingInput::default(), self.cx);
             return Err(Cause::Conflict);
         }
         if is_local {
-            if !own.sent.is_empty() {
-                self.announce(&own.visitor, Cause::Conflict, function);
+            if !local.sent.is_empty() {
+                self.announce(&local.header, Cause::Conflict, function);
             }
-            (own.sent, own.visitor.allowance) = (0..0, allowance(&run));
+            (local.sent, local.header.allowance) = (0..0, allowance(&run));
         }
-        own.visits = arena.file(&mut run, self.entities, self.cx.state);
+        local.visits = arena.file(&mut run, self.entities, self.cx.state);
         let outcome = self.cx.runner.discard(run).expect("it ran to its end");
         if is_local || !aborts_elsewhere {
-            own.attempt.status = Status::Finished(outcome);
+            local.attempt.status = Status::Finished(outcome);
         }
         Ok(())
     }
@@ -287,10 +295,10 @@ impl<'a, 'b> Pass<'a, 'b> {
     fn apply(&mut self, order: Order, visit: &Visit, writers: Writers, arena: &mut Arena) {
         let entity = &mut self.entities[visit.entity];
         // One that was postponed is taken for a write.
-        if visit.stood.is_none_or(|(before, after)| before != after) {
+        if visit.validated.is_none_or(|(before, after)| before != after) {
             entity.writers = entity.writers.and(writers);
         }
-        if let Some((before, after)) = visit.stood {
+        if let Some((before, after)) = visit.validated {
             assert_eq!(before, entity.current, "a visit took effect on a row that it had not seen");
             entity.current = after;
             if before != after {
@@ -300,45 +308,49 @@ impl<'a, 'b> Pass<'a, 'b> {
         }
     }
 
-    fn set_back(&mut self, own: &mut Own, cause: Cause, arena: &Arena) {
-        arena.add_footprint(own, self.entities);
-        let spreads = cause == Cause::Conflict && own.sent.is_empty();
-        let setback = if spreads { Setback::Spreads } else { Setback::Failed(cause) };
-        own.attempt.set_back(setback, self.cx);
+    fn defer_or_shed(&mut self, local: &mut LocalTransaction, cause: Cause, arena: &Arena) {
+        arena.add_footprint(local, self.entities);
+        let spreads = cause == Cause::Conflict && local.sent.is_empty();
+        let reason = if spreads { DeferReason::Spreads } else { DeferReason::Failed(cause) };
+        local.attempt.defer_or_shed(reason, self.cx);
     }
 
     fn announce(
         &mut self,
-        &Visitor { order, chain, .. }: &Visitor,
+        &VisitHeader { order, chain, .. }: &VisitHeader,
         cause: Cause,
         function: FunctionId,
     ) {
         let failure = Failure { order, chain, cause };
-        self.cx.post.facts.failures.push(failure);
+        self.cx.outbox.summary.failures.push(failure);
         if cause != Cause::Aborts {
             // Those behind it in its chain need then be neither checked nor announced.
             self.failures.note(failure);
         }
-        let blamed = &mut self.cx.post.facts.blamed;
-        if self.rules.blames && cause <= Cause::Conflict && !blamed.contains(&function) {
-            blamed.push(function);
+        let late_failures = &mut self.cx.outbox.summary.late_failures;
+        if self.rules.reports_late_failures
+            && cause <= Cause::Conflict
+            && !late_failures.contains(&function)
+        {
+            late_failures.push(function);
         }
     }
 }
 
 fn unpack_into(
-    guests: &mut BTreeMap<(Order, EntityId), Guest>,
+    remote_visits: &mut BTreeMap<(Order, EntityId), RemoteVisit>,
     arena: &mut Arena,
 ) -> impl FnMut(Unpacked) {
-    |Unpacked { entity, from, visitor, trace }| {
-        guests.insert((visitor.order, entity), Guest::new((from, visitor, trace), entity, arena));
+    |Unpacked { entity, from, header, trace }| {
+        remote_visits
+            .insert((header.order, entity), RemoteVisit::new((from, header, trace), entity, arena));
     }
 }
 
-fn sends_the_same(own: &Own, run: &Run, arena: &Arena, state: &State) -> bool {
+fn sends_the_same(local: &LocalTransaction, run: &Run, arena: &Arena, state: &State) -> bool {
     let remote = run.touches.iter().filter(|(key, _)| !state.owns(key));
     let visits = remote.map(|(key, touch)| (key.as_ref(), &touch.trace[..]));
-    run.aborted() == own.visitor.aborted
-        && allowance(run) >= own.visitor.allowance
-        && visits.eq(arena.sent(own).map(|sent| (sent.key, sent.trace)))
+    run.aborted() == local.header.aborted
+        && allowance(run) >= local.header.allowance
+        && visits.eq(arena.sent(local).map(|sent| (sent.key, sent.trace)))
 }

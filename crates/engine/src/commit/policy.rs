@@ -27,7 +27,7 @@ pub(super) const POPULAR_READERS: u32 = 2;
 /// for each further stall. Otherwise one whose keys change from epoch to epoch would never have them all.
 const MAX_STALLS: u32 = 2;
 /// A round cannot fetch what another share writes, so after so many stalls the lane is not divided.
-const MAX_STALLS_IN_A_SHARE: u32 = 4;
+const MAX_STALLS_IN_A_SUBLANE: u32 = 4;
 /// The epoch of a transaction in which it gets more rounds in any case, and how many.
 const LAST_USUAL_EPOCH: u32 = 4;
 const LAST_USUAL_ROUNDS: u32 = 1;
@@ -38,9 +38,9 @@ const MIN_FOLLOWING_EPOCHS: Epoch = 48;
 const MAX_FOLLOWING_EPOCHS: Epoch = 3072;
 const STAYING_EPOCHS: Epoch = 8;
 /// After so many, only one in as many new calls of a function fetches copies for a second look.
-const MAX_PEEKS_IN_VAIN: u64 = 16;
+const MAX_USELESS_PEEKS: u64 = 16;
 /// A call on trial may not guess, so each round finds it only one more entity.
-const TRIAL_ROUNDS: u32 = 32;
+const ISOLATED_RETRY_ROUNDS: u32 = 32;
 /// The most epochs that a transaction waits for a time budget before it is shed.
 const MAX_WAITS: u32 = 128;
 /// The same for the store: a second or more.
@@ -57,7 +57,7 @@ const REACH_FOR_HINTS: u32 = 16;
 
 /// Why a transaction does not finish in this epoch.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Setback {
+pub(super) enum DeferReason {
     /// It lacks copies, and had so many entities.
     Lacks {
         reach: u32,
@@ -81,7 +81,7 @@ pub(crate) struct Policy {
     /// By hash, the roots that the serial lane has had lately.
     followed: BTreeMap<u64, Following>,
     /// By function, how many second looks in a row have found nothing.
-    peeks_in_vain: BTreeMap<FunctionId, u64>,
+    useless_peeks: BTreeMap<FunctionId, u64>,
     /// Requests of which one run here took a whole time budget.
     slow: BTreeSet<RequestHash>,
     /// How many more transactions may wait for the store in this epoch.
@@ -113,7 +113,7 @@ impl Policy {
     }
 
     /// Makes strict the functions that have failed late, on any worker.
-    pub(super) fn blame(&mut self, functions: &[FunctionId]) {
+    pub(super) fn note_late_failures(&mut self, functions: &[FunctionId]) {
         for function in functions {
             let strictness = self.strict.entry(*function).or_default();
             if strictness.through < self.epoch {
@@ -152,51 +152,55 @@ impl Policy {
     /// Whether a transaction fetches what it lacks, to scout a second time in its epoch. Most new
     /// calls need only one look, but in the serial lane others would wait while it scouts.
     pub(super) fn peeks(&self, transaction: &Transaction, lane: Lane) -> bool {
-        let in_vain = self.peeks_in_vain.get(&transaction.function).copied().unwrap_or(0);
-        let may_gain = in_vain < MAX_PEEKS_IN_VAIN
-            || transaction.request.short().is_multiple_of(MAX_PEEKS_IN_VAIN);
+        let useless = self.useless_peeks.get(&transaction.function).copied().unwrap_or(0);
+        let may_gain = useless < MAX_USELESS_PEEKS
+            || transaction.request.short().is_multiple_of(MAX_USELESS_PEEKS);
         transaction.order.age() > 0 || (lane == Lane::Serial && may_gain)
     }
 
     /// `has_gained` says that the second look needed the result of an entity that the first had not.
     pub(super) fn note_peek(&mut self, function: FunctionId, has_gained: bool) {
-        let in_vain = self.peeks_in_vain.entry(function).or_default();
-        *in_vain = if has_gained { 0 } else { *in_vain + 1 };
+        let useless = self.useless_peeks.entry(function).or_default();
+        *useless = if has_gained { 0 } else { *useless + 1 };
     }
 
     /// Defers or sheds a transaction, and adds the setback to its record.
     pub(super) fn decide(
         &mut self,
         transaction: &mut Transaction,
-        setback: Setback,
+        reason: DeferReason,
         lent: &Lent,
     ) -> Status {
         let is_root_lent = lent.has_root_of(transaction);
-        let Transaction { order, function, ref root, ref mut record, .. } = *transaction;
+        let Transaction { order, function, ref root, ref mut history, .. } = *transaction;
         let (lane, is_strict) = (order.lane(), self.is_strict(function));
-        let is_serial = match setback {
-            Setback::Failed(Cause::Overloaded) => return Status::Shed,
-            Setback::Failed(Cause::Busy) if record.waits >= MAX_WAITS => return Status::Shed,
-            Setback::AwaitsStore if self.room_to_wait == 0 => return Status::Shed,
-            Setback::AwaitsStore if record.waits >= MAX_WAITS_FOR_STORE => return Status::Shed,
-            Setback::Failed(Cause::Busy) | Setback::AwaitsStore => {
-                self.room_to_wait -= u32::from(matches!(setback, Setback::AwaitsStore));
-                record.waits += 1;
+        let is_serial = match reason {
+            DeferReason::Failed(Cause::Overloaded) => return Status::Shed,
+            DeferReason::Failed(Cause::Busy) if history.waits >= MAX_WAITS => return Status::Shed,
+            DeferReason::AwaitsStore if self.room_to_wait == 0 => return Status::Shed,
+            DeferReason::AwaitsStore if history.waits >= MAX_WAITS_FOR_STORE => {
+                return Status::Shed;
+            }
+            DeferReason::Failed(Cause::Busy) | DeferReason::AwaitsStore => {
+                self.room_to_wait -= u32::from(matches!(reason, DeferReason::AwaitsStore));
+                history.waits += 1;
                 false
             }
-            Setback::TooLarge | Setback::Failed(Cause::TooLong) => true,
+            DeferReason::TooLarge | DeferReason::Failed(Cause::TooLong) => true,
             _ if is_root_lent => is_strict || !self.stays(root),
-            Setback::Lacks { reach } => {
-                record.stalls += u32::from(reach <= record.reach);
-                record.reach = record.reach.max(reach);
-                record.stalls >= MAX_STALLS
+            DeferReason::Lacks { reach } => {
+                history.stalls += u32::from(reach <= history.reach);
+                history.reach = history.reach.max(reach);
+                history.stalls >= MAX_STALLS
             }
-            Setback::Spreads => is_strict || order.age() >= MAX_STALLS,
-            Setback::Failed(Cause::Exposed) => true,
+            DeferReason::Spreads => is_strict || order.age() >= MAX_STALLS,
+            DeferReason::Failed(Cause::Exposed) => true,
             // Its chain has become shorter, which is progress.
-            Setback::Failed(Cause::Behind) => is_strict,
+            DeferReason::Failed(Cause::Behind) => is_strict,
             // A new call may only have lacked copies.
-            Setback::Failed(Cause::Aborts | Cause::Conflict) => is_strict || lane == Lane::Retry,
+            DeferReason::Failed(Cause::Aborts | Cause::Conflict) => {
+                is_strict || lane == Lane::Retry
+            }
         };
         defer(order, if is_serial || lane == Lane::Serial { Lane::Serial } else { Lane::Retry })
     }
@@ -230,18 +234,18 @@ pub(super) fn defer(order: Order, lane: Lane) -> Status {
 
 /// How often in one epoch the serial lane waits for copies that this transaction lacks.
 pub(super) fn extra_rounds(transaction: &Transaction, is_suspect: bool) -> u32 {
-    let earned = transaction.record.stalls.saturating_sub(MAX_STALLS - 1);
+    let earned = transaction.history.stalls.saturating_sub(MAX_STALLS - 1);
     match transaction.order.age() + 1 {
-        _ if is_suspect => earned.max(TRIAL_ROUNDS),
+        _ if is_suspect => earned.max(ISOLATED_RETRY_ROUNDS),
         LAST_USUAL_EPOCH => earned.max(LAST_USUAL_ROUNDS),
         _ => earned,
     }
 }
 
 pub(super) fn needs_whole_lane(transaction: &Transaction) -> bool {
-    transaction.record.stalls >= MAX_STALLS_IN_A_SHARE
+    transaction.history.stalls >= MAX_STALLS_IN_A_SUBLANE
 }
 
 pub(super) fn needs_hints(transaction: &Transaction) -> bool {
-    transaction.record.reach > REACH_FOR_HINTS
+    transaction.history.reach > REACH_FOR_HINTS
 }

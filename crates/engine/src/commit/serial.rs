@@ -1,4 +1,4 @@
-//! One worker's [share](crate::step::shares) of the serial lane: it runs its transactions one after
+//! One worker's [share](crate::step::sublanes) of the serial lane: it runs its transactions one after
 //! another, on copies, and sends the entities back. The lane comes first in the order, so what
 //! finishes here is final.
 //!
@@ -6,16 +6,16 @@
 //! earned it, or that a replay must finish, holds the lane while its copies are fetched. That is a
 //! *round*, and adds two steps to the epoch.
 
-use super::attempt::{Lack, Scratch, look_again};
+use super::attempt::{MissingInput, Scratch, dry_run_again};
 use super::budget::Budget;
 use super::copies::Copies;
-use super::policy::{self, Setback};
+use super::policy::{self, DeferReason};
 use super::{Attempt, Message, Status};
 use crate::commit::Context;
+use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
-use crate::model::need::Need;
 use crate::model::transaction::{Order, PackedTransaction};
-use crate::run::{Manner, Want};
+use crate::run::{CopyRequest, RunMode};
 use crate::state::State;
 
 #[derive(Default)]
@@ -33,7 +33,7 @@ pub(super) struct Serial {
 
 impl Serial {
     pub(super) fn enqueue(&mut self, packed: &PackedTransaction, cx: &Context) {
-        assert_eq!(cx.state.me, cx.directions.serial_worker_for(packed.order));
+        assert_eq!(cx.state.me, cx.directives.serial_worker_for(packed.order));
         self.queue.push(Attempt::new(packed, cx));
     }
 
@@ -53,9 +53,9 @@ impl Serial {
     }
 
     /// Scouts again for the transactions that have been sent more copies.
-    pub(super) fn look_again(&mut self, cx: &mut Context) {
+    pub(super) fn dry_run_again(&mut self, cx: &mut Context) {
         let view = &mut |key: &EntityKey, _: &State| self.copies.read(key);
-        look_again(self.done.iter_mut(), view, cx);
+        dry_run_again(self.done.iter_mut(), view, cx);
     }
 
     pub(super) fn step(&mut self, cx: &mut Context) {
@@ -66,44 +66,51 @@ impl Serial {
             self.round(cx);
             self.is_waiting = !self.queue.is_empty();
         }
-        cx.post.facts.serial_busy = !self.queue.is_empty();
+        cx.outbox.summary.serial_busy = !self.queue.is_empty();
         if self.queue.is_empty() {
             for (key, row) in self.copies.written() {
-                cx.post.send(cx.state.owner(key.hash()), &Message::Return(key.as_ref(), row));
+                cx.outbox.send(cx.state.owner(key.hash()), &Message::Return(key.as_ref(), row));
             }
         }
     }
 
     fn round(&mut self, cx: &mut Context) {
-        let budget = &mut Budget::new(cx.runner.monitor.elapsed(), !cx.directions.is_replay());
+        let budget = &mut Budget::new(cx.runner.monitor.elapsed(), !cx.directives.is_replay());
         let (scratch, asked) = (&mut Scratch::default(), &mut KeyMap::default());
         self.queue.sort_by_key(|attempt| attempt.transaction.order);
         let mut rest = std::mem::take(&mut self.queue).into_iter();
         for mut attempt in rest.by_ref() {
-            let Some(lack) = self.run(&mut attempt, scratch, budget, cx) else {
+            let Some(missing) = self.run(&mut attempt, scratch, budget, cx) else {
                 self.done.push(attempt);
                 continue;
             };
-            let setback = lack.setback(|key, need| self.copies.has(key.as_ref(), need));
-            let has_earned = !matches!(setback, Setback::AwaitsStore)
+            let reason = missing.reason(|key, extent| self.copies.has(key.as_ref(), extent));
+            let has_earned = !matches!(reason, DeferReason::AwaitsStore)
                 && self.rounds < policy::extra_rounds(&attempt.transaction, attempt.is_suspect);
             if attempt.must_finish || has_earned {
-                self.fetch(&attempt, lack.value.as_ref(), asked, cx);
+                self.fetch(&attempt, missing.value.as_ref(), asked, cx);
                 self.queue.push(attempt);
                 break;
             }
-            attempt.set_back(setback, cx);
+            attempt.defer_or_shed(reason, cx);
             self.done.push(attempt);
         }
         // Behind a long transaction, scouting again and again would find nothing new.
         let holder = self.queue.first().map(|attempt| attempt.transaction.order);
-        let scouts = std::mem::replace(&mut self.holder, holder) != holder || self.rounds < 4;
+        let dry_runs = std::mem::replace(&mut self.holder, holder) != holder || self.rounds < 4;
         for mut attempt in rest {
             let is_ready = attempt.status == Status::Ready && !attempt.is_suspect;
-            if scouts && is_ready && budget.has_room(attempt.payer()) {
+            if dry_runs && is_ready && budget.has_room(attempt.budget_key()) {
                 let view = &mut |key: &EntityKey, _: &State| self.copies.read(key);
                 attempt.footprint = Default::default();
-                attempt.scout(Manner::Exact, view, scratch, &mut Lack::default(), budget, cx);
+                attempt.dry_run(
+                    RunMode::Exact,
+                    view,
+                    scratch,
+                    &mut MissingInput::default(),
+                    budget,
+                    cx,
+                );
                 self.fetch(&attempt, None, asked, cx);
             }
             self.queue.push(attempt);
@@ -118,28 +125,28 @@ impl Serial {
         scratch: &mut Scratch,
         budget: &mut Budget,
         cx: &mut Context,
-    ) -> Option<Lack> {
+    ) -> Option<MissingInput> {
         let view = &mut |key: &EntityKey, _: &State| self.copies.read(key);
         if attempt.status != Status::Ready {
-            attempt.look_ahead(Manner::Exact, view, scratch, budget, cx);
+            attempt.dry_run_deferred(RunMode::Exact, view, scratch, budget, cx);
             return None;
         }
-        if let Err(cause) = budget.admit(attempt.payer()) {
-            attempt.set_back(Setback::Failed(cause), cx);
+        if let Err(cause) = budget.admit(attempt.budget_key()) {
+            attempt.defer_or_shed(DeferReason::Failed(cause), cx);
             return None;
         }
-        let run = match attempt.try_run(Manner::Exact, view, scratch, budget, cx) {
+        let run = match attempt.try_run(RunMode::Exact, view, scratch, budget, cx) {
             Ok(run) => run,
-            Err(lack) => return Some(lack),
+            Err(missing) => return Some(missing),
         };
         if run.writes().any(|(key, _)| !self.copies.may_write(key.as_ref())) {
-            let mut lack = Lack::default();
-            attempt.learn(run, Some(scratch), &mut lack, cx);
-            return Some(lack);
+            let mut missing = MissingInput::default();
+            attempt.learn(run, Some(scratch), &mut missing, cx);
+            return Some(missing);
         }
         run.writes().for_each(|(key, row)| self.copies.write(key, row.clone()));
         attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
-        cx.tally.serial += 1;
+        cx.stats.serial += 1;
         None
     }
 
@@ -148,20 +155,24 @@ impl Serial {
     fn fetch(
         &self,
         attempt: &Attempt,
-        again: Option<&(EntityKey, Need)>,
-        asked: &mut KeyMap<(Need, bool)>,
+        again: Option<&(EntityKey, CopyExtent)>,
+        asked: &mut KeyMap<(CopyExtent, bool)>,
         cx: &mut Context,
     ) {
-        let share = cx.directions.shares.of(attempt.transaction.order);
-        let lacking = attempt.wants().filter(|want| !self.copies.satisfies(*want));
-        let again =
-            again.map(|(key, need)| Want { key: key.as_ref(), need: *need, may_write: false });
-        for want @ Want { key, need, may_write } in lacking.chain(again) {
+        let sublane = cx.directives.sublanes.of(attempt.transaction.order);
+        let lacking =
+            attempt.copy_requests().filter(|copy_request| !self.copies.satisfies(*copy_request));
+        let again = again.map(|(key, extent)| CopyRequest {
+            key: key.as_ref(),
+            extent: *extent,
+            may_write: false,
+        });
+        for copy_request @ CopyRequest { key, extent, may_write } in lacking.chain(again) {
             let known = asked.find_ref(key).map(|at| asked[at]);
-            let both = known.map_or((need, may_write), |it| (it.0.max(need), it.1 | may_write));
+            let both = known.map_or((extent, may_write), |it| (it.0.max(extent), it.1 | may_write));
             if known != Some(both) {
                 asked.set(&key.to_key(), both);
-                cx.post.send(cx.state.owner(key.hash()), &Message::Fetch(share, want));
+                cx.outbox.send(cx.state.owner(key.hash()), &Message::Fetch(sublane, copy_request));
             }
         }
     }

@@ -9,27 +9,27 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::commit::Context;
-use crate::commit::{self, Attempt, Borrower, Commit, Demands, Loans, Policy, Status};
-use crate::epoch::admission::Fate;
+use crate::commit::{self, Attempt, Borrower, Commit, Loans, Policy, SerialFootprints, Status};
+use crate::epoch::dedup::Disposition;
 use crate::model::application::OUT_OF_STACK;
 use crate::model::encoding::append;
+use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
-use crate::model::need::Need;
 use crate::model::transaction::{Lane, Order, Transaction};
-use crate::run::{Footprint, Want};
+use crate::run::{CopyRequest, Footprint};
+use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::plan::{Exception, Hints};
-use crate::step::post::{Post, likely_messages, messages};
-use crate::step::shares::Shares;
-use crate::{Answer, Epoch, Facts, Outbox, Plan, Position, Tally};
+use crate::step::sublanes::Sublanes;
+use crate::{Answer, Epoch, EpochStats, Outbox, Plan, Position, StepSummary};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
     /// To the owner of the request's ID.
-    Fate(Order, #[serde(borrow)] Fate<'a>),
+    Disposition(Order, #[serde(borrow)] Disposition<'a>),
     /// To an entity's owner: the next epoch needs a copy, in the sender's lane for retries.
-    Fetch(KeyRef<'a>, Need),
+    Fetch(KeyRef<'a>, CopyExtent),
     /// The same, for the transaction that will have this place in the serial lane.
-    FetchFor(Order, Want<'a>),
+    FetchFor(Order, CopyRequest<'a>),
     /// To worker 0, which logs the plan.
     Exception(Order, Exception),
     Hints(Footprint),
@@ -38,20 +38,20 @@ pub(crate) enum Message<'a> {
 /// What the offers have brought to one worker.
 pub(crate) struct Closing<'a> {
     /// Of its admitted calls.
-    pub(crate) fates: Vec<(Order, Fate<'a>)>,
+    pub(crate) dispositions: Vec<(Order, Disposition<'a>)>,
     pub(crate) loans: Loans,
-    pub(crate) shares: Shares,
+    pub(crate) sublanes: Sublanes,
     /// Complete only on worker 0.
     pub(crate) plan: Plan,
 }
 
 /// Offers this worker's part of the outcome.
 pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
-    let (mut post, mut encoded) = (Post::new(cx.state.placement.workers), Vec::new());
+    let (mut outbox, mut encoded) = (OutboxBuilder::new(cx.state.placement.workers), Vec::new());
     let rows = commit.rows().map(|(key, old, new)| new.digest(old, key.hash()));
-    post.facts.digest = rows.fold(0, u64::wrapping_add);
-    let (is_free, mut has_room) = (!cx.directions.is_replay(), Policy::room());
-    let mut demands = Demands::default();
+    outbox.summary.digest = rows.fold(0, u64::wrapping_add);
+    let (is_free, mut has_room) = (!cx.directives.is_replay(), Policy::room());
+    let mut serial_footprints = SerialFootprints::default();
     for attempt in commit.attempts() {
         if is_free
             && matches!(attempt.status, Status::Deferred(_))
@@ -59,98 +59,109 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
         {
             attempt.status = Status::Shed;
         }
-        let Transaction { order, request, record, .. } = attempt.transaction;
-        let fate = match (answer(epoch, attempt), &attempt.status) {
+        let Transaction { order, request, history, .. } = attempt.transaction;
+        let disposition = match (answer(epoch, attempt), &attempt.status) {
             (Some(answer), _) => {
                 encoded.clear();
                 append(&mut encoded, &answer);
-                let facts = &mut post.facts;
-                facts.digest =
-                    facts.digest.wrapping_add(xxh3_64_with_seed(&encoded, request.short()));
-                facts.finished += 1;
-                facts.most_epochs = facts.most_epochs.max(order.age() + 1);
-                Fate::Finished(&encoded)
+                let summary = &mut outbox.summary;
+                summary.digest =
+                    summary.digest.wrapping_add(xxh3_64_with_seed(&encoded, request.short()));
+                summary.finished += 1;
+                summary.max_epochs = summary.max_epochs.max(order.age() + 1);
+                Disposition::Finished(&encoded)
             }
             (None, &Status::Deferred(lane)) => {
-                post.facts.carried += 1;
-                Fate::Deferred(lane, record)
+                outbox.summary.deferred += 1;
+                Disposition::Deferred(lane, history)
             }
-            (None, _) => Fate::Shed,
+            (None, _) => Disposition::Shed,
         };
-        post.send(cx.state.owner(request.short()), &Message::Fate(order, fate));
+        outbox.send(cx.state.owner(request.short()), &Message::Disposition(order, disposition));
         if let Some(lane) = attempt.wanted_in() {
-            ask_for_copies(attempt, lane, &mut post, cx);
+            ask_for_copies(attempt, lane, &mut outbox, cx);
             if lane == Lane::Serial {
-                demands.push(attempt);
+                serial_footprints.push(attempt);
             }
         }
         if let Some(footprint) = attempt.hints() {
-            post.send(0, &Message::Hints(footprint.clone()));
+            outbox.send(0, &Message::Hints(footprint.clone()));
         }
         if let Some(exception) = exception(&attempt.status) {
-            post.send(0, &Message::Exception(order, exception));
+            outbox.send(0, &Message::Exception(order, exception));
         }
     }
-    for (key, need) in commit.popular() {
-        post.send(cx.state.owner(key.hash()), &Message::Fetch(key, need));
+    for (key, extent) in commit.popular() {
+        outbox.send(cx.state.owner(key.hash()), &Message::Fetch(key, extent));
     }
-    post.facts.demands.extend(demands.finish());
-    let Outbox { parcels, facts } = post.finish();
-    for (to, parcel) in (0..).zip(parcels).filter(|(_, parcel)| !parcel.is_empty()) {
-        commit::send_offer(to, &parcel, cx.post);
+    outbox.summary.serial_footprints.extend(serial_footprints.finish());
+    let Outbox { message_batches, summary } = outbox.finish();
+    for (to, message_batch) in
+        (0..).zip(message_batches).filter(|(_, message_batch)| !message_batch.is_empty())
+    {
+        commit::send_offer(to, &message_batch, cx.outbox);
     }
-    cx.post.facts.merge(&facts);
+    cx.outbox.summary.merge(&summary);
 }
 
-fn ask_for_copies(attempt: &Attempt, lane: Lane, post: &mut Post, cx: &Context) {
-    for want @ Want { key, need, .. } in attempt.wants() {
+fn ask_for_copies(attempt: &Attempt, lane: Lane, outbox: &mut OutboxBuilder, cx: &Context) {
+    for copy_request @ CopyRequest { key, extent, .. } in attempt.copy_requests() {
         let owner = cx.state.owner(key.hash());
         if lane == Lane::Serial {
-            post.send(owner, &Message::FetchFor(attempt.transaction.order.deferred(lane), want));
-        } else if owner != cx.state.me || need > Need::Row {
+            outbox.send(
+                owner,
+                &Message::FetchFor(attempt.transaction.order.deferred(lane), copy_request),
+            );
+        } else if owner != cx.state.me || extent > CopyExtent::Row {
             // Asking itself for a large value has a worker fetch it, if it is only in the store.
-            post.send(owner, &Message::Fetch(key, need));
+            outbox.send(owner, &Message::Fetch(key, extent));
         }
     }
 }
 
 /// Reads the last step's offers. `cancelled` are the calls that were not admitted.
-pub(crate) fn receive<'a>(offers: &'a [Bytes], facts: &Facts, cancelled: &[Order]) -> Closing<'a> {
-    let shares = Shares::divide(&facts.demands, facts.quiet);
-    let mut fates = Vec::with_capacity(likely_messages(offers));
+pub(crate) fn receive<'a>(
+    offers: &'a [Bytes],
+    summary: &StepSummary,
+    cancelled: &[Order],
+) -> Closing<'a> {
+    let sublanes = Sublanes::divide(&summary.serial_footprints, summary.quiet);
+    let mut dispositions = Vec::with_capacity(likely_messages(offers));
     let mut exceptions = Vec::from_iter(cancelled.iter().map(|order| (*order, Exception::Dropped)));
     let (mut loans, mut hints) = (Loans::default(), Hints::default());
     for (from, message) in messages(offers) {
         match message {
-            Message::Fate(order, fate) => fates.push((order, fate)),
-            Message::Fetch(key, need) => {
-                loans.ask(Borrower::Retry(from), Want::to_write(key, need))
+            Message::Disposition(order, disposition) => dispositions.push((order, disposition)),
+            Message::Fetch(key, extent) => {
+                loans.ask(Borrower::Retry(from), CopyRequest::to_write(key, extent))
             }
-            Message::FetchFor(order, want) => loans.ask(Borrower::Serial(shares.of(order)), want),
+            Message::FetchFor(order, copy_request) => {
+                loans.ask(Borrower::Serial(sublanes.of(order)), copy_request)
+            }
             Message::Exception(order, exception) => exceptions.push((order, exception)),
             Message::Hints(footprint) => hints.add(&footprint),
         }
     }
-    Closing { fates, loans, shares, plan: Plan::encode(exceptions, &hints) }
+    Closing { dispositions, loans, sublanes, plan: Plan::encode(exceptions, &hints) }
 }
 
-pub(crate) fn count(commit: &mut Commit, tally: &mut Tally) {
+pub(crate) fn count(commit: &mut Commit, stats: &mut EpochStats) {
     for Attempt { transaction, status, .. } in commit.attempts() {
         let count = match status {
-            Status::Finished(Ok(_)) => &mut tally.committed,
-            Status::Finished(Err(_)) | Status::SetAside | Status::OutOfStack => &mut tally.aborted,
+            Status::Finished(Ok(_)) => &mut stats.committed,
+            Status::Finished(Err(_)) | Status::SetAside | Status::OutOfStack => &mut stats.aborted,
             Status::Shed => {
-                tally.shed += 1;
+                stats.shed += 1;
                 continue;
             }
             _ => continue,
         };
         *count += 1;
-        let cost = tally.cost(transaction.function);
+        let cost = stats.cost(transaction.function);
         cost.finished += 1;
         cost.deferrals = cost.deferrals.saturating_add(transaction.order.age());
-        let last = tally.epochs_to_finish.len() - 1;
-        tally.epochs_to_finish[last.min(transaction.order.age() as usize)] += 1;
+        let last = stats.epochs_to_finish.len() - 1;
+        stats.epochs_to_finish[last.min(transaction.order.age() as usize)] += 1;
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A shard's reader sends each call to the owner of its ID and to the owner of its root at once. So
 //! a call runs before it is known to be new, and is cancelled if it was not: see
-//! [`admission`](crate::epoch::admission). Deferred calls come from the owners of their IDs, and the copies
+//! [`dedup`](crate::epoch::dedup). Deferred calls come from the owners of their IDs, and the copies
 //! that they need from the owners of those entities.
 
 use bytes::Bytes;
@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::commit::Context;
 use crate::commit::{Copy, Loans};
 use crate::model::request::CheckedCall;
-use crate::model::transaction::{Lane, Order, PackedTransaction, Record, Slot};
-use crate::step::post::{likely_messages, messages};
+use crate::model::transaction::{DeferralHistory, Lane, Order, PackedTransaction, Slot};
+use crate::step::outbox::{likely_messages, messages};
 use crate::{Action, Batch, Refusal, Refusals, Request, RequestHash};
 
 /// A request on its way to the owner of its ID.
@@ -53,12 +53,12 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
             let hash = RequestHash::of(&cx.state.secret, id);
             let refusal = refusals.get(&(shard, slot as usize / 256)).copied();
             if let (Action::Run(call), None) = (action, refusal) {
-                send_call(Order::new(slot), hash, Record::default(), call.into(), cx);
+                send_call(Order::new(slot), hash, DeferralHistory::default(), call.into(), cx);
             }
             // A check goes last, so that it finds a first attempt that is in the same epoch.
             let slot = if matches!(action, Action::CheckId(_)) { Slot::MAX } else { slot };
             let arrival = Arrival { slot, gateway, hash, refusal, request };
-            cx.post.send(cx.state.owner(hash.short()), &Message::Arrival(arrival));
+            cx.outbox.send(cx.state.owner(hash.short()), &Message::Arrival(arrival));
         }
     }
 }
@@ -67,31 +67,31 @@ pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx:
 pub(crate) fn send_call(
     order: Order,
     request: RequestHash,
-    record: Record,
+    history: DeferralHistory,
     CheckedCall { entity, key, function, arguments }: CheckedCall,
     cx: &mut Context,
 ) {
     let function = cx.runner.catalog.find(entity, function);
     let key = cx.runner.catalog.entity(function, key);
     let runner = match order.lane() {
-        Lane::Serial => cx.directions.serial_worker_for(order),
+        Lane::Serial => cx.directives.serial_worker_for(order),
         Lane::Retry | Lane::New => cx.state.owner(key.hash()),
     };
     let packed =
-        PackedTransaction { order, request, record, root: key.as_ref(), function, arguments };
-    cx.post.send(runner, &Message::Transaction(packed));
+        PackedTransaction { order, request, history, root: key.as_ref(), function, arguments };
+    cx.outbox.send(runner, &Message::Transaction(packed));
 }
 
 /// Sends the copies that the last epoch asked for.
 pub(crate) fn send_copies(loans: Loans, cx: &mut Context) {
-    loans.lend(cx, |cx, to, copy| cx.post.send(to, &Message::Copy(copy)));
+    loans.lend(cx, |cx, to, copy| cx.outbox.send(to, &Message::Copy(copy)));
 }
 
-pub(crate) fn receive(parcels: &[Bytes]) -> Dispatched<'_> {
-    let calls = likely_messages(parcels) / 2;
+pub(crate) fn receive(message_batches: &[Bytes]) -> Dispatched<'_> {
+    let calls = likely_messages(message_batches) / 2;
     let (mut arrivals, mut transactions) = (Vec::with_capacity(calls), Vec::with_capacity(calls));
     let mut copies = Vec::new();
-    for (_, message) in messages(parcels) {
+    for (_, message) in messages(message_batches) {
         match message {
             Message::Arrival(arrival) => arrivals.push(arrival),
             Message::Transaction(packed) => transactions.push(packed),

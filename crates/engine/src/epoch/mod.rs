@@ -1,7 +1,7 @@
 //! The beginning and the end of an epoch: calls go to their owners, IDs are checked, and outcomes
 //! go back to the IDs. [`commit`](crate::commit) does everything in between.
 
-pub(crate) mod admission;
 pub(crate) mod closing;
+pub(crate) mod dedup;
 pub(crate) mod dispatch;
-pub(crate) mod recall;
+pub(crate) mod reply_lookup;

@@ -6,9 +6,9 @@ pub const ENTITY: u8 = b'e';
 /// Each has a block of its own in the store, so that an index lists every key.
 pub const FIELD: u8 = b'f';
 /// Followed by the same. The value is the summary of that large field.
-pub const SUMMARY: u8 = b'h';
+pub const VALUE_ID: u8 = b'h';
 /// The value is all the carried transactions. It is one entry, which each write replaces.
-pub const CARRIED: u8 = b'p';
+pub const DEFERRED: u8 = b'p';
 /// Followed by a request ID. The value is its call's fingerprint and its answer.
 /// It is written once, and never deleted.
 pub const REPLY: u8 = b'r';

@@ -60,14 +60,14 @@ pub struct Running {
     /// It has been accused, so it runs alone, on validated state.
     pub suspect: bool,
     /// It is a suspect outside a replay, so it can still be set aside.
-    pub on_trial: bool,
+    pub is_isolated_retry: bool,
 }
 
 /// What the control log has decided about a request that hung or killed a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ruling {
+pub enum QuarantineDecision {
     /// Run it only on validated state, on this worker.
-    Trial(WorkerIndex),
+    IsolatedRetry(WorkerIndex),
     /// Abort it without running it.
     SetAside,
 }
@@ -75,25 +75,26 @@ pub enum Ruling {
 /// What one worker holds back from a new epoch, so that others commit between bad calls. Workers
 /// need not agree on it, since what it leads to is in the epoch's plan.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Caution {
+pub struct CoolDown {
     /// Suspects are carried, not tried.
-    pub adjourns: bool,
+    pub postpones_retries: bool,
     /// Calls of these functions draw lots. `None` stands for every function.
-    pub doubted: Vec<Option<FunctionId>>,
+    pub shed_functions: Vec<Option<FunctionId>>,
     /// One in two to the power of this wins. The rest are shed, unless they are suspects.
-    pub odds: u32,
+    pub shed_exponent: u32,
     /// While it stays the same, so does each request's lot, however often that is sent.
     pub seed: u64,
 }
 
-impl Caution {
+impl CoolDown {
     pub(crate) fn sheds(&self, request: RequestHash, function: FunctionId) -> bool {
-        self.doubted.iter().any(|doubted| doubted.is_none_or(|doubted| doubted == function))
-            && self.loses_lot(request)
+        self.shed_functions.iter().any(|shed_functions| {
+            shed_functions.is_none_or(|shed_functions| shed_functions == function)
+        }) && self.is_sampled_out(request)
     }
 
-    pub fn loses_lot(&self, request: RequestHash) -> bool {
-        xxh3_64_with_seed(&request.0.to_le_bytes(), self.seed).leading_zeros() < self.odds
+    pub fn is_sampled_out(&self, request: RequestHash) -> bool {
+        xxh3_64_with_seed(&request.0.to_le_bytes(), self.seed).leading_zeros() < self.shed_exponent
     }
 }
 

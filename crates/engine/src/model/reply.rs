@@ -79,7 +79,7 @@ pub struct Reply<'a> {
 impl<'a> Reply<'a> {
     /// Answers no request. A worker repeats it while it has no room for its partitions, and so no
     /// epoch can run.
-    pub const CRAMPED: Self = Self { ticket: u64::MAX, answer: Answer::ShortOfMemory };
+    pub const OUT_OF_MEMORY: Self = Self { ticket: u64::MAX, answer: Answer::ShortOfMemory };
 
     pub fn write(&self, replies: &mut Vec<u8>) {
         postcard::to_io(self, replies).expect("a vector takes any write");

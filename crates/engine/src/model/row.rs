@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::FieldId;
-use crate::model::large::{Large, Summary};
+use crate::model::large::{Large, ValueId};
 
 /// A longer value is kept beside the row and shared between its copies.
 const SMALL_BYTES: usize = u8::MAX as usize;
@@ -152,8 +152,8 @@ impl Row {
         let mut digest = (self.small != old.small).then(|| xxh3_64_with_seed(&self.small, seed));
         for (field, new) in self.large_changes(old) {
             let seed = digest.unwrap_or(seed) ^ u64::from(field.0);
-            let summary = new.map(Large::summary).map(Summary::encode).unwrap_or_default();
-            digest = Some(xxh3_64_with_seed(&summary, seed));
+            let value_id = new.map(Large::value_id).map(ValueId::encode).unwrap_or_default();
+            digest = Some(xxh3_64_with_seed(&value_id, seed));
         }
         digest.unwrap_or(0)
     }

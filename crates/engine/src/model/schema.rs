@@ -9,7 +9,7 @@
 //! - What is dropped stays stored, and is not read. While `note` is declared dropped, a new field
 //!   of that name is stored as `note'`, and so starts empty.
 //!
-//! Each checkpoint is announced with a [`SchemaHistory`](crate::SchemaHistory). That lets [`vet`](crate::run::vet) tell whose
+//! Each checkpoint is announced with a [`SchemaHistory`](crate::SchemaHistory). That lets [`check_schema`](crate::run::schema_check) tell whose
 //! data it finds, and refuse a version that would lose it or take it for something else.
 
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,7 @@ impl<T> Named<T> {
     }
 
     /// Which of `declared` reads the data that this one stored.
-    pub(crate) fn heir<'a>(&self, declared: &'a [Self]) -> Option<&'a Self> {
+    pub(crate) fn successor<'a>(&self, declared: &'a [Self]) -> Option<&'a Self> {
         let hash = FieldId::named(&self.stored);
         declared.iter().find(|new| new.is_live() && FieldId::named(&new.stored) == hash)
     }

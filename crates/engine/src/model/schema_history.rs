@@ -41,7 +41,7 @@ impl SchemaHistory {
 }
 
 fn merge<T: Clone>(recorded: &[Named<T>], declared: &[Named<T>]) -> Vec<Named<T>> {
-    let dropped = recorded.iter().filter(|old| old.heir(declared).is_none());
+    let dropped = recorded.iter().filter(|old| old.successor(declared).is_none());
     let dropped = dropped.filter(|old| old.is_dropped(declared));
     let live = declared.iter().filter(|new| new.is_live()).cloned();
     live.chain(dropped.map(|old| Named { claim: Claim::Dropped, ..old.clone() })).collect()

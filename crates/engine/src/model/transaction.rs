@@ -59,7 +59,7 @@ impl Order {
 
 /// How a deferred transaction has fared so far. It only steers the policy, and may be lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Record {
+pub(crate) struct DeferralHistory {
     /// The most entities that one of its runs has had.
     pub(crate) reach: u32,
     /// The epochs in which it lacked copies, and got no further than before.
@@ -72,7 +72,7 @@ pub(crate) struct Record {
 pub(crate) struct Transaction {
     pub(crate) order: Order,
     pub(crate) request: RequestHash,
-    pub(crate) record: Record,
+    pub(crate) history: DeferralHistory,
     pub(crate) root: EntityKey,
     pub(crate) function: FunctionId,
     arguments: Json,
@@ -90,9 +90,9 @@ impl Transaction {
     }
 
     pub(crate) fn pack(&self) -> PackedTransaction<'_> {
-        let Self { order, request, record, function, .. } = *self;
+        let Self { order, request, history, function, .. } = *self;
         let (root, arguments) = (self.root.as_ref(), &self.arguments[..]);
-        PackedTransaction { order, request, record, root, function, arguments }
+        PackedTransaction { order, request, history, root, function, arguments }
     }
 }
 
@@ -101,7 +101,7 @@ impl Transaction {
 pub(crate) struct PackedTransaction<'a> {
     pub(crate) order: Order,
     pub(crate) request: RequestHash,
-    pub(crate) record: Record,
+    pub(crate) history: DeferralHistory,
     #[serde(borrow)]
     pub(crate) root: KeyRef<'a>,
     pub(crate) function: FunctionId,
@@ -111,9 +111,9 @@ pub(crate) struct PackedTransaction<'a> {
 
 impl PackedTransaction<'_> {
     pub(crate) fn unpack(&self) -> Transaction {
-        let Self { order, request, record, root, function, arguments } = *self;
+        let Self { order, request, history, root, function, arguments } = *self;
         let (root, arguments) = (root.to_key(), Json::from_slice(arguments));
-        Transaction { order, request, record, root, function, arguments }
+        Transaction { order, request, history, root, function, arguments }
     }
 }
 

@@ -9,7 +9,7 @@ use crate::model::reply::SAME_ANSWER;
 use crate::{Answer, GatewayId, Reservation};
 
 /// Attempts with one ID beyond this many do not wait past their epoch. Their gateways ask again.
-pub(crate) const MOST_WAITERS: usize = 64;
+pub(crate) const MAX_WAITERS: usize = 64;
 /// A frame to a gateway ends with the reply that takes it past this size.
 const FRAME_BYTES: usize = 1 << 20;
 

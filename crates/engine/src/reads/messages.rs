@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::model::encoding::append;
+use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
-use crate::model::need::Need;
 use crate::model::row::PackedRow;
 use crate::model::transaction::PackedTransaction;
 use crate::{Epoch, GatewayId};
@@ -24,29 +24,29 @@ pub(super) enum Message<'a> {
         epoch: Epoch,
         #[serde(borrow)]
         key: KeyRef<'a>,
-        need: Need,
+        extent: CopyExtent,
     },
     /// The answer. It has no row if the owner no longer has that state.
-    Copy { read: ReadId, key: KeyRef<'a>, need: Need, row: Option<PackedRow<'a>> },
+    Copy { read: ReadId, key: KeyRef<'a>, extent: CopyExtent, row: Option<PackedRow<'a>> },
     /// A read that has been accused, to the worker that is to try it.
-    Trial { gateway: GatewayId, ticket: u64, transaction: PackedTransaction<'a> },
+    IsolatedRetry { gateway: GatewayId, ticket: u64, transaction: PackedTransaction<'a> },
 }
 
 /// Puts messages in front of a parcel, which stays as it is if there are none.
-pub(super) fn enclose(messages: &[u8], parcel: &mut Bytes) {
+pub(super) fn enclose(messages: &[u8], message_batch: &mut Bytes) {
     if !messages.is_empty() {
-        let mut both = Vec::with_capacity(16 + messages.len() + parcel.len());
+        let mut both = Vec::with_capacity(16 + messages.len() + message_batch.len());
         append(&mut both, &(MARKER, serde_bytes::Bytes::new(messages)));
-        both.extend_from_slice(parcel);
-        *parcel = both.into();
+        both.extend_from_slice(message_batch);
+        *message_batch = both.into();
     }
 }
 
-pub(super) fn extract(parcel: &mut Bytes) -> Option<Bytes> {
-    let enclosed = parcel.strip_prefix(&[MARKER])?;
+pub(super) fn extract(message_batch: &mut Bytes) -> Option<Bytes> {
+    let enclosed = message_batch.strip_prefix(&[MARKER])?;
     let (messages, rest): (&[u8], _) =
         postcard::take_from_bytes(enclosed).expect("bytes from another engine");
-    let messages = parcel.slice_ref(messages);
-    *parcel = parcel.slice_ref(rest);
+    let messages = message_batch.slice_ref(messages);
+    *message_batch = message_batch.slice_ref(rest);
     Some(messages)
 }

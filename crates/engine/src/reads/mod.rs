@@ -38,20 +38,20 @@ use self::messages::{Message, ReadId};
 use self::read::{Read, Snapshot, Step};
 pub use self::router::Router;
 use self::versions::Versions;
-use crate::commit::{Budget, Payer};
+use crate::commit::{Budget, BudgetKey};
 use crate::model::encoding::read_all;
+use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
-use crate::model::need::Need;
 use crate::model::request::{CheckedCall, split};
 use crate::model::row::Row;
-use crate::model::transaction::{Order, PackedTransaction, Record};
+use crate::model::transaction::{DeferralHistory, Order, PackedTransaction};
 use crate::model::waiter::{Answers, Waiter};
-use crate::run::{Guesses, Manner, Runner};
+use crate::run::{Guesses, RunMode, Runner};
 use crate::state::{State, WARMED_AT_ONCE, Work};
-use crate::step::directions::{Directions, ReadDirection};
+use crate::step::directives::{Directives, ReadDirective};
 use crate::step::failure::Cause;
+use crate::step::outbox::OutboxBuilder;
 pub(crate) use crate::step::pins::Pins;
-use crate::step::post::Post;
 use crate::{
     Answer, Batch, Epoch, GatewayId, Inbox, Outbox, Position, Refusal, RequestHash, Reservation,
     Secret, Stamp, WorkerIndex,
@@ -81,7 +81,7 @@ pub(crate) fn identify(
 /// One worker's reads, and what it does for those of the others.
 pub(crate) struct Reads {
     /// The state that the worker has now, and the rulings of the epoch that left it.
-    present: Option<(Snapshot, Directions)>,
+    present: Option<(Snapshot, Directives)>,
     /// Numbers the reads.
     next_id: ReadId,
     unfinished: BTreeMap<ReadId, Read>,
@@ -90,11 +90,11 @@ pub(crate) struct Reads {
     ready: Vec<ReadId>,
     postponed: Vec<ReadId>,
     /// Reads to send to the worker that is to try them.
-    trials: Vec<(WorkerIndex, Read)>,
+    isolated_retries: Vec<(WorkerIndex, Read)>,
     /// What other workers' reads have asked for, and has not been sent.
-    fetches: VecDeque<(WorkerIndex, ReadId, Epoch, EntityKey, Need)>,
+    fetches: VecDeque<(WorkerIndex, ReadId, Epoch, EntityKey, CopyExtent)>,
     /// The entities whose large values were asked for in this epoch, and in the last.
-    wanted: [KeyMap<Need>; 2],
+    wanted: [KeyMap<CopyExtent>; 2],
     versions: Versions,
     /// Of the whole cluster, as of the last step.
     pins: Pins,
@@ -124,7 +124,7 @@ impl Reads {
             held_bytes: 0,
             ready: Vec::new(),
             postponed: Vec::new(),
-            trials: Vec::new(),
+            isolated_retries: Vec::new(),
             fetches: VecDeque::new(),
             wanted: Default::default(),
             versions: Versions::default(),
@@ -143,7 +143,7 @@ impl Reads {
     }
 
     pub(crate) fn has_unfinished(&self) -> bool {
-        !self.unfinished.is_empty() || !self.trials.is_empty()
+        !self.unfinished.is_empty() || !self.isolated_retries.is_empty()
     }
 
     pub(crate) fn identify(&self, secret: &Secret, encoded_call: &[u8]) -> RequestHash {
@@ -151,7 +151,7 @@ impl Reads {
         identify(secret, self.version, time, encoded_call)
     }
 
-    pub(crate) fn wanted(&self) -> impl Iterator<Item = &(EntityKey, Need)> {
+    pub(crate) fn wanted(&self) -> impl Iterator<Item = &(EntityKey, CopyExtent)> {
         self.wanted[1].iter()
     }
 
@@ -196,8 +196,8 @@ impl Reads {
             postcard::from_bytes(call).expect("its request was decoded");
         let function = cx.runner.catalog.find(entity, function);
         let root = cx.runner.catalog.entity(function, key);
-        let (order, record, root) = (Order::END, Record::default(), root.as_ref());
-        self.adopt(waiter, PackedTransaction { order, request, record, root, function, arguments })
+        let (order, history, root) = (Order::END, DeferralHistory::default(), root.as_ref());
+        self.adopt(waiter, PackedTransaction { order, request, history, root, function, arguments })
     }
 
     fn adopt(&mut self, waiter: Waiter, packed: PackedTransaction) -> Read {
@@ -207,22 +207,24 @@ impl Reads {
 
     /// Runs a read once, if it may run now, and then answers it or keeps it.
     fn advance(&mut self, mut read: Read, cx: &mut Context) {
-        let (present, directions) = self.present.as_ref().expect("reads wait for a first epoch");
+        let (present, directives) = self.present.as_ref().expect("reads wait for a first epoch");
         let (present, transaction) = (*present, &read.transaction);
         let position = Position::after(present.epoch);
-        let manner = match directions.direct_read(transaction, cx.state.placement.workers) {
-            ReadDirection::Run => Manner::Exact,
-            ReadDirection::Trial(worker) if worker == cx.state.me => Manner::Careful,
-            ReadDirection::Trial(worker) => return self.trials.push((worker, read)),
-            ReadDirection::Wait => return self.postpone(read),
-            ReadDirection::Shed => return self.answer(read.waiter, &Answer::Shed),
-            ReadDirection::SetAside => {
+        let mode = match directives.for_read(transaction, cx.state.placement.workers) {
+            ReadDirective::Run => RunMode::Exact,
+            ReadDirective::IsolatedRetry(worker) if worker == cx.state.me => RunMode::NoGuessing,
+            ReadDirective::IsolatedRetry(worker) => {
+                return self.isolated_retries.push((worker, read));
+            }
+            ReadDirective::Wait => return self.postpone(read),
+            ReadDirective::Shed => return self.answer(read.waiter, &Answer::Shed),
+            ReadDirective::SetAside => {
                 return self.answer(read.waiter, &Answer::set_aside(position));
             }
         };
         let (entity, function) = (transaction.root.hash(), transaction.function);
-        let payer = Payer { entity, function, order: transaction.order };
-        match self.budget.admit(payer) {
+        let budget_key = BudgetKey { entity, function, order: transaction.order };
+        match self.budget.admit(budget_key) {
             Ok(()) => {}
             Err(Cause::Overloaded) => return self.answer(read.waiter, &Answer::Shed),
             Err(_) => return self.postpone(read),
@@ -230,13 +232,13 @@ impl Reads {
         let snapshot = read.snapshot.unwrap_or(present);
         let run = cx.runner.with(snapshot.stamp, &mut self.guesses, |runner| {
             read.run(
-                manner,
+                mode,
                 runner,
                 |key| self.versions.get(key, snapshot.epoch, present.epoch, cx.state),
                 cx.state,
             )
         });
-        self.budget.charge(payer, cx.runner.monitor.elapsed(), run.output);
+        self.budget.charge(budget_key, cx.runner.monitor.elapsed(), run.output);
         cx.state.charge(entity, Work::Check);
         let (position, writes) = (Position::after(snapshot.epoch), run.writes().next().is_some());
         let step = read.learn(&run, cx.store_is_late);
@@ -291,26 +293,26 @@ impl Reads {
 
     /// Takes the reads' part out of a step's inbox.
     pub(crate) fn receive(&mut self, inbox: &mut Inbox) {
-        self.pins = inbox.facts.pins;
-        for (from, parcel) in (0..).zip(&mut inbox.parcels) {
-            let Some(ours) = messages::extract(parcel) else { continue };
+        self.pins = inbox.summary.pins;
+        for (from, message_batch) in (0..).zip(&mut inbox.message_batches) {
+            let Some(ours) = messages::extract(message_batch) else { continue };
             read_all(&ours).for_each(|message| self.hear(from, message));
         }
     }
 
     fn hear(&mut self, from: WorkerIndex, message: Message) {
         match message {
-            Message::Fetch { read, epoch, key, need } => {
-                self.fetches.push_back((from, read, epoch, key.to_key(), need));
+            Message::Fetch { read, epoch, key, extent } => {
+                self.fetches.push_back((from, read, epoch, key.to_key(), extent));
             }
-            Message::Copy { read: id, key, need, row } => {
+            Message::Copy { read: id, key, extent, row } => {
                 let Some(mut read) = self.take(id) else { return };
-                if read.receive(key, need, row.map(|row| row.unpack())) {
+                if read.receive(key, extent, row.map(|row| row.unpack())) {
                     self.ready.push(id);
                 }
                 self.keep(read);
             }
-            Message::Trial { gateway, ticket, transaction } => {
+            Message::IsolatedRetry { gateway, ticket, transaction } => {
                 let read = self.adopt(Waiter { gateway, ticket, fingerprint: None }, transaction);
                 self.ready.push(read.id());
                 self.keep(read);
@@ -325,29 +327,31 @@ impl Reads {
         }
         self.resume(cx);
         let present = self.present.as_ref().expect("reads wait for a first epoch").0;
-        let mut post = Post::new(cx.state.placement.workers);
+        let mut builder = OutboxBuilder::new(cx.state.placement.workers);
         for read in self.unfinished.values_mut() {
-            read.fetch(present, |key, message| post.send(cx.state.owner(key.hash()), message));
-            outbox.facts.pins.merge(Pins::of(read.snapshot.map(|snapshot| snapshot.epoch)));
+            read.fetch(present, |key, message| builder.send(cx.state.owner(key.hash()), message));
+            outbox.summary.pins.merge(Pins::of(read.snapshot.map(|snapshot| snapshot.epoch)));
         }
-        for (worker, read) in self.trials.drain(..) {
+        for (worker, read) in self.isolated_retries.drain(..) {
             let Waiter { gateway, ticket, .. } = read.waiter;
-            post.send(
+            builder.send(
                 worker,
-                &Message::Trial { gateway, ticket, transaction: read.transaction.pack() },
+                &Message::IsolatedRetry { gateway, ticket, transaction: read.transaction.pack() },
             );
         }
         let mut sent = 0;
         while sent < MAX_SENT_BYTES
-            && let Some((to, read, epoch, key, need)) = self.fetches.pop_front()
+            && let Some((to, read, epoch, key, extent)) = self.fetches.pop_front()
         {
-            let row = self.lend(&key, need, epoch, present.epoch, cx.state);
-            sent += row.as_ref().map_or(0, |row| read::bytes(row, need));
-            let row = row.as_ref().map(|row| row.pack(|_, large| need.covers(large.bytes())));
-            post.send(to, &Message::Copy { read, key: key.as_ref(), need, row });
+            let row = self.lend(&key, extent, epoch, present.epoch, cx.state);
+            sent += row.as_ref().map_or(0, |row| read::bytes(row, extent));
+            let row = row.as_ref().map(|row| row.pack(|_, large| extent.covers(large.bytes())));
+            builder.send(to, &Message::Copy { read, key: key.as_ref(), extent, row });
         }
-        for (parcel, ours) in outbox.parcels.iter_mut().zip(post.finish().parcels) {
-            messages::enclose(&ours, parcel);
+        for (message_batch, ours) in
+            outbox.message_batches.iter_mut().zip(builder.finish().message_batches)
+        {
+            messages::enclose(&ours, message_batch);
         }
     }
 
@@ -356,18 +360,19 @@ impl Reads {
     fn lend(
         &mut self,
         key: &EntityKey,
-        need: Need,
+        extent: CopyExtent,
         epoch: Epoch,
         present: Epoch,
         state: &State,
     ) -> Option<Row> {
         let row = self.versions.get(key, epoch, present, state)?;
-        let mut needed = row.large_fields().iter().filter(|(_, large)| need.covers(large.bytes()));
+        let mut needed =
+            row.large_fields().iter().filter(|(_, large)| extent.covers(large.bytes()));
         if !needed.any(|(_, large)| large.value().is_none()) {
             return Some(row);
         }
-        let at = self.wanted[0].find_or_push(key, || need);
-        self.wanted[0][at] = need.max(self.wanted[0][at]);
+        let at = self.wanted[0].find_or_push(key, || extent);
+        self.wanted[0][at] = extent.max(self.wanted[0][at]);
         // The store has only what has not been overwritten.
         (row.large == state.read(key).large).then_some(row)
     }
@@ -386,10 +391,10 @@ impl Reads {
     pub(crate) fn close(
         &mut self,
         (epoch, stamp): (Epoch, Stamp),
-        directions: Directions,
+        directives: Directives,
         cx: &mut Context,
     ) -> (Vec<(GatewayId, Bytes)>, usize) {
-        self.present = Some((Snapshot { epoch, stamp }, directions));
+        self.present = Some((Snapshot { epoch, stamp }, directives));
         self.wanted[1] = std::mem::take(&mut self.wanted[0]);
         if !self.is_busy() {
             return (Vec::new(), 0);

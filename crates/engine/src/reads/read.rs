@@ -1,12 +1,12 @@
 //! One read, and the copies that it has gathered.
 
 use super::messages::{Message, ReadId};
+use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
-use crate::model::need::Need;
 use crate::model::row::Row;
 use crate::model::transaction::Transaction;
 use crate::model::waiter::Waiter;
-use crate::run::{Manner, Run, Runner};
+use crate::run::{Run, RunMode, Runner};
 use crate::state::State;
 use crate::{Epoch, Stamp, limits};
 
@@ -26,10 +26,10 @@ pub(super) struct Read {
     /// What it is pinned to, from the step in which it first asks for a copy.
     pub(super) snapshot: Option<Snapshot>,
     /// As of that snapshot, each with what was asked of it.
-    copies: KeyMap<(Row, Need)>,
+    copies: KeyMap<(Row, CopyExtent)>,
     copied_bytes: usize,
     /// The copies that it has yet to ask for, and how many are on their way.
-    wants: Vec<(EntityKey, Need)>,
+    wants: Vec<(EntityKey, CopyExtent)>,
     awaited: usize,
     /// Some owner no longer has its snapshot.
     is_lost: bool,
@@ -82,21 +82,21 @@ impl Read {
     /// `own` gives one of this worker's entities as of the snapshot, unless that is lost.
     pub(super) fn run(
         &mut self,
-        manner: Manner,
+        mode: RunMode,
         runner: &mut Runner,
         own: impl Fn(&EntityKey) -> Option<Row>,
         state: &State,
     ) -> Run {
         let Self { transaction, snapshot, copies, copied_bytes, is_lost, .. } = self;
-        runner.run(transaction, manner, manner == Manner::Careful, |key| {
+        runner.run(transaction, mode, mode == RunMode::NoGuessing, |key| {
             if let Some((row, _)) = copies.get(key) {
                 return Some(row.clone());
             }
             let row = state.owns(key).then(|| own(key))?;
             *is_lost |= row.is_none();
             if let Some(row) = row.as_ref().filter(|_| snapshot.is_some()) {
-                *copied_bytes += bytes(row, Need::Row);
-                copies.push(key.clone(), (row.clone(), Need::Row));
+                *copied_bytes += bytes(row, CopyExtent::Row);
+                copies.push(key.clone(), (row.clone(), CopyExtent::Row));
             }
             row
         })
@@ -111,9 +111,10 @@ impl Read {
         }
         let lacking =
             run.touches.iter().filter(|(_, touch)| touch.copy.is_none() || touch.lacks_value);
-        self.wants = lacking.map(|(key, touch)| (key.clone(), touch.need)).collect();
-        let was_sent =
-            |(key, need): &(EntityKey, Need)| self.copies.get(key).is_some_and(|it| it.1 >= *need);
+        self.wants = lacking.map(|(key, touch)| (key.clone(), touch.extent)).collect();
+        let was_sent = |(key, extent): &(EntityKey, CopyExtent)| {
+            self.copies.get(key).is_some_and(|it| it.1 >= *extent)
+        };
         let awaits_store = self.wants.iter().all(was_sent);
         if self.wants.is_empty() || awaits_store && (store_is_late || self.waits_too_long()) {
             return Step::Shed;
@@ -124,21 +125,22 @@ impl Read {
     /// Asks for what it wants, and pins it to the `present` state unless it is pinned.
     pub(super) fn fetch(&mut self, present: Snapshot, mut send: impl FnMut(&EntityKey, &Message)) {
         let read = self.id();
-        for (key, need) in std::mem::take(&mut self.wants) {
+        for (key, extent) in std::mem::take(&mut self.wants) {
             let epoch = self.snapshot.get_or_insert(present).epoch;
-            send(&key, &Message::Fetch { read, epoch, key: key.as_ref(), need });
+            send(&key, &Message::Fetch { read, epoch, key: key.as_ref(), extent });
             self.awaited += 1;
         }
     }
 
     /// Takes an owner's answer. Says whether that was the last.
-    pub(super) fn receive(&mut self, key: KeyRef, need: Need, row: Option<Row>) -> bool {
+    pub(super) fn receive(&mut self, key: KeyRef, extent: CopyExtent, row: Option<Row>) -> bool {
         self.is_lost |= row.is_none();
         if let Some(row) = row {
             let key = key.to_key();
-            self.copied_bytes += bytes(&row, need);
-            self.copied_bytes -= self.copies.get(&key).map_or(0, |(row, need)| bytes(row, *need));
-            self.copies.set(&key, (row, need));
+            self.copied_bytes += bytes(&row, extent);
+            self.copied_bytes -=
+                self.copies.get(&key).map_or(0, |(row, extent)| bytes(row, *extent));
+            self.copies.set(&key, (row, extent));
         }
         self.awaited -= 1;
         self.awaited == 0
@@ -146,7 +148,7 @@ impl Read {
 }
 
 /// The size of a copy, much as a transaction's limit counts it.
-pub(super) fn bytes(row: &Row, need: Need) -> usize {
+pub(super) fn bytes(row: &Row, extent: CopyExtent) -> usize {
     let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
-    limits::ENTITY_BYTES + row.small.len() + lengths.filter(|it| need.covers(*it)).sum::<usize>()
+    limits::ENTITY_BYTES + row.small.len() + lengths.filter(|it| extent.covers(*it)).sum::<usize>()
 }

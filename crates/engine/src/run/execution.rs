@@ -5,9 +5,9 @@ use super::decoded::Decoded;
 use super::entity::WorkingCopy;
 use super::trace::Event;
 use super::{Outcome, Runner, limits, too_large};
+use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::large::Large;
-use crate::model::need::Need;
 use crate::model::row::{Row, Value};
 use crate::model::transaction::Transaction;
 use crate::{
@@ -20,7 +20,7 @@ type Source<'a> = dyn FnMut(&EntityKey) -> Option<Row> + 'a;
 
 /// What a run does about an entity that its source lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Manner {
+pub(crate) enum RunMode {
     /// Assumes that a call whose result is not used returns without calling anything, and leaves a
     /// trace for the entity's owner to check. After any other call it goes on as an exact run does.
     Optimistic,
@@ -28,15 +28,15 @@ pub(crate) enum Manner {
     /// returns what it last returned, so a loop over many entities needs few runs.
     Exact,
     /// Stops, so that no code ever sees a state that a serial run would not show it.
-    Careful,
+    NoGuessing,
 }
 
 /// What a run did to one entity.
 #[derive(Debug, PartialEq)]
-pub(crate) struct Touch {
+pub(crate) struct TouchedEntity {
     /// As the run left it, or `None` if the source lacked it.
     pub(crate) copy: Option<WorkingCopy>,
-    pub(crate) need: Need,
+    pub(crate) extent: CopyExtent,
     /// It read a large value that the copy lacks.
     pub(crate) lacks_value: bool,
     /// A caller used one of its results.
@@ -61,7 +61,7 @@ impl PartialEq for Hint {
     }
 }
 
-impl Touch {
+impl TouchedEntity {
     /// Whether another run of its transaction would probably write it.
     pub(crate) fn may_write(&self) -> bool {
         self.has_writer.0 || self.written().is_some()
@@ -77,7 +77,7 @@ pub(crate) struct Run {
     /// `None` if it needs something that its source lacks, or is optimistic and too large.
     pub(crate) outcome: Option<Outcome>,
     /// The root comes first.
-    pub(crate) touches: KeyMap<Touch>,
+    pub(crate) touches: KeyMap<TouchedEntity>,
     /// What counts towards [`limits::TRANSACTION_BYTES`].
     pub(crate) size: usize,
     /// The bytes that it made, or wants to have fetched. Values that it only read are left out.
@@ -108,7 +108,7 @@ impl Run {
 /// The memory of runs that are over, which is still in the processor's cache for the next.
 #[derive(Default)]
 pub(super) struct Buffers {
-    touches: KeyMap<Touch>,
+    touches: KeyMap<TouchedEntity>,
     traces: Vec<(Vec<u8>, Accesses)>,
 }
 
@@ -128,7 +128,7 @@ impl Buffers {
 pub(super) fn run(
     runner: &mut Runner,
     transaction: &Transaction,
-    manner: Manner,
+    mode: RunMode,
     source: &mut Source,
 ) -> Run {
     let application = runner.application.clone();
@@ -137,7 +137,7 @@ pub(super) fn run(
         application: &*application,
         runner,
         source,
-        manner,
+        mode,
         request: transaction.request,
         run: Run { touches, ..Run::default() },
         current: 0,
@@ -162,7 +162,7 @@ struct Execution<'a, 'b> {
     application: &'a dyn Application,
     runner: &'a mut Runner,
     source: &'a mut Source<'b>,
-    manner: Manner,
+    mode: RunMode,
     request: RequestHash,
     run: Run,
     /// The entity whose function is running.
@@ -176,7 +176,7 @@ struct Execution<'a, 'b> {
 
 impl Execution<'_, '_> {
     fn record(&mut self, entity: usize, event: &Event) {
-        if self.manner == Manner::Optimistic && entity > 0 && self.stop.is_none() {
+        if self.mode == RunMode::Optimistic && entity > 0 && self.stop.is_none() {
             event.record(&mut self.run.touches[entity].trace);
         }
     }
@@ -200,9 +200,9 @@ impl Execution<'_, '_> {
     /// An optimistic run has not seen all of its transaction, so only another may abort it here.
     fn grow(&mut self, bytes: usize) -> Result<(), Stop> {
         self.run.size += bytes;
-        match self.manner {
+        match self.mode {
             _ if !self.run.is_too_large() => Ok(()),
-            Manner::Optimistic => Err(self.keep(Stop::Pending)),
+            RunMode::Optimistic => Err(self.keep(Stop::Pending)),
             _ => Err(self.keep(too_large("transaction", self.run.size))),
         }
     }
@@ -230,16 +230,16 @@ impl Execution<'_, '_> {
         let Invocation { function, arguments, result_used, .. } = invocation;
         self.calls += 1;
         self.produce(invocation.key.len() + arguments.len())?;
-        let (mut bytes, is_traced) = (0, self.manner == Manner::Optimistic && self.depth > 0);
+        let (mut bytes, is_traced) = (0, self.mode == RunMode::Optimistic && self.depth > 0);
         let callee = self.run.touches.find_or_push(key, || {
             let row = (self.source)(key);
             bytes = limits::ENTITY_BYTES + row.as_ref().map_or(0, |row| row.small.len());
             let (trace, mut accesses) = self.runner.buffers.traces.pop().unwrap_or_default();
             accesses.reset(is_traced);
             let copy = row.map(WorkingCopy::of);
-            Touch {
+            TouchedEntity {
                 copy,
-                need: Need::Row,
+                extent: CopyExtent::Row,
                 lacks_value: false,
                 is_read: false,
                 has_writer: Hint(false),
@@ -283,7 +283,7 @@ impl Execution<'_, '_> {
         invocation: Invocation,
         entry: &Event,
     ) -> Result<Json, Stop> {
-        if self.manner == Manner::Optimistic && !invocation.result_used {
+        if self.mode == RunMode::Optimistic && !invocation.result_used {
             self.record(callee, entry);
             self.record(callee, &Event::Return(&[]));
             self.run_blind(callee, invocation);
@@ -295,7 +295,7 @@ impl Execution<'_, '_> {
     /// Goes on without a call's result, only to learn what else the transaction will need.
     fn guess(&mut self, invocation: Invocation) -> Result<Json, Stop> {
         self.stop = Some(Stop::Pending);
-        if self.manner == Manner::Careful {
+        if self.mode == RunMode::NoGuessing {
             return Err(Stop::Pending);
         }
         if !invocation.result_used {
@@ -331,8 +331,8 @@ impl Scope for Execution<'_, '_> {
         if let Some(length) = self.copy().row.large(field).map(Large::bytes) {
             let bytes = self.copy().weigh(field);
             self.grow(bytes)?;
-            let need = &mut self.run.touches[self.current].need;
-            *need = Need::for_value(length).max(*need);
+            let extent = &mut self.run.touches[self.current].extent;
+            *extent = CopyExtent::for_value(length).max(*extent);
             if let Value::Elsewhere = self.copy().row.get(field) {
                 self.run.touches[self.current].lacks_value = true;
                 // Another worker's value will be copied. This worker's own only has to be waited for.
@@ -363,7 +363,7 @@ impl Scope for Execution<'_, '_> {
     }
 
     fn add(&mut self, field: IntegerField, amount: i64) -> bool {
-        let Touch { copy, accesses, .. } = &mut self.run.touches[self.current];
+        let TouchedEntity { copy, accesses, .. } = &mut self.run.touches[self.current];
         let copy = copy.as_mut().expect("a running entity");
         let is_added = accesses.known().is_some() && field.add(&mut copy.row, amount.into());
         if is_added {
@@ -375,7 +375,7 @@ impl Scope for Execution<'_, '_> {
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
         match &self.stop {
-            Some(Stop::Pending) if self.manner != Manner::Careful => {}
+            Some(Stop::Pending) if self.mode != RunMode::NoGuessing => {}
             Some(stop) => return Err(stop.clone()),
             None => self.record(self.current, &Event::Call(invocation)),
         }

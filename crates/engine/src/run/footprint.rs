@@ -4,20 +4,20 @@ use serde::{Deserialize, Serialize};
 
 use super::Run;
 use crate::model::encoding::{append, read_all};
+use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
-use crate::model::need::Need;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Want<'a> {
+pub(crate) struct CopyRequest<'a> {
     #[serde(borrow)]
     pub(crate) key: KeyRef<'a>,
-    pub(crate) need: Need,
+    pub(crate) extent: CopyExtent,
     pub(crate) may_write: bool,
 }
 
-impl<'a> Want<'a> {
-    pub(crate) fn to_write(key: KeyRef<'a>, need: Need) -> Self {
-        Self { key, need, may_write: true }
+impl<'a> CopyRequest<'a> {
+    pub(crate) fn to_write(key: KeyRef<'a>, extent: CopyExtent) -> Self {
+        Self { key, extent, may_write: true }
     }
 }
 
@@ -31,19 +31,19 @@ pub(crate) struct Footprint {
 }
 
 impl Footprint {
-    pub(crate) fn push(&mut self, Want { key, need, may_write }: Want) {
-        append(&mut self.entries, &(key, need));
+    pub(crate) fn push(&mut self, CopyRequest { key, extent, may_write }: CopyRequest) {
+        append(&mut self.entries, &(key, extent));
         self.may_write.push(may_write);
     }
 
     pub(crate) fn add(&mut self, run: &Run) {
         let mut known =
-            Vec::from_iter(self.iter().map(|it| (it.key.hash(), it.need, it.may_write)));
+            Vec::from_iter(self.iter().map(|it| (it.key.hash(), it.extent, it.may_write)));
         known.sort_unstable();
         for (key, touch) in run.touches.iter() {
-            let (need, may_write) = (touch.need, touch.may_write());
-            if known.binary_search(&(key.hash(), need, may_write)).is_err() {
-                self.push(Want { key: key.as_ref(), need, may_write });
+            let (extent, may_write) = (touch.extent, touch.may_write());
+            if known.binary_search(&(key.hash(), extent, may_write)).is_err() {
+                self.push(CopyRequest { key: key.as_ref(), extent, may_write });
             }
         }
     }
@@ -53,9 +53,9 @@ impl Footprint {
     }
 
     /// An entity may come more than once.
-    pub(crate) fn iter(&self) -> impl Iterator<Item = Want<'_>> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = CopyRequest<'_>> {
         let may_write = self.may_write.iter().copied().chain(std::iter::repeat(true));
         let entries = read_all(&self.entries).zip(may_write);
-        entries.map(|((key, need), may_write)| Want { key, need, may_write })
+        entries.map(|((key, extent), may_write)| CopyRequest { key, extent, may_write })
     }
 }

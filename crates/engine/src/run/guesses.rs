@@ -16,10 +16,10 @@ const MAX_BYTES: usize = 64 << 10;
 const FORGETTING: f32 = 1.0 / 64.0;
 
 /// By function.
-pub(crate) struct Guesses(Vec<Habits>);
+pub(crate) struct Guesses(Vec<FunctionHistory>);
 
 #[derive(Clone, Default)]
-struct Habits {
+struct FunctionHistory {
     result: Option<Json>,
     /// The calls of the longest transaction that has lately begun with it.
     calls: f32,
@@ -29,7 +29,7 @@ struct Habits {
 
 impl Guesses {
     pub(crate) fn new(functions: usize) -> Self {
-        Self(vec![Habits::default(); functions])
+        Self(vec![FunctionHistory::default(); functions])
     }
 
     pub(super) fn note_result(&mut self, function: FunctionId, result: &[u8]) {

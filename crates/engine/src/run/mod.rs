@@ -14,8 +14,8 @@ mod execution;
 mod footprint;
 mod guesses;
 pub(crate) mod sample;
+pub(crate) mod schema_check;
 mod trace;
-pub(crate) mod vet;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -26,8 +26,8 @@ pub(crate) use catalog::Catalog;
 pub(crate) use check::{Checked, Verdict};
 pub(crate) use decoded::DecodedFields;
 use execution::Buffers;
-pub(crate) use execution::{Manner, Run, Touch};
-pub(crate) use footprint::{Footprint, Want};
+pub(crate) use execution::{Run, RunMode, TouchedEntity};
+pub(crate) use footprint::{CopyRequest, Footprint};
 pub(crate) use guesses::Guesses;
 pub(crate) use trace::first_function;
 
@@ -132,16 +132,21 @@ impl Runner {
     pub(crate) fn run(
         &mut self,
         transaction: &Transaction,
-        manner: Manner,
-        on_trial: bool,
+        mode: RunMode,
+        is_isolated_retry: bool,
         mut source: impl FnMut(&EntityKey) -> Option<Row>,
     ) -> Run {
         let Transaction { request, function, .. } = *transaction;
-        let suspect = manner == Manner::Careful;
+        let suspect = mode == RunMode::NoGuessing;
         // A second run must find exactly what the first one found. A suspect's would be timed too.
         let mut found = (!suspect && self.repeats()).then(KeyMap::default);
-        self.monitor.enter(Running { request, function: Some(function), suspect, on_trial });
-        let run = execution::run(self, transaction, manner, &mut |key| {
+        self.monitor.enter(Running {
+            request,
+            function: Some(function),
+            suspect,
+            is_isolated_retry,
+        });
+        let run = execution::run(self, transaction, mode, &mut |key| {
             let row = source(key);
             found.iter_mut().for_each(|found| found.set(key, row.clone()));
             row
@@ -149,7 +154,7 @@ impl Runner {
         // A run without an outcome may have guessed, and the second would guess differently.
         if let Some(found) = found.filter(|_| run.outcome.is_some() && !run.is_out_of_stack()) {
             let second =
-                execution::run(self, transaction, manner, &mut |key| found.get(key)?.clone());
+                execution::run(self, transaction, mode, &mut |key| found.get(key)?.clone());
             if run != second && !second.is_out_of_stack() {
                 self.diverged(function);
             }
@@ -166,7 +171,12 @@ impl Runner {
         trace: &[u8],
         row: &Row,
     ) -> Checked {
-        self.monitor.enter(Running { request, function: None, suspect: false, on_trial: false });
+        self.monitor.enter(Running {
+            request,
+            function: None,
+            suspect: false,
+            is_isolated_retry: false,
+        });
         let checked = check::check(self, key, request, trace, row);
         if self.repeats() && !checked.is_out_of_stack {
             let second = check::check(self, key, request, trace, row);

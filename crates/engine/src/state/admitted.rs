@@ -3,20 +3,20 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::model::transaction::{Order, Record};
+use crate::model::transaction::{DeferralHistory, Order};
 use crate::model::waiter::{Fingerprint, Waiter};
 
 /// A call that has claimed its ID and has no final reply yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Admitted {
-    pub(crate) claim: Claim,
+    pub(crate) claim: IdClaim,
     /// The ID, and then the encoded [`Call`](crate::Call).
     #[serde(with = "serde_bytes")]
     pub(crate) bytes: Vec<u8>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Claim {
+pub(crate) struct IdClaim {
     pub(crate) order: Order,
     pub(crate) id_length: u32,
     pub(crate) fingerprint: Fingerprint,
@@ -24,5 +24,5 @@ pub(crate) struct Claim {
     #[serde(skip)]
     pub(crate) waiters: SmallVec<[Waiter; 1]>,
     #[serde(skip)]
-    pub(crate) record: Record,
+    pub(crate) history: DeferralHistory,
 }

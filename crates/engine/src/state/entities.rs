@@ -1,11 +1,11 @@
 //! The entities of one partition, in little more memory than their keys and fields take.
 //!
-//! A small entity is a [record](super::records) on a [shelf](super::shelf), which its hash picks.
+//! A small entity is a [record](super::records) on a [shelf](super::page), which its hash picks.
 //! That costs about eight bytes, and no allocation. Shelves are split one at a time, in turn, as the
 //! partition grows (linear hashing), so no write does more work than one shelf's, however big the
 //! partition is. They are never merged.
 //!
-//! An entity that is too big for a record, or has large fields, is kept [loose](super::loose).
+//! An entity that is too big for a record, or has large fields, is kept [loose](super::overflow).
 //! No entity is in both places.
 
 use std::hint::select_unpredictable;
@@ -13,35 +13,35 @@ use std::hint::select_unpredictable;
 use smallvec::SmallVec;
 
 use super::WARMED_AT_ONCE;
-use super::loose::{LargeTotal, Loose};
+use super::overflow::{LargeTotal, Overflow};
+use super::packed_page::PackedPage;
 use super::records::{Record, Records};
-use super::shelf::Shelf;
 use crate::Secret;
 use crate::model::key::EntityKey;
 use crate::model::prefetch::{prefetch, prefetch_entry};
 use crate::model::row::Row;
 
 /// The mean. A shelf that is about to be split has up to twice as much.
-const SHELF_BYTES: usize = 128 << 10;
+const PAGE_BYTES: usize = 128 << 10;
 
 pub(super) struct Entities {
     pub(super) secret: Secret,
     /// Never empty.
-    shelves: Vec<Shelf>,
-    shelved_bytes: usize,
-    loose: Loose,
-    /// Loaded, and not to be found by key until [`shelve`](Self::shelve) is called.
-    unshelved: Records,
+    pages: Vec<PackedPage>,
+    packed_bytes: usize,
+    overflow: Overflow,
+    /// Loaded, and not to be found by key until [`index_loaded`](Self::index_loaded) is called.
+    unindexed: Records,
 }
 
 impl Entities {
     pub(super) fn new(stagger: u32, secret: Secret) -> Self {
         Self {
             secret,
-            shelves: vec![Shelf::default()],
-            shelved_bytes: 0,
-            loose: Loose::new(stagger),
-            unshelved: Records::default(),
+            pages: vec![PackedPage::default()],
+            packed_bytes: 0,
+            overflow: Overflow::new(stagger),
+            unindexed: Records::default(),
         }
     }
 
@@ -52,37 +52,37 @@ impl Entities {
 
     /// The length of all keys and fields.
     pub(super) fn live_bytes(&self) -> usize {
-        self.shelved_bytes + self.loose.live_bytes() + self.unshelved.live_bytes()
+        self.packed_bytes + self.overflow.live_bytes() + self.unindexed.live_bytes()
     }
 
     pub(super) fn large_total(&self) -> LargeTotal {
-        self.loose.large
+        self.overflow.large
     }
 
     pub(super) fn read(&self, key: &EntityKey) -> Row {
-        match self.shelf(key.hash()).get(key.hash(), key.bytes()) {
+        match self.page(key.hash()).get(key.hash(), key.bytes()) {
             Some(small) => Row::of_small(small),
-            None => self.loose.read(key).unwrap_or_default(),
+            None => self.overflow.read(key).unwrap_or_default(),
         }
     }
 
     /// Returns false if the entity is known to have been written before in `generation`. A record
     /// has no room to tell.
     pub(super) fn write(&mut self, key: &EntityKey, row: &Row, generation: u32) -> bool {
-        let (hash, at) = (key.hash(), shelf_for(key.hash(), self.shelves.len()));
-        let shelf = &mut self.shelves[at];
-        self.shelved_bytes -= shelf.records().live_bytes();
+        let (hash, at) = (key.hash(), page_for(key.hash(), self.pages.len()));
+        let page = &mut self.pages[at];
+        self.packed_bytes -= page.records().live_bytes();
         let record = Record::new(key.bytes(), &row.small)
             .filter(|_| row.large.is_none() && !row.small.is_empty());
-        let first = if record.is_some_and(|record| shelf.put(&self.secret, hash, record)) {
-            self.loose.remove(key);
+        let first = if record.is_some_and(|record| page.put(&self.secret, hash, record)) {
+            self.overflow.remove(key);
             true
         } else {
-            shelf.remove(&self.secret, hash, key.bytes());
-            self.loose.write(key, row, generation)
+            page.remove(&self.secret, hash, key.bytes());
+            self.overflow.write(key, row, generation)
         };
-        self.shelved_bytes += shelf.records().live_bytes();
-        if self.shelved_bytes > self.shelves.len() * SHELF_BYTES {
+        self.packed_bytes += page.records().live_bytes();
+        if self.packed_bytes > self.pages.len() * PAGE_BYTES {
             self.split();
         }
         first
@@ -90,47 +90,47 @@ impl Entities {
 
     /// Removes an entity if that leaves no gap, as it will not for the one that moved last.
     pub(super) fn remove_if_last(&mut self, key: &EntityKey) {
-        if self.shelf(key.hash()).ends_with(key.hash(), key.bytes()) {
+        if self.page(key.hash()).ends_with(key.hash(), key.bytes()) {
             self.write(key, &Row::default(), 0);
         }
     }
 
     /// Adds an entity that is not here, as one of many. It only copies the bytes.
     pub(super) fn load(&mut self, key: &[u8], small: &[u8]) {
-        match Record::new(key, small).filter(|_| self.shelved_bytes == 0 && !small.is_empty()) {
-            Some(record) => _ = self.unshelved.push(record),
+        match Record::new(key, small).filter(|_| self.packed_bytes == 0 && !small.is_empty()) {
+            Some(record) => _ = self.unindexed.push(record),
             None => _ = self.write(&self.key(key), &Row::of_small(small), 0),
         }
     }
 
     /// Deals what was loaded out to as many shelves as it needs, and then indexes each of them once.
-    pub(super) fn shelve(&mut self) {
-        if self.unshelved.count() == 0 {
+    pub(super) fn index_loaded(&mut self) {
+        if self.unindexed.count() == 0 {
             return;
         }
-        assert_eq!(self.shelved_bytes, 0, "entities were written in the middle of a load");
-        let count = self.unshelved.live_bytes().div_ceil(SHELF_BYTES);
+        assert_eq!(self.packed_bytes, 0, "entities were written in the middle of a load");
+        let count = self.unindexed.live_bytes().div_ceil(PAGE_BYTES);
         let mut dealt = Vec::from_iter((0..count).map(|_| (Records::default(), Vec::new())));
-        std::mem::take(&mut self.unshelved).drain(|record| {
+        std::mem::take(&mut self.unindexed).drain(|record| {
             let hash = self.secret.hash(record.key);
-            let (records, hashes) = &mut dealt[shelf_for(hash, count)];
-            if Shelf::has_room(records) {
+            let (records, hashes) = &mut dealt[page_for(hash, count)];
+            if PackedPage::has_room(records) {
                 records.push(record);
                 hashes.push(hash);
             } else {
                 let (key, row) = (self.key(record.key), Row::of_small(record.small));
-                self.loose.write(&key, &row, 0);
+                self.overflow.write(&key, &row, 0);
             }
         });
-        self.shelved_bytes = dealt.iter().map(|(records, _)| records.live_bytes()).sum();
-        self.shelves =
-            dealt.into_iter().map(|(records, hashes)| Shelf::new(records, hashes)).collect();
+        self.packed_bytes = dealt.iter().map(|(records, _)| records.live_bytes()).sum();
+        self.pages =
+            dealt.into_iter().map(|(records, hashes)| PackedPage::new(records, hashes)).collect();
     }
 
     pub(super) fn rows(&self) -> impl Iterator<Item = (EntityKey, Row)> {
-        let records = self.shelves.iter().map(Shelf::records).chain([&self.unshelved]);
+        let records = self.pages.iter().map(PackedPage::records).chain([&self.unindexed]);
         let row = |(_, Record { key, small })| (self.key(key), Row::of_small(small));
-        records.flat_map(Records::iter).map(row).chain(self.loose.rows(self.secret))
+        records.flat_map(Records::iter).map(row).chain(self.overflow.rows(self.secret))
     }
 
     pub(super) fn fingerprint(&self) -> u64 {
@@ -138,23 +138,23 @@ impl Entities {
         digests.fold(0, u64::wrapping_add)
     }
 
-    fn shelf(&self, hash: u64) -> &Shelf {
-        &self.shelves[shelf_for(hash, self.shelves.len())]
+    fn page(&self, hash: u64) -> &PackedPage {
+        &self.pages[page_for(hash, self.pages.len())]
     }
 
     fn split(&mut self) {
-        let count = self.shelves.len() + 1;
-        let old = self.shelves.len() - count.next_power_of_two() / 2;
+        let count = self.pages.len() + 1;
+        let old = self.pages.len() - count.next_power_of_two() / 2;
         let mut halves: [(Records, Vec<u64>); 2] = Default::default();
-        std::mem::take(&mut self.shelves[old]).into_records().drain(|record| {
+        std::mem::take(&mut self.pages[old]).into_records().drain(|record| {
             let hash = self.secret.hash(record.key);
-            let (records, hashes) = &mut halves[usize::from(shelf_for(hash, count) != old)];
+            let (records, hashes) = &mut halves[usize::from(page_for(hash, count) != old)];
             records.push(record);
             hashes.push(hash);
         });
-        let [staying, moving] = halves.map(|(records, hashes)| Shelf::new(records, hashes));
-        self.shelves[old] = staying;
-        self.shelves.push(moving);
+        let [staying, moving] = halves.map(|(records, hashes)| PackedPage::new(records, hashes));
+        self.pages[old] = staying;
+        self.pages.push(moving);
     }
 }
 
@@ -162,26 +162,26 @@ impl Entities {
 /// one would go that is new or has changed in size. Finding one takes three dependent reads of memory;
 /// in loops this short, those of many entities overlap.
 pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Entities, u64)>, are_written: bool) {
-    let wanted = wanted.map(|(all, hash)| (all.shelf(hash), &all.loose, hash));
+    let wanted = wanted.map(|(all, hash)| (all.page(hash), &all.overflow, hash));
     let wanted = SmallVec::<[_; WARMED_AT_ONCE]>::from_iter(wanted.inspect(|it| prefetch(it.0)));
-    for (shelf, loose, hash) in &wanted {
-        shelf.prefetch(*hash);
-        loose.prefetch(*hash);
+    for (page, overflow, hash) in &wanted {
+        page.prefetch(*hash);
+        overflow.prefetch(*hash);
     }
-    for (shelf, loose, hash) in &wanted {
-        if let Some(bytes) = loose.locate(*hash).or_else(|| shelf.locate(*hash)) {
+    for (page, overflow, hash) in &wanted {
+        if let Some(bytes) = overflow.locate(*hash).or_else(|| page.locate(*hash)) {
             prefetch_entry(bytes.as_ptr());
         }
         if are_written {
-            shelf.records().prefetch_end();
+            page.records().prefetch_end();
         }
     }
 }
 
-fn shelf_for(hash: u64, shelves: usize) -> usize {
-    let span = shelves.next_power_of_two();
+fn page_for(hash: u64, pages: usize) -> usize {
+    let span = pages.next_power_of_two();
     let at = hash as usize & (span - 1);
-    select_unpredictable(at < shelves, at, at & !(span / 2))
+    select_unpredictable(at < pages, at, at & !(span / 2))
 }
 
 #[cfg(test)]
@@ -190,7 +190,7 @@ mod tests {
 
     use super::*;
     use crate::FieldId;
-    use crate::testing::Dice;
+    use crate::testing::SeededRng;
 
     fn assert_holds(entities: &Entities, model: &BTreeMap<Vec<u8>, Row>) {
         let rows = Vec::from_iter(entities.rows().map(|(key, row)| (key.bytes().to_vec(), row)));
@@ -204,7 +204,7 @@ mod tests {
     fn loaded(model: &BTreeMap<Vec<u8>, Row>) -> Entities {
         let mut entities = Entities::new(0, Secret::PUBLIC);
         model.iter().for_each(|(key, row)| entities.load(key, &row.small));
-        entities.shelve();
+        entities.index_loaded();
         for (key, row) in model.iter().filter(|(_, row)| row.large.is_some()) {
             entities.write(&entities.key(key), row, 0);
         }
@@ -213,14 +213,14 @@ mod tests {
 
     #[test]
     fn it_holds_what_a_map_does_through_splits_removals_and_loads() {
-        let (mut entities, mut model, dice) =
-            (Entities::new(0, Secret::PUBLIC), BTreeMap::new(), &mut Dice(1));
+        let (mut entities, mut model, rng) =
+            (Entities::new(0, Secret::PUBLIC), BTreeMap::new(), &mut SeededRng(1));
         for step in 1..=150_000 {
-            let key = EntityKey::new(&Secret::PUBLIC, [1; 4], dice.below(step / 4 + 1).to_string());
+            let key = EntityKey::new(&Secret::PUBLIC, [1; 4], rng.below(step / 4 + 1).to_string());
             assert_eq!(entities.read(&key), model.remove(key.bytes()).unwrap_or_default());
             let mut row = Row::default();
-            if dice.below(8) > 0 {
-                let length = [20, 20, dice.below(300) as usize][dice.below(3) as usize];
+            if rng.below(8) > 0 {
+                let length = [20, 20, rng.below(300) as usize][rng.below(3) as usize];
                 row.set(FieldId(0), &vec![step as u8; length]);
                 model.insert(key.bytes().to_vec(), row.clone());
             }
@@ -234,7 +234,7 @@ mod tests {
                 assert_holds(&entities, &model);
             }
         }
-        assert!(entities.shelves.len() > 8);
+        assert!(entities.pages.len() > 8);
     }
 
     #[test]
@@ -247,7 +247,7 @@ mod tests {
         keys[100..].iter().rev().for_each(|key| entities.remove_if_last(key));
         let kept = keys[..100].iter().map(|key| (key.bytes().to_vec(), Row::of_small(&[7; 30])));
         assert_holds(&entities, &kept.collect());
-        assert!(entities.shelves.iter().all(|shelf| shelf.records().dead_bytes() == 0));
+        assert!(entities.pages.iter().all(|page| page.records().dead_bytes() == 0));
     }
 
     #[test]
@@ -259,7 +259,7 @@ mod tests {
             entities.write(&key, &row, 0);
             model.insert(key.bytes().to_vec(), row);
         }
-        assert!(entities.loose.live_bytes() > 0);
+        assert!(entities.overflow.live_bytes() > 0);
         assert_holds(&entities, &model);
         assert_holds(&loaded(&model), &model);
     }

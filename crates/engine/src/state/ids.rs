@@ -17,10 +17,10 @@ use super::remainders::{Remainder, Remainders, sort, value};
 use crate::model::prefetch::prefetch;
 use crate::{RequestHash, Secret};
 
-const CLUSTER_PAGES: usize = 1 << 20;
+const CLUSTER_BUCKETS: usize = 1 << 20;
 /// An [`IdHash`] has 16 bits to pick a page with.
-const MOST_PAGES: usize = 1 << 16;
-const VOLUME_PAGES: usize = 32;
+const MAX_BUCKETS: usize = 1 << 16;
+const BLOCK_BUCKETS: usize = 32;
 
 /// The low 40 bits of an ID's hash, low byte first. Higher bits pick its partition.
 pub type IdHash = [u8; 5];
@@ -40,14 +40,14 @@ const VACANT: Remainder = [u8::MAX; 3];
 
 #[derive(Clone, Copy)]
 #[repr(align(32))]
-struct Head {
+struct Header {
     /// Where the page is in its volume.
     start: u32,
     end: u32,
     newest: [Remainder; 8],
 }
 
-impl Head {
+impl Header {
     fn new(sorted: Range<usize>) -> Self {
         Self { start: sorted.start as u32, end: sorted.end as u32, newest: [VACANT; 8] }
     }
@@ -65,46 +65,47 @@ impl Head {
 /// IDs with one hash are kept once each, so that taking one back leaves the others.
 pub(super) struct Ids {
     /// None until there is an ID, and then a power of two.
-    heads: Box<[Head]>,
-    volumes: Box<[Remainders]>,
-    planned_pages: usize,
+    headers: Box<[Header]>,
+    blocks: Box<[Remainders]>,
+    planned_buckets: usize,
     count: usize,
 }
 
 impl Default for Ids {
     fn default() -> Self {
-        Self { heads: [].into(), volumes: [].into(), planned_pages: MOST_PAGES, count: 0 }
+        Self { headers: [].into(), blocks: [].into(), planned_buckets: MAX_BUCKETS, count: 0 }
     }
 }
 
 impl Ids {
     /// Says how many partitions the cluster has. It makes no difference once there is an ID.
     pub(super) fn share_among(&mut self, partitions: usize) {
-        self.planned_pages = (CLUSTER_PAGES / partitions.next_power_of_two()).clamp(1, MOST_PAGES);
+        self.planned_buckets =
+            (CLUSTER_BUCKETS / partitions.next_power_of_two()).clamp(1, MAX_BUCKETS);
     }
 
     pub(super) fn extend(&mut self, lists: &[&[IdHash]]) {
         let hashes = || lists.iter().copied().flatten().copied();
-        if !self.heads.is_empty() || hashes().next().is_none() {
+        if !self.headers.is_empty() || hashes().next().is_none() {
             return hashes().for_each(|hash| self.insert(hash));
         }
         self.open();
-        let mut ends = vec![0; self.heads.len()];
+        let mut ends = vec![0; self.headers.len()];
         hashes().for_each(|hash| ends[self.split(hash).0] += 1);
         for end in &mut ends {
             (*end, self.count) = (self.count, self.count + *end);
         }
         let mut all = vec![[0; 3]; self.count];
-        hashes().map(|hash| self.split(hash)).for_each(|(page, remainder)| {
-            all[ends[page]] = remainder;
-            ends[page] += 1;
+        hashes().map(|hash| self.split(hash)).for_each(|(bucket, remainder)| {
+            all[ends[bucket]] = remainder;
+            ends[bucket] += 1;
         });
         let mut start = 0;
-        for (page, end) in ends.into_iter().enumerate() {
-            let volume = &mut self.volumes[page / VOLUME_PAGES];
-            self.heads[page] = Head::new(volume.len()..volume.len() + end - start);
+        for (bucket, end) in ends.into_iter().enumerate() {
+            let block = &mut self.blocks[bucket / BLOCK_BUCKETS];
+            self.headers[bucket] = Header::new(block.len()..block.len() + end - start);
             sort(&mut all[start..end]);
-            volume.extend(&all[start..end]);
+            block.extend(&all[start..end]);
             start = end;
         }
     }
@@ -114,69 +115,69 @@ impl Ids {
     }
 
     pub(super) fn may_contain(&self, hash: IdHash) -> bool {
-        self.page(hash).is_some_and(|(head, volume, wanted)| {
-            head.newest.contains(&wanted) || find(volume, head.sorted(), wanted).is_some()
+        self.bucket(hash).is_some_and(|(header, block, wanted)| {
+            header.newest.contains(&wanted) || find(block, header.sorted(), wanted).is_some()
         })
     }
 
     /// Prefetches what an insertion would wait for.
-    pub(super) fn prefetch_head(&self, hash: IdHash) {
-        self.page(hash).inspect(|(head, ..)| prefetch(*head));
+    pub(super) fn prefetch_header(&self, hash: IdHash) {
+        self.bucket(hash).inspect(|(header, ..)| prefetch(*header));
     }
 
     pub(super) fn insert(&mut self, hash: IdHash) {
-        if self.heads.is_empty() {
+        if self.headers.is_empty() {
             self.open();
         }
-        let (page, remainder) = self.split(hash);
-        while !self.heads[page].replace(VACANT, remainder) {
-            self.merge(page / VOLUME_PAGES);
+        let (bucket, remainder) = self.split(hash);
+        while !self.headers[bucket].replace(VACANT, remainder) {
+            self.merge(bucket / BLOCK_BUCKETS);
         }
         self.count += 1;
     }
 
     pub(super) fn remove(&mut self, hash: IdHash) {
-        let (page, remainder) = self.split(hash);
-        let (head, volume) = (&mut self.heads[page], &mut self.volumes[page / VOLUME_PAGES]);
-        if !head.replace(remainder, VACANT) {
-            let found = find(volume, head.sorted(), remainder).expect("it was inserted");
-            head.end -= 1;
-            (found..head.sorted().end).for_each(|at| volume[at] = volume[at + 1]);
+        let (bucket, remainder) = self.split(hash);
+        let (header, block) = (&mut self.headers[bucket], &mut self.blocks[bucket / BLOCK_BUCKETS]);
+        if !header.replace(remainder, VACANT) {
+            let found = find(block, header.sorted(), remainder).expect("it was inserted");
+            header.end -= 1;
+            (found..header.sorted().end).for_each(|at| block[at] = block[at + 1]);
         }
         self.count -= 1;
     }
 
     fn open(&mut self) {
-        let volumes = self.planned_pages.div_ceil(VOLUME_PAGES);
-        self.heads = vec![Head::new(0..0); self.planned_pages].into();
-        self.volumes = (0..volumes).map(|_| Remainders::default()).collect();
+        let blocks = self.planned_buckets.div_ceil(BLOCK_BUCKETS);
+        self.headers = vec![Header::new(0..0); self.planned_buckets].into();
+        self.blocks = (0..blocks).map(|_| Remainders::default()).collect();
     }
 
     fn merge(&mut self, number: usize) {
-        let volume = &mut self.volumes[number];
-        let old = volume.take();
-        for head in self.heads[number * VOLUME_PAGES..].iter_mut().take(VOLUME_PAGES) {
-            let (start, mut copied) = (volume.len(), head.sorted().start);
-            sort(&mut head.newest);
-            for remainder in head.newest.into_iter().take_while(|held| *held != VACANT) {
-                let at = place(&old, head.sorted(), remainder);
-                volume.extend(&old[copied..at]);
-                volume.extend(&[remainder]);
+        let block = &mut self.blocks[number];
+        let old = block.take();
+        for header in self.headers[number * BLOCK_BUCKETS..].iter_mut().take(BLOCK_BUCKETS) {
+            let (start, mut copied) = (block.len(), header.sorted().start);
+            sort(&mut header.newest);
+            for remainder in header.newest.into_iter().take_while(|held| *held != VACANT) {
+                let at = place(&old, header.sorted(), remainder);
+                block.extend(&old[copied..at]);
+                block.extend(&[remainder]);
                 copied = at;
             }
-            volume.extend(&old[copied..head.sorted().end]);
-            *head = Head::new(start..volume.len());
+            block.extend(&old[copied..header.sorted().end]);
+            *header = Header::new(start..block.len());
         }
     }
 
-    fn page(&self, hash: IdHash) -> Option<(&Head, &Remainders, Remainder)> {
-        let (page, remainder) = self.split(hash);
-        Some((self.heads.get(page)?, &self.volumes[page / VOLUME_PAGES], remainder))
+    fn bucket(&self, hash: IdHash) -> Option<(&Header, &Remainders, Remainder)> {
+        let (bucket, remainder) = self.split(hash);
+        Some((self.headers.get(bucket)?, &self.blocks[bucket / BLOCK_BUCKETS], remainder))
     }
 
     fn split(&self, [a, b, c, d, e]: IdHash) -> (usize, Remainder) {
         let remainder = if [a, b, c] == VACANT { [0; 3] } else { [a, b, c] };
-        (usize::from(u16::from_le_bytes([d, e])) & self.heads.len().saturating_sub(1), remainder)
+        (usize::from(u16::from_le_bytes([d, e])) & self.headers.len().saturating_sub(1), remainder)
     }
 }
 
@@ -184,43 +185,45 @@ impl Ids {
 /// volumes, then the lists of chunks, and then both sides of the likely place in each page.
 pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Ids, IdHash)>) {
     const REACH: usize = 10;
-    let pages = wanted.filter_map(|(ids, hash)| ids.page(hash));
-    let pages = SmallVec::<[_; WARMED_AT_ONCE]>::from_iter(pages.inspect(|&(head, volume, _)| {
-        prefetch(head);
-        prefetch(volume);
-    }));
-    let pages = || pages.iter().filter(|(head, ..)| head.start < head.end);
-    pages().for_each(|(head, volume, wanted)| volume.prefetch_chunk(guess(head.sorted(), *wanted)));
-    for (head, volume, wanted) in pages() {
-        let (at, last) = (guess(head.sorted(), *wanted), head.sorted().end - 1);
-        prefetch(&volume[at.saturating_sub(REACH)]);
-        prefetch(&volume[last.min(at + REACH)]);
+    let buckets = wanted.filter_map(|(ids, hash)| ids.bucket(hash));
+    let buckets =
+        SmallVec::<[_; WARMED_AT_ONCE]>::from_iter(buckets.inspect(|&(header, block, _)| {
+            prefetch(header);
+            prefetch(block);
+        }));
+    let buckets = || buckets.iter().filter(|(header, ..)| header.start < header.end);
+    buckets()
+        .for_each(|(header, block, wanted)| block.prefetch_chunk(guess(header.sorted(), *wanted)));
+    for (header, block, wanted) in buckets() {
+        let (at, last) = (guess(header.sorted(), *wanted), header.sorted().end - 1);
+        prefetch(&block[at.saturating_sub(REACH)]);
+        prefetch(&block[last.min(at + REACH)]);
     }
 }
 
-fn find(volume: &Remainders, page: Range<usize>, wanted: Remainder) -> Option<usize> {
-    Some(place(volume, page.clone(), wanted)).filter(|at| *at < page.end && volume[*at] == wanted)
+fn find(block: &Remainders, bucket: Range<usize>, wanted: Remainder) -> Option<usize> {
+    Some(place(block, bucket.clone(), wanted)).filter(|at| *at < bucket.end && block[*at] == wanted)
 }
 
 /// The first place in a sorted page whose remainder is not below `wanted`.
 fn place(
-    volume: &impl Index<usize, Output = Remainder>,
-    page: Range<usize>,
+    block: &impl Index<usize, Output = Remainder>,
+    bucket: Range<usize>,
     wanted: Remainder,
 ) -> usize {
-    let (mut at, wanted) = (guess(page.clone(), wanted), value(&wanted));
-    while at > page.start && value(&volume[at - 1]) >= wanted {
+    let (mut at, wanted) = (guess(bucket.clone(), wanted), value(&wanted));
+    while at > bucket.start && value(&block[at - 1]) >= wanted {
         at -= 1;
     }
-    while at < page.end && value(&volume[at]) < wanted {
+    while at < bucket.end && value(&block[at]) < wanted {
         at += 1;
     }
     at
 }
 
 /// Hashes are spread evenly, so a guess by proportion is seldom a cache line away.
-fn guess(page: Range<usize>, wanted: Remainder) -> usize {
-    page.start + ((u64::from(value(&wanted)) * page.len() as u64) >> 24) as usize
+fn guess(bucket: Range<usize>, wanted: Remainder) -> usize {
+    bucket.start + ((u64::from(value(&wanted)) * bucket.len() as u64) >> 24) as usize
 }
 
 #[cfg(test)]

@@ -13,12 +13,12 @@ pub(crate) mod changes;
 mod entities;
 mod expiring;
 mod ids;
-mod loose;
+mod overflow;
+mod packed_page;
 mod partition;
 mod records;
 mod remainders;
 mod replies;
-mod shelf;
 mod table;
 mod values;
 mod work;
@@ -123,7 +123,7 @@ impl State {
     pub(crate) fn warm_replies(&self, hashes: impl Iterator<Item = u64>) {
         for hash in hashes {
             let partition = self.partition(hash);
-            partition.ids.prefetch_head(ids::shorten(hash));
+            partition.ids.prefetch_header(ids::shorten(hash));
             partition.replies.prefetch(hash);
             partition.changes.prefetch_end();
         }

@@ -22,7 +22,7 @@ const LENGTH_BYTES: usize = 8;
 const INDEX_BYTES: usize = 12;
 /// A new index is for this share of the replies, so that there are always few.
 const INDEX_DIVISOR: usize = 8;
-const LEAST_INDEXED: usize = 64;
+const MIN_INDEXED: usize = 64;
 
 /// A point between two replies, by how much was appended before it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,7 +108,7 @@ impl Replies {
         };
         if !self.indexes.back().is_some_and(has_room) {
             // Partitions fill alike, and would otherwise all make their indexes in one epoch.
-            let capacity = (self.len() / INDEX_DIVISOR).max(LEAST_INDEXED) + hash as usize % 32;
+            let capacity = (self.len() / INDEX_DIVISOR).max(MIN_INDEXED) + hash as usize % 32;
             self.indexes.push_back(Index { start, capacity, places: Table::holding(capacity) });
         }
         let index = self.indexes.back_mut().expect("it was just made sure of");
@@ -209,19 +209,19 @@ impl Replies {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::Dice;
+    use crate::testing::SeededRng;
 
     #[test]
     fn it_holds_what_was_neither_evicted_nor_taken_back() {
-        let (mut replies, dice) = (Replies::default(), &mut Dice(1));
+        let (mut replies, rng) = (Replies::default(), &mut SeededRng(1));
         let (mut model, mut marks) = (Vec::new(), vec![Mark::default()]);
         for step in 0..30_000u32 {
-            match dice.below(400) {
+            match rng.below(400) {
                 0..4 => marks.push(replies.end()),
                 4 if marks.len() > 1 => _ = marks.remove(0),
                 5..8 => replies.evict(marks[0]),
                 8 => {
-                    marks.truncate(1 + dice.below(marks.len() as u64 * 4) as usize);
+                    marks.truncate(1 + rng.below(marks.len() as u64 * 4) as usize);
                     let mark = marks[marks.len() - 1];
                     let gone: Vec<([u8; 4], _)> = model.split_off(mark.replies);
                     assert!(
@@ -236,7 +236,7 @@ mod tests {
                     model.push((id, reply));
                 }
             }
-            let at = dice.below(model.len() as u64 + 1) as usize;
+            let at = rng.below(model.len() as u64 + 1) as usize;
             if let Some((id, reply)) = model.get(at) {
                 let is_recent = at >= model.len() - replies.len();
                 assert_eq!(replies.get(xxh3_64(id), id), is_recent.then_some(&reply[..]));

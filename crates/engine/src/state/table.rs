@@ -17,18 +17,18 @@ pub(super) struct Table<T> {
     len: usize,
 }
 
-const LEAST_SLOTS: usize = 16;
+const MIN_SLOTS: usize = 16;
 
 impl<T: Hashed> Table<T> {
     /// Tables with different `stagger` double at different sizes.
     pub(super) fn new(stagger: u32) -> Self {
         let spread = stagger.wrapping_mul(0x9e37_79b9) >> 28;
-        Self { slots: empty(LEAST_SLOTS + spread as usize), len: 0 }
+        Self { slots: empty(MIN_SLOTS + spread as usize), len: 0 }
     }
 
     /// One that takes so many entries before it grows.
     pub(super) fn holding(entries: usize) -> Self {
-        Self { slots: empty(LEAST_SLOTS + entries * 4 / 3), len: 0 }
+        Self { slots: empty(MIN_SLOTS + entries * 4 / 3), len: 0 }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -84,7 +84,7 @@ impl<T: Hashed> Table<T> {
             }
             at = self.after(at);
         }
-        if self.len * 8 < self.slots.len() && self.slots.len() >= 2 * LEAST_SLOTS {
+        if self.len * 8 < self.slots.len() && self.slots.len() >= 2 * MIN_SLOTS {
             self.resize(self.slots.len() / 2);
         }
     }
@@ -136,7 +136,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::testing::Dice;
+    use crate::testing::SeededRng;
 
     impl Hashed for u32 {
         /// Few hashes, and high ones, so that runs are long and wrap around.
@@ -147,9 +147,9 @@ mod tests {
 
     #[test]
     fn it_holds_what_a_set_does_while_it_grows_and_shrinks() {
-        let (mut table, mut set, dice) = (Table::new(3), BTreeSet::new(), &mut Dice(1));
+        let (mut table, mut set, rng) = (Table::new(3), BTreeSet::new(), &mut SeededRng(1));
         for step in 0..40_000 {
-            let (key, adds) = (dice.below(400) as u32, dice.below(20) > step / 2_000 % 2 * 18);
+            let (key, adds) = (rng.below(400) as u32, rng.below(20) > step / 2_000 % 2 * 18);
             let found = table.find(key.hash(), |other| *other == key);
             assert_eq!(found.map(|at| &table[at]), set.get(&key));
             match found {

@@ -1,22 +1,22 @@
 //! Finds the large values that are only in the store, and puts them back when they have been fetched.
 
 use super::{State, field_key, split_field_key};
+use crate::model::extent::CopyExtent;
 use crate::model::key::EntityKey;
 use crate::model::kind::FIELD;
 use crate::model::large::Large;
-use crate::model::need::Need;
 use crate::{Absent, Found};
 
 impl State {
-    /// The values of one of this worker's entities that `need` covers, and that are not in memory.
+    /// The values of one of this worker's entities that `extent` covers, and that are not in memory.
     /// The others count as read. Otherwise one that is covered but never read would be dropped and
     /// fetched in turns, and could keep the one that is needed from ever being asked for.
-    pub(crate) fn absent(&self, key: &EntityKey, need: Need) -> Vec<Absent> {
-        if need == Need::Row {
+    pub(crate) fn absent(&self, key: &EntityKey, extent: CopyExtent) -> Vec<Absent> {
+        if extent == CopyExtent::Row {
             return Vec::new();
         }
         let (row, partition) = (self.read(key), self.partition_id(key.hash()));
-        let needed = row.large_fields().iter().filter(|(_, large)| need.covers(large.bytes()));
+        let needed = row.large_fields().iter().filter(|(_, large)| extent.covers(large.bytes()));
         needed
             .filter(|(_, large)| large.read().is_none())
             .filter_map(|(field, large)| large.absent(partition, || field_key(FIELD, key, *field)))

@@ -1,11 +1,11 @@
 //! What goes into an epoch, what passes between its steps, and what comes out.
 
-pub(crate) mod directions;
+pub(crate) mod directives;
 pub(crate) mod failure;
+pub(crate) mod outbox;
 pub(crate) mod pins;
 pub(crate) mod plan;
-pub(crate) mod post;
-pub(crate) mod shares;
+pub(crate) mod sublanes;
 
 use std::time::Duration;
 
@@ -16,11 +16,13 @@ use crate::model::stamp::{Epoch, Stamp};
 use crate::model::transaction::Order;
 use crate::step::failure::Failure;
 use crate::step::pins::Pins;
-use crate::{Batch, Caution, FunctionId, GatewayId, Plan, Refusals, RequestHash, Ruling, Sample};
+use crate::{
+    Batch, CoolDown, FunctionId, GatewayId, Plan, QuarantineDecision, Refusals, RequestHash, Sample,
+};
 
 /// One worker's share of an epoch's input.
 #[derive(Debug, Default)]
-pub struct Opening {
+pub struct EpochInput {
     pub epoch: Epoch,
     /// Given by worker 0 alone, and passed on by the engine.
     pub stamp: Option<Stamp>,
@@ -35,21 +37,21 @@ pub struct Opening {
     /// The logged plan, on every worker, if this is a replay.
     pub replay: Option<Plan>,
     /// The same on every worker. In a replay they only keep requests from running on guessed state.
-    pub rulings: Vec<(RequestHash, Ruling)>,
+    pub decisions: Vec<(RequestHash, QuarantineDecision)>,
     /// A replay ignores it.
-    pub caution: Caution,
+    pub cool_down: CoolDown,
 }
 
 /// What every worker must know after a step.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Facts {
+pub struct StepSummary {
     pub(crate) stamp: Option<Stamp>,
     /// The calls that were not admitted.
     pub(crate) cancelled: Vec<Order>,
     /// The transactions whose visits did not stand.
     pub(crate) failures: Vec<Failure>,
     /// The functions that failed late.
-    pub(crate) blamed: Vec<FunctionId>,
+    pub(crate) late_failures: Vec<FunctionId>,
     /// In a replay, the first transaction that the optimistic lanes cannot finish.
     pub(crate) end: Option<Order>,
     /// The serial lane is waiting for copies.
@@ -64,13 +66,13 @@ pub struct Facts {
     pub(crate) quiet: u16,
     pub(crate) digest: u64,
     pub(crate) finished: u64,
-    pub(crate) carried: u64,
-    pub(crate) most_epochs: u32,
+    pub(crate) deferred: u64,
+    pub(crate) max_epochs: u32,
     /// What the next epoch's serial lane will touch, from which every worker divides it alike.
-    pub(crate) demands: Vec<Bytes>,
+    pub(crate) serial_footprints: Vec<Bytes>,
 }
 
-impl Facts {
+impl StepSummary {
     /// Moves the epoch's time forward to `time`, on every worker alike, after the first step.
     pub fn advance_time(&mut self, time: u64) {
         self.stamp.iter_mut().for_each(|stamp| stamp.time = stamp.time.max(time));
@@ -81,18 +83,18 @@ impl Facts {
         self.stamp = self.stamp.or(other.stamp);
         self.cancelled.extend(&other.cancelled);
         self.failures.extend(&other.failures);
-        self.blamed.extend(&other.blamed);
+        self.late_failures.extend(&other.late_failures);
         self.end = self.end.into_iter().chain(other.end).min();
         self.serial_busy |= other.serial_busy;
         self.short_of_memory |= other.short_of_memory;
         self.store_is_late |= other.store_is_late;
         self.pins.merge(other.pins);
         self.quiet += other.quiet;
-        self.demands.extend_from_slice(&other.demands);
+        self.serial_footprints.extend_from_slice(&other.serial_footprints);
         self.digest = self.digest.wrapping_add(other.digest);
         self.finished += other.finished;
-        self.carried += other.carried;
-        self.most_epochs = self.most_epochs.max(other.most_epochs);
+        self.deferred += other.deferred;
+        self.max_epochs = self.max_epochs.max(other.max_epochs);
     }
 }
 
@@ -100,17 +102,17 @@ impl Facts {
 #[derive(Debug)]
 pub struct Outbox {
     /// One for each worker, this one included. Many are empty.
-    pub parcels: Vec<Bytes>,
-    pub facts: Facts,
+    pub message_batches: Vec<Bytes>,
+    pub summary: StepSummary,
 }
 
 /// All that a worker hears in one step.
 #[derive(Debug)]
 pub struct Inbox {
     /// By sender.
-    pub parcels: Vec<Bytes>,
+    pub message_batches: Vec<Bytes>,
     /// Every worker's facts, merged.
-    pub facts: Facts,
+    pub summary: StepSummary,
 }
 
 /// Every worker finishes an epoch after the same step.
@@ -130,17 +132,17 @@ pub struct EpochReport {
     /// Transactions, in the whole cluster, that got their final reply.
     pub finished: u64,
     /// Transactions, in the whole cluster, that need another epoch even if no input comes.
-    pub carried: u64,
+    pub deferred: u64,
     /// The most epochs that a transaction finished in this one took, in the whole cluster.
-    pub most_epochs: u32,
+    pub max_epochs: u32,
     /// Encoded [`Reply`](crate::Reply)s. They must not leave before the epoch's cut counts.
     pub replies: Vec<(GatewayId, Bytes)>,
-    pub tally: Tally,
+    pub stats: EpochStats,
 }
 
 /// What one worker counted in one epoch, for metrics.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tally {
+pub struct EpochStats {
     pub steps: u32,
     pub committed: u64,
     pub aborted: u64,
@@ -149,7 +151,7 @@ pub struct Tally {
     pub reads: u64,
     pub shed: u64,
     /// Requests that had to wait for the store, because their ID may be old.
-    pub recalled: u64,
+    pub cold_lookups: u64,
     /// Runs of whole transactions, the discarded ones included.
     pub runs: u64,
     /// Runs of one entity's part of a transaction, by its owner.
@@ -163,7 +165,7 @@ pub struct Tally {
     pub costs: Vec<(FunctionId, Cost)>,
 }
 
-impl Tally {
+impl EpochStats {
     pub(crate) fn cost(&mut self, function: FunctionId) -> &mut Cost {
         let at = self.costs.iter().position(|(known, _)| *known == function).unwrap_or_else(|| {
             self.costs.push((function, Cost::default()));

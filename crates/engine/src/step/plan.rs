@@ -55,9 +55,9 @@ impl Hints {
     const MAX_BYTES: usize = 1 << 20;
 
     pub(crate) fn add(&mut self, footprint: &Footprint) {
-        for want in footprint.iter() {
+        for copy_request in footprint.iter() {
             if self.0.bytes() < Self::MAX_BYTES {
-                self.0.push(want);
+                self.0.push(copy_request);
             }
         }
     }

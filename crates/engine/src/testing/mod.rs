@@ -4,4 +4,4 @@ mod oracle;
 mod random_application;
 
 pub use oracle::Oracle;
-pub use random_application::{Dice, OwnedCall, RandomApplication};
+pub use random_application::{OwnedCall, RandomApplication, SeededRng};

@@ -9,9 +9,9 @@ use crate::{
 
 /// A small deterministic generator.
 #[derive(Clone, Debug)]
-pub struct Dice(pub u64);
+pub struct SeededRng(pub u64);
 
-impl Dice {
+impl SeededRng {
     pub fn roll(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
         xxh3_64(&self.0.to_le_bytes())
@@ -71,7 +71,7 @@ pub struct RandomApplication {
     /// Most writes are of large values, and often of the one that is there already.
     is_bulky: bool,
     /// Most calls between entities go to one of each type, which only an audit calls directly.
-    has_hubs: bool,
+    has_hot_entities: bool,
     /// The width of its integer fields, which decides how often they overflow.
     bits: u32,
 }
@@ -98,11 +98,11 @@ impl RandomApplication {
 
     /// One that has hubs, and mostly adds to integers or reads them.
     pub fn with_counters(seed: u64) -> Self {
-        Self { has_hubs: true, ..Self::of_statements(seed, counting_statement) }
+        Self { has_hot_entities: true, ..Self::of_statements(seed, counting_statement) }
     }
 
-    fn of_statements(seed: u64, statement: fn(&mut Dice) -> Statement) -> Self {
-        let dice = &mut Dice(seed);
+    fn of_statements(seed: u64, statement: fn(&mut SeededRng) -> Statement) -> Self {
+        let rng = &mut SeededRng(seed);
         let functions = (0..FUNCTIONS).map(|n| Function {
             entity: format!("type{}", n % TYPES),
             name: format!("function{n}"),
@@ -111,31 +111,31 @@ impl RandomApplication {
         let bodies = (0..FUNCTIONS).map(|n| match n {
             // The first of each type reads all of its fields, so that tests can see any state.
             0..TYPES => (0..FIELDS).map(|field| Statement::Read(FieldId(field))).collect(),
-            _ => (0..=dice.below(4)).map(|_| statement(dice)).collect(),
+            _ => (0..=rng.below(4)).map(|_| statement(rng)).collect(),
         });
         let bodies = bodies.collect();
         Self {
             functions: functions.collect(),
             bodies,
-            keys: [2, 6, 30, 300][dice.below(4) as usize],
-            is_bulky: dice.below(4) == 0,
-            has_hubs: false,
-            bits: [10, 14, 17, 64][dice.below(4) as usize],
+            keys: [2, 6, 30, 300][rng.below(4) as usize],
+            is_bulky: rng.below(4) == 0,
+            has_hot_entities: false,
+            bits: [10, 14, 17, 64][rng.below(4) as usize],
         }
     }
 
-    pub fn with_hubs(seed: u64) -> Self {
-        Self { has_hubs: true, ..Self::new(seed) }
+    pub fn with_hot_entities(seed: u64) -> Self {
+        Self { has_hot_entities: true, ..Self::new(seed) }
     }
 
-    pub fn random_call(&self, dice: &mut Dice) -> OwnedCall {
-        let argument = dice.below(1000) * DEPTHS + dice.below(4);
-        self.call(dice.below(FUNCTIONS), dice.below(self.keys), argument)
+    pub fn random_call(&self, rng: &mut SeededRng) -> OwnedCall {
+        let argument = rng.below(1000) * DEPTHS + rng.below(4);
+        self.call(rng.below(FUNCTIONS), rng.below(self.keys), argument)
     }
 
     /// Calls that write nothing, and whose results between them depend on the whole state.
     pub fn audit(&self) -> impl Iterator<Item = OwnedCall> {
-        let keys = self.keys + u64::from(self.has_hubs);
+        let keys = self.keys + u64::from(self.has_hot_entities);
         (0..TYPES).flat_map(move |n| (0..keys).map(move |key| self.call(n, key, 0)))
     }
 
@@ -150,41 +150,41 @@ impl RandomApplication {
     }
 }
 
-fn statement(dice: &mut Dice) -> Statement {
-    let field = FieldId(dice.below(3) as u32);
-    let function = FunctionId(dice.below(FUNCTIONS) as u16);
-    match dice.below(16) {
+fn statement(rng: &mut SeededRng) -> Statement {
+    let field = FieldId(rng.below(3) as u32);
+    let function = FunctionId(rng.below(FUNCTIONS) as u16);
+    match rng.below(16) {
         0..3 => Statement::Add(field),
         3..5 => Statement::Read(field),
         5 => Statement::Mix(field),
         6 => Statement::Fill(field),
-        7..9 => Statement::Refuse(2 + dice.below(10)),
+        7..9 => Statement::Refuse(2 + rng.below(10)),
         9 => Statement::Draw,
         10 => Statement::FanOut(function),
         _ => Statement::Call {
             function,
-            own_key: dice.below(5) == 0,
-            result_used: dice.below(2) == 0,
-            swallows_errors: dice.below(10) == 0,
+            own_key: rng.below(5) == 0,
+            result_used: rng.below(2) == 0,
+            swallows_errors: rng.below(10) == 0,
         },
     }
 }
 
-fn counting_statement(dice: &mut Dice) -> Statement {
-    let field = FieldId(FIRST_INTEGER + dice.below((FIELDS - FIRST_INTEGER).into()) as u32);
-    let function = FunctionId((TYPES + dice.below(FUNCTIONS - TYPES)) as u16);
-    match dice.below(20) {
-        0..8 => Statement::Count { field, is_checked: dice.below(4) > 0 },
+fn counting_statement(rng: &mut SeededRng) -> Statement {
+    let field = FieldId(FIRST_INTEGER + rng.below((FIELDS - FIRST_INTEGER).into()) as u32);
+    let function = FunctionId((TYPES + rng.below(FUNCTIONS - TYPES)) as u16);
+    match rng.below(20) {
+        0..8 => Statement::Count { field, is_checked: rng.below(4) > 0 },
         8 => Statement::Read(field),
         9 => Statement::Reset(field),
         10..15 => Statement::Call {
             function,
             own_key: false,
-            result_used: dice.below(5) == 0,
+            result_used: rng.below(5) == 0,
             swallows_errors: false,
         },
-        15 => Statement::Refuse(2 + dice.below(30)),
-        _ => statement(dice),
+        15 => Statement::Refuse(2 + rng.below(30)),
+        _ => statement(rng),
     }
 }
 
@@ -282,8 +282,9 @@ impl Application for RandomApplication {
                 Statement::Call { function, own_key, result_used, swallows_errors }
                     if depth > 0 =>
                 {
-                    let to_hub = self.has_hubs && value % 5 != 0;
-                    let chosen = if to_hub { self.keys } else { value % self.keys }.to_string();
+                    let to_hot_entity = self.has_hot_entities && value % 5 != 0;
+                    let chosen =
+                        if to_hot_entity { self.keys } else { value % self.keys }.to_string();
                     let key = if own_key { invocation.key } else { &chosen };
                     match call(scope, function, key, value, result_used) {
                         Ok(result) => value = mix(value, &result),

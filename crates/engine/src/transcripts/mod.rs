@@ -23,7 +23,7 @@ use goldenscript::Command;
 use itertools::Itertools;
 use market::Market;
 
-use crate::epoch::{admission, closing, dispatch};
+use crate::epoch::{closing, dedup, dispatch};
 use crate::model::encoding::read_all;
 use crate::model::key::KeyRef;
 use crate::model::transaction::{Lane, Order};
@@ -71,18 +71,20 @@ impl Script {
         let shards = vec![vec![Batch::verify(batch.into()).unwrap()]];
         let (mut input, mut sent) = (Input { shards, ..Input::default() }, Vec::new());
         let reports = self.cluster.run_watched(&input, |_, outbox| {
-            sent.extend(outbox.map(|outbox| (outbox.parcels.clone(), outbox.facts.clone())));
+            sent.extend(
+                outbox.map(|outbox| (outbox.message_batches.clone(), outbox.summary.clone())),
+            );
         });
         let (mut text, steps) = (String::new(), sent.len() / usize::from(WORKERS));
         for (step, outboxes) in (1..).zip(sent.chunks(WORKERS.into())) {
             let mut lines = Vec::new();
-            for (from, (parcels, facts)) in outboxes.iter().enumerate() {
-                let said = match step {
-                    1 => self.dispatched(parcels),
-                    _ if step == steps => self.offered(parcels),
-                    _ => self.said(parcels, facts),
+            for (from, (message_batches, summary)) in outboxes.iter().enumerate() {
+                let activity = match step {
+                    1 => self.dispatched(message_batches),
+                    _ if step == steps => self.offered(message_batches),
+                    _ => self.activity(message_batches, summary),
                 };
-                lines.extend(said.into_iter().map(|said| format!("w{from} {said}")));
+                lines.extend(activity.into_iter().map(|activity| format!("w{from} {activity}")));
             }
             lines.extend(lines.is_empty().then(|| "-".into()));
             writeln!(text, "step {step}: {}", lines.join("\n        ")).unwrap();
@@ -100,7 +102,7 @@ impl Script {
             writeln!(text, "reply {}: {reply}", self.ids[ticket as usize]).unwrap();
         }
         if self.counts_checks {
-            let checks = reports.iter().map(|report| report.tally.checks);
+            let checks = reports.iter().map(|report| report.stats.checks);
             writeln!(text, "visits run by each owner: {}", checks.format(", ")).unwrap();
         }
         input.replay = Some(reports[0].plan.clone());
@@ -108,9 +110,9 @@ impl Script {
         text
     }
 
-    fn dispatched(&mut self, parcels: &[Bytes]) -> Vec<String> {
+    fn dispatched(&mut self, message_batches: &[Bytes]) -> Vec<String> {
         let mut lines = Vec::new();
-        for (to, message) in addressed(parcels) {
+        for (to, message) in addressed(message_batches) {
             match message {
                 dispatch::Message::Transaction(packed) => {
                     let is_it =
@@ -126,36 +128,37 @@ impl Script {
         lines
     }
 
-    fn said(&self, parcels: &[Bytes], facts: &Facts) -> Vec<String> {
+    fn activity(&self, message_batches: &[Bytes], summary: &StepSummary) -> Vec<String> {
         use commit::Message;
         let cancelled =
-            facts.cancelled.iter().map(|it| format!("cancels a repeat of {}", self.names[it]));
-        let messages = addressed(parcels).filter_map(|(to, message)| match message {
+            summary.cancelled.iter().map(|it| format!("cancels a repeat of {}", self.names[it]));
+        let messages = addressed(message_batches).filter_map(|(to, message)| match message {
             Message::Visit(it) => {
-                Some(format!("{} visits {}", self.names[&it.visitor.order], name(it.key)))
+                Some(format!("{} visits {}", self.names[&it.header.order], name(it.key)))
             }
             Message::Group(it) => {
-                let names = it.visitors().map(|visitor| &self.names[&visitor.order]);
+                let names = it.headers().map(|header| &self.names[&header.order]);
                 Some(format!("sends {} a group: {}", name(it.key), names.format(", ")))
             }
-            Message::Fetch(_, run::Want { key, .. }) | Message::Peek(_, key) => {
+            Message::Fetch(_, run::CopyRequest { key, .. }) | Message::Peek(_, key) => {
                 Some(format!("asks for {}", name(key)))
             }
             Message::Copy(copy) => Some(format!("copies {} to w{to}", name(copy.key))),
             Message::Return(key, _) => Some(format!("returns {}", name(key))),
             Message::Aborted(..) | Message::Unfinished(_) | Message::Offer(_) => None,
         });
-        let failures = facts.failures.iter();
+        let failures = summary.failures.iter();
         let failures =
             failures.map(|it| format!("announces {}: {:?}", self.names[&it.order], it.cause));
-        let blamed = facts.blamed.iter().map(|it| format!("blames {}", Market::name(*it)));
-        cancelled.chain(messages).chain(failures).chain(blamed).collect()
+        let late_failures =
+            summary.late_failures.iter().map(|it| format!("blames {}", Market::name(*it)));
+        cancelled.chain(messages).chain(failures).chain(late_failures).collect()
     }
 
-    fn offered(&self, parcels: &[Bytes]) -> Vec<String> {
-        let offers = commit::offers(parcels);
+    fn offered(&self, message_batches: &[Bytes]) -> Vec<String> {
+        let offers = commit::offers(message_batches);
         let deferred = addressed(&offers).filter_map(|(_, message)| match message {
-            closing::Message::Fate(order, admission::Fate::Deferred(lane, _)) => {
+            closing::Message::Disposition(order, dedup::Disposition::Deferred(lane, _)) => {
                 Some((order, lane))
             }
             _ => None,
@@ -169,9 +172,12 @@ impl Script {
 }
 
 fn addressed<'a, M: serde::Deserialize<'a>>(
-    parcels: &'a [Bytes],
+    message_batches: &'a [Bytes],
 ) -> impl Iterator<Item = (usize, M)> {
-    parcels.iter().enumerate().flat_map(|(to, parcel)| read_all(parcel).map(move |it| (to, it)))
+    message_batches
+        .iter()
+        .enumerate()
+        .flat_map(|(to, message_batch)| read_all(message_batch).map(move |it| (to, it)))
 }
 
 fn name(key: KeyRef) -> String {
@@ -207,7 +213,7 @@ impl goldenscript::Runner for Runner {
                 let steps = script.log.iter().map(|(input, digest)| {
                     let report = &others.run(input)[0];
                     assert_eq!(report.digest, *digest);
-                    report.tally.steps
+                    report.stats.steps
                 });
                 format!("steps: {}", steps.format(", "))
             }
@@ -235,7 +241,7 @@ transcripts! {
     repeat
     chain
     conflict
-    shares
+    sublanes
     late_failure
     cascade
     last_pass

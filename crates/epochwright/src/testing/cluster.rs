@@ -106,12 +106,12 @@ impl Cluster {
         }
         self.digest = self.digest.rotate_left(1) ^ reports[0].digest;
         // Reads begin once the calls are over, so they see those that were submitted before them.
-        if reports[0].carried == 0 && self.reads.requests() > 0 {
+        if reports[0].deferred == 0 && self.reads.requests() > 0 {
             let record = mem::replace(&mut self.reads, BatchWriter::new(GATEWAY)).finish();
             let reads = Batch::verify(record.into()).expect("it was just written");
             self.engines.engines[0].read(&reads, |_| None);
         }
-        reports[0].carried > 0 || self.engines.engines[0].has_reads()
+        reports[0].deferred > 0 || self.engines.engines[0].has_reads()
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use epochwright_engine::{
     Action, Answer, Application, Batch, BatchWriter, Call, GatewayId, Input, Lockstep, Placement,
-    Reply, Request, RequestHash, Ruling, Secret,
+    QuarantineDecision, Reply, Request, RequestHash, Secret,
 };
 
 use crate::node::{CLOCK, Node, Watch};
@@ -20,18 +20,18 @@ pub(crate) struct Cluster {
     application: Arc<dyn Application>,
     pub(crate) engines: Lockstep,
     writer: BatchWriter,
-    pub(crate) rulings: Vec<(RequestHash, Ruling)>,
+    pub(crate) decisions: Vec<(RequestHash, QuarantineDecision)>,
     tickets: u64,
     pub(crate) replies: BTreeMap<u64, Final>,
     log: Vec<(Input, u64)>,
-    pub(crate) carried: u64,
+    pub(crate) deferred: u64,
     /// The last epoch's time, had the workers run side by side.
     pub(crate) took: Duration,
     /// Made in the last epoch.
     pub(crate) checks: u64,
     pub(crate) serial: u64,
     /// The most of those on one worker.
-    pub(crate) most_serial: u64,
+    pub(crate) max_serial: u64,
     epochs_to_finish: [u64; 8],
 }
 
@@ -44,20 +44,20 @@ impl Cluster {
         let application: Arc<dyn Application> = Arc::new(epochwright::application!(Node));
         let engines =
             Lockstep::new(&application, &Placement::even(64, workers), || Box::new(Watch));
-        let (writer, (rulings, replies, log, took)) =
+        let (writer, (decisions, replies, log, took)) =
             (BatchWriter::new(GatewayId(0)), Default::default());
         Self {
             application,
             engines,
             writer,
-            rulings,
+            decisions,
             tickets: 0,
             replies,
             log,
-            carried: 0,
+            deferred: 0,
             checks: 0,
             serial: 0,
-            most_serial: 0,
+            max_serial: 0,
             epochs_to_finish: [0; 8],
             took,
         }
@@ -86,7 +86,7 @@ impl Cluster {
     pub(crate) fn epoch(&mut self) -> u32 {
         let batch = std::mem::replace(&mut self.writer, BatchWriter::new(GatewayId(0))).finish();
         let shards = vec![vec![Batch::verify(batch.into()).unwrap()]];
-        let mut input = Input { shards, rulings: self.rulings.clone(), ..Input::default() };
+        let mut input = Input { shards, decisions: self.decisions.clone(), ..Input::default() };
         let (mut since, mut slowest) = (CLOCK.get(), Duration::ZERO);
         let last = self.engines.engines.len() - 1;
         self.took = Duration::ZERO;
@@ -109,22 +109,22 @@ impl Cluster {
             };
             self.replies.insert(ticket, (outcome, self.engines.epoch));
         }
-        (input.replay, self.carried) = (Some(reports[0].plan.clone()), reports[0].carried);
-        self.most_serial = reports.iter().map(|report| report.tally.serial).max().unwrap();
-        self.checks = reports.iter().map(|report| report.tally.checks).sum();
-        self.serial = reports.iter().map(|report| report.tally.serial).sum();
+        (input.replay, self.deferred) = (Some(reports[0].plan.clone()), reports[0].deferred);
+        self.max_serial = reports.iter().map(|report| report.stats.serial).max().unwrap();
+        self.checks = reports.iter().map(|report| report.stats.checks).sum();
+        self.serial = reports.iter().map(|report| report.stats.serial).sum();
         for (at, count) in self.epochs_to_finish.iter_mut().enumerate() {
-            *count += reports.iter().map(|it| it.tally.epochs_to_finish[at]).sum::<u64>();
+            *count += reports.iter().map(|it| it.stats.epochs_to_finish[at]).sum::<u64>();
         }
         self.log.push((input, reports[0].digest));
-        reports[0].tally.steps
+        reports[0].stats.steps
     }
 
     /// Runs until nothing is carried, and checks that three workers replay it all alike.
     /// Returns the steps of the replay's longest epoch.
     pub(crate) fn finish(&mut self) -> u32 {
         self.epoch();
-        while self.carried > 0 {
+        while self.deferred > 0 {
             self.epoch();
         }
         assert_eq!(self.replies.len() as u64, self.tickets);
@@ -152,11 +152,11 @@ impl Cluster {
             }
             let report = &others.run(input)[0];
             assert_eq!(report.digest, *digest);
-            report.tally.steps
+            report.stats.steps
         });
-        let most_steps = steps.max().unwrap();
+        let max_steps = steps.max().unwrap();
         assert_eq!(others.fingerprint(), self.engines.fingerprint());
-        most_steps
+        max_steps
     }
 
     pub(crate) fn committed(&self, ticket: u64, result: impl ToString, epoch: u64) {

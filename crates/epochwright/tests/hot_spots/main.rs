@@ -5,7 +5,7 @@ pub mod node;
 
 use std::time::Duration;
 
-use epochwright_engine::{Partition, Placement, RequestHash, Ruling, Secret};
+use epochwright_engine::{Partition, Placement, QuarantineDecision, RequestHash, Secret};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
@@ -41,7 +41,7 @@ fn the_owner_of_what_every_call_reads_runs_visits_only_at_first_and_after_a_writ
     }
     cluster.send("gate", "add", r#"{"amount":1}"#);
     assert!(enter(&mut cluster) == 0 && cluster.checks > 400);
-    assert_eq!((enter(&mut cluster), cluster.checks, cluster.carried), (0, 0, 0));
+    assert_eq!((enter(&mut cluster), cluster.checks, cluster.deferred), (0, 0, 0));
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn a_truly_serial_chain_finishes_in_its_third_epoch() {
     for _ in 0..3 {
         assert!(cluster.epoch() <= MAX_STEPS);
     }
-    assert_eq!(cluster.carried, 0);
+    assert_eq!(cluster.deferred, 0);
     cluster.finish();
 }
 
@@ -115,7 +115,7 @@ fn chains_with_no_written_entity_in_common_run_side_by_side() {
             assert!(cluster.epoch() <= MAX_STEPS);
         }
         assert!(cluster.serial > 120, "{}", cluster.serial);
-        let busiest = cluster.most_serial;
+        let busiest = cluster.max_serial;
         cluster.finish();
         busiest
     });
@@ -164,7 +164,7 @@ fn calls_that_all_read_one_entity_soon_finish_in_their_first_epoch() {
     for epoch in 1..10 {
         (0..100).for_each(|n| _ = cluster.send(n, "follow", r#"{"hops":0}"#));
         cluster.epoch();
-        assert!(epoch == 1 || cluster.carried == 0, "epoch {epoch}");
+        assert!(epoch == 1 || cluster.deferred == 0, "epoch {epoch}");
     }
     cluster.finish();
 }
@@ -195,7 +195,7 @@ fn an_entity_that_turns_expensive_in_the_serial_lane_gets_its_budget() {
     cluster.epoch();
     assert!(cluster.serial > 0);
     assert!(
-        cluster.carried > 100 && cluster.took < Duration::from_millis(60),
+        cluster.deferred > 100 && cluster.took < Duration::from_millis(60),
         "{:?}",
         cluster.took
     );
@@ -245,14 +245,14 @@ fn a_plain_loop_asks_for_all_its_large_values_together() {
     let mut cluster = Cluster::new();
     (0..50).for_each(|n| _ = cluster.send(n, "name", r#"{"bytes":10000}"#));
     cluster.finish();
-    for most_epochs in [8, 3] {
+    for max_epochs in [8, 3] {
         let first = cluster.engines.epoch;
         let titles = cluster.send("reader", "scan_titles", r#"{"count":50}"#);
         while !cluster.replies.contains_key(&titles) {
             cluster.epoch();
         }
         assert_eq!(cluster.replies[&titles].0, Ok("500000".into()));
-        assert!(cluster.engines.epoch - first <= most_epochs, "{}", cluster.engines.epoch - first);
+        assert!(cluster.engines.epoch - first <= max_epochs, "{}", cluster.engines.epoch - first);
     }
 }
 
@@ -334,7 +334,7 @@ fn long_errors_are_spread_over_epochs() {
     let mut cluster = Cluster::of(1);
     (0..20_000).for_each(|n| _ = cluster.send(n, "complain", r#"{"bytes":4096}"#));
     cluster.epoch();
-    assert!(cluster.carried > 0);
+    assert!(cluster.deferred > 0);
     cluster.finish();
 }
 
@@ -465,9 +465,9 @@ fn a_suspect_runs_only_on_real_state_and_one_set_aside_not_at_all() {
     let mut cluster = Cluster::new();
     let (tried, condemned) =
         (cluster.send("a", "guarded", "{}"), cluster.send("b", "guarded", "{}"));
-    cluster.rulings = vec![
-        (RequestHash::of(&Secret::PUBLIC, "0"), Ruling::Trial(2)),
-        (RequestHash::of(&Secret::PUBLIC, "1"), Ruling::SetAside),
+    cluster.decisions = vec![
+        (RequestHash::of(&Secret::PUBLIC, "0"), QuarantineDecision::IsolatedRetry(2)),
+        (RequestHash::of(&Secret::PUBLIC, "1"), QuarantineDecision::SetAside),
     ];
     cluster.epoch();
     cluster.epoch();
@@ -484,7 +484,8 @@ fn a_ruling_spares_an_id_that_was_made_to_collide_under_a_quick_hash() {
     assert_eq!(xxh3_64(twin.as_bytes()), xxh3_64(b"0"));
     let mut cluster = Cluster::new();
     let innocent = cluster.send("a", "add", r#"{"amount":1}"#);
-    cluster.rulings = vec![(RequestHash::of(&Secret::PUBLIC, twin), Ruling::SetAside)];
+    cluster.decisions =
+        vec![(RequestHash::of(&Secret::PUBLIC, twin), QuarantineDecision::SetAside)];
     cluster.epoch();
     assert!(cluster.replies[&innocent].0.is_ok());
 }

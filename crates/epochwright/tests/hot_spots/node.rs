@@ -16,7 +16,7 @@ thread_local! {
     pub(crate) static EXTRA_KIB: Cell<usize> = const { Cell::new(0) };
     /// Time passes only between steps, and where a function says so.
     pub(crate) static CLOCK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-    static ON_TRIAL: Cell<bool> = const { Cell::new(false) };
+    static ISOLATED_RETRIES: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(crate) struct Watch;
@@ -27,7 +27,7 @@ impl Monitor for Watch {
     }
 
     fn enter(&self, running: Running) {
-        ON_TRIAL.set(running.on_trial);
+        ISOLATED_RETRIES.set(running.is_isolated_retry);
     }
 }
 
@@ -221,7 +221,7 @@ impl Node {
     }
 
     pub fn guarded(&self) -> Result<()> {
-        assert!(ON_TRIAL.get());
+        assert!(ISOLATED_RETRIES.get());
         self.entity::<Node>("guard").refuse()?;
         std::process::abort()
     }

@@ -49,8 +49,8 @@ function bar(title, all, figure, longest) {
 function closers(before, after) {
   const waits = new Map();
   for (const [sign, members] of [[1, after], [-1, before]]) {
-    for (const { bulletin } of members) {
-      for (const { peer, count, seconds } of bulletin.closed_steps) {
+    for (const { worker_stats } of members) {
+      for (const { peer, count, seconds } of worker_stats.closed_steps) {
         const wait = waits.get(peer) ?? { peer, count: 0, seconds: 0 };
         waits.set(peer, { peer, count: wait.count + sign * count, seconds: wait.seconds + sign * seconds });
       }
@@ -62,9 +62,9 @@ function closers(before, after) {
 }
 
 export function showBreakdown(latency, members) {
-  const now = { time: Date.now(), latency, members: members.filter(({ bulletin }) => bulletin) };
+  const now = { time: Date.now(), latency, members: members.filter(({ worker_stats }) => worker_stats) };
   // Totals can be subtracted only while the same processes report them.
-  const uptime = (reading, name) => reading.members.find((member) => member.name === name)?.bulletin.uptime_seconds;
+  const uptime = (reading, name) => reading.members.find((member) => member.name === name)?.worker_stats.uptime_seconds;
   const comparable = (old) =>
     old.latency.process === latency.process &&
     old.members.length === now.members.length &&

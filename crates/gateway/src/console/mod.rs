@@ -7,7 +7,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochwright_cluster::{Bulletin, ControlLog, Greeting, Member};
+use epochwright_cluster::{ControlLog, Handshake, Member, WorkerStats};
 use epochwright_link::Links;
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -19,7 +19,7 @@ use crate::control::Status;
 use crate::links;
 
 /// A worker that takes longer is shown as not answering.
-const PATIENCE: Duration = Duration::from_millis(400);
+const TIMEOUT: Duration = Duration::from_millis(400);
 /// However many consoles are open, workers are asked no more often.
 const FRESH: Duration = Duration::from_millis(200);
 
@@ -52,7 +52,7 @@ struct MemberStatus {
     name: String,
     address: String,
     /// `None` if the worker did not answer.
-    bulletin: Option<Bulletin>,
+    worker_stats: Option<WorkerStats>,
 }
 
 pub(crate) struct Console {
@@ -77,11 +77,11 @@ impl Console {
         };
         let members =
             join_all(members.into_iter().flatten().map(|Member { name, address, .. }| async {
-                let bulletin = timeout(PATIENCE, fetch_status(&self.workers, &address))
+                let worker_stats = timeout(TIMEOUT, fetch_status(&self.workers, &address))
                     .await
                     .ok()
                     .and_then(Result::ok);
-                MemberStatus { name, address, bulletin }
+                MemberStatus { name, address, worker_stats }
             }));
         let overview = Overview { status, members: members.await };
         let text = Bytes::from(serde_json::to_vec(&overview).expect("a vector takes any write"));
@@ -90,7 +90,7 @@ impl Console {
     }
 }
 
-async fn fetch_status(workers: &Links, address: &str) -> io::Result<Bulletin> {
-    let frame = links::dial(workers, &Greeting::Bulletin, address).await?.try_next().await?;
-    Bulletin::decode(&frame.ok_or(io::ErrorKind::UnexpectedEof)?).map_err(io::Error::other)
+async fn fetch_status(workers: &Links, address: &str) -> io::Result<WorkerStats> {
+    let frame = links::dial(workers, &Handshake::WorkerStats, address).await?.try_next().await?;
+    WorkerStats::decode(&frame.ok_or(io::ErrorKind::UnexpectedEof)?).map_err(io::Error::other)
 }

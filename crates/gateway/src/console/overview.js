@@ -17,7 +17,7 @@ let last = { members: [], buckets: [], status: {}, trouble: new Set() };
 /** Gives each member a `rate` function, if it answered both this poll and the one before. */
 function withRates(members) {
   return members.map((member) => {
-    const [now, before] = [member.bulletin, last.members.find(({ name }) => name === member.name)?.bulletin];
+    const [now, before] = [member.worker_stats, last.members.find(({ name }) => name === member.name)?.worker_stats];
     const seconds = now && before ? now.uptime_seconds - before.uptime_seconds : 0;
     return { ...member, rate: seconds > 0 ? (total) => (now[total] - before[total]) / seconds : undefined };
   });
@@ -36,9 +36,9 @@ function quantile(buckets, share) {
 /** One for each view, newest first, merged from all the workers that went through it. */
 function recoveries(members) {
   const byView = new Map();
-  for (const { bulletin } of members) {
-    for (const own of bulletin?.recoveries ?? []) {
-      const ago = bulletin.uptime_seconds - own.at_seconds;
+  for (const { worker_stats } of members) {
+    for (const own of worker_stats?.recoveries ?? []) {
+      const ago = worker_stats.uptime_seconds - own.at_seconds;
       const merged = byView.get(own.view) ?? { view: own.view, ago, left: [], joined: [] };
       for (const who of ["left", "joined"]) merged[who] = [...new Set([...merged[who], ...own[who]])];
       for (const phase of ["rollback", "load", "replay"]) {
@@ -62,10 +62,10 @@ function showWorkers(members, departed, { partitions, view, workers }) {
     const className = down ? "worker down" : "worker";
     return element("li", { className, title }, element("strong", {}, name), bar, ...details);
   };
-  const cards = members.map(({ name, address, bulletin, rate }) => {
+  const cards = members.map(({ name, address, worker_stats, rate }) => {
     const owned = `${workers.find((worker) => worker.name === name)?.partitions ?? 0} partitions`;
     const load = rate?.("busy_seconds") ?? 0;
-    return card(name, address, !bulletin, load, bulletin ? `${Math.round(load * 100)}% busy` : "Not answering", owned);
+    return card(name, address, !worker_stats, load, worker_stats ? `${Math.round(load * 100)}% busy` : "Not answering", owned);
   });
   cards.push(...departed.map((name) => card(name, "", true, 0, "Gone", "partitions moved")));
   cards.sort((a, b) => a.firstChild.textContent.localeCompare(b.firstChild.textContent, "en", { numeric: true }));
@@ -80,7 +80,7 @@ function fill(table, rows, otherwise) {
 }
 
 function showHottest(members) {
-  const all = members.flatMap(({ name, bulletin }) => bulletin?.hottest.map((hot) => ({ ...hot, name })) ?? []);
+  const all = members.flatMap(({ name, worker_stats }) => worker_stats?.hottest.map((hot) => ({ ...hot, name })) ?? []);
   all.sort((a, b) => b.visits_per_second - a.visits_per_second);
   const rows = all.slice(0, 6).map(({ entity, key, name, visits_per_second: value }) => [
     `${entity}/${key}`,
@@ -112,7 +112,7 @@ function show(status, members, buckets) {
   const recent = recoveries(members);
   const left = recent.filter(({ ago }) => ago < DEPARTED_SHOWN_SECONDS).flatMap(({ left }) => left);
   const departed = [...new Set(left)].filter((name) => !members.some((member) => member.name === name));
-  const silent = members.filter(({ bulletin }) => !bulletin).map(({ name }) => name);
+  const silent = members.filter(({ worker_stats }) => !worker_stats).map(({ name }) => name);
   const trouble = new Set([...silent, ...departed]);
   const lost = [...trouble].filter((name) => last.members.length && !last.trouble.has(name));
   if (lost.length) events.push({ time, text: `${lost.join(", ")} lost` });
@@ -130,7 +130,7 @@ function show(status, members, buckets) {
   figure("epoch", status.epoch, count);
   const steps = total("steps") / total("epochs");
   figure("pace", steps, () => `${count(total("epochs") / rated.length)} a second, ${steps.toFixed(1)} steps each`);
-  figure("checkpoint", Math.min(...members.map(({ bulletin }) => bulletin?.checkpoint_age_seconds ?? Infinity)), duration);
+  figure("checkpoint", Math.min(...members.map(({ worker_stats }) => worker_stats?.checkpoint_age_seconds ?? Infinity)), duration);
   figure("checkpoint-epoch", status.checkpoint_epoch, (epoch) => `as of epoch ${count(epoch)}`);
 
   [points, events] = [[...points, point], events].map((all) => all.filter((old) => time - old.time < SPAN_MS));

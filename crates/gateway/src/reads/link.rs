@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use epochwright_cluster::{Greeting, Member, TimingFrame};
+use epochwright_cluster::{Handshake, Member, TimingFrame};
 use epochwright_engine::GatewayId;
 use epochwright_link::Links;
 use futures::{SinkExt, TryStreamExt};
@@ -35,7 +35,7 @@ pub(super) struct WorkerLink {
 
 struct Connector {
     workers: Links,
-    greeting: Greeting,
+    handshake: Handshake,
     member: Member,
     queue: mpsc::UnboundedReceiver<Bytes>,
     is_down: Arc<AtomicBool>,
@@ -52,7 +52,7 @@ impl WorkerLink {
         let ((queue, queued), is_down) = (mpsc::unbounded_channel(), Arc::<AtomicBool>::default());
         let connector = Connector {
             workers: workers.clone(),
-            greeting: Greeting::Reads(gateway, member.incarnation),
+            handshake: Handshake::Reads(gateway, member.incarnation),
             member: member.clone(),
             queue: queued,
             is_down: is_down.clone(),
@@ -92,7 +92,7 @@ impl Connector {
     }
 
     async fn connect(&mut self) -> io::Result<Infallible> {
-        let dialling = dial(&self.workers, &self.greeting, &self.member.address);
+        let dialling = dial(&self.workers, &self.handshake, &self.member.address);
         let link = timeout(limits::DIALLING, dialling).await??.into_parts();
         let (incoming, outgoing) = tokio::io::split(link.io);
         let mut outgoing = FramedWrite::new(outgoing, link.codec.clone());

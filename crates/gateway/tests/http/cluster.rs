@@ -8,7 +8,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use epochwright_cluster::overload::Flows;
-use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Cut, Greeting, Member, View};
+use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Cut, Handshake, Member, View};
 use epochwright_engine::{
     Action, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
     Position, Reply, Request, Scope, Secret, Stop,
@@ -110,11 +110,11 @@ impl State {
             plan: Default::default(),
             digest: 0,
             application: 0,
-            most_epochs: 2,
+            max_epochs: 2,
             busy_permille: 1500,
-            resting: false,
+            quiesced: false,
             checkpoint: Some(Checkpoint { epoch, view }),
-            legacy: self.decided.legacy(epoch + 1),
+            metadata: self.decided.metadata(epoch + 1),
         };
         self.append_control(&ControlRecord::Cut(cut.clone()));
         self.cut = Some(cut);
@@ -223,14 +223,14 @@ impl Cluster {
         while let Ok((socket, _)) = listener.accept().await {
             let codec = LengthDelimitedCodec::builder().max_frame_length(1 << 30).new_codec();
             let mut link = Framed::new(socket, codec);
-            let greeting = Greeting::decode(&link.next().await.unwrap().unwrap());
-            if matches!(greeting, Ok(Greeting::Detour(..) | Greeting::Previews(_))) {
+            let handshake = Handshake::decode(&link.next().await.unwrap().unwrap());
+            if matches!(handshake, Ok(Handshake::ReplyRelay(..) | Handshake::Previews(_))) {
                 continue;
             }
-            assert!(matches!(greeting, Ok(Greeting::Gateway(_))));
+            assert!(matches!(handshake, Ok(Handshake::Gateway(_))));
             let (sender, mut frames) = mpsc::unbounded_channel();
             self.change(|state| state.gateway = Some(sender));
-            while let Some(frame) = tokio::time::timeout(Greeting::KEEPALIVE, frames.recv())
+            while let Some(frame) = tokio::time::timeout(Handshake::KEEPALIVE, frames.recv())
                 .await
                 .unwrap_or(Some(Vec::new()))
                 && link.send(Bytes::from(frame)).await.is_ok()

@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::wire::{self, Incoming, Outgoing, RECONNECT_PAUSE, Remote, Request};
-use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, PATIENCE};
+use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, TIMEOUT};
 
 /// Charged for each append on top of its bytes, so that the limit on bytes also bounds their
 /// number.
@@ -47,7 +47,7 @@ impl Appender {
         match self.permits.clone().try_acquire_many_owned((record.len() + OVERHEAD_BYTES) as u32) {
             Ok(permits) => {
                 let waiter =
-                    Waiter { deadline: Instant::now() + PATIENCE, outcome, _permit: permits };
+                    Waiter { deadline: Instant::now() + TIMEOUT, outcome, _permit: permits };
                 let _ = self.queue.send((record, waiter));
             }
             Err(_) => {

@@ -21,7 +21,7 @@ use super::stale_copy::SeenOffsets;
 use super::wire::{self, Action, HEARTBEAT, RECONNECT_PAUSE, Remote, Request};
 use crate::address::AttemptError;
 use crate::feed::Feed;
-use crate::{Log, LogError, Offset, PATIENCE, Record, Stream};
+use crate::{Log, LogError, Offset, Record, Stream, TIMEOUT};
 
 struct Client {
     server: Remote,
@@ -90,7 +90,7 @@ async fn ask<T: DeserializeOwned>(server: &Remote, request: &Request) -> Result<
         let (mut incoming, _outgoing) = wire::dial(server, request).await?;
         incoming.answer().await
     };
-    timeout(PATIENCE, exchange).await.map_err(LogError::unavailable)?
+    timeout(TIMEOUT, exchange).await.map_err(LogError::unavailable)?
 }
 
 /// Feeds a reader from one connection, until the reader is dropped or the connection fails.

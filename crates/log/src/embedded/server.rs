@@ -18,7 +18,7 @@ use super::folder::{Folder, Identity};
 use super::stale_copy::{Ends, StaleCopyAlarm};
 use super::wire::{self, Action, HEARTBEAT, Incoming, Outgoing, RECONNECT_PAUSE, Request};
 use super::writer::Writer;
-use crate::{DEFAULT_SHARDS, LogAddress, LogError, Offset, PATIENCE, Stream};
+use crate::{DEFAULT_SHARDS, LogAddress, LogError, Offset, Stream, TIMEOUT};
 
 /// How many appends of one connection may await their acknowledgement.
 const MAX_UNANSWERED: usize = 4096;
@@ -160,7 +160,7 @@ async fn serve_connection(
     let link = links.accept(socket).await.map_err(LogError::unavailable)?;
     let (mut incoming, mut outgoing) = wire::split(link);
     let (request, seen) =
-        timeout(PATIENCE, incoming.receive()).await.map_err(LogError::unavailable)??;
+        timeout(TIMEOUT, incoming.receive()).await.map_err(LogError::unavailable)??;
     let Request::Use(identity, stream, action) = request else {
         return outgoing.answer(Ok(streams.identity)).await;
     };

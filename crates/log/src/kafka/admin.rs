@@ -14,7 +14,7 @@ use super::TopicPartition;
 use super::background_drop::BackgroundDrop;
 use super::brokers::{self, Brokers};
 use super::settings::{self, LoggingContext};
-use crate::{LogError, Offset, PATIENCE};
+use crate::{LogError, Offset, TIMEOUT};
 
 pub(super) type Client = BackgroundDrop<AdminClient<LoggingContext>>;
 
@@ -73,7 +73,7 @@ impl Admin {
             .map_err(LogError::unavailable)?;
         let client = self.client()?;
         let request = client.delete_records(&cut, &settings::admin_options());
-        let outcome = self.note(tokio::time::timeout(PATIENCE, request).await.map_or_else(
+        let outcome = self.note(tokio::time::timeout(TIMEOUT, request).await.map_or_else(
             |late| Err(late.to_string()),
             |outcome| outcome.map_err(|error| error.to_string()),
         ))?;
@@ -82,7 +82,7 @@ impl Admin {
 
     fn client(&self) -> Result<Arc<Client>, LogError> {
         let state = &mut *self.state.lock();
-        if state.failing_since.take_if(|since| since.elapsed() > PATIENCE).is_some() {
+        if state.failing_since.take_if(|since| since.elapsed() > TIMEOUT).is_some() {
             state.client = None;
         }
         let client = match &mut state.client {

@@ -26,7 +26,7 @@ use rdkafka::{ClientContext, Message};
 use super::TopicPartition;
 use super::leader_search::{self, LeaderSearch};
 use super::settings::{self, LoggingContext};
-use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, PATIENCE};
+use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, TIMEOUT};
 
 type Outcome = Result<Offset, LogError>;
 type Slot = Mutex<Option<Arc<BaseProducer<DeliveryContext>>>>;
@@ -114,7 +114,7 @@ fn poll_producer(producer: &BaseProducer<DeliveryContext>, slot: &Weak<Slot>) {
             break reason;
         }
         let abandoned = slot.strong_count() == 0;
-        if waited > Some(PATIENCE) {
+        if waited > Some(TIMEOUT) {
             break "an append is overdue".into();
         } else if abandoned && queue.lock().sent.is_empty() {
             return;

@@ -35,7 +35,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 
 use crate::address::AttemptError;
-use crate::{Log, LogError, Offset, PATIENCE, Record, Stream};
+use crate::{Log, LogError, Offset, Record, Stream, TIMEOUT};
 use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
@@ -145,7 +145,7 @@ async fn ask_until_answered<T: Send + 'static>(
     question: impl Fn() -> Result<T, LogError> + Send + 'static,
 ) -> Result<T, LogError> {
     let ask = move || {
-        let deadline = Instant::now() + PATIENCE - REQUEST_TIMEOUT;
+        let deadline = Instant::now() + TIMEOUT - REQUEST_TIMEOUT;
         loop {
             match question() {
                 Err(_) if Instant::now() < deadline => std::thread::sleep(RETRY_PAUSE),

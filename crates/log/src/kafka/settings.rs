@@ -8,7 +8,7 @@ use rdkafka::error::KafkaError;
 use rdkafka::{ClientConfig, ClientContext};
 
 use super::brokers::Brokers;
-use crate::{MAX_PENDING_BYTES, MAX_RECORD_BYTES, PATIENCE};
+use crate::{MAX_PENDING_BYTES, MAX_RECORD_BYTES, TIMEOUT};
 
 /// A broker that takes longer than this over a request is treated as gone.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -94,7 +94,7 @@ pub(super) fn slow_consumer(brokers: &Brokers) -> ClientConfig {
 }
 
 pub(super) fn admin_options() -> AdminOptions {
-    AdminOptions::new().request_timeout(Some(PATIENCE / 2)).operation_timeout(Some(REQUEST_TIMEOUT))
+    AdminOptions::new().request_timeout(Some(TIMEOUT / 2)).operation_timeout(Some(REQUEST_TIMEOUT))
 }
 
 /// Logs librdkafka's messages at debug level. It reports every retry of every client as an error,

@@ -32,7 +32,7 @@ static TURNS: std::sync::LazyLock<Semaphore> = std::sync::LazyLock::new(|| {
     Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(8))
 });
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) const ALL: [usize; 3] = [0, 1, 2];
 
@@ -66,7 +66,7 @@ impl KafkaCluster {
         let nodes = ALL.map(|_| Arc::new(Mutex::new(Node::Down)));
         let cluster = KafkaCluster { brokers, properties, nodes, dir, _turn };
         ALL.into_iter().for_each(|node| cluster.launch(node));
-        let started = timeout(PATIENCE, connect(&cluster.address("test"))).await;
+        let started = timeout(TIMEOUT, connect(&cluster.address("test"))).await;
         started.expect("Kafka did not start").unwrap();
         cluster
     }
@@ -178,7 +178,7 @@ impl KafkaCluster {
     pub(crate) async fn await_running(&self, node: usize) {
         let start = Instant::now();
         while !self.is_running(node) {
-            assert!(start.elapsed() < PATIENCE, "node {node} was not let in");
+            assert!(start.elapsed() < TIMEOUT, "node {node} was not let in");
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     }
@@ -191,7 +191,7 @@ impl KafkaCluster {
             match tokio::task::block_in_place(|| self.leader_if_healthy(&admin)) {
                 Ok(leader) => return leader,
                 Err(why) => {
-                    assert!(start.elapsed() < PATIENCE, "a replica did not catch up: {why}")
+                    assert!(start.elapsed() < TIMEOUT, "a replica did not catch up: {why}")
                 }
             }
         }

@@ -14,7 +14,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use crate::conformance::{numbered, read};
 
 /// How long the final reading may find the log unavailable, over all streams.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What one stream's writer and reader have seen.
 #[derive(Default)]
@@ -82,7 +82,7 @@ impl Traffic {
         self.await_progress().await;
         self.tasks.shutdown().await;
         let log = connect(address).await.unwrap();
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         for (stream, history) in self.histories {
             let History { acknowledged, seen } = std::mem::take(&mut *history.lock());
             let end = end_of(&*log, stream, deadline).await;

@@ -22,13 +22,13 @@ pub(super) struct Connection {
     links: Links,
     address: String,
     /// The handshake, which is sent and answered before the first request on each connection.
-    greeting: Option<Bytes>,
+    handshake: Option<Bytes>,
     frames: Option<Frames>,
 }
 
 impl Connection {
-    pub(super) fn to(links: Links, address: String, greeting: Option<Bytes>) -> Self {
-        Self { links, address, greeting, frames: None }
+    pub(super) fn to(links: Links, address: String, handshake: Option<Bytes>) -> Self {
+        Self { links, address, handshake, frames: None }
     }
 
     /// Sends a request. Returns the response and the round-trip time.
@@ -55,8 +55,8 @@ impl Connection {
 
     async fn connect(&self) -> io::Result<Frames> {
         let mut frames = framed(timeout(TUNING.reconnect, self.links.dial(&self.address)).await??);
-        if let Some(greeting) = &self.greeting {
-            exchange(&mut frames, greeting.clone()).await?;
+        if let Some(handshake) = &self.handshake {
+            exchange(&mut frames, handshake.clone()).await?;
         }
         Ok(frames)
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_cluster::{
-    Condition, Greeting, Liveness, Load, Member, ProgressCounter, Service, TUNING, View,
+    Condition, Handshake, Liveness, Load, Member, ProgressCounter, Service, TUNING, View,
 };
 use epochwright_link::{Link, Links};
 use futures::{SinkExt, StreamExt};
@@ -122,7 +122,7 @@ impl HealthReporter {
         }
     }
 
-    /// Takes over a connection that began with [`Greeting::Probe`].
+    /// Takes over a connection that began with [`Handshake::Probe`].
     pub(crate) fn answer_probes(&self, mut link: Link) {
         let answer = Bytes::copy_from_slice(&self.shared.incarnation.to_be_bytes());
         // Move the link to this thread's reactor, because its previous one may be busy.
@@ -178,12 +178,12 @@ impl Shared {
                 self.pings.send_replace(());
             }
             tick.fallen_silent.iter().for_each(|peer| _ = self.silent.send(*peer));
-            if tick.sprint {
+            if tick.cpu_probe {
                 let this = Arc::clone(&self);
                 tokio::task::spawn_blocking(move || {
-                    let slowdown = cpu::sprint();
+                    let slowdown = cpu::cpu_probe();
                     tracing::debug!(slowdown, "sprinted");
-                    this.liveness.lock().sprinted(slowdown);
+                    this.liveness.lock().cpu_probe_finished(slowdown);
                     this.urgent_update.notify_one();
                 });
             }
@@ -217,8 +217,11 @@ impl Shared {
     }
 
     async fn ping(self: Arc<Self>, peer: Member) {
-        let mut connection =
-            Connection::to(self.links.clone(), peer.address, Some(Greeting::Probe.encode().into()));
+        let mut connection = Connection::to(
+            self.links.clone(),
+            peer.address,
+            Some(Handshake::Probe.encode().into()),
+        );
         let mut pings = self.pings.subscribe();
         loop {
             let is_refused = match connection.request(Bytes::new()).await {

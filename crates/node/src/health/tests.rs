@@ -33,7 +33,7 @@ impl FakeWorker {
             loop {
                 let link = Links::default().accept(listener.accept().await.unwrap().0).await;
                 let mut frames = connection::framed(link.unwrap());
-                if frames.next().await.is_some_and(|greeting| greeting.is_ok()) {
+                if frames.next().await.is_some_and(|handshake| handshake.is_ok()) {
                     answerer.answer_probes(frames.into_inner());
                 }
             }

@@ -118,7 +118,7 @@ impl Driver {
                 self.stragglers.sent(&frame);
                 self.peers.send(&frame);
             }
-            Effect::Tell(note) => self.peers.tell(&note),
+            Effect::SendMessage(message) => self.peers.tell(&message),
             Effect::Link(peers) => self.peers.link(peers),
             Effect::Reply(replies) => {
                 let timing = self.timer.confirmed(replies.epoch());
@@ -139,7 +139,7 @@ impl Driver {
             Effect::ClaimStore(secret) => self.storage.claim(secret),
             Effect::OpenSnapshots { view, me, from } => self.storage.open(view, me, from),
             Effect::Save(snapshot) => self.storage.save(snapshot),
-            Effect::Recall(recalls) => self.storage.recall(recalls),
+            Effect::LookUpReplies(lookups) => self.storage.look_up_replies(lookups),
             Effect::Load { checkpoint, partitions } => self.storage.load(checkpoint, partitions),
             Effect::CancelLoads => self.storage.cancel_loads(),
             Effect::Preload { ticket, checkpoint, partitions } => {
@@ -158,9 +158,9 @@ impl Driver {
                 self.logs.close_shards();
                 self.storage.close();
             }
-            Effect::Retire(horizon) => {
-                self.logs.trim(horizon.control, horizon.shards);
-                self.storage.clean(horizon.checkpoint);
+            Effect::Trim(trim_point) => {
+                self.logs.trim(trim_point.control, trim_point.shards);
+                self.storage.clean(trim_point.checkpoint);
             }
             Effect::Observe(observation) => self.observe(&observation),
             Effect::Exit => return ControlFlow::Break(()),
@@ -192,7 +192,7 @@ impl Driver {
                     "new view"
                 );
             }
-            Observation::Holding { fixed_bytes, cached_bytes, .. } => {
+            Observation::MemoryUse { fixed_bytes, cached_bytes, .. } => {
                 crate::heap::set_expected_bytes(fixed_bytes + cached_bytes * 5 / 4);
                 if self.shortage.needs_restart(*fixed_bytes, ORIGIN.elapsed()) {
                     tracing::error!(

@@ -4,11 +4,11 @@
 
 use std::io;
 
-use epochwright_cluster::Greeting;
+use epochwright_cluster::Handshake;
 use epochwright_link::Link;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-const GREETING_BYTES: u32 = 4096;
+const HANDSHAKE_BYTES: u32 = 4096;
 
 pub(super) async fn write(link: &mut Link, body: &[u8]) -> io::Result<()> {
     let length = u32::try_from(body.len()).map_err(io::Error::other)?;
@@ -16,12 +16,12 @@ pub(super) async fn write(link: &mut Link, body: &[u8]) -> io::Result<()> {
     link.flush().await
 }
 
-pub(super) async fn read_greeting(link: &mut Link) -> io::Result<Greeting> {
+pub(super) async fn read_handshake(link: &mut Link) -> io::Result<Handshake> {
     let length = link.read_u32().await?;
-    if length > GREETING_BYTES {
+    if length > HANDSHAKE_BYTES {
         return Err(io::Error::other("its first frame is too long to be a greeting"));
     }
     let mut frame = vec![0; length as usize];
     link.read_exact(&mut frame).await?;
-    Greeting::decode(&frame).map_err(io::Error::other)
+    Handshake::decode(&frame).map_err(io::Error::other)
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochwright_cluster::Greeting;
+use epochwright_cluster::Handshake;
 use epochwright_engine::GatewayId;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt, BufWriter};
@@ -22,7 +22,7 @@ use super::inbox::Task;
 /// its replies and its connection.
 const QUEUE_BYTES: usize = 256 << 20;
 /// So does one that leaves them for this long, or has not connected by then.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 const WRITE_BYTES: usize = 64 << 10;
 const SWEEP: Duration = Duration::from_secs(1);
 
@@ -104,11 +104,11 @@ impl Gateways {
                 // Write in parts with a timeout each, because the frame uses memory that other
                 // gateways' replies need.
                 for part in std::iter::once(&length[..]).chain(frame.chunks(WRITE_BYTES)) {
-                    timeout(PATIENCE, socket.write_all(part)).await??;
+                    timeout(TIMEOUT, socket.write_all(part)).await??;
                 }
             }
             socket.flush().await?;
-            if timeout(Greeting::KEEPALIVE, more.notified()).await.is_err() {
+            if timeout(Handshake::KEEPALIVE, more.notified()).await.is_err() {
                 socket.write_u32(0).await?;
             }
         }
@@ -126,7 +126,7 @@ impl Gateways {
         loop {
             sleep(SWEEP).await;
             let is_over = |reply_queue: &ReplyQueue| match reply_queue.since {
-                Some(since) => since.elapsed() > PATIENCE,
+                Some(since) => since.elapsed() > TIMEOUT,
                 None => reply_queue.writer.as_ref().is_none_or(|(task, _)| task.is_finished()),
             };
             // Free the queues after releasing the lock, because the engine thread takes it too.
@@ -175,7 +175,7 @@ mod tests {
         gateways.send([(GATEWAY, frame.clone())]);
         tokio::task::yield_now().await;
         tokio::time::pause();
-        sleep(3 * PATIENCE).await;
+        sleep(3 * TIMEOUT).await;
         assert!(frame.is_unique());
     }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use epochwright_cluster::Greeting;
+use epochwright_cluster::Handshake;
 use epochwright_link::Links;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -16,9 +16,9 @@ use super::storage::SpanCache;
 use super::{frames, previews, reads, reply_relay};
 use crate::health::HealthReporter;
 
-const GREETING_WAIT: Duration = Duration::from_secs(5);
+const HANDSHAKE_WAIT: Duration = Duration::from_secs(5);
 /// The connections that may be waiting to greet, or carry detours, previews or shared reads.
-const MOST_UNROUTED: usize = 1024;
+const MAX_UNROUTED: usize = 1024;
 
 /// The parts of a worker that take connections.
 #[derive(Clone)]
@@ -36,7 +36,7 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
     let mut unrouted = JoinSet::new();
     loop {
         while unrouted.try_join_next().is_some() {}
-        if unrouted.len() >= MOST_UNROUTED {
+        if unrouted.len() >= MAX_UNROUTED {
             unrouted.join_next().await;
         }
         match listener.accept().await {
@@ -59,26 +59,26 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
     let Handlers { incarnation, links, inbox, gateways, health, status_recorder, spans } = handlers;
     let mut socket = links.accept(socket).await?;
-    match timeout(GREETING_WAIT, frames::read_greeting(&mut socket)).await?? {
-        Greeting::Peer(peer) => inbox.send(InboxMessage::Link(peer, socket.into_polled()?)).await,
-        Greeting::Gateway(gateway) => gateways.attach(gateway, socket),
-        Greeting::Detour(gateway, incarnation) => {
+    match timeout(HANDSHAKE_WAIT, frames::read_handshake(&mut socket)).await?? {
+        Handshake::Peer(peer) => inbox.send(InboxMessage::Link(peer, socket.into_polled()?)).await,
+        Handshake::Gateway(gateway) => gateways.attach(gateway, socket),
+        Handshake::ReplyRelay(gateway, incarnation) => {
             let member = status_recorder.member(incarnation).ok_or(io::ErrorKind::NotFound)?;
             reply_relay::relay(&links, &member, gateway, socket).await?;
         }
-        Greeting::Previews(wanted) if wanted == incarnation => {
+        Handshake::Previews(wanted) if wanted == incarnation => {
             previews::receive(socket, &inbox).await?
         }
-        Greeting::SharedReads(wanted) if wanted == incarnation => spans.serve(socket).await?,
-        Greeting::Reads(gateway, wanted) if wanted == incarnation => {
+        Handshake::SharedReads(wanted) if wanted == incarnation => spans.serve(socket).await?,
+        Handshake::Reads(gateway, wanted) if wanted == incarnation => {
             reads::serve(gateway, socket, &gateways, &inbox).await?;
         }
         // These were meant for an earlier process at this address, which may have used another log.
-        Greeting::Previews(_) | Greeting::SharedReads(_) | Greeting::Reads(..) => {}
-        Greeting::Probe => health.answer_probes(socket),
-        Greeting::Bulletin => {
-            let bulletin = status_recorder.read().encode();
-            timeout(GREETING_WAIT, frames::write(&mut socket, &bulletin)).await??;
+        Handshake::Previews(_) | Handshake::SharedReads(_) | Handshake::Reads(..) => {}
+        Handshake::Probe => health.answer_probes(socket),
+        Handshake::WorkerStats => {
+            let worker_stats = status_recorder.read().encode();
+            timeout(HANDSHAKE_WAIT, frames::write(&mut socket, &worker_stats)).await??;
         }
     }
     Ok(())

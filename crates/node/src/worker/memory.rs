@@ -33,7 +33,7 @@ const FULL_PERCENT: u64 = 92;
 /// A load goes on for a moment after it is given up.
 const OVERSHOOT_BYTES: u64 = 64 << 20;
 /// A worker can need this much with hardly any state, so giving up a load would not help.
-const LEAST_FULL_BYTES: u64 = 256 << 20;
+const MIN_FULL_BYTES: u64 = 256 << 20;
 /// Well within the 30 seconds in which commits must resume.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -64,7 +64,7 @@ impl MemoryArgs {
         settings.read_ahead_bytes = settings.read_ahead_bytes.min(limit / 128);
         settings.fetch_bytes = settings.fetch_bytes.min(limit / 256);
         settings.load_bytes = settings.load_bytes.min(limit / 8);
-        settings.trail_bytes = settings.trail_bytes.min(limit / 16);
+        settings.redo_log_bytes = settings.redo_log_bytes.min(limit / 16);
     }
 
     pub(super) fn limit(&self) -> Option<u64> {
@@ -111,7 +111,7 @@ fn pressure_level(used: u64, limit: u64, before: Pressure) -> Pressure {
     let short_percent = if before < Pressure::Short { SHORT_PERCENT } else { RELIEVED_PERCENT };
     // A small limit lowers all the thresholds together, so that they stay in order and apart.
     let percent = (limit / 100).min(limit.saturating_sub(OVERSHOOT_BYTES) / FULL_PERCENT);
-    if used > (percent * FULL_PERCENT).max(LEAST_FULL_BYTES) {
+    if used > (percent * FULL_PERCENT).max(MIN_FULL_BYTES) {
         Pressure::Full
     } else if used > percent * short_percent {
         Pressure::Short
@@ -160,9 +160,9 @@ impl MemoryShortage {
 /// it otherwise.
 pub(super) async fn tell_gateways(health: HealthReporter, gateways: Gateways) {
     loop {
-        if health.condition().activity == Activity::Cramped {
+        if health.condition().activity == Activity::OutOfMemory {
             let mut frame = Vec::new();
-            Reply::CRAMPED.write(&mut frame);
+            Reply::OUT_OF_MEMORY.write(&mut frame);
             gateways.broadcast(frame.into());
         }
         sleep(NOTICE_PERIOD).await;

@@ -186,24 +186,24 @@ impl Metrics {
                 m.step_straggler_seconds.clear();
             }
             Observation::Taken { .. } | Observation::Began { .. } | Observation::Step { .. } => {}
-            Observation::Epoch { epoch, tally, took, unsaved_bytes } => {
+            Observation::Epoch { epoch, stats, took, unsaved_bytes } => {
                 m.epoch.set(*epoch as i64);
                 m.epoch_seconds.observe(took.as_secs_f64());
-                m.epoch_steps.observe(tally.steps.into());
+                m.epoch_steps.observe(stats.steps.into());
                 m.unsaved_bytes.set(*unsaved_bytes as i64);
-                m.runs.inc_by(tally.runs);
-                m.serial.inc_by(tally.serial);
+                m.runs.inc_by(stats.runs);
+                m.serial.inc_by(stats.serial);
                 for (outcome, count) in [
-                    ("committed", tally.committed),
-                    ("aborted", tally.aborted),
-                    ("duplicate", tally.duplicates),
-                    ("read", tally.reads),
-                    ("shed", tally.shed),
-                    ("cold_lookup", tally.recalled),
+                    ("committed", stats.committed),
+                    ("aborted", stats.aborted),
+                    ("duplicate", stats.duplicates),
+                    ("read", stats.reads),
+                    ("shed", stats.shed),
+                    ("cold_lookup", stats.cold_lookups),
                 ] {
                     m.requests.get_or_create(&[("outcome", outcome)]).inc_by(count);
                 }
-                for (epochs, count) in EPOCHS.into_iter().zip(tally.epochs_to_finish) {
+                for (epochs, count) in EPOCHS.into_iter().zip(stats.epochs_to_finish) {
                     m.finished.get_or_create(&[("epochs", epochs)]).inc_by(count);
                 }
             }
@@ -218,7 +218,7 @@ impl Metrics {
                 m.checkpoint_time
                     .set(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
             }
-            Observation::Holding {
+            Observation::MemoryUse {
                 live_bytes,
                 value_bytes,
                 cached_bytes,

@@ -155,7 +155,7 @@ async fn serve(
     inbox.detach(|inbox| async move {
         terminations.recv().await;
         tracing::info!("stopping once other workers have taken over; SIGINT stops at once");
-        inbox.tell(Event::Dismissed).await;
+        inbox.tell(Event::ShutdownRequested).await;
     });
 
     let identity = Identity {

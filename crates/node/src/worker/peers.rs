@@ -10,8 +10,8 @@ use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use epochwright_cluster::worker::{Event, Note, PeerFrame};
-use epochwright_cluster::{Greeting, Member};
+use epochwright_cluster::worker::{Event, PeerFrame, PeerMessage};
+use epochwright_cluster::{Handshake, Member};
 use epochwright_engine::{Malformed, WorkerIndex};
 use epochwright_link::{Links, PolledLink};
 use mio::unix::SourceFd;
@@ -70,21 +70,22 @@ impl Outbound {
         self.head.clear();
         self.head.push(FRAME);
         frame.encode_head(&mut self.head);
-        let parcels = || frame.parcels.iter().map(|parcel| &parcel.bytes);
-        let length = self.head.len() + parcels().map(Bytes::len).sum::<usize>();
+        let message_batches =
+            || frame.message_batches.iter().map(|message_batch| &message_batch.bytes);
+        let length = self.head.len() + message_batches().map(Bytes::len).sum::<usize>();
         self.tail.extend_from_slice(&(length as u64).to_be_bytes());
         self.tail.extend_from_slice(&self.head);
-        for parcel in parcels() {
-            if self.tail.len() + parcel.len() <= READ_BYTES {
-                self.tail.extend_from_slice(parcel);
+        for message_batch in message_batches() {
+            if self.tail.len() + message_batch.len() <= READ_BYTES {
+                self.tail.extend_from_slice(message_batch);
             } else {
-                self.pieces.extend([self.tail.split().freeze(), parcel.clone()]);
+                self.pieces.extend([self.tail.split().freeze(), message_batch.clone()]);
             }
         }
         self.pieces.push_back(self.tail.split().freeze());
     }
 
-    fn push_note(&mut self, note: &Note) {
+    fn push_note(&mut self, note: &PeerMessage) {
         let body = note.encode();
         let length = (1 + body.len() as u64).to_be_bytes();
         self.pieces.push_back([&length[..], &[NOTE], &body].concat().into());
@@ -104,7 +105,7 @@ impl Outbound {
 fn decode(message: &Bytes) -> Result<Event, Malformed> {
     match message.first() {
         Some(&FRAME) => PeerFrame::decode(&message.slice(1..)).map(Event::Frame),
-        Some(&NOTE) => Note::decode(&message[1..]).map(Event::Note),
+        Some(&NOTE) => PeerMessage::decode(&message[1..]).map(Event::PeerMessage),
         _ => Err(Malformed("message from a peer")),
     }
 }
@@ -152,7 +153,7 @@ impl Peers {
         self.write(frame.to, |outbound| outbound.push(frame));
     }
 
-    pub(super) fn tell(&mut self, note: &Note) {
+    pub(super) fn tell(&mut self, note: &PeerMessage) {
         self.write(note.to, |outbound| outbound.push_note(note));
     }
 
@@ -195,10 +196,10 @@ impl Peers {
 }
 
 async fn dial(network: Links, me: Member, peer: Member, after: Duration, inbox: Inbox) {
-    let greeting = Greeting::Peer(me).encode();
+    let handshake = Handshake::Peer(me).encode();
     let attempt = || async {
         let mut socket = network.dial(&peer.address).await?;
-        frames::write(&mut socket, &greeting).await?;
+        frames::write(&mut socket, &handshake).await?;
         socket.into_polled()
     };
     sleep(after).await;
@@ -258,18 +259,21 @@ impl Link {
 
 #[cfg(test)]
 mod tests {
-    use epochwright_cluster::Parcel;
+    use epochwright_cluster::MessageBatch;
 
     use super::*;
 
-    fn frame_of(parcels: impl IntoIterator<Item = Bytes>) -> PeerFrame {
+    fn frame_of(message_batches: impl IntoIterator<Item = Bytes>) -> PeerFrame {
         let mut blank = (1..).map(|length| PeerFrame::decode(&vec![0; length].into()));
-        let parcels = parcels.into_iter().map(|bytes| Parcel { from: 0, to: 1, bytes }).collect();
-        PeerFrame { parcels, ..blank.find_map(Result::ok).unwrap() }
+        let message_batches = message_batches
+            .into_iter()
+            .map(|bytes| MessageBatch { from: 0, to: 1, bytes })
+            .collect();
+        PeerFrame { message_batches, ..blank.find_map(Result::ok).unwrap() }
     }
 
     #[test]
-    fn copied_and_shared_parcels_keep_their_order() {
+    fn copied_and_shared_message_batches_keep_their_order() {
         let lengths = [3, READ_BYTES + 1, READ_BYTES / 2, READ_BYTES / 2, 5];
         let frame = frame_of((0..).zip(lengths).map(|(byte, length)| vec![byte; length].into()));
         let (mut outbound, mut wire) = (Outbound::default(), Vec::new());

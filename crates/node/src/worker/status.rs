@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::Observation;
-use epochwright_cluster::{Bulletin, ClosedSteps, HotEntity, Member, Recovery};
+use epochwright_cluster::{ClosedSteps, HotEntity, Member, Recovery, WorkerStats};
 use epochwright_engine::{Application, Sample};
 use parking_lot::Mutex;
 
@@ -23,7 +23,7 @@ pub(super) struct StatusRecorder(Arc<Mutex<RecorderState>>);
 struct RecorderState {
     application: Arc<dyn Application>,
     started: Instant,
-    bulletin: Bulletin,
+    worker_stats: WorkerStats,
     checkpoint: Option<Instant>,
     /// The members of the last view in which this worker ran, and of the newest view.
     members: [Vec<Member>; 2],
@@ -48,7 +48,7 @@ impl StatusRecorder {
         Self(Arc::new(Mutex::new(RecorderState {
             application,
             started: Instant::now(),
-            bulletin: Bulletin::default(),
+            worker_stats: WorkerStats::default(),
             checkpoint: None,
             members: Default::default(),
             windows: [Window::open(), Window::open()],
@@ -62,12 +62,12 @@ impl StatusRecorder {
     }
 
     pub(super) fn worked(&self, time: Duration) {
-        self.0.lock().bulletin.busy_seconds += time.as_secs_f64();
+        self.0.lock().worker_stats.busy_seconds += time.as_secs_f64();
     }
 
     pub(super) fn record_straggler(&self, straggler: &Straggler<'_>) {
         let (step, peer) = (straggler.step.min(ClosedSteps::MAX_STEP), straggler.peer);
-        let all = &mut self.0.lock().bulletin.closed_steps;
+        let all = &mut self.0.lock().worker_stats.closed_steps;
         let closed = match all.binary_search_by_key(&(step, peer), |it| (it.step, &it.peer)) {
             Ok(index) => &mut all[index],
             Err(index) => all
@@ -79,28 +79,35 @@ impl StatusRecorder {
 
     pub(super) fn record(&self, observation: &Observation) {
         let RecorderState {
-            started, bulletin, checkpoint, members: [ran, newest], windows, ..
+            started,
+            worker_stats,
+            checkpoint,
+            members: [ran, newest],
+            windows,
+            ..
         } = &mut *self.0.lock();
         match observation {
             Observation::View(view) => {
                 newest.clone_from(&view.members);
-                bulletin
+                worker_stats
                     .closed_steps
                     .retain(|closed| newest.iter().any(|member| member.name == closed.peer));
             }
-            Observation::Epoch { tally, .. } => {
-                bulletin.committed += tally.committed;
-                bulletin.aborted += tally.aborted;
-                bulletin.epochs += 1;
-                bulletin.steps += u64::from(tally.steps);
-                let steps = (tally.steps as usize).clamp(1, bulletin.epochs_by_steps.len());
-                bulletin.epochs_by_steps[steps - 1] += 1;
-                for (all, new) in bulletin.epochs_to_finish.iter_mut().zip(tally.epochs_to_finish) {
+            Observation::Epoch { stats, .. } => {
+                worker_stats.committed += stats.committed;
+                worker_stats.aborted += stats.aborted;
+                worker_stats.epochs += 1;
+                worker_stats.steps += u64::from(stats.steps);
+                let steps = (stats.steps as usize).clamp(1, worker_stats.epochs_by_steps.len());
+                worker_stats.epochs_by_steps[steps - 1] += 1;
+                for (all, new) in
+                    worker_stats.epochs_to_finish.iter_mut().zip(stats.epochs_to_finish)
+                {
                     *all += new;
                 }
                 let [whole, filling] = windows;
                 if filling.samples.len() < WINDOW_SAMPLES {
-                    filling.samples.extend_from_slice(&tally.samples);
+                    filling.samples.extend_from_slice(&stats.samples);
                     filling.length = filling.began.elapsed();
                 }
                 if filling.began.elapsed() > WINDOW {
@@ -115,7 +122,7 @@ impl StatusRecorder {
                         these.iter().filter(|member| !ran.is_empty() && !not.contains(member));
                     only.map(|member| member.name.clone()).collect()
                 };
-                bulletin.recoveries.push(Recovery {
+                worker_stats.recoveries.push(Recovery {
                     view: times.view,
                     at_seconds: started.elapsed().as_secs_f64(),
                     left: only_in(ran, newest),
@@ -124,18 +131,20 @@ impl StatusRecorder {
                     load: times.load,
                     replay: times.replay,
                 });
-                bulletin.recoveries.drain(..bulletin.recoveries.len().saturating_sub(RECOVERIES));
+                worker_stats
+                    .recoveries
+                    .drain(..worker_stats.recoveries.len().saturating_sub(RECOVERIES));
                 ran.clone_from(newest);
             }
             _ => {}
         }
     }
 
-    pub(super) fn read(&self) -> Bulletin {
+    pub(super) fn read(&self) -> WorkerStats {
         let notes = self.0.lock();
-        let mut bulletin = notes.bulletin.clone();
-        bulletin.uptime_seconds = notes.started.elapsed().as_secs_f64();
-        bulletin.checkpoint_age_seconds = notes.checkpoint.map(|at| at.elapsed().as_secs_f64());
+        let mut worker_stats = notes.worker_stats.clone();
+        worker_stats.uptime_seconds = notes.started.elapsed().as_secs_f64();
+        worker_stats.checkpoint_age_seconds = notes.checkpoint.map(|at| at.elapsed().as_secs_f64());
         let Window { length, samples, .. } = &notes.windows[0];
         let (length, samples, application) = (*length, samples.clone(), notes.application.clone());
         // Release the lock, so that the engine thread does not wait for the counting.
@@ -147,13 +156,13 @@ impl StatusRecorder {
         }
         let mut counts = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count > 2));
         counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
-        bulletin.hottest.extend(counts.into_iter().take(HOTTEST).map(|((entity, key), count)| {
-            HotEntity {
+        worker_stats.hottest.extend(counts.into_iter().take(HOTTEST).map(
+            |((entity, key), count)| HotEntity {
                 entity: entity.into(),
                 key: key.into(),
                 visits_per_second: f64::from(count * Sample::ONE_IN) / length.as_secs_f64(),
-            }
-        }));
-        bulletin
+            },
+        ));
+        worker_stats
     }
 }

@@ -23,11 +23,11 @@ use tokio::time::{Instant, timeout};
 use crate::{Error, Listed, ObjectStore, Part};
 
 /// A request is late after this, plus the time for its bytes at the rate below.
-const PATIENCE: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = Duration::from_millis(250);
 const SLOWEST_BYTES_PER_SECOND: f64 = 16e6;
 
 /// With every gateway asked, a request fails after this many times its patience.
-const FINAL_PATIENCE: u32 = 40;
+const FINAL_TIMEOUT_FACTOR: u32 = 40;
 
 /// How much of a slow answer is remembered after each quicker one.
 const MEMORY: f64 = 0.9;
@@ -81,7 +81,8 @@ impl Failover {
     /// Records an answer that took `lateness` times its base hedge delay.
     fn answered(&self, lateness: f64) {
         let mut slowness = self.slowness.lock();
-        *slowness = (*slowness * MEMORY).max(2.0 * lateness).clamp(1.0, FINAL_PATIENCE.into());
+        *slowness =
+            (*slowness * MEMORY).max(2.0 * lateness).clamp(1.0, FINAL_TIMEOUT_FACTOR.into());
     }
 
     async fn hedged_request<'a, T>(
@@ -90,7 +91,7 @@ impl Failover {
         request: impl Fn(&'a dyn ObjectStore) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
         let hedge_delay =
-            PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
+            TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
         let gateway_order = self.gateway_order();
         let mut attempts = FuturesUnordered::new();
         let mut asked = 0;
@@ -101,7 +102,8 @@ impl Failover {
                 asked += 1;
             }
             let all_asked = asked == gateway_order.len();
-            let factor = if all_asked { FINAL_PATIENCE.into() } else { *self.slowness.lock() };
+            let factor =
+                if all_asked { FINAL_TIMEOUT_FACTOR.into() } else { *self.slowness.lock() };
             let wait = hedge_delay.mul_f64(factor);
             match timeout(wait, attempts.next()).await {
                 Ok(Some((place, _, Err(error)))) if error.is_transient() => {
@@ -199,12 +201,12 @@ mod tests {
         for _ in 0..10 {
             store.put("a", Bytes::new()).await.unwrap();
         }
-        assert_eq!(start.elapsed(), PATIENCE);
+        assert_eq!(start.elapsed(), TIMEOUT);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_answer_is_still_taken() {
-        let slow = PATIENCE * 10;
+        let slow = TIMEOUT * 10;
         let store = failover(&[Some(slow), DEAD, FROZEN]);
         let start = Instant::now();
         let missing = Error::Missing { object: "a".to_owned() };
@@ -214,7 +216,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_store_that_is_slow_all_over_is_soon_asked_only_once() {
-        let store = failover(&[Some(PATIENCE * 10); 3]);
+        let store = failover(&[Some(TIMEOUT * 10); 3]);
         let asked = AtomicUsize::new(0);
         for _ in 0..10 {
             let request = store.hedged_request(0, |store| {

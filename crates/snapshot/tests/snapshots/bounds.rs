@@ -53,7 +53,7 @@ fn overwritten_fields_neither_slow_a_restore_nor_fill_the_store() {
 
 #[test]
 fn what_is_written_once_is_seldom_written_again() {
-    for (kind, per_round, value_bytes, most_writes) in [(b'r', 10, 60, 7), (b'f', 10, 2000, 4)] {
+    for (kind, per_round, value_bytes, max_writes) in [(b'r', 10, 60, 7), (b'f', 10, 2000, 4)] {
         let mut cluster = cluster(2, 1);
         let mut random = StdRng::seed_from_u64(2);
         for _ in 0..1000 {
@@ -66,7 +66,7 @@ fn what_is_written_once_is_seldom_written_again() {
             tick(&mut cluster);
         }
         let written = cluster.store.traffic.lock().written;
-        assert!(written < cluster.live_bytes() * most_writes, "{written} {}", cluster.live_bytes());
+        assert!(written < cluster.live_bytes() * max_writes, "{written} {}", cluster.live_bytes());
         restore(&cluster);
     }
 }

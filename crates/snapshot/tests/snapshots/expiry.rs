@@ -1,6 +1,6 @@
 //! Replies leave the store once their IDs have expired, and not before.
 
-use epochwright_engine::{Partition, Placement, Recall};
+use epochwright_engine::{Partition, Placement, ReplyLookup};
 use epochwright_snapshot::Tuning;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -45,9 +45,10 @@ fn run(seconds: u64, lifetime: fn(u64) -> u64) -> (Cluster, u64) {
 
 fn assert_found(cluster: &Cluster, numbers: impl Iterator<Item = u64>, lifetime: fn(u64) -> u64) {
     for n in numbers {
-        let recall = Recall { partition: n as u32 % 2, id: id(n, lifetime), ..Recall::default() };
+        let lookup =
+            ReplyLookup { partition: n as u32 % 2, id: id(n, lifetime), ..ReplyLookup::default() };
         let writer = &cluster.writers[usize::from(cluster.view.placement.owners[n as usize % 2])];
-        let found = retry(|| writer.recall(vec![recall.clone()])).unwrap();
+        let found = retry(|| writer.look_up_replies(vec![lookup.clone()])).unwrap();
         assert_eq!(found[0].reply, Some(reply(n)), "{n}");
     }
 }

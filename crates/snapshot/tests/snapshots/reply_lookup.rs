@@ -1,6 +1,6 @@
 //! Old replies stay in the store, and are found there.
 
-use epochwright_engine::{Partition, Placement, Recall, Reservation};
+use epochwright_engine::{Partition, Placement, ReplyLookup, Reservation};
 use epochwright_snapshot::Tuning;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -41,8 +41,13 @@ fn every_reply_is_found_and_no_other() {
     let cluster = filled(Tuning { block_bytes: 1024, slice_bytes: 64 << 10, ..Tuning::default() });
     let numbers = Vec::from_iter(0..ROUNDS * EACH_ROUND + 500);
     for batch in numbers.chunks(500).chain(numbers.chunks(1).step_by(97)) {
-        let ask = |&n: &usize| Recall { partition: n as u32 % 2, id: id(n), ..Recall::default() };
-        let found = retry(|| cluster.writers[0].recall(batch.iter().map(ask).collect())).unwrap();
+        let ask = |&n: &usize| ReplyLookup {
+            partition: n as u32 % 2,
+            id: id(n),
+            ..ReplyLookup::default()
+        };
+        let found =
+            retry(|| cluster.writers[0].look_up_replies(batch.iter().map(ask).collect())).unwrap();
         for (&n, found) in batch.iter().zip(found) {
             assert_eq!(found.reply, (n < ROUNDS * EACH_ROUND).then(|| reply(n)));
         }
@@ -58,10 +63,11 @@ fn large_replies_are_read_only_while_memory_is_available() {
     cluster.checkpoint();
 
     let (room, mut open) = (Reservation::with_limit(LIMIT), Vec::from_iter(0..100));
-    let ask = |&n: &usize| Recall { id: id(n), room: room.clone(), ..Recall::default() };
+    let ask = |&n: &usize| ReplyLookup { id: id(n), room: room.clone(), ..ReplyLookup::default() };
     while !open.is_empty() {
         *cluster.store.traffic.lock() = Traffic::default();
-        let found = retry(|| cluster.writers[0].recall(open.iter().map(ask).collect())).unwrap();
+        let found =
+            retry(|| cluster.writers[0].look_up_replies(open.iter().map(ask).collect())).unwrap();
         assert!(cluster.store.traffic.lock().read < 3 * LIMIT as u64);
         let (deferred, answered): (Vec<_>, Vec<_>) =
             open.iter().zip(found).partition(|(_, it)| it.is_deferred);

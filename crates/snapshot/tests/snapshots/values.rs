@@ -15,9 +15,9 @@ fn key(kind: &str, entity: u32) -> Vec<u8> {
 
 fn absent(entity: u32, value: &[u8]) -> Absent {
     let length = u32::try_from(value.len()).unwrap();
-    let summary = [&length.to_le_bytes()[..], blake3::hash(value).as_bytes()].concat();
+    let value_id = [&length.to_le_bytes()[..], blake3::hash(value).as_bytes()].concat();
     let mut partition = Partition::empty(0, Secret::PUBLIC);
-    partition.restore(&key("h", entity), &summary).unwrap();
+    partition.restore(&key("h", entity), &value_id).unwrap();
     partition.absent_values().next().unwrap()
 }
 

@@ -109,11 +109,11 @@ struct Overview {
 struct Member {
     name: String,
     address: String,
-    bulletin: Option<Bulletin>,
+    worker_stats: Option<WorkerStats>,
 }
 
 #[derive(Deserialize)]
-struct Bulletin {
+struct WorkerStats {
     epochs_by_steps: Vec<u64>,
     epochs_to_finish: Vec<u64>,
     closed_steps: Vec<ClosedSteps>,
@@ -146,8 +146,8 @@ impl Reading {
         Self { gateways, members }
     }
 
-    fn bulletin(&self, name: &str) -> Option<&Bulletin> {
-        self.members.iter().find(|member| member.name == name)?.bulletin.as_ref()
+    fn worker_stats(&self, name: &str) -> Option<&WorkerStats> {
+        self.members.iter().find(|member| member.name == name)?.worker_stats.as_ref()
     }
 }
 
@@ -206,12 +206,12 @@ impl Breakdown {
 }
 
 /// What each worker counted between two readings, by its name.
-struct Workers<'a>(Vec<(&'a str, Bulletin)>);
+struct Workers<'a>(Vec<(&'a str, WorkerStats)>);
 
 impl<'a> Workers<'a> {
     fn between(before: &Reading, after: &'a Reading) -> Self {
         let grown = after.members.iter().filter_map(|member| {
-            let (start, end) = (before.bulletin(&member.name)?, member.bulletin.as_ref()?);
+            let (start, end) = (before.worker_stats(&member.name)?, member.worker_stats.as_ref()?);
             let closed_steps =
                 end.closed_steps.iter().filter_map(|ClosedSteps { step, peer, count, seconds }| {
                     let old = start
@@ -227,22 +227,22 @@ impl<'a> Workers<'a> {
                         seconds,
                     })
                 });
-            let bulletin = Bulletin {
+            let worker_stats = WorkerStats {
                 epochs_by_steps: growth(&start.epochs_by_steps, &end.epochs_by_steps)?,
                 epochs_to_finish: growth(&start.epochs_to_finish, &end.epochs_to_finish)?,
                 closed_steps: closed_steps.collect(),
             };
-            Some((member.name.as_str(), bulletin))
+            Some((member.name.as_str(), worker_stats))
         });
         Self(grown.collect())
     }
 
     fn epochs(&self) -> Option<Epochs> {
-        let bulletins = || self.0.iter().map(|(_, bulletin)| bulletin);
+        let all_stats = || self.0.iter().map(|(_, worker_stats)| worker_stats);
         // All workers run the same epochs, and each finishes its own transactions.
-        let by_steps = bulletins().map(|it| &it.epochs_by_steps);
+        let by_steps = all_stats().map(|it| &it.epochs_by_steps);
         let mut by_steps = by_steps.max_by_key(|counts| counts.iter().sum::<u64>())?.clone();
-        let mut transactions_by_epochs = sum(bulletins().map(|it| it.epochs_to_finish.clone()));
+        let mut transactions_by_epochs = sum(all_stats().map(|it| it.epochs_to_finish.clone()));
         let [share_within_4_steps, share_within_4_epochs] =
             [&mut by_steps, &mut transactions_by_epochs].map(|counts| {
                 while counts.pop_if(|count| *count == 0).is_some() {}
@@ -260,12 +260,12 @@ impl<'a> Workers<'a> {
     fn stragglers(&self, step: usize, reading: &Reading) -> Vec<Straggler> {
         let stragglers = reading.members.iter().filter_map(|Member { name, address, .. }| {
             let (mut epochs, mut count, mut seconds) = (0, 0, 0.0);
-            for (_, bulletin) in self.0.iter().filter(|(observer, _)| observer != name) {
+            for (_, worker_stats) in self.0.iter().filter(|(observer, _)| observer != name) {
                 let mut seen =
-                    bulletin.closed_steps.iter().filter(|it| it.peer == *name).peekable();
+                    worker_stats.closed_steps.iter().filter(|it| it.peer == *name).peekable();
                 // A worker that never names this one does not hear from it directly.
                 if seen.peek().is_some() {
-                    epochs += bulletin.epochs_by_steps.iter().skip(step - 1).sum::<u64>();
+                    epochs += worker_stats.epochs_by_steps.iter().skip(step - 1).sum::<u64>();
                 }
                 if let Some(closed) = seen.find(|closed| closed.step == step) {
                     (count, seconds) = (count + closed.count, seconds + closed.seconds);
@@ -380,7 +380,7 @@ mod tests {
             })
         };
         let member = |name, peer, count: u64| {
-            json!({"name": name, "address": "", "bulletin": {
+            json!({"name": name, "address": "", "worker_stats": {
                 "epochs_by_steps": [0, 0, 0, 6 * n, 4 * n, 0],
                 "epochs_to_finish": [99 * n, 0, 0, 0, n],
                 "closed_steps": [{"step": 5, "peer": peer, "count": count * n, "seconds": 0.006 * n as f64}],

@@ -28,7 +28,7 @@ use crate::wire::Wire;
 use crate::workload::{Footprint, Script, Workload};
 
 /// A machine has only so many ports. Calls beyond this wait, and their clocks run all the same.
-const MOST_CONNECTIONS: usize = 20_000;
+const MAX_CONNECTIONS: usize = 20_000;
 /// The files that are not for connections.
 const OWN_FILES: usize = 512;
 
@@ -107,7 +107,7 @@ fn allow_many_connections() -> usize {
     let files = Resource::RLIMIT_NOFILE;
     let _ = getrlimit(files).and_then(|(_, most)| setrlimit(files, most, most));
     let files = getrlimit(files).map_or(usize::MAX, |(now, _)| now as usize);
-    let connections = MOST_CONNECTIONS.min(files - OWN_FILES.min(files / 2));
+    let connections = MAX_CONNECTIONS.min(files - OWN_FILES.min(files / 2));
     // The table of files grows by doubling, and each time every `connect` stops for a while.
     let _ = fcntl(std::io::stderr(), FcntlArg::F_DUPFD(connections as i32)).and_then(close);
     connections

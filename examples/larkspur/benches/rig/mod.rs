@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwright_engine::testing::Dice;
+use epochwright_engine::testing::SeededRng;
 use epochwright_engine::{
     Action, Application, Batch, BatchWriter, Call, EpochReport, GatewayId, Input, Lockstep,
     Monitor, Placement, Request,
@@ -24,7 +24,7 @@ const EXCHANGE: Duration = Duration::from_micros(500);
 /// Entity, key, function and arguments.
 pub(crate) type Line = (&'static str, String, &'static str, String);
 
-type MakeCall = dyn FnMut(u64, &mut Dice) -> Line;
+type MakeCall = dyn FnMut(u64, &mut SeededRng) -> Line;
 
 pub(crate) struct Workload {
     pub(crate) name: &'static str,
@@ -86,20 +86,20 @@ fn run(cluster: &mut Lockstep, input: &Input) -> Timed {
 fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: u16, size: u64) {
     let placement = Placement::even(1024, workers);
     let mut cluster = Lockstep::new(application, &placement, || Box::new(Clock));
-    let (ids, dice) = (&mut (0..), &mut Dice(1));
+    let (ids, rng) = (&mut (0..), &mut SeededRng(1));
     let mut setup = workload.setup.peekable();
     while let Some(function) = setup.peek().map(|line| line.2) {
         let alike = std::iter::from_fn(|| setup.next_if(|line| line.2 == function));
         let lines = Vec::from_iter(alike.take(2_000));
-        let mut carried = run(&mut cluster, &input(&lines, ids)).reports[0].carried;
-        while carried > 0 {
-            carried = run(&mut cluster, &input(&[], ids)).reports[0].carried;
+        let mut deferred = run(&mut cluster, &input(&lines, ids)).reports[0].deferred;
+        while deferred > 0 {
+            deferred = run(&mut cluster, &input(&[], ids)).reports[0].deferred;
         }
     }
 
     let mut epochs = Vec::new();
     for epoch in 0..EPOCHS {
-        let lines: Vec<_> = (0..size).map(|n| (workload.call)(epoch * size + n, dice)).collect();
+        let lines: Vec<_> = (0..size).map(|n| (workload.call)(epoch * size + n, rng)).collect();
         if epoch % 10 == 0 {
             for engine in &mut cluster.engines {
                 engine.checkpoint(cluster.epoch);
@@ -114,28 +114,28 @@ fn measure(application: &Arc<dyn Application>, mut workload: Workload, workers: 
     };
     let by_worker = || (0..workers.into()).map(|at: usize| median(&|epoch| epoch.by_worker[at]));
     let reports = Vec::from_iter(epochs.iter().map(|epoch| &epoch.reports));
-    let tallies = || reports.iter().copied().flatten().map(|report| &report.tally);
-    let finished = tallies().map(|tally| tally.committed + tally.aborted).sum::<u64>() as f64;
+    let all_stats = || reports.iter().copied().flatten().map(|report| &report.stats);
+    let finished = all_stats().map(|stats| stats.committed + stats.aborted).sum::<u64>() as f64;
     let epochs_to_finish: [u64; 8] =
-        std::array::from_fn(|at| tallies().map(|tally| tally.epochs_to_finish[at]).sum());
+        std::array::from_fn(|at| all_stats().map(|stats| stats.epochs_to_finish[at]).sum());
     println!(
         "{:20} {:8.1}% {:6.2} {:7.1}% {:6.2} {:7.2} {:6.1}% {:7.2} {:8.2}% {:5} {:8.2} {:12.2} {:8.2} {:9.1}",
         workload.name,
         100.0 * finished / (EPOCHS * size) as f64,
-        reports.iter().map(|epoch| f64::from(epoch[0].tally.steps)).sum::<f64>() / EPOCHS as f64,
-        100.0 * reports.iter().filter(|epoch| epoch[0].tally.steps <= 4).count() as f64
+        reports.iter().map(|epoch| f64::from(epoch[0].stats.steps)).sum::<f64>() / EPOCHS as f64,
+        100.0 * reports.iter().filter(|epoch| epoch[0].stats.steps <= 4).count() as f64
             / EPOCHS as f64,
-        tallies().map(|tally| tally.runs).sum::<u64>() as f64 / finished,
-        tallies().map(|tally| tally.checks).sum::<u64>() as f64 / finished,
-        100.0 * tallies().map(|tally| tally.serial).sum::<u64>() as f64 / finished,
+        all_stats().map(|stats| stats.runs).sum::<u64>() as f64 / finished,
+        all_stats().map(|stats| stats.checks).sum::<u64>() as f64 / finished,
+        100.0 * all_stats().map(|stats| stats.serial).sum::<u64>() as f64 / finished,
         (1..).zip(epochs_to_finish).map(|(epochs, calls)| epochs * calls).sum::<u64>() as f64
             / finished,
         100.0 * epochs_to_finish[..4].iter().sum::<u64>() as f64 / finished,
-        reports.iter().map(|epoch| epoch[0].most_epochs).max().unwrap_or(0),
+        reports.iter().map(|epoch| epoch[0].max_epochs).max().unwrap_or(0),
         median(&|epoch| epoch.total) * 1e6 / size as f64,
         median(&|epoch| epoch.critical) * 1e6 / size as f64,
         by_worker().fold(0.0, f64::max) / by_worker().sum::<f64>() * f64::from(workers),
-        median(&|epoch| epoch.critical + EXCHANGE * epoch.reports[0].tally.steps) * 1e3,
+        median(&|epoch| epoch.critical + EXCHANGE * epoch.reports[0].stats.steps) * 1e3,
     );
 }
 

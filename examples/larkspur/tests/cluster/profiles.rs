@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use epochwright_engine::testing::Dice;
+use epochwright_engine::testing::SeededRng;
 use epochwright_infra::Cluster;
 use serde_json::json;
 
@@ -22,8 +22,8 @@ struct Wallets {
 }
 
 fn profile(seed: u64) -> String {
-    let mut dice = Dice(seed << 32);
-    (0..PROFILE_BYTES / 16).map(|_| format!("{:016x}", dice.roll())).collect()
+    let mut rng = SeededRng(seed << 32);
+    (0..PROFILE_BYTES / 16).map(|_| format!("{:016x}", rng.roll())).collect()
 }
 
 impl Wallets {

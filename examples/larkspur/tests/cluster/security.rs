@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Command, Output};
 use std::time::Duration;
 
-use epochwright_cluster::Greeting;
+use epochwright_cluster::Handshake;
 use epochwright_infra::Cluster;
 use epochwright_local::{Program, Role};
 use larkspur_bench::{Options, Transport, Workload};
@@ -85,7 +85,7 @@ fn a_cluster_with_credentials_sells_and_shuts_strangers_out() {
     );
 
     // Without credentials, a worker would answer this with its bulletin.
-    let greeting = Greeting::Bulletin.encode();
+    let greeting = Handshake::WorkerStats.encode();
     let greeting = [&(greeting.len() as u32).to_be_bytes()[..], &greeting].concat();
     for node in &cluster.manifest().processes {
         let listen = node.command.iter().skip_while(|word| *word != "--listen").nth(1).unwrap();

@@ -20,7 +20,7 @@ const SECRET_KEY: &str = "not-a-secret";
 /// their own, so all but the first wait for this.
 const BUCKET_READY: &str = "furnished";
 
-const BUCKET_PATIENCE: Duration = Duration::from_secs(120);
+const BUCKET_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The store behind these gateways, as a worker's `--store`. It names a file that this puts in `dir`.
 pub(crate) fn store_address(gateways: &[SocketAddr], dir: &Path) -> anyhow::Result<String> {
@@ -60,13 +60,13 @@ fn create_bucket(cli: &CephCli, listen: SocketAddr) -> anyhow::Result<()> {
     let endpoint = format!("http://{listen}").parse()?;
     let bucket = Bucket::new(endpoint, UrlStyle::Path, BUCKET, "us-east-1")?;
     let credentials = Credentials::new(ACCESS_KEY, SECRET_KEY);
-    let url = bucket.create_bucket(&credentials).sign(2 * BUCKET_PATIENCE);
+    let url = bucket.create_bucket(&credentials).sign(2 * BUCKET_TIMEOUT);
 
     let mut gateway = daemon(cli, listen).arg("--log-to-stderr=false").spawn()?;
-    wait_until(BUCKET_PATIENCE, || {
+    wait_until(BUCKET_TIMEOUT, || {
         TcpStream::connect(listen).is_ok() || !matches!(gateway.try_wait(), Ok(None))
     });
-    let outcome = http_client(BUCKET_PATIENCE).put(url.as_str()).body("").send();
+    let outcome = http_client(BUCKET_TIMEOUT).put(url.as_str()).body("").send();
     gateway.kill()?;
     gateway.wait()?;
     outcome

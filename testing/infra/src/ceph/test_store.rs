@@ -21,7 +21,7 @@ use crate::Lease;
 use crate::daemon::Spawned;
 use crate::tools::{self, Tools};
 
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A store in a temporary folder, on free ports. Dropping it kills and deletes everything.
 ///
@@ -94,7 +94,7 @@ impl TestStore {
         for gateway in &store.gateways {
             let answers =
                 || crate::get(&format!("http://{gateway}"), Duration::from_secs(1)).is_ok();
-            ensure!(wait_until(PATIENCE, answers), "{gateway} is silent\n{}", store.logs());
+            ensure!(wait_until(TIMEOUT, answers), "{gateway} is silent\n{}", store.logs());
         }
         Ok(store)
     }
@@ -172,7 +172,7 @@ impl TestStore {
 
     /// Waits until every object has three up-to-date copies.
     pub fn await_caught_up(&self) -> anyhow::Result<()> {
-        let caught_up = wait_until(PATIENCE, || health::all_caught_up(&self.cli));
+        let caught_up = wait_until(TIMEOUT, || health::all_caught_up(&self.cli));
         ensure!(caught_up, "the replicas did not catch up\n{}", self.logs());
         Ok(())
     }
@@ -183,7 +183,7 @@ impl TestStore {
     }
 
     pub fn await_answering(&self, replicas: usize) -> anyhow::Result<()> {
-        let answering = wait_until(PATIENCE, || self.answering() >= replicas);
+        let answering = wait_until(TIMEOUT, || self.answering() >= replicas);
         ensure!(answering, "fewer than {replicas} replicas answer\n{}", self.logs());
         Ok(())
     }
@@ -264,7 +264,7 @@ mod tests {
         store.thaw("mon-2")?;
         ensure!(store.cli.get_value("agreed")? == Some("first".to_owned()));
         let all_vote = || store.cli.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
-        ensure!(wait_until(PATIENCE, all_vote), "the old monitor did not return");
+        ensure!(wait_until(TIMEOUT, all_vote), "the old monitor did not return");
         Ok(())
     }
 
@@ -286,7 +286,7 @@ mod tests {
         ["mon-2", "mon-1", "mon-0"].into_iter().try_for_each(|node| store.drop_file_times(node))?;
         store.revive()?;
         let all_vote = || store.cli.ask(&["quorum_status"]).contains(r#""quorum":[0,1,2]"#);
-        ensure!(wait_until(PATIENCE, all_vote), "a monitor did not return");
+        ensure!(wait_until(TIMEOUT, all_vote), "a monitor did not return");
         for monitor in ["mon-2", "mon-1"] {
             ensure!(store.cli.get_value("agreed")? == Some("first".to_owned()), "a value is lost");
             store.kill(monitor)?;

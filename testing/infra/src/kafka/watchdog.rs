@@ -42,7 +42,7 @@ const SLOW_FACTOR: u32 = 4;
 /// By how many the polls that find it slow must outnumber the others.
 const SLOW_POLLS: i32 = 10;
 /// After this long, Kafka's own timeouts have had their turn.
-const FENCING_PATIENCE: Duration = Duration::from_secs(3);
+const FENCING_TIMEOUT: Duration = Duration::from_secs(3);
 const FENCING_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -158,7 +158,7 @@ fn fence(peers: &[Peer], node: usize, registration: u64, hold: Duration) {
     controllers().for_each(|(_, it)| _ = it.term_of(node).map(|term| it.resign(node, term)));
     // The others may go on following an active controller that still answers them.
     let live = (!hold.is_zero()).then_some(node);
-    while start.elapsed() < FENCING_PATIENCE {
+    while start.elapsed() < FENCING_TIMEOUT {
         let mut candidates = controllers().chain(live.into_iter().filter_map(reach));
         if let Some((_, active)) = candidates.find(|(id, it)| it.term_of(*id).is_some())
             && active.fence(node, registration).is_ok()

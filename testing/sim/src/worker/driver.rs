@@ -9,16 +9,16 @@ use std::time::Duration;
 use epochwright_cluster::ViewNumber;
 use epochwright_cluster::worker::{Effect, Event, Halt, Identity, Observation, PeerFrame, Worker};
 use epochwright_engine::Engine;
-use epochwright_engine::testing::Dice;
+use epochwright_engine::testing::SeededRng;
 use futures::StreamExt;
 use futures::channel::mpsc;
 
 use super::links::Links;
-use super::monitor::{Erratic, tick_limit_micros};
-use super::snapshots::Errands;
+use super::monitor::{ErraticMonitor, tick_limit_micros};
+use super::snapshots::StoreTasks;
 use super::{Host, machine_of};
 use crate::log::{Stream, Trimmed};
-use crate::network::Trouble;
+use crate::network::NetworkFault;
 use crate::poison::{self, Kind};
 use crate::scheduler::Scope;
 use crate::upgrade::go_back;
@@ -28,7 +28,7 @@ pub(super) struct Driver {
     host: Host,
     worker: Worker,
     links: Links,
-    errands: Errands,
+    store_tasks: StoreTasks,
     control_reader: Rc<Scope>,
     shard_readers: Rc<Scope>,
     paused_shards: BTreeMap<u16, Rc<Cell<bool>>>,
@@ -42,17 +42,20 @@ impl Driver {
         let identity = Identity {
             member: process.member.clone(),
             application_version: world.releases.running(),
-            shards: world.shape.shards,
-            seed: world.dice.borrow_mut().roll(),
+            shards: world.config.shards,
+            seed: world.rng.borrow_mut().roll(),
         };
-        let monitor =
-            Erratic::new(Dice(identity.seed), world.vices.clone(), Arc::clone(&process.conduct));
+        let monitor = ErraticMonitor::new(
+            SeededRng(identity.seed),
+            world.bad_calls.clone(),
+            Arc::clone(&process.observed),
+        );
         let engine = Engine::new(world.application.clone(), Box::new(monitor));
         let progress = process.liveness.borrow().progress();
         Self {
-            worker: Worker::new(identity, world.shape.settings.clone(), engine, progress),
+            worker: Worker::new(identity, world.config.settings.clone(), engine, progress),
             links: Links::default(),
-            errands: Errands::new(&host),
+            store_tasks: StoreTasks::new(&host),
             control_reader: Scope::inside(&process.scope),
             shard_readers: Scope::inside(&process.scope),
             paused_shards: BTreeMap::new(),
@@ -65,20 +68,20 @@ impl Driver {
         let Host { world, process } = self.host.clone();
         let scheduler = &world.scheduler;
         loop {
-            process.conduct.lock().tick_limit_micros = tick_limit_micros(&world);
+            process.observed.lock().tick_limit_micros = tick_limit_micros(&world);
             let wake = match self.worker.advance(self.host.now()) {
                 Ok(wake) => wake,
                 Err(Halt::ReplayOfOtherVersion { epoch, .. }) => return go_back(&world, epoch),
                 Err(halt) => return world.fail(format!("{:?} halted: {halt}", process.node)),
             };
-            let outcomes = std::mem::take(&mut process.conduct.lock().outcomes);
+            let outcomes = std::mem::take(&mut process.observed.lock().outcomes);
             let view = self.worker.condition().view;
             world.outcomes.borrow_mut().extend(outcomes.into_iter().map(|it| (view, it)));
-            let offence = process.conduct.lock().offence;
-            if let Some((running, offence)) = offence {
-                return world.start_afresh(&process, running, offence);
+            let crash_kind = process.observed.lock().crash_kind;
+            if let Some((running, crash_kind)) = crash_kind {
+                return world.restart_after_crash(&process, running, crash_kind);
             }
-            let ran = std::mem::take(&mut process.conduct.lock().requests);
+            let ran = std::mem::take(&mut process.observed.lock().requests);
             if world.poison.kind.get() == Kind::AfterRunning
                 && ran.contains(&self.worker.engine().request_hash(poison::ID))
             {
@@ -103,8 +106,8 @@ impl Driver {
             // Work takes time, in which several events can arrive.
             let work = Duration::from_micros(1 + world.below(100) as u64);
             scheduler.sleep(work * process.slowdown.get()).await;
-            self.worker.worked(work * world.shape.exaggeration);
-            process.conduct.lock().last = None;
+            self.worker.worked(work * world.config.work_factor);
+            process.observed.lock().last = None;
             while let Some(event) = event.take().or_else(|| events.try_recv().ok()) {
                 self.worker.handle(self.host.now(), event);
             }
@@ -141,7 +144,7 @@ impl Driver {
                 host.spawn(&self.shard_readers, async move |host| {
                     let append = || host.world.append(node, Stream::Shard(shard), record.clone());
                     while append().await.is_none() {
-                        host.world.linger(5..50).await;
+                        host.world.sleep_random(5..50).await;
                     }
                     host.tell(Event::Spilled { view });
                 });
@@ -156,38 +159,38 @@ impl Driver {
                 damage_kept_writes(world, &mut frame);
                 self.links.send(host, &frame);
             }
-            Effect::Tell(note) => self.links.tell(host, &note),
+            Effect::SendMessage(message) => self.links.tell(host, &message),
             Effect::Reply(replies) => {
                 for (gateway, bytes) in replies {
                     host.process.traffic.borrow_mut().reply_frames += 1;
                     world.reply(node, gateway, &bytes);
                 }
             }
-            Effect::OpenSnapshots { view, me, from } => self.errands.open(host, view, me, from),
-            Effect::Save(snapshot) => self.errands.save(snapshot),
-            Effect::Recall(recalls) => self.errands.recall(recalls),
+            Effect::OpenSnapshots { view, me, from } => self.store_tasks.open(host, view, me, from),
+            Effect::Save(snapshot) => self.store_tasks.save(snapshot),
+            Effect::LookUpReplies(lookups) => self.store_tasks.look_up_replies(lookups),
             Effect::Load { checkpoint, partitions } => {
-                self.errands.load(host, checkpoint, partitions)
+                self.store_tasks.load(host, checkpoint, partitions)
             }
-            Effect::CancelLoads => self.errands.cancel_loads(),
+            Effect::CancelLoads => self.store_tasks.cancel_loads(),
             Effect::Preload { ticket, checkpoint, partitions } => {
-                self.errands.preload(host, ticket, checkpoint, partitions);
+                self.store_tasks.preload(host, ticket, checkpoint, partitions);
             }
             Effect::CatchUp { ticket, checkpoints, partitions } => {
-                self.errands.catch_up(host, ticket, checkpoints, partitions);
+                self.store_tasks.catch_up(host, ticket, checkpoints, partitions);
             }
-            Effect::CancelPreload => self.errands.cancel_preload(),
+            Effect::CancelPreload => self.store_tasks.cancel_preload(),
             Effect::Exit => world.kill_worker(machine_of(&host.process.member), true),
             Effect::Fetch { wanted, with_neighbours } => {
-                self.errands.fetch(wanted, with_neighbours)
+                self.store_tasks.fetch(wanted, with_neighbours)
             }
             Effect::Observe(Observation::Dropped { .. }) => world.count("drops of large values"),
             Effect::LeaveView => {
                 self.shard_readers.renew();
-                self.errands.close();
+                self.store_tasks.close();
             }
-            Effect::Retire(horizon) => self.errands.retire(host, horizon),
-            Effect::ClaimStore(secret) => self.errands.claim(host, secret),
+            Effect::Trim(trim_point) => self.store_tasks.trim(host, trim_point),
+            Effect::ClaimStore(secret) => self.store_tasks.claim(host, secret),
             Effect::ExpectShards(_) | Effect::Discard(_) => {}
             Effect::Observe(Observation::View(view)) => {
                 host.process.liveness.borrow_mut().set_view(world.scheduler.now(), &view);
@@ -213,14 +216,14 @@ impl Driver {
                     world.count("recoveries with a replay");
                 }
             }
-            Effect::Observe(Observation::Epoch { tally, .. }) => {
-                if tally.serial > 0 {
+            Effect::Observe(Observation::Epoch { stats, .. }) => {
+                if stats.serial > 0 {
                     world.count("epochs with a serial lane");
                 }
-                if tally.checks >= 100 {
+                if stats.checks >= 100 {
                     world.count("epochs with 100 checks on one worker");
                 }
-                if tally.serial >= 100 {
+                if stats.serial >= 100 {
                     world.count("epochs with 100 calls in the serial lane");
                 }
             }
@@ -234,13 +237,14 @@ fn damage_kept_writes(world: &World, frame: &mut PeerFrame) {
     /// A supply without writes is shorter.
     const SHORTEST: usize = 24;
     if (frame.step.epoch, frame.step.step) == (0, 1)
-        && let Some(parcel) = frame.parcels.iter_mut().find(|it| it.bytes.len() >= SHORTEST)
-        && world.shape.damages_redos
+        && let Some(message_batch) =
+            frame.message_batches.iter_mut().find(|it| it.bytes.len() >= SHORTEST)
+        && world.config.damages_redos
         && world.one_in(6)
     {
-        let mut bytes = parcel.bytes.to_vec();
+        let mut bytes = message_batch.bytes.to_vec();
         *bytes.last_mut().expect("it is long") ^= 1;
-        parcel.bytes = bytes.into();
+        message_batch.bytes = bytes.into();
         world.damaged_views.borrow_mut().insert(frame.step.view);
     }
 }
@@ -259,7 +263,7 @@ async fn follow_control(host: Host, mut offset: u64, slowly: bool) {
             world.count("slow reads of the control log");
             // Only a reader that has caught up is kept waiting.
             let is_last = offset + records.len() as u64 == world.end_of(Stream::Control);
-            world.linger(0..if is_last { 100 } else { 1 }).await;
+            world.sleep_random(0..if is_last { 100 } else { 1 }).await;
         }
         for bytes in records {
             host.tell(Event::Control { offset, bytes });
@@ -286,12 +290,13 @@ async fn read_shard(host: Host, view: ViewNumber, shard: u16, from: u64, paused:
     let (world, mut offset) = (&host.world, from);
     loop {
         while paused.get() {
-            world.linger(5..20).await;
+            world.sleep_random(5..20).await;
         }
         let read = world.read(host.process.node, Stream::Shard(shard), offset).await;
-        let stops = [Trouble::NoInput, Trouble::StuckInput].map(|it| it(host.process.node));
+        let stops =
+            [NetworkFault::NoInput, NetworkFault::StuckInput].map(|it| it(host.process.node));
         while stops.iter().any(|it| world.network.borrow().troubles.contains(it)) {
-            world.linger(5..20).await;
+            world.sleep_random(5..20).await;
         }
         match read {
             Ok(records) => records.into_iter().for_each(|bytes| {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use epochwright_cluster::Member;
-use epochwright_cluster::worker::{Event, Note, PeerFrame};
+use epochwright_cluster::worker::{Event, PeerFrame, PeerMessage};
 use epochwright_engine::WorkerIndex;
 
 use super::{Host, machine_of};
@@ -47,9 +47,9 @@ impl Links {
         self.carry(host, frame.to, Event::Frame(frame));
     }
 
-    pub(super) fn tell(&self, host: &Host, note: &Note) {
-        let note = Note::decode(&note.encode()).expect("a note arrives as it left");
-        self.carry(host, note.to, Event::Note(note));
+    pub(super) fn tell(&self, host: &Host, message: &PeerMessage) {
+        let message = PeerMessage::decode(&message.encode()).expect("a note arrives as it left");
+        self.carry(host, message.to, Event::PeerMessage(message));
     }
 
     fn carry(&self, host: &Host, to: WorkerIndex, event: Event) {

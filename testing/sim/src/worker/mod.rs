@@ -13,15 +13,15 @@ use std::time::Duration;
 
 use epochwright_cluster::worker::{Event, Now, Pressure};
 use epochwright_cluster::{
-    Accusation, Condition, ControlRecord, Liveness, Member, Offence, Preview, ReadBatch,
+    Condition, ControlRecord, CrashKind, CrashReport, Liveness, Member, Preview, ReadBatch,
 };
 use epochwright_engine::Running;
 use futures::channel::mpsc;
 use parking_lot::Mutex;
 
 use self::driver::Driver;
-use self::monitor::Conduct;
-pub(crate) use self::monitor::Vices;
+pub(crate) use self::monitor::BadCalls;
+use self::monitor::Observed;
 use crate::additions::TRUE_CLOCK;
 use crate::census::Traffic;
 use crate::log::Stream;
@@ -47,16 +47,16 @@ pub(crate) struct Process {
     beat: Cell<u64>,
     pressure: Cell<Pressure>,
     /// What it is in the middle of, each named as a crash now would be counted.
-    pub(crate) chores: RefCell<Vec<&'static str>>,
+    pub(crate) tasks: RefCell<Vec<&'static str>>,
     pub(crate) traffic: RefCell<Traffic>,
-    conduct: Arc<Mutex<Conduct>>,
+    observed: Arc<Mutex<Observed>>,
 }
 
 impl Process {
-    fn accusation(&self, running: Running, offence: Offence) -> Accusation {
-        let Running { request, function, on_trial, .. } = running;
+    fn crash_report(&self, running: Running, crash_kind: CrashKind) -> CrashReport {
+        let Running { request, function, is_isolated_retry, .. } = running;
         let (worker, view) = (self.member.name.clone(), self.condition.get().view);
-        Accusation { request, function, offence, on_trial, worker, view }
+        CrashReport { request, function, crash_kind, is_isolated_retry, worker, view }
     }
 
     pub(crate) fn preview(&self, preview: Preview, read_at: Duration) {
@@ -98,16 +98,16 @@ impl Host {
     }
 
     async fn during<T>(&self, chore: &'static str, work: impl Future<Output = T>) -> T {
-        struct Underway<'a>(&'a Process, &'static str);
-        impl Drop for Underway<'_> {
+        struct RunningTask<'a>(&'a Process, &'static str);
+        impl Drop for RunningTask<'_> {
             fn drop(&mut self) {
-                let mut chores = self.0.chores.borrow_mut();
-                let at = chores.iter().position(|chore| *chore == self.1).expect("it was added");
-                chores.swap_remove(at);
+                let mut tasks = self.0.tasks.borrow_mut();
+                let at = tasks.iter().position(|chore| *chore == self.1).expect("it was added");
+                tasks.swap_remove(at);
             }
         }
-        self.process.chores.borrow_mut().push(chore);
-        let _underway = Underway(&self.process, chore);
+        self.process.tasks.borrow_mut().push(chore);
+        let _underway = RunningTask(&self.process, chore);
         work.await
     }
 
@@ -124,8 +124,8 @@ impl World {
             return;
         }
         self.trace(format_args!("Worker({index}): starts"));
-        let incarnation = self.dice.borrow_mut().roll();
-        let address = format!("host-{}:{index}", index % self.shape.hosts);
+        let incarnation = self.rng.borrow_mut().roll();
+        let address = format!("host-{}:{index}", index % self.config.hosts);
         let member = Member { name: index.to_string(), incarnation, address };
         let (inbox, events) = mpsc::unbounded();
         let process = Rc::new(Process {
@@ -141,13 +141,13 @@ impl World {
             condition: Cell::default(),
             beat: Cell::default(),
             pressure: Cell::default(),
-            conduct: Arc::default(),
-            chores: RefCell::default(),
+            observed: Arc::default(),
+            tasks: RefCell::default(),
             traffic: RefCell::default(),
         });
         self.workers.borrow_mut().insert(index, Rc::clone(&process));
-        if let Some(accusation) = self.breadcrumbs.borrow_mut().remove(&index) {
-            self.accuse(process.node, accusation);
+        if let Some(crash_report) = self.breadcrumbs.borrow_mut().remove(&index) {
+            self.report_crash(process.node, crash_report);
         }
         let host = Host { world: Rc::clone(self), process };
         host.spawn(&host.process.scope, pulse::beat);
@@ -159,12 +159,12 @@ impl World {
     pub(crate) fn kill_worker(&self, index: usize, has_power: bool) {
         let Some(process) = self.live_worker(index) else { return };
         self.trace(format_args!("Worker({index}): dies"));
-        process.chores.borrow().iter().for_each(|crash| self.count(crash));
+        process.tasks.borrow().iter().for_each(|crash| self.count(crash));
         process.scope.end();
-        if let Some(running) = process.conduct.lock().last {
+        if let Some(running) = process.observed.lock().last {
             self.breadcrumbs
                 .borrow_mut()
-                .insert(index, process.accusation(running, Offence::Killed));
+                .insert(index, process.crash_report(running, CrashKind::Killed));
         }
         process.has_power.set(has_power);
         if has_power {
@@ -172,16 +172,21 @@ impl World {
         }
     }
 
-    fn accuse(self: &Rc<Self>, from: Node, accusation: Accusation) {
-        let record = ControlRecord::Accusation(accusation).encode();
+    fn report_crash(self: &Rc<Self>, from: Node, crash_report: CrashReport) {
+        let record = ControlRecord::CrashReport(crash_report).encode();
         drop(self.append(from, Stream::Control, record.into()));
     }
 
     /// Ends a worker that a call has hung or killed, and starts it again.
-    fn start_afresh(self: &Rc<Self>, process: &Process, running: Running, offence: Offence) {
-        process.conduct.lock().last = Some(running).filter(|_| offence == Offence::Killed);
-        if offence != Offence::Killed {
-            self.accuse(process.node, process.accusation(running, offence));
+    fn restart_after_crash(
+        self: &Rc<Self>,
+        process: &Process,
+        running: Running,
+        crash_kind: CrashKind,
+    ) {
+        process.observed.lock().last = Some(running).filter(|_| crash_kind == CrashKind::Killed);
+        if crash_kind != CrashKind::Killed {
+            self.report_crash(process.node, process.crash_report(running, crash_kind));
         }
         self.restart(process);
     }
@@ -191,7 +196,7 @@ impl World {
         self.poison.deaths.update(|deaths| deaths + 1);
         self.count("deaths by poison");
         self.trace(format_args!("{:?}: is poisoned", process.node));
-        process.conduct.lock().last = None;
+        process.observed.lock().last = None;
         self.restart(process);
     }
 
@@ -205,10 +210,10 @@ impl World {
         });
     }
 
-    pub(crate) fn dismiss_worker(&self, index: usize) {
+    pub(crate) fn request_shutdown(&self, index: usize) {
         let Some(process) = self.live_worker(index) else { return };
         self.trace(format_args!("Worker({index}): is told to stop"));
-        process.inbox.unbounded_send(Event::Dismissed).ok();
+        process.inbox.unbounded_send(Event::ShutdownRequested).ok();
     }
 
     pub(crate) fn live_worker(&self, index: usize) -> Option<Rc<Process>> {
@@ -219,7 +224,7 @@ impl World {
 /// Raises and lowers the pressure, but leaves alone a fault that has raised it further.
 async fn drop_values_at_random(Host { world, process }: Host) {
     loop {
-        world.linger(0..600).await;
+        world.sleep_random(0..600).await;
         if process.pressure.get() <= Pressure::High {
             process.set_pressure(if world.one_in(3) { Pressure::High } else { Pressure::Low });
         }

@@ -6,57 +6,59 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_cluster::Offence;
-use epochwright_engine::testing::Dice;
+use epochwright_cluster::CrashKind;
+use epochwright_engine::testing::SeededRng;
 use epochwright_engine::{Function, Monitor, RequestHash, Running, Secret, expiry};
 use parking_lot::Mutex;
 
 use crate::additions::Outcome;
-use crate::scenario::Shape;
+use crate::scenario::RunConfig;
 use crate::world::World;
 
 /// How a bad call ends its worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Vice {
-    Always(Offence),
+pub(crate) enum BadCall {
+    Always(CrashKind),
     /// Only where the state may be guessed, so it must pass its trial.
     OnGuesses,
 }
 
 /// Each with its request's ID, by every hash that the ID may turn out to have.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Vices(BTreeMap<RequestHash, (String, Vice)>);
+pub(crate) struct BadCalls(BTreeMap<RequestHash, (String, BadCall)>);
 
-impl Vices {
+impl BadCalls {
     /// Gives a few of the first IDs of the first two clients a vice, in one run of four. Half of
     /// those have enough for a storm.
-    pub(crate) fn draw(mut dice: Dice, secrets: &[Secret]) -> Self {
-        use Offence::{Crashed, Killed};
-        let count = match dice.below(8) {
-            0 => 1 + dice.below(3),
-            1 => 3 + dice.below(4),
+    pub(crate) fn draw(mut rng: SeededRng, secrets: &[Secret]) -> Self {
+        use CrashKind::{Crashed, Killed};
+        let count = match rng.below(8) {
+            0 => 1 + rng.below(3),
+            1 => 3 + rng.below(4),
             _ => 0,
         };
-        let kinds = [Vice::OnGuesses, Vice::Always(Crashed), Vice::Always(Killed)];
-        let vices = (0..count).flat_map(|_| {
-            let id = format!("{}-{}", dice.below(2), dice.below(12));
-            let vice = kinds[dice.below(3) as usize];
-            secrets.iter().map(move |secret| (RequestHash::of(secret, &id), (id.clone(), vice)))
+        let kinds = [BadCall::OnGuesses, BadCall::Always(Crashed), BadCall::Always(Killed)];
+        let bad_calls = (0..count).flat_map(|_| {
+            let id = format!("{}-{}", rng.below(2), rng.below(12));
+            let bad_call = kinds[rng.below(3) as usize];
+            secrets.iter().map(move |secret| (RequestHash::of(secret, &id), (id.clone(), bad_call)))
         });
-        Self(vices.collect())
+        Self(bad_calls.collect())
     }
 
     pub(crate) fn is_fatal(&self, id: &str) -> bool {
-        self.0.values().any(|(other, vice)| other == id && matches!(vice, Vice::Always(_)))
+        self.0
+            .values()
+            .any(|(other, bad_call)| other == id && matches!(bad_call, BadCall::Always(_)))
     }
 }
 
 /// What the engine ran in its last turn. It cannot be stopped halfway, so after an offence its
 /// process is ended before anything from that turn has left.
 #[derive(Default)]
-pub(super) struct Conduct {
+pub(super) struct Observed {
     pub(super) last: Option<Running>,
-    pub(super) offence: Option<(Running, Offence)>,
+    pub(super) crash_kind: Option<(Running, CrashKind)>,
     pub(super) requests: Vec<RequestHash>,
     pub(super) outcomes: Vec<Outcome>,
     /// Bounds the clock's ticks, and so what a call seems to cost.
@@ -67,55 +69,61 @@ pub(super) struct Conduct {
 /// that every call must finish in time, so a whole burst seems to take some seconds. That still
 /// spends budgets. The audit is a burst too.
 pub(super) fn tick_limit_micros(world: &World) -> Option<u64> {
-    let Shape { hot_calls, has_cheap_calls, .. } = world.shape;
+    let RunConfig { hot_calls, has_cheap_calls, .. } = world.config;
     match hot_calls.max(world.audit_calls.get()) as u64 {
         0 => None,
         _ if hot_calls > 0 && has_cheap_calls => Some(10),
-        _ if world.is_stormy() => None,
+        _ if world.is_fault_period() => None,
         calls => Some(10_000_000 / calls),
     }
 }
 
-pub(super) struct Erratic {
-    dice: RefCell<Dice>,
+pub(super) struct ErraticMonitor {
+    rng: RefCell<SeededRng>,
     longest_tick_micros: u64,
     elapsed: Cell<Duration>,
-    vices: Vices,
-    conduct: Arc<Mutex<Conduct>>,
+    bad_calls: BadCalls,
+    observed: Arc<Mutex<Observed>>,
 }
 
-impl Erratic {
-    pub(super) fn new(mut dice: Dice, vices: Vices, conduct: Arc<Mutex<Conduct>>) -> Self {
-        let longest_tick_micros = [2, 100, 10_000, 300_000][dice.below(4) as usize];
-        Self { dice: dice.into(), longest_tick_micros, elapsed: Cell::default(), vices, conduct }
+impl ErraticMonitor {
+    pub(super) fn new(
+        mut rng: SeededRng,
+        bad_calls: BadCalls,
+        observed: Arc<Mutex<Observed>>,
+    ) -> Self {
+        let longest_tick_micros = [2, 100, 10_000, 300_000][rng.below(4) as usize];
+        Self { rng: rng.into(), longest_tick_micros, elapsed: Cell::default(), bad_calls, observed }
     }
 }
 
-impl Monitor for Erratic {
+impl Monitor for ErraticMonitor {
     fn elapsed(&self) -> Duration {
-        let limit = self.conduct.lock().tick_limit_micros.unwrap_or(u64::MAX);
-        let tick = self.dice.borrow_mut().below(self.longest_tick_micros.min(limit));
+        let limit = self.observed.lock().tick_limit_micros.unwrap_or(u64::MAX);
+        let tick = self.rng.borrow_mut().below(self.longest_tick_micros.min(limit));
         let tick = Duration::from_micros(tick);
         self.elapsed.update(|elapsed| elapsed + tick);
         self.elapsed.get()
     }
 
     fn enter(&self, running: Running) {
-        let offence = match self.vices.0.get(&running.request).map(|(_, vice)| vice) {
-            Some(Vice::Always(offence)) => Some(*offence),
-            Some(Vice::OnGuesses) if !running.suspect => Some(Offence::Hung),
+        let crash_kind = match self.bad_calls.0.get(&running.request).map(|(_, bad_call)| bad_call)
+        {
+            Some(BadCall::Always(crash_kind)) => Some(*crash_kind),
+            Some(BadCall::OnGuesses) if !running.suspect => Some(CrashKind::Hung),
             _ => None,
         };
-        let mut conduct = self.conduct.lock();
-        conduct.last = Some(running);
-        conduct.requests.push(running.request);
-        conduct.offence = conduct.offence.or(offence.map(|offence| (running, offence)));
+        let mut observed = self.observed.lock();
+        observed.last = Some(running);
+        observed.requests.push(running.request);
+        observed.crash_kind =
+            observed.crash_kind.or(crash_kind.map(|crash_kind| (running, crash_kind)));
     }
 
     fn finished(&self, id: &[u8], call: &[u8], answer: &[u8]) {
         if expiry::of(id).is_some() {
             let id = String::from_utf8_lossy(id).into();
-            self.conduct.lock().outcomes.push((id, call.into(), answer.into()));
+            self.observed.lock().outcomes.push((id, call.into(), answer.into()));
         }
     }
 

@@ -7,8 +7,8 @@ use epochwright_cluster::worker::Event;
 use epochwright_cluster::{Heartbeat, Service};
 
 use super::{Host, Process, machine_of};
-use crate::coordinator::Word;
-use crate::network::{Node, Trouble};
+use crate::coordinator::Received;
+use crate::network::{NetworkFault, Node};
 use crate::world::World;
 
 pub(super) async fn beat(Host { world, process }: Host) {
@@ -18,8 +18,8 @@ pub(super) async fn beat(Host { world, process }: Host) {
         if tick.ping {
             ping(&world, &process);
         }
-        if tick.sprint {
-            process.liveness.borrow_mut().sprinted(process.slowdown.get() as f32);
+        if tick.cpu_probe {
+            process.liveness.borrow_mut().cpu_probe_finished(process.slowdown.get() as f32);
         }
         for peer in tick.fallen_silent {
             process.inbox.unbounded_send(Event::PeerSilent(peer)).ok();
@@ -27,7 +27,7 @@ pub(super) async fn beat(Host { world, process }: Host) {
         if tick.heartbeat {
             let heartbeat = listen(&world, &process);
             process.beat.set(heartbeat.beat);
-            tell_coordinators(&world, &process, || Word::Heartbeat(heartbeat.clone()));
+            tell_coordinators(&world, &process, || Received::Heartbeat(heartbeat.clone()));
         }
         world.scheduler.sleep(tick.sleep).await;
     }
@@ -35,7 +35,7 @@ pub(super) async fn beat(Host { world, process }: Host) {
 
 pub(super) fn hang_up(world: &World, process: &Process) {
     let (incarnation, beat) = (process.member.incarnation, process.beat.get());
-    tell_coordinators(world, process, || Word::Closed { incarnation, beat });
+    tell_coordinators(world, process, || Received::Closed { incarnation, beat });
 }
 
 fn ping(world: &World, me: &Process) {
@@ -59,7 +59,7 @@ fn listen(world: &World, me: &Process) -> Heartbeat {
     let (now, mut liveness) = (world.scheduler.now(), me.liveness.borrow_mut());
     for (service, node) in [(Service::Log, Node::Log), (Service::Store, Node::Store)] {
         let misses_a_leader = service == Service::Log
-            && world.network.borrow().troubles.contains(&Trouble::NoInput(me.node));
+            && world.network.borrow().troubles.contains(&NetworkFault::NoInput(me.node));
         if world.round_trip(me.node, node).is_some() && !misses_a_leader {
             liveness.service_answered(now, service);
         }
@@ -73,7 +73,7 @@ fn listen(world: &World, me: &Process) -> Heartbeat {
     liveness.heartbeat(now, me.condition.get())
 }
 
-fn tell_coordinators(world: &World, me: &Process, word: impl Fn() -> Word) {
+fn tell_coordinators(world: &World, me: &Process, word: impl Fn() -> Received) {
     for (index, coordinator) in world.coordinators.borrow().iter() {
         let (inbox, word) = (coordinator.inbox.clone(), word());
         world.send(me.node, Node::Coordinator(*index), move || drop(inbox.unbounded_send(word)));

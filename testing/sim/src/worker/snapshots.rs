@@ -2,9 +2,9 @@
 
 use std::rc::Rc;
 
-use epochwright_cluster::worker::{Event, Horizon, Snapshot};
+use epochwright_cluster::worker::{Event, Snapshot, TrimPoint};
 use epochwright_cluster::{Checkpoint, View, ViewNumber};
-use epochwright_engine::{Absent, Partition, PartitionId, Recall, Secret, WorkerIndex};
+use epochwright_engine::{Absent, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex};
 use epochwright_snapshot::{Error, LoadProgress, Snapshots, Writer};
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -13,18 +13,18 @@ use super::Host;
 use crate::log::Stream;
 use crate::scheduler::Scope;
 
-pub(super) struct Errands {
+pub(super) struct StoreTasks {
     snapshots: Snapshots,
     loads: Rc<Scope>,
     preloading: Rc<Scope>,
     /// All that belongs to the present view.
     writing: Rc<Scope>,
     saves: Option<mpsc::UnboundedSender<Snapshot>>,
-    recalls: Option<mpsc::UnboundedSender<Vec<Recall>>>,
+    lookups: Option<mpsc::UnboundedSender<Vec<ReplyLookup>>>,
     fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
 }
 
-impl Errands {
+impl StoreTasks {
     pub(super) fn new(Host { world, process }: &Host) -> Self {
         let snapshots = world.snapshots(process.node, &process.scope);
         Self {
@@ -33,7 +33,7 @@ impl Errands {
             preloading: Scope::inside(&process.scope),
             writing: Scope::inside(&process.scope),
             saves: None,
-            recalls: None,
+            lookups: None,
             fetches: None,
         }
     }
@@ -78,7 +78,7 @@ impl Errands {
         host.spawn(&self.preloading, async move |host| {
             // As if they were large, so that checkpoints and compactions pass meanwhile.
             if host.world.one_in(3) {
-                host.world.linger(0..1500).await;
+                host.world.sleep_random(0..1500).await;
             }
             let loaded =
                 persist(&host, async || snapshots.load_without_values(&from, &ids).await).await;
@@ -122,16 +122,16 @@ impl Errands {
         from: Option<Checkpoint>,
     ) {
         let (saves, mut queue) = mpsc::unbounded::<Snapshot>();
-        let (recalls, asked) = mpsc::unbounded();
+        let (lookups, asked) = mpsc::unbounded();
         let (fetches, wanted) = mpsc::unbounded();
-        (self.saves, self.recalls, self.fetches) = (Some(saves), Some(recalls), Some(fetches));
+        (self.saves, self.lookups, self.fetches) = (Some(saves), Some(lookups), Some(fetches));
         let (snapshots, scope) = (self.snapshots.clone(), Rc::clone(&self.writing));
         host.spawn(&self.writing, async move |host| {
             let saving = async {
                 let resume = async || snapshots.resume(&view, me, from.as_ref()).await;
                 let writer = persist(&host, resume).await?;
                 let (inner, reader) = (Rc::clone(&scope), writer.clone());
-                host.spawn(&scope, |host| recall(host, inner, view.number, reader, asked));
+                host.spawn(&scope, |host| look_up_replies(host, inner, view.number, reader, asked));
                 let (inner, reader) = (Rc::clone(&scope), writer.clone());
                 host.spawn(&scope, |host| fetch(host, inner, view.number, reader, wanted));
                 while let Some(snapshot) = queue.next().await {
@@ -152,33 +152,33 @@ impl Errands {
         self.saves.as_ref().expect("snapshots were opened").unbounded_send(snapshot).ok();
     }
 
-    pub(super) fn recall(&self, recalls: Vec<Recall>) {
-        self.recalls.as_ref().expect("snapshots were opened").unbounded_send(recalls).ok();
+    pub(super) fn look_up_replies(&self, lookups: Vec<ReplyLookup>) {
+        self.lookups.as_ref().expect("snapshots were opened").unbounded_send(lookups).ok();
     }
 
     pub(super) fn close(&mut self) {
         self.writing.renew();
-        (self.saves, self.recalls, self.fetches) = (None, None, None);
+        (self.saves, self.lookups, self.fetches) = (None, None, None);
     }
 
-    pub(super) fn retire(&self, host: &Host, horizon: Horizon) {
+    pub(super) fn trim(&self, host: &Host, trim_point: TrimPoint) {
         let snapshots = self.snapshots.clone();
         host.spawn(&host.process.scope, async move |host| {
             let Host { world, process } = &host;
             world.trace(format_args!(
                 "{:?}: retires up to {}",
-                process.node, horizon.checkpoint.epoch
+                process.node, trim_point.checkpoint.epoch
             ));
-            world.trim(process.node, Stream::Control, horizon.control);
-            for (shard, first) in (0..).zip(horizon.shards) {
+            world.trim(process.node, Stream::Control, trim_point.control);
+            for (shard, first) in (0..).zip(trim_point.shards) {
                 world.trim(process.node, Stream::Shard(shard), first);
             }
             // A long listing leaves time for much to happen, an eviction included.
             if world.one_in(4) {
-                world.linger(0..3000).await;
+                world.sleep_random(0..3000).await;
             }
             let cleaning =
-                host.during("crashes in a clean-up", snapshots.clean(&horizon.checkpoint));
+                host.during("crashes in a clean-up", snapshots.clean(&trim_point.checkpoint));
             if cleaning.await.is_ok_and(|cleaned| cleaned.objects > 0) {
                 world.count("clean-ups");
                 world.inspect_checkpoint();
@@ -187,22 +187,23 @@ impl Errands {
     }
 }
 
-async fn recall(
+async fn look_up_replies(
     host: Host,
     scope: Rc<Scope>,
     view: ViewNumber,
     writer: Writer,
-    mut asked: mpsc::UnboundedReceiver<Vec<Recall>>,
+    mut asked: mpsc::UnboundedReceiver<Vec<ReplyLookup>>,
 ) {
-    while let Some(recalls) = asked.next().await {
+    while let Some(lookups) = asked.next().await {
         let writer = writer.clone();
         host.spawn(&scope, async move |host| {
-            let found = persist(&host, async || writer.recall(recalls.clone()).await).await;
+            let found =
+                persist(&host, async || writer.look_up_replies(lookups.clone()).await).await;
             let told = found.map(|answers| {
                 if answers.iter().any(|answer| answer.reply.is_some()) {
                     host.world.count("old replies found in the store");
                 }
-                host.tell(Event::Recalled { view, answers });
+                host.tell(Event::RepliesLookedUp { view, answers });
             });
             report_damage(&host, view, told);
         });
@@ -221,16 +222,16 @@ async fn fetch(
         host.spawn(&scope, async move |host| {
             host.world.count("fetches");
             // Long enough for the value to be overwritten, before it is read or after.
-            let dawdle = async || {
+            let delay = async || {
                 if host.world.one_in(8) {
-                    host.world.linger(0..1000).await;
+                    host.world.sleep_random(0..1000).await;
                 }
             };
             let reading = async {
-                dawdle().await;
+                delay().await;
                 let read = async || writer.fetch_value(&wanted, with_neighbours).await;
                 let found = persist(&host, read).await;
-                dawdle().await;
+                delay().await;
                 found
             };
             let found = host.during("crashes in a fetch", reading).await;
@@ -251,7 +252,7 @@ fn compact(host: &Host, scope: &Rc<Scope>, view: ViewNumber, writer: &Writer) {
         host.spawn(scope, async move |host| {
             let merging = async {
                 while persist(&host, async || compaction.step().await).await?.is_some() {
-                    host.world.linger(0..20).await;
+                    host.world.sleep_random(0..20).await;
                 }
                 drop(compaction);
                 host.world.count("compactions");
@@ -266,7 +267,7 @@ fn compact(host: &Host, scope: &Rc<Scope>, view: ViewNumber, writer: &Writer) {
 /// Clean-up seldom overtakes a preload by itself, so some are failed for no reason.
 fn preloaded(host: &Host, ticket: u64, result: Result<Vec<Partition>, Error>) {
     let mut partitions = result.map_err(|damage| damage.to_string());
-    if host.world.is_stormy() && host.world.one_in(12) {
+    if host.world.is_fault_period() && host.world.one_in(12) {
         partitions = Err("bad luck".into());
     }
     if partitions.is_err() {
@@ -289,7 +290,7 @@ async fn persist<T>(
     loop {
         match attempt().await {
             Err(error) if error.is_transient() => {
-                host.world.scheduler.sleep(host.world.shape.settings.retry_pause).await;
+                host.world.scheduler.sleep(host.world.config.settings.retry_pause).await;
             }
             result => return result,
         }

@@ -8,7 +8,7 @@
 use epochwright_engine::{Placement, WorkerIndex};
 
 /// Memory goes by counts, so nobody is given more than this many times an equal count.
-const MOST_PARTITIONS: f64 = 1.2;
+const MAX_PARTITIONS: f64 = 1.2;
 /// A difference between two workers, in mean shares, that is not worth a move.
 const SLACK: f64 = 0.05;
 /// A weight within this factor of the median is usual.
@@ -22,7 +22,7 @@ pub(crate) enum Takers {
 }
 
 #[derive(Clone, Default)]
-struct Share {
+struct Assignment {
     weight: f64,
     /// With their weights, lightest first.
     partitions: Vec<(f64, usize)>,
@@ -36,56 +36,60 @@ pub(crate) fn deal(
 ) -> Placement {
     let mut partitions = Vec::from_iter(weights.iter().copied().zip(0..));
     partitions.sort_by(|a, b| a.0.total_cmp(&b.0));
-    let mut shares = vec![Share::default(); workers];
+    let mut assignments = vec![Assignment::default(); workers];
     for &partition in &partitions {
-        holders[partition.1].into_iter().for_each(|holder| shares[holder].add(partition));
+        holders[partition.1].into_iter().for_each(|holder| assignments[holder].add(partition));
     }
     let everyone = Vec::from_iter(0..workers);
     let mut may_take = everyone.clone();
-    may_take.retain(|worker| takers == Takers::Anyone || shares[*worker].partitions.is_empty());
+    may_take
+        .retain(|worker| takers == Takers::Anyone || assignments[*worker].partitions.is_empty());
 
-    let most = (MOST_PARTITIONS * holders.len() as f64 / workers as f64) as usize;
+    let most = (MAX_PARTITIONS * holders.len() as f64 / workers as f64) as usize;
     let most = most.max(holders.len().div_ceil(workers));
-    let lightest = |shares: &[Share], among: &[usize]| {
-        let with_room = among.iter().copied().filter(|w| shares[*w].partitions.len() < most);
-        with_room.min_by(|a, b| shares[*a].weight.total_cmp(&shares[*b].weight))
+    let lightest = |assignments: &[Assignment], among: &[usize]| {
+        let with_room = among.iter().copied().filter(|w| assignments[*w].partitions.len() < most);
+        with_room.min_by(|a, b| assignments[*a].weight.total_cmp(&assignments[*b].weight))
     };
     let median = partitions[partitions.len() / 2].0;
-    let (mut planned, mut heirs, mut usual) = (shares.clone(), Vec::new(), Vec::new());
+    let (mut planned, mut successors, mut usual) = (assignments.clone(), Vec::new(), Vec::new());
     for &orphan in partitions.iter().rev().filter(|(_, id)| holders[*id].is_none()) {
-        let heir = lightest(&planned, &everyone).expect("there is room for every partition");
-        planned[heir].add(orphan);
+        let successor = lightest(&planned, &everyone).expect("there is room for every partition");
+        planned[successor].add(orphan);
         if (median / USUAL..median * USUAL).contains(&orphan.0) {
-            heirs.push(heir);
+            successors.push(successor);
             usual.push(orphan);
         } else {
-            shares[heir].add(orphan);
+            assignments[successor].add(orphan);
         }
     }
-    heirs.sort_unstable();
+    successors.sort_unstable();
     usual.sort_unstable_by_key(|(_, id)| *id);
-    heirs.into_iter().zip(usual).for_each(|(heir, orphan)| shares[heir].add(orphan));
+    successors
+        .into_iter()
+        .zip(usual)
+        .for_each(|(successor, orphan)| assignments[successor].add(orphan));
 
     // Every move lowers the sum of the squares of the shares' weights, so this ends.
     let slack = SLACK * weights.iter().sum::<f64>() / workers as f64;
-    while let Some(taker) = lightest(&shares, &may_take) {
+    while let Some(taker) = lightest(&assignments, &may_take) {
         let offers = (0..workers).filter_map(|giver| {
-            let gap = shares[giver].weight - shares[taker].weight;
-            Some((gap, giver, shares[giver].offer(gap, slack)?))
+            let gap = assignments[giver].weight - assignments[taker].weight;
+            Some((gap, giver, assignments[giver].offer(gap, slack)?))
         });
         let Some((_, giver, place)) = offers.max_by(|a, b| a.0.total_cmp(&b.0)) else { break };
-        let partition = shares[giver].remove(place);
-        shares[taker].add(partition);
+        let partition = assignments[giver].remove(place);
+        assignments[taker].add(partition);
     }
 
     let mut owners = vec![0; holders.len()];
-    for (worker, share) in shares.iter().enumerate() {
-        share.partitions.iter().for_each(|(_, id)| owners[*id] = worker as WorkerIndex);
+    for (worker, assignment) in assignments.iter().enumerate() {
+        assignment.partitions.iter().for_each(|(_, id)| owners[*id] = worker as WorkerIndex);
     }
     Placement { workers: workers as u16, owners }
 }
 
-impl Share {
+impl Assignment {
     fn add(&mut self, partition: (f64, usize)) {
         self.weight += partition.0;
         self.partitions.insert(self.lighter_than(partition.0), partition);

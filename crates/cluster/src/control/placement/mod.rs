@@ -29,7 +29,7 @@ pub fn next_view(
     partitions: u32,
     secret: Secret,
 ) -> View {
-    succeed(previous, members, partitions, secret, |holders, workers| match previous {
+    build_next(previous, members, partitions, secret, |holders, workers| match previous {
         Some(_) => deal(holders, quotas(holders, workers)),
         None => Placement::even(partitions, workers as u16),
     })
@@ -43,11 +43,11 @@ pub(crate) fn next_view_by_load(
     takers: Takers,
 ) -> View {
     let place = |holders: &[_], workers| by_load::deal(holders, workers, weights, takers);
-    succeed(Some(previous), members, 0, previous.secret, place)
+    build_next(Some(previous), members, 0, previous.secret, place)
 }
 
 /// `place` is given the member that holds each partition, if any does, and the number of members.
-fn succeed(
+fn build_next(
     previous: Option<&View>,
     mut members: Vec<Member>,
     partitions: u32,
@@ -56,10 +56,12 @@ fn succeed(
 ) -> View {
     let before = previous.map_or(&[][..], |view| &view.members);
     arrange(&mut members, before);
-    let heirs: Vec<Option<usize>> =
+    let successors: Vec<Option<usize>> =
         before.iter().map(|old| members.iter().position(|new| new.name == old.name)).collect();
     let holders: Vec<Option<usize>> = match previous {
-        Some(view) => view.placement.owners.iter().map(|old| heirs[usize::from(*old)]).collect(),
+        Some(view) => {
+            view.placement.owners.iter().map(|old| successors[usize::from(*old)]).collect()
+        }
         None => vec![None; partitions as usize],
     };
     let placement = place(&holders, members.len());
@@ -98,8 +100,8 @@ fn deal(holders: &[Option<usize>], mut room: Vec<usize>) -> Placement {
         fits
     };
     let kept: Vec<Option<usize>> = holders.iter().map(|holder| holder.filter(&mut take)).collect();
-    let owners = kept.into_iter().map(|keeper| {
-        let owner = keeper.or_else(|| (0..workers).find(&mut take));
+    let owners = kept.into_iter().map(|kept_by| {
+        let owner = kept_by.or_else(|| (0..workers).find(&mut take));
         owner.expect("the quotas add up to the number of partitions") as WorkerIndex
     });
     Placement { workers: workers as u16, owners: owners.collect() }

@@ -5,21 +5,21 @@ use std::collections::VecDeque;
 
 use epochwright_engine::Epoch;
 
-use crate::worker::{Halt, Horizon};
-use crate::{Checkpoint, ControlLog, ControlRecord, Cut, Hold, Intent, View, ViewNumber};
+use crate::worker::{Halt, TrimPoint};
+use crate::{Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, View, ViewNumber};
 
 #[derive(Default)]
 pub(crate) struct History {
     log: ControlLog,
     next_offset: u64,
     /// Consecutive.
-    cuts: VecDeque<Counted>,
+    cuts: VecDeque<AcceptedCut>,
 }
 
 /// A cut that was read from the control log and counted. Nothing else can make one.
-pub(crate) struct Counted(Cut);
+pub(crate) struct AcceptedCut(Cut);
 
-impl Counted {
+impl AcceptedCut {
     pub(crate) fn cut(&self) -> &Cut {
         &self.0
     }
@@ -29,7 +29,7 @@ impl Counted {
 pub(crate) enum Entry {
     View,
     Intent(Intent),
-    Hold(Hold),
+    Drain(Drain),
     Announcement(Epoch),
     Other,
 }
@@ -49,23 +49,23 @@ impl History {
             .map_err(|error| Halt::ControlLog(format!("{error}, at offset {offset}")))?;
         // Several records count at once only while catching up, when entries are ignored.
         let mut entry = Entry::Other;
-        self.log.read(offset, &record, |_, counted| entry = Self::keep(&mut self.cuts, counted));
+        self.log.read(offset, &record, |_, accepted| entry = Self::keep(&mut self.cuts, accepted));
         Ok(entry)
     }
 
-    fn keep(cuts: &mut VecDeque<Counted>, record: &ControlRecord) -> Entry {
+    fn keep(cuts: &mut VecDeque<AcceptedCut>, record: &ControlRecord) -> Entry {
         let cut = match record {
             ControlRecord::Cut(cut) => cut,
             ControlRecord::View(_) => return Entry::View,
-            ControlRecord::Accusation(_) | ControlRecord::Attempt(_) => return Entry::Other,
+            ControlRecord::CrashReport(_) | ControlRecord::ScreenedBatch(_) => return Entry::Other,
             ControlRecord::Intent(intent) => return Entry::Intent(intent.clone()),
-            ControlRecord::Hold(hold) => return Entry::Hold(*hold),
+            ControlRecord::Drain(drain) => return Entry::Drain(*drain),
         };
         assert!(cuts.back().is_none_or(|last| last.0.epoch + 1 == cut.epoch), "a gap in the cuts");
-        cuts.push_back(Counted(cut.clone()));
+        cuts.push_back(AcceptedCut(cut.clone()));
 
         let Some(checkpoint) = &cut.checkpoint else { return Entry::Other };
-        while cuts.pop_front_if(|counted| counted.0.epoch < checkpoint.epoch).is_some() {}
+        while cuts.pop_front_if(|accepted| accepted.0.epoch < checkpoint.epoch).is_some() {}
         Entry::Announcement(checkpoint.epoch)
     }
 
@@ -74,10 +74,10 @@ impl History {
     }
 
     pub(crate) fn has_read(&self, end: u64) -> bool {
-        if self.next_offset == end && self.log.seeks_anchor() {
+        if self.next_offset == end && self.log.seeks_checkpoint_cut() {
             tracing::warn!("the control log has lost its start; check that nothing else trims it");
         }
-        self.next_offset >= end && !self.log.seeks_anchor()
+        self.next_offset >= end && !self.log.seeks_checkpoint_cut()
     }
 
     pub(crate) fn log(&self) -> &ControlLog {
@@ -109,15 +109,15 @@ impl History {
         self.log.last_hash()
     }
 
-    pub(crate) fn counted(&self, epoch: Epoch) -> Option<&Counted> {
+    pub(crate) fn accepted(&self, epoch: Epoch) -> Option<&AcceptedCut> {
         self.cuts.get(epoch.checked_sub(self.cuts.front()?.0.epoch)? as usize)
     }
 
     /// The control log keeps the checkpoint's own cut, for its offsets. A view has one checkpoint
     /// in flight at most, so the anchor that the announcement names is not after that cut.
-    pub(crate) fn horizon(&self) -> Option<Horizon> {
+    pub(crate) fn trim_point(&self) -> Option<TrimPoint> {
         let checkpoint = self.checkpoint()?.clone();
-        let shards = self.counted(checkpoint.epoch)?.0.ends.clone();
-        Some(Horizon { checkpoint, control: self.log.trim_offset(), shards })
+        let shards = self.accepted(checkpoint.epoch)?.0.ends.clone();
+        Some(TrimPoint { checkpoint, control: self.log.trim_offset(), shards })
     }
 }

@@ -1,7 +1,7 @@
 //! When checkpoints are taken, and what a worker keeps of the epochs since the last one.
 
-pub(super) mod cadence;
 pub(super) mod history;
-pub(super) mod holdings;
+pub(super) mod owned_partitions;
+pub(super) mod redo_log;
+pub(super) mod schedule;
 pub(super) mod spill;
-pub(super) mod trail;

@@ -1,6 +1,6 @@
 //! Spilling a long redo log to the input log, so that it outlives every worker.
 //!
-//! While the store is down, commits go on and the [redo logs](super::trail) grow. A replay of those
+//! While the store is down, commits go on and the [redo logs](super::redo_log) grow. A replay of those
 //! epochs takes as long as they took to run, and a redo about a sixth of that. The input log must be up
 //! for as long as anything commits. So a worker whose redo log has grown long appends it to one shard,
 //! from its start. If a recovery finds both the author and its backup gone, that shard's reader looks
@@ -18,7 +18,7 @@ use bytes::Bytes;
 use epochwright_engine::WorkerIndex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::trail::{Author, Leg};
+use super::redo_log::{Author, RedoEntry};
 use crate::worker::{Context, Effect};
 
 /// The first byte, where a record of calls has its format. A checksum of the rest follows.
@@ -45,11 +45,11 @@ impl Spiller {
         }
         let confirmed = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         let long = cx.settings.unsaved_time / LONG_DIVISOR;
-        let legs = cx.trails.take_unspilled(author, confirmed, long, TARGET_BYTES);
-        if legs.is_empty() {
+        let entries = cx.redo_logs.take_unspilled(author, confirmed, long, TARGET_BYTES);
+        if entries.is_empty() {
             return;
         }
-        let record = encode(author, &legs);
+        let record = encode(author, &entries);
         // An entry that is too large leaves a gap, and a recovery replays from there.
         if record.len() <= cx.settings.record_bytes {
             self.is_appending = true;
@@ -67,9 +67,9 @@ pub(crate) fn shard_of(cx: &Context, author: WorkerIndex) -> u16 {
     author % cx.identity.shards
 }
 
-fn encode(author: Author, legs: &[&Leg]) -> Bytes {
+fn encode(author: Author, entries: &[&RedoEntry]) -> Bytes {
     let mut record = vec![TAG; HEADER_BYTES];
-    postcard::to_io(&(author, legs), &mut record).expect("a vector takes any write");
+    postcard::to_io(&(author, entries), &mut record).expect("a vector takes any write");
     let checksum = xxh3_64(&record[HEADER_BYTES..]);
     record[1..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
     record.into()
@@ -83,6 +83,6 @@ pub(crate) fn body(record: &[u8]) -> Option<&[u8]> {
     (*checksum == xxh3_64(body).to_le_bytes()).then_some(body)
 }
 
-pub(crate) fn decode(record: &[u8]) -> Option<(Author, Vec<Leg>)> {
+pub(crate) fn decode(record: &[u8]) -> Option<(Author, Vec<RedoEntry>)> {
     postcard::from_bytes(body(record)?).ok()
 }

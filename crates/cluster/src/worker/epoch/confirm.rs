@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_engine::{Changes, Epoch, GatewayId, PartitionId};
 
-use crate::worker::checkpoint::history::Counted;
+use crate::worker::checkpoint::history::AcceptedCut;
 use crate::worker::{Effect, Halt};
 
 /// What an epoch produced. Until its cut counts, the epoch may yet turn out never to have happened.
@@ -51,10 +51,10 @@ impl Unconfirmed {
 
     pub(crate) fn confirm(
         self,
-        counted: &Counted,
+        accepted: &AcceptedCut,
     ) -> Result<impl Iterator<Item = Effect> + use<>, Halt> {
         let Self { epoch, digest, replies, checkpoint } = self;
-        let cut = counted.cut();
+        let cut = accepted.cut();
         assert_eq!(cut.epoch, epoch);
         if cut.digest != digest {
             return Err(Halt::Diverged { epoch, last: epoch, logged: cut.digest, found: digest });

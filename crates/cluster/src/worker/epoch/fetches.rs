@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use epochwright_engine::{Absent, Found, limits};
 
-use crate::worker::{Context, Effect, Pressure, Wake, room};
+use crate::worker::{Context, Effect, Pressure, Wake, memory_guard};
 
 /// The most requests that are out at once.
 const MAX_REQUESTS: usize = 128;
@@ -67,7 +67,7 @@ impl Fetches {
 
     /// Gives the engine the value that was wanted, and its neighbours if they displace nothing.
     pub(crate) fn deliver(cx: &mut Context, wanted: &Absent, found: &[Found]) {
-        let has_room = room::has_room_for_values(cx);
+        let has_room = memory_guard::has_room_for_values(cx);
         for found in found.iter().filter(|found| has_room || wanted.matches(found)) {
             cx.engine.fill(found);
         }
@@ -97,7 +97,7 @@ impl Fetches {
             }
             bytes += wanted.bytes();
             self.asked.insert(wanted.key.clone(), (wanted.clone(), now + SLOW));
-            let with_neighbours = is_unchecked || room::has_room_for_values(cx);
+            let with_neighbours = is_unchecked || memory_guard::has_room_for_values(cx);
             cx.effects.push_back(Effect::Fetch { wanted, with_neighbours });
         }
         self.queue.front()?;

@@ -5,26 +5,26 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{
-    Epoch, EpochReport, Facts, Inbox, Opening, Outbox, Progress, WorkerIndex,
+    Epoch, EpochInput, EpochReport, Inbox, Outbox, Progress, StepSummary, WorkerIndex,
 };
 
-use super::agenda::{Agenda, StepFacts};
 use super::clock::agreed_time;
 use super::fetches::Fetches;
-use super::intake::Intake;
+use super::input_reader::InputReader;
+use super::status::{EpochStatus, PeerSummary};
 use crate::exchange::{Exchange, Routes, StepId};
-use crate::worker::checkpoint::trail::{Digest, Leg, keeper, ward};
+use crate::worker::checkpoint::redo_log::{Digest, RedoEntry, backup, primary};
 use crate::worker::{Context, Effect, Halt, Observation};
 use crate::{Member, View, ViewNumber};
 
 pub(crate) struct Membership {
     pub(crate) view: View,
     pub(crate) me: WorkerIndex,
-    pub(crate) intake: Intake,
+    pub(crate) input_reader: InputReader,
     pub(crate) fetches: Fetches,
     /// The next peer on the way to worker 0, unless this is worker 0.
     pub(crate) toward_first: Option<WorkerIndex>,
-    exchange: Exchange<StepFacts>,
+    exchange: Exchange<PeerSummary>,
     /// A delivered step of a replay, which waits for the store.
     held: Option<Inbox>,
     /// The last epoch that finished.
@@ -32,14 +32,14 @@ pub(crate) struct Membership {
     /// The step of the next epoch that is being exchanged, or 0 between epochs.
     step: u32,
     /// Everyone's agenda, once the first step is through.
-    agenda: Agenda,
+    status: EpochStatus,
 }
 
-pub(crate) enum Turn {
+pub(crate) enum StepOutcome {
     /// For frames, or for the store.
     Waiting,
     Stepped,
-    Finished(Box<EpochReport>, Agenda),
+    Finished(Box<EpochReport>, EpochStatus),
 }
 
 impl Membership {
@@ -48,40 +48,61 @@ impl Membership {
         let routes = Routes::of(&view, me);
         let peer = |index| (index, view.members[usize::from(index)].clone());
         cx.effects.push_back(Effect::Link(routes.neighbours().into_iter().map(peer).collect()));
-        cx.relay
-            .serve(routes.crew().iter().map(|&it| (it, view.members[usize::from(it)].incarnation)));
+        cx.relay.serve(
+            routes.spokes().iter().map(|&it| (it, view.members[usize::from(it)].incarnation)),
+        );
         let toward_first = routes.toward(0);
         let (exchange, epoch) = (Exchange::new(routes), cx.history.base());
-        let (intake, fetches, held, agenda) = Default::default();
-        Self { view, me, intake, fetches, toward_first, exchange, held, epoch, step: 0, agenda }
+        let (input_reader, fetches, held, status) = Default::default();
+        Self {
+            view,
+            me,
+            input_reader,
+            fetches,
+            toward_first,
+            exchange,
+            held,
+            epoch,
+            step: 0,
+            status,
+        }
     }
 
     /// Begins a step of the members' own, before any epoch. Those are the steps of epoch 0.
-    pub(crate) fn confer(&mut self, cx: &mut Context, step: u32, parcels: Vec<Bytes>) {
+    pub(crate) fn begin_recovery_step(
+        &mut self,
+        cx: &mut Context,
+        step: u32,
+        message_batches: Vec<Bytes>,
+    ) {
         let step = StepId { view: self.view.number, epoch: 0, step };
-        let facts = StepFacts { engine: Facts::default(), agenda: Agenda::default() };
-        self.exchange.post(step, parcels, facts, |frame| cx.effects.push_back(Effect::Send(frame)));
+        let summary =
+            PeerSummary { engine: StepSummary::default(), status: EpochStatus::default() };
+        self.exchange.begin_step(step, message_batches, summary, |frame| {
+            cx.effects.push_back(Effect::Send(frame))
+        });
     }
 
     /// That step's parcels, once they have all come.
-    pub(crate) fn conferred(&mut self, cx: &mut Context) -> Option<Vec<Bytes>> {
+    pub(crate) fn finish_recovery_step(&mut self, cx: &mut Context) -> Option<Vec<Bytes>> {
         self.exchange.relay(&mut cx.mailbox, |frame| cx.effects.push_back(Effect::Send(frame)));
-        self.exchange.deliver(&mut cx.mailbox).map(|delivery| delivery.parcels)
+        self.exchange.deliver(&mut cx.mailbox).map(|delivery| delivery.message_batches)
     }
 
     /// Opens the shards where `epoch` left them, to begin with the next.
     pub(crate) fn start_after(&mut self, cx: &mut Context, epoch: Epoch) {
         let ends = cx.ends_after(epoch).expect("cuts are kept from the checkpoint on");
-        (self.epoch, self.intake) = (epoch, Intake::open(cx, &self.view, self.me, &ends));
+        (self.epoch, self.input_reader) =
+            (epoch, InputReader::open(cx, &self.view, self.me, &ends));
     }
 
     /// Adds the epoch that has just finished to this worker's trail.
-    pub(crate) fn leave_trail(&self, cx: &mut Context, report: &EpochReport, took: Duration) {
+    pub(crate) fn append_redo_entry(&self, cx: &mut Context, report: &EpochReport, took: Duration) {
         let writes = cx.engine.take_writes();
         let digest = Digest::new(self.view.number, self.epoch, report.digest);
-        let digest = digest.of_leg(self.me, &writes);
-        let leg = Leg { epoch: self.epoch, writes, digest, took };
-        cx.trails.extend((self.view.number, self.me), leg);
+        let digest = digest.of_entry(self.me, &writes);
+        let entry = RedoEntry { epoch: self.epoch, writes, digest, took };
+        cx.redo_logs.extend((self.view.number, self.me), entry);
     }
 
     pub(crate) fn is_in(&self, view: ViewNumber) -> bool {
@@ -100,15 +121,15 @@ impl Membership {
         self.step == 0
     }
 
-    pub(crate) fn begin(&mut self, cx: &mut Context, opening: Opening, agenda: Agenda) {
-        assert!(self.is_between_epochs() && opening.epoch == self.epoch + 1);
+    pub(crate) fn begin(&mut self, cx: &mut Context, epoch_input: EpochInput, status: EpochStatus) {
+        assert!(self.is_between_epochs() && epoch_input.epoch == self.epoch + 1);
         cx.engine.set_store_is_late(self.fetches.is_store_late(cx));
-        let mut outbox = cx.engine.begin(opening);
-        if let Some(keeper) = keeper(&self.view, self.me) {
-            let leg = cx.trails.news((self.view.number, self.me), self.epoch);
-            Leg::enclose(leg, &mut outbox.parcels[usize::from(keeper)]);
+        let mut outbox = cx.engine.begin(epoch_input);
+        if let Some(backup) = backup(&self.view, self.me) {
+            let entry = cx.redo_logs.news((self.view.number, self.me), self.epoch);
+            RedoEntry::enclose(entry, &mut outbox.message_batches[usize::from(backup)]);
         }
-        self.post(cx, outbox, agenda);
+        self.begin_step(cx, outbox, status);
         let began = Observation::Began { epoch: self.epoch + 1, at: cx.now.elapsed };
         cx.effects.push_back(Effect::Observe(began));
     }
@@ -122,26 +143,26 @@ impl Membership {
     }
 
     /// Takes the next step, if the last has been delivered.
-    pub(crate) fn turn(&mut self, cx: &mut Context) -> Result<Turn, Halt> {
+    pub(crate) fn next_step(&mut self, cx: &mut Context) -> Result<StepOutcome, Halt> {
         if self.relay(cx) {
-            return Ok(Turn::Stepped);
+            return Ok(StepOutcome::Stepped);
         }
-        let Some(inbox) = self.next_inbox(cx)? else { return Ok(Turn::Waiting) };
+        let Some(inbox) = self.next_inbox(cx)? else { return Ok(StepOutcome::Waiting) };
         let lacking = cx.engine.lacks(&inbox);
         if !lacking.is_empty() {
             self.fetches.want(lacking);
             self.held = Some(inbox);
-            return Ok(Turn::Waiting);
+            return Ok(StepOutcome::Waiting);
         }
         Ok(match cx.engine.step(inbox) {
             Progress::Continue(outbox) => {
-                self.post(cx, outbox, Agenda::default());
-                Turn::Stepped
+                self.begin_step(cx, outbox, EpochStatus::default());
+                StepOutcome::Stepped
             }
             Progress::Finished(report) => {
                 (self.epoch, self.step) = (self.epoch + 1, 0);
                 self.fetches.epoch_finished(cx);
-                Turn::Finished(Box::new(report), std::mem::take(&mut self.agenda))
+                StepOutcome::Finished(Box::new(report), std::mem::take(&mut self.status))
             }
         })
     }
@@ -159,28 +180,29 @@ impl Membership {
         let Some(mut delivery) = self.exchange.deliver(&mut cx.mailbox) else { return Ok(None) };
         let delivered = Observation::Step { step: self.step_id(), at: cx.now.elapsed };
         cx.effects.push_back(Effect::Observe(delivered));
-        let StepFacts { engine: mut facts, agenda } = delivery.facts;
+        let PeerSummary { engine: mut summary, status } = delivery.summary;
         if self.step == 1 {
-            check_versions(cx, &agenda)?;
-            if let Some(time) = agreed_time(&self.view.members, &agenda.clocks) {
-                facts.advance_time(time);
+            check_versions(cx, &status)?;
+            if let Some(time) = agreed_time(&self.view.members, &status.clocks) {
+                summary.advance_time(time);
             }
-            self.agenda = agenda;
-            if let Some(ward) = ward(&self.view, self.me)
-                && let Some(leg) = Leg::extract(&mut delivery.parcels[usize::from(ward)])
+            self.status = status;
+            if let Some(primary) = primary(&self.view, self.me)
+                && let Some(entry) =
+                    RedoEntry::extract(&mut delivery.message_batches[usize::from(primary)])
             {
-                cx.trails.extend((self.view.number, ward), leg);
+                cx.redo_logs.extend((self.view.number, primary), entry);
             }
         }
-        Ok(Some(Inbox { parcels: delivery.parcels, facts }))
+        Ok(Some(Inbox { message_batches: delivery.message_batches, summary }))
     }
 
-    fn post(&mut self, cx: &mut Context, outbox: Outbox, agenda: Agenda) {
+    fn begin_step(&mut self, cx: &mut Context, outbox: Outbox, status: EpochStatus) {
         self.step += 1;
         cx.reads.seal();
-        let facts = StepFacts { engine: outbox.facts, agenda };
+        let summary = PeerSummary { engine: outbox.summary, status };
         let send = |frame| cx.effects.push_back(Effect::Send(frame));
-        self.exchange.post(self.step_id(), outbox.parcels, facts, send);
+        self.exchange.begin_step(self.step_id(), outbox.message_batches, summary, send);
     }
 
     fn step_id(&self) -> StepId {
@@ -190,10 +212,10 @@ impl Membership {
 
 /// Of workers with different versions, those that would change it stop. The epoch cannot finish
 /// without them, and the others carry on in the next view.
-fn check_versions(cx: &Context, agenda: &Agenda) -> Result<(), Halt> {
+fn check_versions(cx: &Context, status: &EpochStatus) -> Result<(), Halt> {
     let established = cx.history.last_cut().map(|cut| &cut.application);
-    if agenda.applications.len() > 1
-        && established.or(agenda.applications.first()) != Some(&cx.application)
+    if status.applications.len() > 1
+        && established.or(status.applications.first()) != Some(&cx.application)
     {
         return Err(Halt::MixedVersions { version: cx.identity.application_version.clone() });
     }

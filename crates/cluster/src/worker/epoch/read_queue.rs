@@ -71,10 +71,10 @@ impl ReadQueue {
 
     /// Takes the next batch that may begin now.
     pub(crate) fn next(cx: &mut Context, is_between_epochs: bool) -> Option<Batch> {
-        let (is_held, queue, now) = (cx.is_held(), &mut cx.reads, cx.now.elapsed);
+        let (is_draining, queue, now) = (cx.is_draining(), &mut cx.reads, cx.now.elapsed);
         let (reads, arrived) = queue.batches.front()?;
         let may_begin = (queue.sealed > 0 || is_between_epochs)
-            && !is_held
+            && !is_draining
             && reads.view <= cx.history.view_number()
             && queue.state_time.is_some_and(|time| time + MAX_CLOCK_AGE >= *arrived)
             && now - *queue.running_since.get_or_insert(now) < TIME_EACH_STEP;

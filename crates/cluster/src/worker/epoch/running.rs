@@ -8,37 +8,37 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use epochwright_engine::{Epoch, EpochReport, Opening};
+use epochwright_engine::{Epoch, EpochInput, EpochReport};
 
-use super::agenda::Agenda;
 use super::confirm::{Taken, Unconfirmed};
-use super::intake::Logged;
-use super::membership::{Membership, Turn};
-use super::meter::Meter;
+use super::cut_writer::CutWriter;
+use super::input_reader::Logged;
+use super::load_meter::LoadMeter;
+use super::membership::{Membership, StepOutcome};
 use super::read_queue::ReadQueue;
 use super::screening::Screening;
-use super::scribe::Scribe;
+use super::status::EpochStatus;
 use crate::Checkpoint;
-use crate::worker::checkpoint::cadence::Cadence;
+use crate::worker::checkpoint::schedule::CheckpointSchedule;
 use crate::worker::checkpoint::spill::Spiller;
-use crate::worker::note::{News, Note};
-use crate::worker::recovery::prospect::Prospect;
+use crate::worker::peer_message::{Payload, PeerMessage};
+use crate::worker::recovery::planned_view::PlannedView;
 use crate::worker::{Context, Effect, Halt, Observation, Wake};
 
 /// No input is taken while more transactions are carried, since each adds to every cut.
-const MOST_CARRIED: u64 = 500_000;
+const MAX_DEFERRED: u64 = 500_000;
 /// A bad call that ends the view again would have the replay repeated. One this long is not risked
 /// while a call awaits its trial, and one of the second length not at all.
 const LONG_REPLAY: Duration = Duration::from_secs(1);
 const VERY_LONG_REPLAY: Duration = Duration::from_secs(5);
 /// An epoch that took longer was waiting for something, and its replay would not.
-const LONGEST_EPOCH: Duration = Duration::from_secs(1);
+const MAX_EPOCH_WORK: Duration = Duration::from_secs(1);
 
 pub(crate) struct Running {
     pub(crate) membership: Membership,
     /// On worker 0.
-    scribe: Option<Scribe>,
-    cadence: Cadence,
+    cut_writer: Option<CutWriter>,
+    schedule: CheckpointSchedule,
     screening: Screening,
     pub(crate) spiller: Spiller,
     /// Each with the time when it finished.
@@ -52,7 +52,7 @@ pub(crate) struct Running {
     /// How long an epoch has lately waited for its cut.
     usual_wait: Duration,
     /// The transactions that the last epoch left to the next, in the whole cluster.
-    carried: u64,
+    deferred: u64,
     /// They are enough to show in the p99, so the next epoch should not wait for the log.
     is_hurried: bool,
     /// The last epoch was long and several shards gave it input, so more has probably come since.
@@ -61,65 +61,65 @@ pub(crate) struct Running {
     said_full: bool,
     anyone_full: bool,
     /// What the last epoch's cut said.
-    resting: bool,
+    quiesced: bool,
 }
 
 impl Running {
     pub(crate) fn new(
         cx: &mut Context,
         membership: Membership,
-        carried: u64,
+        deferred: u64,
         replay: Duration,
         spared: Duration,
     ) -> Self {
-        Meter::restart(cx);
-        let has_trials = cx.history.log().rulings().has_trials();
-        let is_at_risk = replay > if has_trials { LONG_REPLAY } else { VERY_LONG_REPLAY };
-        let mut cadence = Cadence::default();
-        cadence.note_time(replay + spared);
+        LoadMeter::restart(cx);
+        let has_isolated_retries = cx.history.log().decisions().has_isolated_retries();
+        let is_at_risk = replay > if has_isolated_retries { LONG_REPLAY } else { VERY_LONG_REPLAY };
+        let mut schedule = CheckpointSchedule::default();
+        schedule.note_time(replay + spared);
         Self {
-            scribe: (membership.me == 0).then(|| Scribe::new(cx)),
+            cut_writer: (membership.me == 0).then(|| CutWriter::new(cx)),
             screening: Screening::new(cx, membership.view.number, membership.me),
             membership,
-            cadence,
+            schedule,
             spiller: Spiller::default(),
             unconfirmed: VecDeque::new(),
             unconfirmed_bytes: 0,
             began: cx.now.elapsed + if is_at_risk { replay } else { Duration::ZERO },
             last_start: cx.now.elapsed,
             usual_wait: Duration::ZERO,
-            carried,
+            deferred,
             is_hurried: false,
             streaming: false,
             said_full: false,
             anyone_full: false,
-            resting: false,
+            quiesced: false,
         }
     }
 
     pub(crate) fn saved(&mut self, epoch: Epoch) {
-        self.cadence.saved(epoch);
+        self.schedule.saved(epoch);
     }
 
     pub(crate) fn append_failed(&mut self, cx: &Context, attempt: u32) {
-        if let Some(scribe) = &mut self.scribe {
-            scribe.append_failed(cx, attempt);
+        if let Some(cut_writer) = &mut self.cut_writer {
+            cut_writer.append_failed(cx, attempt);
         }
     }
 
     pub(crate) fn has_given_up(&self) -> bool {
-        self.scribe.as_ref().is_some_and(|scribe| scribe.has_given_up)
+        self.cut_writer.as_ref().is_some_and(|cut_writer| cut_writer.has_given_up)
     }
 
     /// Takes readers' reports one hop closer to the cuts that need them.
     pub(crate) fn report(&mut self, cx: &mut Context, inputs: Vec<Logged>) {
         let view = &self.membership.view;
-        if let Some(scribe) = &mut self.scribe {
-            scribe.logged(cx, inputs);
+        if let Some(cut_writer) = &mut self.cut_writer {
+            cut_writer.logged(cx, inputs);
         } else if let Some(to) = self.membership.toward_first {
             let incarnation = view.members[usize::from(to)].incarnation;
-            let news = News::Logged { view: view.number, inputs };
-            cx.effects.push_back(Effect::Tell(Note { to, incarnation, news }));
+            let payload = Payload::Logged { view: view.number, inputs };
+            cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
         }
     }
 
@@ -133,7 +133,7 @@ impl Running {
         let is_established =
             cx.history.last_cut().is_some_and(|cut| self.membership.is_in(cut.view));
         if is_established || !self.unconfirmed.is_empty() {
-            let inputs = self.membership.intake.report(cx);
+            let inputs = self.membership.input_reader.report(cx);
             if !inputs.is_empty() {
                 // A cut may be waiting for these, so they do not wait behind a step either.
                 self.report(cx, inputs);
@@ -141,10 +141,11 @@ impl Running {
             }
         }
         self.spiller.advance(cx, (self.membership.view.number, self.membership.me));
-        let late = self.membership.intake.next_report(now);
-        self.cadence.hurried = cx.prospect.as_ref().is_some_and(|it| it.ready_for(now).is_some())
-            || (cx.is_held() && !self.cadence.is_settled());
-        let retry = self.scribe.as_mut().and_then(|scribe| scribe.advance(cx));
+        let late = self.membership.input_reader.next_report(now);
+        self.schedule.hurried =
+            cx.planned_view.as_ref().is_some_and(|it| it.ready_for(now).is_some())
+                || (cx.is_draining() && !self.schedule.is_settled());
+        let retry = self.cut_writer.as_mut().and_then(|cut_writer| cut_writer.advance(cx));
         let listing = self.screening.advance(cx, self.membership.epoch());
         Ok([retry, late, listing, self.execute(cx)?].into_iter().flatten().min())
     }
@@ -152,13 +153,13 @@ impl Running {
     /// Lets out the results of the epochs whose cuts have been read. Says whether there were any.
     pub(crate) fn confirm(&mut self, cx: &mut Context) -> Result<bool, Halt> {
         let before = self.unconfirmed.len();
-        while let Some(counted) =
-            self.unconfirmed.front().and_then(|(oldest, _)| cx.history.counted(oldest.epoch()))
+        while let Some(accepted) =
+            self.unconfirmed.front().and_then(|(oldest, _)| cx.history.accepted(oldest.epoch()))
         {
-            assert!(self.membership.is_in(counted.cut().view), "a phase outlived its view");
+            assert!(self.membership.is_in(accepted.cut().view), "a phase outlived its view");
             let (outcome, finished) = self.unconfirmed.pop_front().expect("it has a front");
             self.unconfirmed_bytes -= outcome.reply_bytes();
-            cx.effects.extend(outcome.confirm(counted)?);
+            cx.effects.extend(outcome.confirm(accepted)?);
             let waited = cx.now.elapsed - finished;
             self.usual_wait = (self.usual_wait * 7 + waited) / 8;
             cx.effects.push_back(Effect::Observe(Observation::Confirmed { waited }));
@@ -175,10 +176,10 @@ impl Running {
                 later => return Ok(later),
             }
         } else if !(self.membership.relay(cx) || self.begin_reads(cx)) {
-            match self.membership.turn(cx)? {
-                Turn::Waiting => return Ok(None),
-                Turn::Stepped => {}
-                Turn::Finished(report, agenda) => self.finish_epoch(cx, *report, &agenda),
+            match self.membership.next_step(cx)? {
+                StepOutcome::Waiting => return Ok(None),
+                StepOutcome::Stepped => {}
+                StepOutcome::Finished(report, status) => self.finish_epoch(cx, *report, &status),
             }
         }
         Ok(Some(now))
@@ -211,36 +212,37 @@ impl Running {
         if has_input
             || self.streaming
             || self.screening.needs_epoch(self.membership.epoch())
-            || cx.engine.has_recalled()
+            || cx.engine.has_finished_lookups()
             || cx.engine.has_reads()
-            || !(cx.reads.is_empty() || cx.is_held())
-            || self.carried > 0
+            || !(cx.reads.is_empty() || cx.is_draining())
+            || self.deferred > 0
             || (self.said_full && !self.is_full(cx))
         {
             return Some(soonest);
         }
-        let first = self.scribe.is_some();
-        let chores = [
-            self.cadence.has_news().then(|| self.last_start + settings.news_delay),
-            self.cadence.due(settings).filter(|_| first),
+        let first = self.cut_writer.is_some();
+        let tasks = [
+            self.schedule.has_news().then(|| self.last_start + settings.news_delay),
+            self.schedule.due(settings).filter(|_| first),
             first.then(|| self.last_start + settings.idle_epoch_gap),
-            (first && cx.is_held() && !self.resting).then(|| self.last_start + settings.news_delay),
+            (first && cx.is_draining() && !self.quiesced)
+                .then(|| self.last_start + settings.news_delay),
         ];
-        chores.into_iter().flatten().min().map(|at| at.max(soonest))
+        tasks.into_iter().flatten().min().map(|at| at.max(soonest))
     }
 
     fn takes_input(&self, cx: &Context) -> bool {
         !self.anyone_full
-            && !cx.is_held()
-            && self.carried <= MOST_CARRIED
+            && !cx.is_draining()
+            && self.deferred <= MAX_DEFERRED
             && cx.now.elapsed >= self.began
     }
 
     fn begin_epoch(&mut self, cx: &mut Context) {
         let (now, epoch) = (cx.now.elapsed, self.membership.epoch() + 1);
-        let first = self.scribe.is_some();
+        let first = self.cut_writer.is_some();
         let running_for = now.saturating_sub(self.began);
-        let mut usage = std::mem::take(&mut self.membership.intake.usage);
+        let mut usage = std::mem::take(&mut self.membership.input_reader.usage);
         cx.size.report(&mut usage, std::mem::take(&mut cx.meter.epoch_work));
         let (shards, refusals) = if self.takes_input(cx) {
             self.screening.take(cx, &mut self.membership, running_for).begin_reads(cx)
@@ -249,95 +251,104 @@ impl Running {
         };
         self.last_start = now;
         self.said_full = self.is_full(cx);
-        let agenda = Agenda {
-            shards: self.membership.intake.give(epoch, &shards),
+        let status = EpochStatus {
+            shards: self.membership.input_reader.give(epoch, &shards),
             clocks: vec![(self.membership.me, cx.now.unix_micros)],
-            checkpoint: first && self.cadence.due(&cx.settings).is_some_and(|due| due <= now),
+            checkpoint: first && self.schedule.due(&cx.settings).is_some_and(|due| due <= now),
             applications: [cx.application].into(),
-            busy_permille: Meter::read(cx),
+            busy_permille: LoadMeter::read(cx),
             unconfirmed: self.unconfirmed.len() as u64,
-            held: cx.is_held().into(),
-            saved: self.cadence.tell().into(),
+            draining: cx.is_draining().into(),
+            saved: self.schedule.tell().into(),
             full: self.said_full,
-            recalling: cx.engine.is_recalling(),
+            has_reply_lookups: cx.engine.has_reply_lookups(),
             usage: Some(Box::new(usage)),
         };
-        let stamp = self.scribe.as_ref().map(|scribe| scribe.stamp(cx, epoch));
-        let rulings = cx.history.log().rulings().in_force(epoch);
-        let mut caution = cx.history.log().rulings().caution(epoch, running_for);
-        caution.adjourns |= now < self.began;
-        let opening =
-            Opening { epoch, stamp, shards, refusals, rulings, caution, ..Opening::default() };
-        self.membership.begin(cx, opening, agenda);
+        let stamp = self.cut_writer.as_ref().map(|cut_writer| cut_writer.stamp(cx, epoch));
+        let decisions = cx.history.log().decisions().in_force(epoch);
+        let mut cool_down = cx.history.log().decisions().cool_down(epoch, running_for);
+        cool_down.postpones_retries |= now < self.began;
+        let epoch_input = EpochInput {
+            epoch,
+            stamp,
+            shards,
+            refusals,
+            decisions,
+            cool_down,
+            ..EpochInput::default()
+        };
+        self.membership.begin(cx, epoch_input, status);
     }
 
-    fn finish_epoch(&mut self, cx: &mut Context, report: EpochReport, agenda: &Agenda) {
+    fn finish_epoch(&mut self, cx: &mut Context, report: EpochReport, status: &EpochStatus) {
         let (now, epoch, view) = (cx.now.elapsed, self.membership.epoch(), &self.membership.view);
-        let completed = self.cadence.completed(agenda, view.placement.workers);
+        let completed = self.schedule.completed(status, view.placement.workers);
         if completed.is_some() {
             self.began = self.began.min(now);
         }
-        if !agenda.shards.is_empty() || self.carried > 0 {
-            self.cadence.note_changes();
+        if !status.shards.is_empty() || self.deferred > 0 {
+            self.schedule.note_changes();
         }
         cx.reads.epoch_finished(self.last_start);
-        self.resting = agenda.held == view.placement.workers && self.cadence.is_settled();
-        if let Some(scribe) = &mut self.scribe {
+        self.quiesced = status.draining == view.placement.workers && self.schedule.is_settled();
+        if let Some(cut_writer) = &mut self.cut_writer {
             let checkpoint = completed.map(|epoch| Checkpoint { epoch, view: view.clone() });
-            scribe.draft(cx, epoch, agenda, &report, checkpoint, self.resting);
-            if let Some(next) = completed.and_then(|_| Prospect::due(cx, self.cadence.span(now))) {
-                scribe.hand_over(next);
+            cut_writer.draft(cx, epoch, status, &report, checkpoint, self.quiesced);
+            if let Some(next) =
+                completed.and_then(|_| PlannedView::due(cx, self.schedule.span(now)))
+            {
+                cut_writer.hand_over(next);
             }
-            scribe.append_complete(cx);
+            cut_writer.append_complete(cx);
         }
         // The empty epochs that a full cluster needs for its checkpoint must not keep it full.
-        let has_worked = !self.anyone_full || self.carried > 0;
-        let work = (now - self.last_start).min(LONGEST_EPOCH) * u32::from(has_worked);
-        self.cadence.note_time(work);
-        if self.cadence.has_taken_any() {
-            self.membership.leave_trail(cx, &report, work);
+        let has_worked = !self.anyone_full || self.deferred > 0;
+        let work = (now - self.last_start).min(MAX_EPOCH_WORK) * u32::from(has_worked);
+        self.schedule.note_time(work);
+        if self.schedule.has_taken_any() {
+            self.membership.append_redo_entry(cx, &report, work);
         }
-        let checkpoint = agenda.checkpoint.then(|| {
-            self.cadence.taken(epoch, now);
-            let left = cx.settings.unsaved_time.saturating_sub(self.cadence.unsaved_time());
-            let leeway = if agenda.full { Duration::ZERO } else { left };
+        let checkpoint = status.checkpoint.then(|| {
+            self.schedule.taken(epoch, now);
+            let left = cx.settings.unsaved_time.saturating_sub(self.schedule.unsaved_time());
+            let leeway = if status.full { Duration::ZERO } else { left };
             Taken { changes: cx.engine.checkpoint(epoch), leeway }
         });
-        let (intake, took) = (&mut self.membership.intake, now - self.last_start);
+        let (input_reader, took) = (&mut self.membership.input_reader, now - self.last_start);
         let functions = cx.engine.application().functions();
-        intake.usage.add_epoch(
+        input_reader.usage.add_epoch(
             took,
-            [self.carried, report.carried],
-            &report.tally.costs,
+            [self.deferred, report.deferred],
+            &report.stats.costs,
             functions,
         );
-        let usage = agenda.usage.as_ref().expect("every worker tells it");
-        cx.size.epoch_finished(usage, took, report.carried, now);
-        (self.carried, self.anyone_full) = (report.carried, agenda.full);
-        self.is_hurried = report.carried * 200 > report.finished;
+        let usage = status.usage.as_ref().expect("every worker tells it");
+        cx.size.epoch_finished(usage, took, report.deferred, now);
+        (self.deferred, self.anyone_full) = (report.deferred, status.full);
+        self.is_hurried = report.deferred * 200 > report.finished;
         self.screening.epoch_finished(
             cx,
             epoch,
-            report.carried > 0 || cx.engine.has_reads(),
-            agenda,
+            report.deferred > 0 || cx.engine.has_reads(),
+            status,
         );
-        self.streaming = agenda.shards.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
-        self.cadence.pressed = agenda.full;
+        self.streaming = status.shards.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
+        self.schedule.pressed = status.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);
         self.unconfirmed_bytes += outcome.reply_bytes();
         self.unconfirmed.push_back((outcome, now));
-        let recalls = cx.engine.take_recalls();
-        if !recalls.is_empty() {
-            cx.effects.push_back(Effect::Recall(recalls));
+        let lookups = cx.engine.take_reply_lookups();
+        if !lookups.is_empty() {
+            cx.effects.push_back(Effect::LookUpReplies(lookups));
         }
 
         let unsaved_bytes = cx.engine.unsaved_bytes();
-        let seen = Observation::Epoch { epoch, tally: report.tally, took, unsaved_bytes };
+        let seen = Observation::Epoch { epoch, stats: report.stats, took, unsaved_bytes };
         cx.effects.push_back(Effect::Observe(seen));
     }
 
     fn is_full(&self, cx: &Context) -> bool {
         cx.engine.unsaved_bytes() > cx.settings.unsaved_bytes
-            || self.cadence.unsaved_time() > cx.settings.unsaved_time
+            || self.schedule.unsaved_time() > cx.settings.unsaved_time
     }
 }

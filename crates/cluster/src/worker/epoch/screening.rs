@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use epochwright_engine::{Batch, Epoch, Refusal, Refusals, Request, RequestHash, WorkerIndex};
 
-use super::agenda::Agenda;
-use super::intake::Input;
+use super::input_reader::Input;
 use super::membership::Membership;
+use super::status::EpochStatus;
 use crate::health::strikes::{MAX_GROUP, Struck};
 use crate::worker::{Context, Effect, Wake};
-use crate::{Attempt, ControlRecord, ViewNumber};
+use crate::{ControlRecord, ScreenedBatch, ViewNumber};
 
 /// An attempt stays open for this many epochs after its cut, in which its replies are sent. Epochs
 /// in which some worker has not read that cut yet do not count.
@@ -33,13 +33,13 @@ const MAX_READ_BYTES: usize = 512 << 10;
 
 /// What this worker gives to one epoch.
 #[derive(Default)]
-pub(crate) struct Share {
+pub(crate) struct ScreenedInput {
     pub(crate) input: Input,
     pub(crate) refusals: Refusals,
     reads: Vec<Batch>,
 }
 
-impl Share {
+impl ScreenedInput {
     /// Begins its reads, and leaves the calls.
     pub(crate) fn begin_reads(mut self, cx: &mut Context) -> (Input, Refusals) {
         let (refusals, mut first) = (self.refusals.split_off(&(READS, 0)), 0);
@@ -57,7 +57,7 @@ type Place = (u16, usize);
 enum Stage {
     Closed,
     /// The share waits until its attempt has been read back.
-    Listed(Share, Vec<(Place, RequestHash)>),
+    Listed(ScreenedInput, Vec<(Place, RequestHash)>),
     /// Until the cut of this epoch counts.
     Running(Epoch),
     Watched {
@@ -71,7 +71,7 @@ pub(crate) struct Screening {
     /// The epoch that the last attempt began in, and when.
     began: (Epoch, Duration),
     /// The newest, and when it is to be appended if the log does not have it by then.
-    attempt: Attempt,
+    screened: ScreenedBatch,
     append_at: Duration,
     reported: BTreeSet<RequestHash>,
     /// For the next share.
@@ -94,7 +94,7 @@ impl Screening {
         Self {
             stage: Stage::Closed,
             began: Default::default(),
-            attempt: Attempt { view, worker, number: 0, requests: BTreeSet::new() },
+            screened: ScreenedBatch { view, worker, number: 0, requests: BTreeSet::new() },
             append_at: Duration::ZERO,
             reported: BTreeSet::new(),
             reads: Vec::new(),
@@ -107,16 +107,16 @@ impl Screening {
         cx: &Context,
         epoch: Epoch,
         deferred: bool,
-        agenda: &Agenda,
+        status: &EpochStatus,
     ) {
         if let Stage::Watched { ran, until } = &mut self.stage
-            && epoch - agenda.unconfirmed <= *ran
+            && epoch - status.unconfirmed <= *ran
         {
             *until = epoch + WATCHED_EPOCHS;
         }
         if matches!(self.stage, Stage::Running(_) | Stage::Watched { .. })
             && (deferred && epoch < self.began.0 + DEFERRED_EPOCHS
-                || agenda.recalling && cx.now.elapsed < self.began.1 + STORE_TIMEOUT)
+                || status.has_reply_lookups && cx.now.elapsed < self.began.1 + STORE_TIMEOUT)
         {
             self.stage = Stage::Running(epoch + 1);
         }
@@ -124,9 +124,9 @@ impl Screening {
 
     /// Moves the attempt on. `finished` is the last epoch.
     pub(crate) fn advance(&mut self, cx: &mut Context, finished: Epoch) -> Wake {
-        let counted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
+        let accepted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         match self.stage {
-            Stage::Running(epoch) if epoch <= counted => {
+            Stage::Running(epoch) if epoch <= accepted => {
                 self.stage = Stage::Watched { ran: epoch, until: finished + WATCHED_EPOCHS };
             }
             Stage::Watched { until, .. } if until <= finished => {
@@ -135,15 +135,15 @@ impl Screening {
             }
             _ => {}
         }
-        if self.attempt.number == 0 || self.logged(cx).is_some() {
+        if self.screened.number == 0 || self.logged(cx).is_some() {
             return None;
         }
         if self.append_at <= cx.now.elapsed {
             self.append_at = cx.now.elapsed + APPEND_TIMEOUT;
-            let record = ControlRecord::Attempt(self.attempt.clone()).encode().into();
+            let record = ControlRecord::ScreenedBatch(self.screened.clone()).encode().into();
             // No round of cuts has this number, so a failure is ignored.
             cx.effects.push_back(Effect::Append {
-                view: self.attempt.view,
+                view: self.screened.view,
                 attempt: u32::MAX,
                 cut: None,
                 record,
@@ -169,7 +169,7 @@ impl Screening {
         match self.stage {
             Stage::Listed(..) => self.logged(cx).is_some(),
             Stage::Running(_) | Stage::Watched { .. } if screens_all(cx, running_for) => false,
-            _ => !(membership.intake.is_empty() && self.reads.is_empty()),
+            _ => !(membership.input_reader.is_empty() && self.reads.is_empty()),
         }
     }
 
@@ -192,9 +192,9 @@ impl Screening {
         cx: &mut Context,
         membership: &mut Membership,
         running_for: Duration,
-    ) -> Share {
+    ) -> ScreenedInput {
         if !self.has_input(cx, membership, running_for) {
-            return Share::default();
+            return ScreenedInput::default();
         }
         let epoch = membership.epoch() + 1;
         if let Stage::Listed(share, listed) = &mut self.stage {
@@ -205,32 +205,32 @@ impl Screening {
             (self.stage, self.began) = (Stage::Running(epoch), (epoch, cx.now.elapsed));
             return share;
         }
-        let (input, refusals) = membership.intake.take_share(cx);
-        let mut share = Share { input, refusals, reads: std::mem::take(&mut self.reads) };
-        let listed = self.sort_out(cx, epoch, running_for, &mut share);
+        let (input, refusals) = membership.input_reader.take_share(cx);
+        let mut share = ScreenedInput { input, refusals, reads: std::mem::take(&mut self.reads) };
+        let listed = self.classify(cx, epoch, running_for, &mut share);
         if listed.is_empty() {
             return share;
         }
         self.list(listed.iter().map(|(_, request)| *request).collect());
         self.stage = Stage::Listed(share, listed);
-        Share::default()
+        ScreenedInput::default()
     }
 
     /// Notes the share's refusals, and returns the requests that may run only in an attempt.
-    fn sort_out(
+    fn classify(
         &mut self,
         cx: &Context,
         epoch: Epoch,
         running_for: Duration,
-        share: &mut Share,
+        share: &mut ScreenedInput,
     ) -> Vec<(Place, RequestHash)> {
         let (log, mut listed) = (cx.history.log(), Vec::new());
         let (strikes, screens_all) = (log.strikes(), screens_all(cx, running_for));
         if strikes.len() == 0 && !screens_all {
             return listed;
         }
-        let caution = log.rulings().caution(epoch, running_for);
-        let draws_lots = strikes.sheds() && caution.doubted.contains(&None);
+        let cool_down = log.decisions().cool_down(epoch, running_for);
+        let samples = strikes.sheds() && cool_down.shed_functions.contains(&None);
         let (mut new_room, mut listed_reads) = (MAX_GROUP, BTreeSet::new());
         let mut struck_room = if matches!(self.stage, Stage::Closed) { MAX_GROUP } else { 0 };
         let shards = share.input.iter().map(|(shard, batches)| (shard, &batches[..]));
@@ -244,7 +244,7 @@ impl Screening {
                         share.refusals.insert(place, Refusal::Quarantined);
                         continue;
                     }
-                    _ if draws_lots && caution.loses_lot(hash) => {
+                    _ if samples && cool_down.is_sampled_out(hash) => {
                         share.refusals.insert(place, Refusal::Quarantined);
                         continue;
                     }
@@ -282,13 +282,17 @@ impl Screening {
     }
 
     fn list(&mut self, requests: BTreeSet<RequestHash>) {
-        self.attempt = Attempt { number: self.attempt.number + 1, requests, ..self.attempt };
+        self.screened =
+            ScreenedBatch { number: self.screened.number + 1, requests, ..self.screened };
         self.append_at = Duration::ZERO;
     }
 
     /// The newest attempt, as the log has granted it.
-    fn logged<'a>(&self, cx: &'a Context) -> Option<&'a Attempt> {
-        cx.history.log().attempt(self.attempt.worker).filter(|it| it.number == self.attempt.number)
+    fn logged<'a>(&self, cx: &'a Context) -> Option<&'a ScreenedBatch> {
+        cx.history
+            .log()
+            .screened(self.screened.worker)
+            .filter(|it| it.number == self.screened.number)
     }
 }
 

@@ -1,4 +1,4 @@
-//! One shard as its reader sees it. [`intake`](super::intake) has the rules.
+//! One shard as its reader sees it. [`input_reader`](super::input_reader) has the rules.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,8 +8,8 @@ use bytes::Bytes;
 use epochwright_engine::{Batch, Epoch};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::intake::Logged;
-use crate::overload::{Flow, Share, Shedder, Usage, Waiting};
+use super::input_reader::Logged;
+use crate::overload::{Flow, Selection, Shedder, Usage, Waiting};
 use crate::worker::checkpoint::spill;
 use crate::worker::{Context, Effect, Observation, Wake};
 use crate::{InputRecord, Preview};
@@ -141,7 +141,7 @@ impl Shard {
         let all = self.waiting.iter().map(|(_, record)| record).chain(&self.previews);
         let queue = Vec::from_iter(all.map(|record| &record.part));
         let max_bytes = cx.settings.epoch_bytes / usize::from(cx.identity.shards);
-        let Share { records, last_requests, shed } =
+        let Selection { records, last_requests, shed } =
             self.shedder.take(&queue, max_bytes, &cx.size, cx.now.elapsed, usage);
         let logged = self.remove(cx, records.min(self.waiting.len())).into_iter();
         let logged = logged.map(|(offset, record)| (Some(offset), record));

@@ -1,20 +1,20 @@
 //! From a new view to the end of the log: roll back, load, redo, replay.
 
-pub(super) mod departure;
+pub(super) mod planned_view;
 pub(super) mod preload;
-pub(super) mod prospect;
 pub(super) mod redo;
+pub(super) mod shutdown;
 
 use std::time::Duration;
 
-use epochwright_engine::{Epoch, EpochReport, Opening};
+use epochwright_engine::{Epoch, EpochInput, EpochReport};
 
-use super::checkpoint::holdings::Holdings;
-use super::epoch::agenda::Agenda;
+use super::checkpoint::owned_partitions::OwnedPartitions;
 use super::epoch::confirm::Unconfirmed;
-use super::epoch::membership::{Membership, Turn};
+use super::epoch::membership::{Membership, StepOutcome};
 use super::epoch::running::Running;
 use super::epoch::screening::silences_replay;
+use super::epoch::status::EpochStatus;
 use super::{Context, Effect, Halt, Observation, Phase, RecoveryTimes, Wake};
 use crate::Cut;
 use preload::Preloads;
@@ -35,7 +35,7 @@ pub(super) struct Replaying {
     pub(super) redo: Redo,
     last: Epoch,
     /// The transactions that the last epoch left to the next.
-    carried: u64,
+    deferred: u64,
     began: Duration,
     times: RecoveryTimes,
 }
@@ -43,45 +43,45 @@ pub(super) struct Replaying {
 impl Loading {
     pub(super) fn begin(
         cx: &mut Context,
-        holdings: &mut Holdings,
+        owned_partitions: &mut OwnedPartitions,
         preloads: &mut Preloads,
     ) -> Result<Self, Halt> {
         let view = cx.history.view().expect("a view called").clone();
         check_replayable(cx)?;
-        cx.release_trails();
+        cx.release_redo_logs();
         let mut membership = Membership::join(cx, view.clone());
-        holdings.join(cx, &membership, preloads);
+        owned_partitions.join(cx, &membership, preloads);
         let from = cx.history.checkpoint().cloned();
         cx.effects.push_back(Effect::OpenSnapshots { view, me: membership.me, from });
         let redo = Redo::begin(cx, &mut membership);
-        let (began, partitions) = (cx.now.elapsed, holdings.lacking());
+        let (began, partitions) = (cx.now.elapsed, owned_partitions.lacking());
         Ok(Self { membership, redo, began, has_rolled_back: false, rolled_back: None, partitions })
     }
 
     pub(super) fn advance(
         mut self: Box<Self>,
         cx: &mut Context,
-        holdings: &mut Holdings,
+        owned_partitions: &mut OwnedPartitions,
     ) -> Result<(Phase, Wake), Halt> {
         let now = cx.now.elapsed;
         // Agreeing opens the shards. They are read while the partitions roll back and load.
         let queued = cx.effects.len();
-        if !self.redo.agree(cx, &mut self.membership) && holdings.lacking() > 0 {
+        if !self.redo.agree(cx, &mut self.membership) && owned_partitions.lacking() > 0 {
             return Ok((Phase::Loading(self), None));
         }
         if cx.effects.len() > queued {
             return Ok((Phase::Loading(self), Some(now)));
         }
         if !std::mem::replace(&mut self.has_rolled_back, true) {
-            holdings.roll_back(cx);
+            owned_partitions.roll_back(cx);
             return Ok((Phase::Loading(self), Some(now)));
         }
         let rolled_back = *self.rolled_back.get_or_insert(now);
         self.redo.apply(cx);
-        if holdings.lacking() > 0 || !holdings.unchecked().is_empty() {
+        if owned_partitions.lacking() > 0 || !owned_partitions.unchecked().is_empty() {
             return Ok((Phase::Loading(self), None));
         }
-        if holdings.vet_next(cx, &mut self.membership.fetches)? {
+        if owned_partitions.check_next_schema(cx, &mut self.membership.fetches)? {
             return Ok((Phase::Loading(self), Some(now)));
         }
         let last = cx.history.last_cut().map_or(0, |cut| cut.epoch);
@@ -93,7 +93,7 @@ impl Loading {
             ..RecoveryTimes::default()
         };
         let Self { membership, redo, .. } = *self;
-        let replaying = Replaying { membership, redo, last, carried: 0, began: now, times };
+        let replaying = Replaying { membership, redo, last, deferred: 0, began: now, times };
         Ok((Phase::Replaying(Box::new(replaying)), Some(now)))
     }
 }
@@ -104,7 +104,7 @@ fn check_replayable(cx: &Context) -> Result<(), Halt> {
     if cx.ends_after(base).is_none() {
         return Err(Halt::ControlLog(format!("the cut of checkpoint {base} was trimmed")));
     }
-    for cut in (base + 1..).map_while(|epoch| cx.history.counted(epoch)).map(|c| c.cut()) {
+    for cut in (base + 1..).map_while(|epoch| cx.history.accepted(epoch)).map(|c| c.cut()) {
         if cut.ends.len() != usize::from(shards) {
             return Err(Halt::Shards { logged: cut.ends.len(), found: shards });
         }
@@ -143,16 +143,18 @@ impl Replaying {
             self.times.replayed_epochs = self.last - cx.history.base() - self.redo.epochs;
             cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
             let (replay, spared) = (self.times.replay, self.redo.spared);
-            let running = Running::new(cx, self.membership, self.carried, replay, spared);
+            let running = Running::new(cx, self.membership, self.deferred, replay, spared);
             return Ok((Phase::Running(Box::new(running)), Some(now)));
         }
         let progressed = if self.membership.is_between_epochs() {
             self.begin_epoch(cx)
         } else {
-            match self.membership.turn(cx)? {
-                Turn::Waiting => false,
-                Turn::Stepped => true,
-                Turn::Finished(report, _) => self.finish_epoch(cx, *report).map(|()| true)?,
+            match self.membership.next_step(cx)? {
+                StepOutcome::Waiting => false,
+                StepOutcome::Stepped => true,
+                StepOutcome::Finished(report, _) => {
+                    self.finish_epoch(cx, *report).map(|()| true)?
+                }
             }
         };
         if progressed {
@@ -164,36 +166,43 @@ impl Replaying {
     /// Returns false if the epoch's input has not been read yet.
     fn begin_epoch(&mut self, cx: &mut Context) -> bool {
         let epoch = self.membership.epoch() + 1;
-        let cut = cx.history.counted(epoch).expect("cuts are kept from the checkpoint on").cut();
+        let cut = cx.history.accepted(epoch).expect("cuts are kept from the checkpoint on").cut();
         let cut = cut.clone();
-        let Some(shards) = self.membership.intake.take_cut(cx, &cut) else { return false };
+        let Some(shards) = self.membership.input_reader.take_cut(cx, &cut) else { return false };
         let Cut { stamp, plan, .. } = cut;
         let stamp = (self.membership.me == 0).then_some(stamp);
-        let rulings = cx.history.log().rulings().in_force(epoch);
+        let decisions = cx.history.log().decisions().in_force(epoch);
         let (replay, skips_repeats) = (Some(plan), silences_replay(cx));
-        let opening =
-            Opening { epoch, stamp, shards, replay, skips_repeats, rulings, ..Opening::default() };
-        self.membership.begin(cx, opening, Agenda::default());
+        let epoch_input = EpochInput {
+            epoch,
+            stamp,
+            shards,
+            replay,
+            skips_repeats,
+            decisions,
+            ..EpochInput::default()
+        };
+        self.membership.begin(cx, epoch_input, EpochStatus::default());
         true
     }
 
     fn finish_epoch(&mut self, cx: &mut Context, report: EpochReport) -> Result<(), Halt> {
         let epoch = self.membership.epoch();
-        let counted = cx.history.counted(epoch).expect("cuts are kept from the checkpoint on");
+        let accepted = cx.history.accepted(epoch).expect("cuts are kept from the checkpoint on");
         // An epoch with no input still runs what the checkpoint carried.
-        if counted.cut().application != cx.application
-            && report.tally.runs > 0
+        if accepted.cut().application != cx.application
+            && report.stats.runs > 0
             && !is_waived(cx, epoch)
         {
             return Err(other_version(cx, epoch));
         }
-        self.carried = report.carried;
-        if report.digest != counted.cut().digest {
+        self.deferred = report.deferred;
+        if report.digest != accepted.cut().digest {
             if is_waived(cx, epoch) {
                 tracing::warn!(epoch, "accepting a replay that differs from the first run");
                 return Ok(());
             }
-            let (logged, found) = (counted.cut().digest, report.digest);
+            let (logged, found) = (accepted.cut().digest, report.digest);
             return Err(Halt::Diverged { epoch, last: self.last, logged, found });
         }
         if silences_replay(cx) {
@@ -201,7 +210,7 @@ impl Replaying {
         }
         // A worker that died may not have sent these. Gateways ignore those they have had.
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, None);
-        cx.effects.extend(outcome.confirm(counted)?);
+        cx.effects.extend(outcome.confirm(accepted)?);
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use epochwright_engine::{Epoch, Partition, PartitionId};
 
 use crate::Checkpoint;
-use crate::worker::checkpoint::holdings::Holdings;
+use crate::worker::checkpoint::owned_partitions::OwnedPartitions;
 use crate::worker::{Context, Effect};
 
 /// Bounds the changes that are fetched at once.
@@ -43,10 +43,10 @@ struct Preload {
 impl Preloads {
     /// The fingerprint of the standing intent, if this worker is ready for it.
     pub(crate) fn prepared(&self, cx: &Context) -> Option<u64> {
-        let prospect = cx.prospect.as_ref()?;
-        let is_close = |preload: &Preload| preload.is_close && preload.ids == prospect.gains;
-        let is_ready = prospect.gains.is_empty() || self.current.as_ref().is_some_and(is_close);
-        is_ready.then_some(prospect.fingerprint)
+        let planned_view = cx.planned_view.as_ref()?;
+        let is_close = |preload: &Preload| preload.is_close && preload.ids == planned_view.gains;
+        let is_ready = planned_view.gains.is_empty() || self.current.as_ref().is_some_and(is_close);
+        is_ready.then_some(planned_view.fingerprint)
     }
 
     /// Must be told of every announcement, or else be abandoned.
@@ -100,8 +100,8 @@ impl Preloads {
         }
     }
 
-    pub(crate) fn advance(&mut self, cx: &mut Context, holdings: &mut Holdings) {
-        let gains = cx.prospect.as_ref().map_or(&[][..], |prospect| &prospect.gains);
+    pub(crate) fn advance(&mut self, cx: &mut Context, owned_partitions: &mut OwnedPartitions) {
+        let gains = cx.planned_view.as_ref().map_or(&[][..], |planned_view| &planned_view.gains);
         match &mut self.current {
             None if gains.is_empty() => {}
             None => self.begin(cx, gains.to_vec()),
@@ -109,7 +109,7 @@ impl Preloads {
             Some(preload) if !preload.behind.is_empty() => preload.catch_up(cx, self.ticket),
             Some(preload) => {
                 if let Some(partitions) = preload.partitions.take_if(|_| preload.is_claimed) {
-                    holdings.install(cx, preload.at.epoch, partitions);
+                    owned_partitions.install(cx, preload.at.epoch, partitions);
                     self.current = None;
                 }
             }

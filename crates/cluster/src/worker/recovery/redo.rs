@@ -1,6 +1,6 @@
 //! The short way from the checkpoint towards the end of the log: writes are repeated, and not calls.
 //!
-//! Each [trail](crate::worker::checkpoint::trail) of the checkpoint's view has one *supplier* in the new view: its
+//! Each [trail](crate::worker::checkpoint::redo_log) of the checkpoint's view has one *supplier* in the new view: its
 //! author, or else its keeper, or else the reader of the shard to which it may have been
 //! [spilled](crate::worker::checkpoint::spill). In one step every member sends every other a *supply*: the writes to
 //! that member's partitions, and how far they reach. All redo up to the least reach, and replay from
@@ -21,8 +21,8 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, Partition, PartitionId, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
+use crate::worker::checkpoint::redo_log::{Author, Digest, RedoEntry, backup};
 use crate::worker::checkpoint::spill;
-use crate::worker::checkpoint::trail::{Author, Digest, Leg, keeper};
 use crate::worker::epoch::membership::Membership;
 use crate::worker::{Context, Effect};
 use crate::{View, shard_reader};
@@ -47,14 +47,14 @@ enum Stage {
         authors: Vec<Author>,
     },
     /// With the digests of the legs that this member supplies.
-    Supplying(Vec<(Epoch, u64)>),
+    Sending(Vec<(Epoch, u64)>),
     Checking,
     #[default]
     Agreed,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Supply<'a> {
+struct RedoBatch<'a> {
     reach: Epoch,
     took: Duration,
     #[serde(borrow)]
@@ -71,7 +71,7 @@ impl Redo {
         let place = |worker: WorkerIndex| view.index_of(&old.members[usize::from(worker)]);
         let (mut shards, mut authors) = (BTreeSet::new(), Vec::new());
         for author in 0..old.placement.workers {
-            let holder = place(author).or_else(|| place(keeper(&old, author)?));
+            let holder = place(author).or_else(|| place(backup(&old, author)?));
             let shard = spill::shard_of(cx, author);
             let reader = shard_reader(shard, cx.identity.shards.into(), view.members.len());
             if holder.unwrap_or(reader) == me {
@@ -86,7 +86,7 @@ impl Redo {
             from: from[usize::from(shard)],
         }));
         let mut redo = Self { stage: Stage::Reading { shards, authors }, ..Self::default() };
-        redo.supply(cx, membership);
+        redo.send_batches(cx, membership);
         redo
     }
 
@@ -98,44 +98,50 @@ impl Redo {
             shards.remove(&shard);
             return;
         };
-        if let Some((author, legs)) = spill::decode(&record).filter(|it| authors.contains(&it.0)) {
-            let needed = legs.into_iter().filter(|leg| leg.epoch > cx.history.base());
-            needed.for_each(|leg| cx.trails.extend(author, leg));
+        if let Some((author, entries)) = spill::decode(&record).filter(|it| authors.contains(&it.0))
+        {
+            let needed = entries.into_iter().filter(|entry| entry.epoch > cx.history.base());
+            needed.for_each(|entry| cx.redo_logs.extend(author, entry));
         }
     }
 
     /// Begins the first step, once the shards have been read.
-    fn supply(&mut self, cx: &mut Context, membership: &mut Membership) {
+    fn send_batches(&mut self, cx: &mut Context, membership: &mut Membership) {
         if let Stage::Reading { shards, authors } = &self.stage
             && shards.is_empty()
         {
-            let trails =
-                Vec::from_iter(authors.iter().map(|it| cx.trails.usable(*it, &cx.history)));
-            let supplied = trails.iter().flatten().map(|leg| (leg.epoch, leg.digest)).collect();
-            let supplies = supplies(cx, &membership.view, &trails);
-            membership.confer(cx, 1, supplies);
-            self.stage = Stage::Supplying(supplied);
+            let redo_logs =
+                Vec::from_iter(authors.iter().map(|it| cx.redo_logs.usable(*it, &cx.history)));
+            let sent =
+                redo_logs.iter().flatten().map(|entry| (entry.epoch, entry.digest)).collect();
+            let redo_batches = redo_batches(cx, &membership.view, &redo_logs);
+            membership.begin_recovery_step(cx, 1, redo_batches);
+            self.stage = Stage::Sending(sent);
         }
     }
 
     /// Takes each step once it is here, and says whether it is known where the replay starts.
     pub(crate) fn agree(&mut self, cx: &mut Context, membership: &mut Membership) -> bool {
-        self.supply(cx, membership);
+        self.send_batches(cx, membership);
         if matches!(self.stage, Stage::Reading { .. }) {
             return false;
         }
         while !matches!(self.stage, Stage::Agreed) {
-            let Some(parcels) = membership.conferred(cx) else { return false };
+            let Some(message_batches) = membership.finish_recovery_step(cx) else { return false };
             match std::mem::take(&mut self.stage) {
-                Stage::Supplying(supplied) => {
-                    if let Some(difference) = self.accept(cx, membership, &supplied, &parcels) {
-                        let parcel = Bytes::copy_from_slice(&difference.to_le_bytes());
-                        membership.confer(cx, 2, vec![parcel; parcels.len()]);
+                Stage::Sending(sent) => {
+                    if let Some(difference) = self.accept(cx, membership, &sent, &message_batches) {
+                        let message_batch = Bytes::copy_from_slice(&difference.to_le_bytes());
+                        membership.begin_recovery_step(
+                            cx,
+                            2,
+                            vec![message_batch; message_batches.len()],
+                        );
                         self.stage = Stage::Checking;
                         continue;
                     }
                 }
-                _ => self.check(&parcels),
+                _ => self.check(&message_batches),
             }
             membership.start_after(cx, cx.history.base() + self.epochs);
         }
@@ -147,33 +153,38 @@ impl Redo {
         &mut self,
         cx: &Context,
         membership: &Membership,
-        supplied: &[(Epoch, u64)],
-        parcels: &[Bytes],
+        sent: &[(Epoch, u64)],
+        message_batches: &[Bytes],
     ) -> Option<u64> {
-        let decode = |parcel| postcard::from_bytes(parcel).expect("bytes from another worker");
-        let supplies: Vec<Supply> = parcels.iter().map(|parcel| decode(parcel)).collect();
-        let reach = supplies.iter().map(|supply| supply.reach).min().expect("a view has members");
+        let decode =
+            |message_batch| postcard::from_bytes(message_batch).expect("bytes from another worker");
+        let redo_batches: Vec<RedoBatch> =
+            message_batches.iter().map(|message_batch| decode(message_batch)).collect();
+        let reach = redo_batches.iter().map(|batch| batch.reach).min().expect("a view has members");
         let checkpoint = cx.history.checkpoint().filter(|checkpoint| checkpoint.epoch < reach)?;
         self.epochs = reach - checkpoint.epoch;
         let digests = BTreeMap::from_iter((checkpoint.epoch + 1..=reach).map(|epoch| {
-            let cut = cx.history.counted(epoch).expect("a trail is used as far as it counts").cut();
+            let cut =
+                cx.history.accepted(epoch).expect("a trail is used as far as it counts").cut();
             (epoch, Digest::new(cut.view, epoch, cut.digest))
         }));
 
-        let supplied = supplied.iter().filter(|(epoch, _)| digests.contains_key(epoch));
-        let mut difference: Wrapping<u64> = supplied.map(|(_, digest)| Wrapping(*digest)).sum();
+        let sent = sent.iter().filter(|(epoch, _)| digests.contains_key(epoch));
+        let mut difference: Wrapping<u64> = sent.map(|(_, digest)| Wrapping(*digest)).sum();
         // Each author's own share of the digests is taken away once, by one of the members.
-        for author in (membership.me..checkpoint.view.placement.workers).step_by(parcels.len()) {
+        for author in
+            (membership.me..checkpoint.view.placement.workers).step_by(message_batches.len())
+        {
             digests.values().for_each(|digest| difference -= digest.of_author(author));
         }
         self.pending
             .extend(membership.view.placement.owned_by(membership.me).map(|id| (id, vec![])));
-        for (supply, parcel) in supplies.into_iter().zip(parcels) {
-            self.spared = self.spared.max(supply.took);
-            for (epoch, id, part) in supply.writes {
+        for (batch, message_batch) in redo_batches.into_iter().zip(message_batches) {
+            self.spared = self.spared.max(batch.took);
+            for (epoch, id, part) in batch.writes {
                 if let Some((digest, parts)) = digests.get(&epoch).zip(self.pending.get_mut(&id)) {
                     difference -= digest.of_part(id, part);
-                    parts.push(parcel.slice_ref(part));
+                    parts.push(message_batch.slice_ref(part));
                 }
             }
         }
@@ -181,7 +192,9 @@ impl Redo {
     }
 
     fn check(&mut self, differences: &[Bytes]) {
-        let decode = |parcel: &Bytes| parcel[..].try_into().expect("bytes from another worker");
+        let decode = |message_batch: &Bytes| {
+            message_batch[..].try_into().expect("bytes from another worker")
+        };
         let each = differences.iter().map(decode).map(u64::from_le_bytes);
         let difference = each.fold(0, u64::wrapping_add);
         if difference != 0 {
@@ -209,25 +222,25 @@ impl Redo {
 }
 
 /// One for each member.
-fn supplies(cx: &Context, view: &View, trails: &[Vec<&Leg>]) -> Vec<Bytes> {
+fn redo_batches(cx: &Context, view: &View, redo_logs: &[Vec<&RedoEntry>]) -> Vec<Bytes> {
     let base = cx.history.base();
     // What another version wrote would not have been vetted.
     let reach = if cx.inherits() { base } else { Epoch::MAX };
-    let blank = Supply { reach, took: Duration::ZERO, writes: Vec::new() };
-    let common = trails.iter().fold(blank, |supply, legs| Supply {
-        reach: supply.reach.min(base + legs.len() as u64),
-        took: supply.took.max(legs.iter().map(|leg| leg.took).sum()),
-        ..supply
+    let blank = RedoBatch { reach, took: Duration::ZERO, writes: Vec::new() };
+    let common = redo_logs.iter().fold(blank, |batch, entries| RedoBatch {
+        reach: batch.reach.min(base + entries.len() as u64),
+        took: batch.took.max(entries.iter().map(|entry| entry.took).sum()),
+        ..batch
     });
-    let mut supplies = vec![common; view.members.len()];
-    for leg in trails.iter().flatten() {
-        for (id, part) in leg.writes.by_partition() {
+    let mut redo_batches = vec![common; view.members.len()];
+    for entry in redo_logs.iter().flatten() {
+        for (id, part) in entry.writes.by_partition() {
             // The check will miss a part whose ID was damaged.
             let Some(owner) = view.placement.owners.get(id as usize) else { continue };
-            let supply = &mut supplies[usize::from(*owner)];
-            supply.writes.push((leg.epoch, id, serde_bytes::Bytes::new(part)));
+            let batch = &mut redo_batches[usize::from(*owner)];
+            batch.writes.push((entry.epoch, id, serde_bytes::Bytes::new(part)));
         }
     }
-    let encode = |supply| postcard::to_stdvec(supply).expect("a vector takes any write").into();
-    supplies.iter().map(encode).collect()
+    let encode = |batch| postcard::to_stdvec(batch).expect("a vector takes any write").into();
+    redo_batches.iter().map(encode).collect()
 }

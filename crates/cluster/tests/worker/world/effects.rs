@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
-use epochwright_cluster::{Attempt, Checkpoint, ControlRecord, InputRecord, Intent};
+use epochwright_cluster::{Checkpoint, ControlRecord, InputRecord, Intent, ScreenedBatch};
 use epochwright_engine::{Answer, Partition, PartitionId, Reply, WorkerIndex};
 
 use super::World;
@@ -48,10 +48,15 @@ impl World {
             Effect::LeaveView => self.node(name).readers.clear(),
             Effect::Link(peers) => self.node(name).peers = peers.into_iter().collect(),
             Effect::Send(mut frame) => {
-                frame.parcels.iter_mut().for_each(|parcel| self.garble(&mut parcel.bytes));
+                frame
+                    .message_batches
+                    .iter_mut()
+                    .for_each(|message_batch| self.garble(&mut message_batch.bytes));
                 self.send(name, frame.to, Event::Frame(frame));
             }
-            Effect::Tell(note) => self.send(name, note.to, Event::Note(note)),
+            Effect::SendMessage(message) => {
+                self.send(name, message.to, Event::PeerMessage(message))
+            }
             Effect::Reply(replies) => replies.into_iter().for_each(|(_, r)| self.reply(name, &r)),
             Effect::OpenSnapshots { view, from, .. } => {
                 let from = from.map_or((0, 0), |from| (from.view.number, from.epoch));
@@ -80,9 +85,9 @@ impl World {
                 self.say(name, "exits");
                 self.kill(name);
             }
-            Effect::Retire(horizon) => {
+            Effect::Trim(trim_point) => {
                 let (epoch, control, shards) =
-                    (horizon.checkpoint.epoch, horizon.control, horizon.shards);
+                    (trim_point.checkpoint.epoch, trim_point.control, trim_point.shards);
                 self.say(name, format!("retires all before checkpoint {epoch}, control {control}, shards {shards:?}"));
                 self.store.retain(|&(_, stored, _), _| stored >= epoch);
                 self.control.first = self.control.first.max(control);
@@ -98,7 +103,7 @@ impl World {
                 };
                 self.say(name, format!("runs in view {view}, having {redone}replayed {epochs}"));
             }
-            Effect::Recall(_) => unreachable!("no reply is evicted here"),
+            Effect::LookUpReplies(_) => unreachable!("no reply is evicted here"),
             Effect::PauseShard { .. }
             | Effect::ExpectShards(_)
             | Effect::CancelLoads
@@ -121,14 +126,14 @@ impl World {
         self.control.records.push(bytes);
         let counts = self.decided.accept(offset as u64, &record);
         let line = match record {
-            ControlRecord::Hold(_) => "hold".into(),
+            ControlRecord::Drain(_) => "hold".into(),
             ControlRecord::View(view) => {
                 let owners = view.placement.owners.iter();
                 let owners = Vec::from_iter(owners.map(|&i| &*view.members[usize::from(i)].name));
                 format!("view {}, owners {}", view.number, owners.join(" "))
             }
-            ControlRecord::Accusation(accusation) => format!("{accusation:?}"),
-            ControlRecord::Attempt(Attempt { worker, requests, .. }) => {
+            ControlRecord::CrashReport(crash_report) => format!("{crash_report:?}"),
+            ControlRecord::ScreenedBatch(ScreenedBatch { worker, requests, .. }) => {
                 format!("worker {worker} attempts {} requests", requests.len())
             }
             ControlRecord::Intent(Intent { view, ready }) => {
@@ -155,17 +160,21 @@ impl World {
                     cut.view,
                     cut.ends,
                     news.unwrap_or_default(),
-                    if cut.resting { ", resting" } else { "" }
+                    if cut.quiesced { ", resting" } else { "" }
                 )
             }
         };
         self.say(&format!("log {offset}"), line + if counts { "" } else { " (does not count)" });
     }
 
-    fn garble(&self, parcel: &mut bytes::Bytes) {
+    fn garble(&self, message_batch: &mut bytes::Bytes) {
         let Some((old, new)) = &self.garbling else { return };
-        if let Some(at) = parcel.windows(old.len()).position(|bytes| bytes == old.as_bytes()) {
-            *parcel = [&parcel[..at], new.as_bytes(), &parcel[at + old.len()..]].concat().into();
+        if let Some(at) = message_batch.windows(old.len()).position(|bytes| bytes == old.as_bytes())
+        {
+            *message_batch =
+                [&message_batch[..at], new.as_bytes(), &message_batch[at + old.len()..]]
+                    .concat()
+                    .into();
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Identity, Now, Settings, Worker};
 use epochwright_cluster::{
-    ControlLog, ControlRecord, Hold, Intent, Member, Preview, ViewNumber, next_view, version_hash,
+    ControlLog, ControlRecord, Drain, Intent, Member, Preview, ViewNumber, next_view, version_hash,
 };
 use epochwright_engine::{
     Action, Application, BatchWriter, Call, Engine, Epoch, GatewayId, Partition, PartitionId,
@@ -100,12 +100,12 @@ impl World {
     }
 
     pub(crate) fn make_way(&mut self, version: &str) {
-        let hold = Hold { successor: Some(version_hash(version)) };
-        self.append(ControlRecord::Hold(hold).encode().into());
+        let drain = Drain { successor: Some(version_hash(version)) };
+        self.append(ControlRecord::Drain(drain).encode().into());
     }
 
     pub(crate) fn dismiss(&mut self, name: &str) {
-        self.tell(name, Event::Dismissed);
+        self.tell(name, Event::ShutdownRequested);
     }
 
     pub(crate) fn call(&mut self, shard: usize, ids: &[&str]) {
@@ -186,12 +186,12 @@ impl World {
         for _ in 0..millis {
             self.millis += 1;
             let names = Vec::from_iter(self.nodes.keys().cloned());
-            while names.iter().filter(|name| self.turn(name)).count() > 0 {}
+            while names.iter().filter(|name| self.next_step(name)).count() > 0 {}
         }
     }
 
     /// Says whether the worker did anything.
-    fn turn(&mut self, name: &str) -> bool {
+    fn next_step(&mut self, name: &str) -> bool {
         let Some(node) = self.nodes.get_mut(name).filter(|node| !node.frozen) else { return false };
         if !self.held.contains(name) {
             node.read_control(&self.control);

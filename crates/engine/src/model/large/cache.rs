@@ -55,7 +55,7 @@ impl ValueCache {
 
     /// Does nothing unless `large` is absent, and `found` is its value.
     pub(crate) fn fill(&mut self, large: &Large, found: &Found) {
-        if large.value().is_none() && large.summary() == found.summary {
+        if large.value().is_none() && large.value_id() == found.value_id {
             let cell = large.cell().expect("it has a summary");
             *cell.content.lock() = Some(Content { value: found.value.clone(), meter: None });
             self.add(Arc::downgrade(cell));

@@ -80,12 +80,12 @@ impl Cell {
 
 /// Identifies a value. Clients choose values, so the hash is BLAKE3.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Summary {
+pub(crate) struct ValueId {
     bytes: u32,
     hash: [u8; 32],
 }
 
-impl Summary {
+impl ValueId {
     pub(crate) fn encode(self) -> Vec<u8> {
         [&self.bytes.to_le_bytes()[..], &self.hash].concat()
     }
@@ -106,7 +106,7 @@ impl Large {
         Self::Held(bytes, Arc::new(Cell { content, ..Cell::default() }))
     }
 
-    pub(crate) fn in_store(Summary { bytes, hash }: Summary) -> Self {
+    pub(crate) fn in_store(ValueId { bytes, hash }: ValueId) -> Self {
         Self::Held(bytes, Arc::new(Cell { hash: hash.into(), ..Cell::default() }))
     }
 
@@ -126,12 +126,12 @@ impl Large {
     }
 
     /// The same whether or not the value is in memory. Only the entity's owner may ask.
-    pub(crate) fn summary(&self) -> Summary {
+    pub(crate) fn value_id(&self) -> ValueId {
         let Self::Held(bytes, cell) = self else {
             unreachable!("an owner's rows leave nothing out")
         };
         let hash = || blake3::hash(&self.value().expect("it is hashed before it is dropped"));
-        Summary { bytes: *bytes, hash: *cell.hash.get_or_init(|| hash().into()) }
+        ValueId { bytes: *bytes, hash: *cell.hash.get_or_init(|| hash().into()) }
     }
 
     pub(crate) fn shares_cell(&self, other: &Self) -> bool {
@@ -140,7 +140,7 @@ impl Large {
 
     /// Counts a value that has just been written. The cache can take it once it is in the store.
     pub(crate) fn note_written(&self, unsaved: &Meter) -> Weak<Cell> {
-        self.summary();
+        self.value_id();
         let cell = self.cell().expect("it has a summary");
         cell.charge_to(unsaved);
         Arc::downgrade(cell)
@@ -153,7 +153,7 @@ impl Large {
         key: impl FnOnce() -> Vec<u8>,
     ) -> Option<Absent> {
         let cell = Arc::downgrade(self.cell().filter(|cell| cell.content.lock().is_none())?);
-        Some(Absent { partition, key: key().into(), summary: self.summary(), cell })
+        Some(Absent { partition, key: key().into(), value_id: self.value_id(), cell })
     }
 
     fn cell(&self) -> Option<&Arc<Cell>> {
@@ -172,7 +172,7 @@ impl PartialEq for Large {
             (Self::Held(a, _), Self::Held(b, _)) if a == b => match self.value().zip(other.value())
             {
                 Some((a, b)) => a == b,
-                None => self.summary() == other.summary(),
+                None => self.value_id() == other.value_id(),
             },
             _ => false,
         }
@@ -188,17 +188,17 @@ pub struct Absent {
     pub partition: PartitionId,
     /// Its key in a snapshot.
     pub key: Arc<[u8]>,
-    summary: Summary,
+    value_id: ValueId,
     cell: Weak<Cell>,
 }
 
 impl Absent {
     pub fn bytes(&self) -> usize {
-        self.summary.bytes as usize
+        self.value_id.bytes as usize
     }
 
     pub fn matches(&self, found: &Found) -> bool {
-        self.key == found.key && self.summary == found.summary
+        self.key == found.key && self.value_id == found.value_id
     }
 
     /// Whether it is still as it was in `large`, and has not been written again meanwhile.
@@ -213,15 +213,15 @@ impl Absent {
 pub struct Found {
     /// Its key in a snapshot.
     pub key: Arc<[u8]>,
-    summary: Summary,
+    value_id: ValueId,
     pub(crate) value: Arc<[u8]>,
 }
 
 impl Found {
     /// Copies and hashes the value, so call it off the engine's thread.
     pub fn new(key: &[u8], value: &[u8]) -> Self {
-        let summary = Summary { bytes: value.len() as u32, hash: blake3::hash(value).into() };
-        Self { key: key.into(), summary, value: value.into() }
+        let value_id = ValueId { bytes: value.len() as u32, hash: blake3::hash(value).into() };
+        Self { key: key.into(), value_id, value: value.into() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -243,7 +243,7 @@ mod tests {
         );
         let (value, twin) = ([b'x'; 128], twin.as_bytes());
         assert_eq!((xxh3_64(&value), value.len()), (xxh3_64(twin), twin.len()));
-        let large = Large::in_store(Large::new(value.into()).summary());
+        let large = Large::in_store(Large::new(value.into()).value_id());
         let mut cache = ValueCache::default();
         cache.fill(&large, &Found::new(b"f", twin));
         assert_eq!(large.value(), None);

@@ -4,8 +4,8 @@ use smallvec::SmallVec;
 
 use super::Partition;
 use crate::model::key::EntityKey;
-use crate::model::kind::{CARRIED, ENTITY, EXPIRING, FIELD, REPLY, SUMMARY};
-use crate::model::large::{Large, Summary};
+use crate::model::kind::{DEFERRED, ENTITY, EXPIRING, FIELD, REPLY, VALUE_ID};
+use crate::model::large::{Large, ValueId};
 use crate::model::row::Row;
 use crate::{Absent, FieldId, Malformed, Secret};
 
@@ -17,7 +17,7 @@ impl Partition {
             self.entities.load(key, value);
             return Ok(());
         }
-        self.entities.shelve();
+        self.entities.index_loaded();
         let secret = self.entities.secret;
         match key {
             [FIELD, rest @ ..] => {
@@ -26,16 +26,16 @@ impl Partition {
                 row.set_large(field, Some(Large::new(value.into())));
                 self.entities.write(&key, &row, 0);
             }
-            [SUMMARY, rest @ ..] => {
+            [VALUE_ID, rest @ ..] => {
                 let (key, field) = split_field_key(&secret, rest)?;
                 let mut row = self.entities.read(&key);
                 if row.large(field).is_none() {
-                    row.set_large(field, Some(Large::in_store(Summary::decode(value)?)));
+                    row.set_large(field, Some(Large::in_store(ValueId::decode(value)?)));
                     self.entities.write(&key, &row, 0);
                 }
             }
-            [CARRIED] => {
-                self.carried =
+            [DEFERRED] => {
+                self.deferred =
                     postcard::from_bytes(value).map_err(|_| Malformed("snapshot entry"))?;
             }
             [REPLY | EXPIRING, id @ ..] => self.remember(self.hash_id(id), id, value),
@@ -47,7 +47,7 @@ impl Partition {
     /// Takes one change from a later checkpoint, once restored in full and before it is installed.
     /// Large values stay in the store.
     pub fn amend(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Malformed> {
-        self.entities.shelve();
+        self.entities.index_loaded();
         let secret = self.entities.secret;
         let mut edit = |key: EntityKey, change: &dyn Fn(&mut Row)| {
             let mut row = self.entities.read(&key);
@@ -60,12 +60,12 @@ impl Partition {
                 edit(key, &|row| row.small = SmallVec::from_slice(small.unwrap_or_default()));
             }
             ([FIELD, ..], _) => {}
-            ([SUMMARY, rest @ ..], summary) => {
+            ([VALUE_ID, rest @ ..], value_id) => {
                 let (key, field) = split_field_key(&secret, rest)?;
-                let summary = summary.map(Summary::decode).transpose()?;
-                edit(key, &|row| row.set_large(field, summary.map(Large::in_store)));
+                let value_id = value_id.map(ValueId::decode).transpose()?;
+                edit(key, &|row| row.set_large(field, value_id.map(Large::in_store)));
             }
-            ([CARRIED], None) => self.carried.clear(),
+            ([DEFERRED], None) => self.deferred.clear(),
             (key, Some(value)) => self.restore(key, value)?,
             (_, None) => return Err(Malformed("snapshot key")),
         }
@@ -90,9 +90,9 @@ impl Partition {
         for (field, large) in new.large_changes(old) {
             let value = large.map(|large| large.value().expect("it was just written"));
             self.changes.share(field_key(FIELD, key, field), value);
-            let key = field_key(SUMMARY, key, field);
+            let key = field_key(VALUE_ID, key, field);
             match large {
-                Some(large) => self.changes.put(&key, &large.summary().encode()),
+                Some(large) => self.changes.put(&key, &large.value_id().encode()),
                 None => self.changes.delete(&key),
             }
         }

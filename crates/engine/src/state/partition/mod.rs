@@ -18,7 +18,7 @@ use super::replies::{Mark, Replies};
 use crate::model::encoding::{append, read_all};
 use crate::model::expiry;
 use crate::model::key::EntityKey;
-use crate::model::kind::CARRIED;
+use crate::model::kind::DEFERRED;
 use crate::model::large::{Cell, Meter, ValueCache};
 use crate::model::prefetch::prefetch_end;
 use crate::model::row::{LargeFields, Row};
@@ -44,7 +44,7 @@ struct Undo {
     /// The size of the small changes that the next checkpoint has taken to the store.
     taken_bytes: usize,
     replies: Mark,
-    carried: Vec<Admitted>,
+    deferred: Vec<Admitted>,
 }
 
 /// One partition's entities, replies and carried transactions. It can be built on any thread.
@@ -54,7 +54,7 @@ pub struct Partition {
     pub(super) replies: Replies,
     pub(super) ids: Ids,
     expiring: ExpiringIds,
-    pub(crate) carried: Vec<Admitted>,
+    pub(crate) deferred: Vec<Admitted>,
     /// An epoch has taken deferred calls since the writes were last copied.
     has_resumed: bool,
     /// The large values that no announced checkpoint has.
@@ -74,7 +74,7 @@ impl Partition {
             replies: Replies::default(),
             ids: Ids::default(),
             expiring: ExpiringIds::default(),
-            carried: Vec::new(),
+            deferred: Vec::new(),
             has_resumed: false,
             unsaved_values: Meter::default(),
             changes: Changes::default(),
@@ -86,7 +86,7 @@ impl Partition {
     /// Takes the hashes of all IDs whose replies stay in the store. `partitions` is the cluster's
     /// number of them. This ends a load, and does the work that would otherwise fall to the engine.
     pub fn restore_old_ids(&mut self, lists: &[&[IdHash]], partitions: usize) {
-        self.entities.shelve();
+        self.entities.index_loaded();
         self.ids.share_among(partitions);
         self.ids.extend(lists);
     }
@@ -132,7 +132,7 @@ impl Partition {
 
     /// A hash of the contents but for evicted replies, for tests. It reads all of them.
     pub fn fingerprint(&self) -> u64 {
-        self.entities.fingerprint() ^ self.replies.fingerprint() ^ xxh3_64(&self.encode_carried())
+        self.entities.fingerprint() ^ self.replies.fingerprint() ^ xxh3_64(&self.encode_deferred())
     }
 
     pub(crate) fn read(&self, key: &EntityKey) -> Row {
@@ -215,17 +215,17 @@ impl Partition {
 
     /// Readies it for an engine, in a cluster of so many partitions.
     pub(super) fn begin(&mut self, partitions: usize) {
-        self.entities.shelve();
+        self.entities.index_loaded();
         self.ids.share_among(partitions);
         self.begin_undo(0, 0);
     }
 
     pub(crate) fn checkpoint(&mut self, epoch: Epoch, time: u64) -> Changes {
-        let carried_before = self.undo.back().is_some_and(|undo| !undo.carried.is_empty());
-        if !self.carried.is_empty() {
-            self.changes.put(&[CARRIED], &self.encode_carried());
-        } else if carried_before {
-            self.changes.delete(&[CARRIED]);
+        let deferred_before = self.undo.back().is_some_and(|undo| !undo.deferred.is_empty());
+        if !self.deferred.is_empty() {
+            self.changes.put(&[DEFERRED], &self.encode_deferred());
+        } else if deferred_before {
+            self.changes.delete(&[DEFERRED]);
         }
         let covered = self.undo.back_mut().expect("an installed partition");
         covered.taken_bytes = self.changes.small_bytes();
@@ -245,7 +245,7 @@ impl Partition {
             written: Vec::new(),
             taken_bytes: 0,
             replies: self.replies.end(),
-            carried: self.carried.clone(),
+            deferred: self.deferred.clone(),
         });
     }
 
@@ -283,7 +283,7 @@ impl Partition {
             ids::warm(some.iter().map(|hash| (&self.ids, shorten(*hash))));
             some.iter().rev().for_each(|hash| self.ids.remove(shorten(*hash)));
         }
-        self.carried = undo.carried;
+        self.deferred = undo.deferred;
         self.begin_undo(undo.epoch, undo.time);
     }
 
@@ -317,7 +317,7 @@ impl Partition {
         self.changes.small_bytes() + self.unsaved_values.bytes() + undo.sum::<usize>()
     }
 
-    fn encode_carried(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.carried).expect("a vector takes any write")
+    fn encode_deferred(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.deferred).expect("a vector takes any write")
     }
 }

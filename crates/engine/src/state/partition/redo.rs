@@ -10,7 +10,7 @@ use super::entries::split_field_key;
 use crate::FieldId;
 use crate::model::encoding::{append, read_all};
 use crate::model::key::EntityKey;
-use crate::model::kind::{CARRIED, ENTITY, EXPIRING, FIELD, REPLY, SUMMARY};
+use crate::model::kind::{DEFERRED, ENTITY, EXPIRING, FIELD, REPLY, VALUE_ID};
 use crate::model::large::Large;
 use crate::state::admitted::Admitted;
 use crate::state::ids::{self, shorten};
@@ -19,21 +19,21 @@ use crate::state::{WARMED_AT_ONCE, entities};
 impl Partition {
     /// About what [`copy_recent_changes`](Self::copy_recent_changes) will add.
     pub(crate) fn recent_bytes(&self) -> usize {
-        let deferred = if self.has_resumed || !self.carried.is_empty() { 256 } else { 0 };
-        self.changes.recent_bytes() + deferred * (1 + self.carried.len())
+        let deferred = if self.has_resumed || !self.deferred.is_empty() { 256 } else { 0 };
+        self.changes.recent_bytes() + deferred * (1 + self.deferred.len())
     }
 
     pub(crate) fn copy_recent_changes(&mut self, out: &mut Vec<u8>) {
         self.changes.copy_recent(out);
-        if std::mem::take(&mut self.has_resumed) || !self.carried.is_empty() {
-            append(out, &(Bytes::new(&[CARRIED]), Some(Bytes::new(&self.encode_carried()))));
+        if std::mem::take(&mut self.has_resumed) || !self.deferred.is_empty() {
+            append(out, &(Bytes::new(&[DEFERRED]), Some(Bytes::new(&self.encode_deferred()))));
         }
     }
 
     /// Hands the deferred calls to a new epoch.
     pub(crate) fn take_deferred(&mut self) -> Vec<Admitted> {
-        self.has_resumed |= !self.carried.is_empty();
-        std::mem::take(&mut self.carried)
+        self.has_resumed |= !self.deferred.is_empty();
+        std::mem::take(&mut self.deferred)
     }
 
     pub(crate) fn redo(&mut self, parts: &[&[u8]]) {
@@ -49,14 +49,14 @@ impl Partition {
                 ([REPLY | EXPIRING, id @ ..], Some(reply)) => {
                     replies.push((self.hash_id(id), id, reply))
                 }
-                ([CARRIED], calls) => deferred = calls,
+                ([DEFERRED], calls) => deferred = calls,
                 // Writing the value notes its summary again.
-                ([SUMMARY, ..], _) => {}
+                ([VALUE_ID, ..], _) => {}
                 _ => unreachable!("an epoch writes nothing else"),
             }
         }
         if let Some(calls) = deferred {
-            self.carried = postcard::from_bytes(calls).expect("bytes from an engine");
+            self.deferred = postcard::from_bytes(calls).expect("bytes from an engine");
         }
         for batch in rows.chunks(WARMED_AT_ONCE) {
             entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())), true);

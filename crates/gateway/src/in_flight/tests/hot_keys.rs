@@ -1,6 +1,6 @@
 //! Hot keys: many calls to one entity.
 
-use epochwright_cluster::overload::{Shedder, Size, Tuning, Usage, Waiting};
+use epochwright_cluster::overload::{EpochSizer, Shedder, Tuning, Usage, Waiting};
 use epochwright_engine::{Action, Backlog, BatchWriter, Call, Request};
 
 use super::*;
@@ -132,14 +132,14 @@ fn a_lookup_does_not_count_as_another_flow_and_is_never_shed() {
         record.push(&Request { ticket, id: "i", action });
     }
     let record = Waiting::new(Batch::verify(record.finish().into()).unwrap(), Duration::ZERO);
-    let (mut size, mut shedder) = (Size::new(Tuning::DEFAULT, 1), Shedder::default());
+    let (mut size, mut shedder) = (EpochSizer::new(Tuning::DEFAULT, 1), Shedder::default());
     let shares = [0, 200, 210, 220].map(|time| {
         let (mut usage, now) = (Usage::default(), Duration::from_millis(time));
         let share = shedder.take(&[&record], usize::MAX, &size, now, &mut usage);
         usage.work = Duration::from_millis(10);
         usage.add_epoch(usage.work, [0; 2], &[], &[]);
         size.epoch_finished(&usage, usage.work, 0, now);
-        assert!(!size.has_flood(now));
+        assert!(!size.has_overloaded_flow(now));
         share
     });
     assert!(shares[1].shed.len() > 80_000);

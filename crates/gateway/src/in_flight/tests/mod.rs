@@ -105,11 +105,11 @@ fn cut(ends: [u64; SHARDS as usize]) -> Cut {
         plan: Default::default(),
         digest: 0,
         application: 0,
-        most_epochs: 1,
+        max_epochs: 1,
         busy_permille: 0,
-        resting: false,
+        quiesced: false,
         checkpoint: None,
-        legacy: Default::default(),
+        metadata: Default::default(),
     }
 }
 
@@ -196,7 +196,7 @@ fn a_lone_call_leaves_at_once_and_those_behind_it_leave_together() {
         submit(&mut in_flight, 1, &client, now);
         assert!(in_flight.next_record(now).is_none());
     }
-    assert_eq!(in_flight.wake_at(now), now + limits::LEAST_SPACING);
+    assert_eq!(in_flight.wake_at(now), now + limits::MIN_SPACING);
     assert_eq!(tickets(in_flight.next_record(in_flight.wake_at(now)).unwrap().1).len(), 3);
 }
 

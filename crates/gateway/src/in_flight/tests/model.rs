@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use epochwright_cluster::overload::{Share, Shedder, Size, Tuning, Usage, Waiting};
+use epochwright_cluster::overload::{EpochSizer, Selection, Shedder, Tuning, Usage, Waiting};
 use epochwright_engine::Cost;
 use futures::stream::FusedStream;
 
@@ -54,7 +54,7 @@ struct State {
     /// The appends in flight: end time, gateway, shard and batch.
     appending: VecDeque<(usize, usize, u16, Batch)>,
     log_ends: [u64; SHARDS as usize],
-    size: Size,
+    size: EpochSizer,
     readers: [Reader; SHARDS as usize],
     /// The running epoch's replies by gateway, and its times.
     replies: Vec<(usize, Vec<Reply<'static>>)>,
@@ -72,7 +72,7 @@ fn millis(time: usize) -> Duration {
 impl State {
     fn new(cluster: Cluster) -> Self {
         let (appending, log_ends, readers, replies, epoch, taken, usage, cut) = Default::default();
-        let size = Size::new(Tuning::DEFAULT, SHARDS);
+        let size = EpochSizer::new(Tuning::DEFAULT, SHARDS);
         Self { cluster, appending, log_ends, size, readers, replies, epoch, taken, usage, cut }
     }
 
@@ -114,7 +114,7 @@ impl State {
             if records.is_empty() {
                 continue;
             }
-            let Share { records, last_requests, shed } =
+            let Selection { records, last_requests, shed } =
                 shedder.take(&records, 2 << 20, &self.size, millis(time), &mut usage);
             refused += shed.len();
             let (mut shed, mut indexes) = (shed.into_iter().peekable(), 0..);

@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use epochwright_cluster::worker::Observation;
-use epochwright_cluster::{Accusation, ControlRecord, Offence};
+use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
 use epochwright_engine::{FunctionId, Monitor, RequestHash, Running};
 use epochwright_log::{Log, Stream};
 use tokio::runtime::Handle;
@@ -68,14 +68,17 @@ impl CallSlot {
         let [low, high] = self.request.each_ref().map(|half| u128::from(half.load(Relaxed)));
         let request = RequestHash(high << 64 | low);
         let function = self.function.load(Relaxed).try_into().ok().map(FunctionId);
-        Some((run, Running { request, function, suspect: run & 2 != 0, on_trial: run & 1 != 0 }))
+        Some((
+            run,
+            Running { request, function, suspect: run & 2 != 0, is_isolated_retry: run & 1 != 0 },
+        ))
     }
 
     fn enter(&self, number: u64, running: Running) {
         self.request[0].store(running.request.0 as u64, Relaxed);
         self.request[1].store((running.request.0 >> 64) as u64, Relaxed);
         self.function.store(running.function.map_or(u64::MAX, |id| id.0.into()), Relaxed);
-        let standing = u64::from(running.suspect) << 1 | u64::from(running.on_trial);
+        let standing = u64::from(running.suspect) << 1 | u64::from(running.is_isolated_retry);
         self.run.store(number << 2 | standing, Relaxed);
     }
 
@@ -83,10 +86,17 @@ impl CallSlot {
         self.run.store(0, Relaxed);
     }
 
-    fn accusation(&self, running: Running, offence: Offence, worker: &str) -> Accusation {
-        let Running { request, function, on_trial, .. } = running;
+    fn crash_report(&self, running: Running, crash_kind: CrashKind, worker: &str) -> CrashReport {
+        let Running { request, function, is_isolated_retry, .. } = running;
         let view = self.view.load(Relaxed);
-        Accusation { request, function, offence, on_trial, worker: worker.into(), view }
+        CrashReport {
+            request,
+            function,
+            crash_kind,
+            is_isolated_retry,
+            worker: worker.into(),
+            view,
+        }
     }
 }
 
@@ -110,7 +120,8 @@ impl CallGuard {
     ) -> Arc<Self> {
         let crash_marker = CrashMarker::open(folder);
         if let Some((_, running)) = crash_marker.read() {
-            accuse(&*log, crash_marker.accusation(running, Offence::Killed, &worker)).await;
+            report_crash(&*log, crash_marker.crash_report(running, CrashKind::Killed, &worker))
+                .await;
             crash_marker.leave();
         }
         let (slot, crash_marker_epochs) = Default::default();
@@ -144,12 +155,12 @@ impl CallGuard {
     }
 }
 
-async fn accuse(log: &dyn Log, accusation: Accusation) {
-    let record = ControlRecord::Accusation(accusation.clone()).encode();
+async fn report_crash(log: &dyn Log, crash_report: CrashReport) {
+    let record = ControlRecord::CrashReport(crash_report.clone()).encode();
     while log.append(Stream::Control, record.clone().into()).await.is_err() {
         tokio::time::sleep(RETRY_PAUSE).await;
     }
-    let Accusation { request, offence, on_trial, .. } = accusation;
+    let CrashReport { request, crash_kind, is_isolated_retry, .. } = crash_report;
     let request = format_args!("{:016x}", request.0 as u64);
-    tracing::warn!(%request, ?offence, on_trial, "reported the call that this worker was running");
+    tracing::warn!(%request, ?crash_kind, is_isolated_retry, "reported the call that this worker was running");
 }

@@ -14,15 +14,15 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use epochwright_cluster::Offence;
+use epochwright_cluster::CrashKind;
 use epochwright_engine::Running;
 use nix::unistd::{SysconfVar, sysconf};
 
-use super::{CallGuard, accuse, crash_handlers};
+use super::{CallGuard, crash_handlers, report_crash};
 
 const TICK: Duration = Duration::from_millis(25);
 /// An accusation that is lost is made again by the call's next victim.
-const ACCUSATION_PATIENCE: Duration = Duration::from_secs(2);
+const CRASH_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The kernel's statistics of the engine thread.
 #[derive(Clone, Copy)]
@@ -43,13 +43,13 @@ struct SlowRun {
 pub(super) fn start(guard: Arc<CallGuard>) -> anyhow::Result<()> {
     let stat = File::open("/proc/thread-self/stat").context("a worker needs Linux's /proc")?;
     thread::Builder::new().name("watchdog".into()).spawn(move || {
-        let (running, offence) = watch(&guard, &stat);
-        report_and_restart(guard, running, offence)
+        let (running, crash_kind) = watch(&guard, &stat);
+        report_and_restart(guard, running, crash_kind)
     })?;
     Ok(())
 }
 
-fn watch(guard: &CallGuard, stat: &File) -> (Running, Offence) {
+fn watch(guard: &CallGuard, stat: &File) -> (Running, CrashKind) {
     let (mut last_run, mut slow_run) = (0, None);
     loop {
         thread::sleep(TICK);
@@ -58,7 +58,7 @@ fn watch(guard: &CallGuard, stat: &File) -> (Running, Offence) {
         crate::heap::pause_reserve(present.is_some_and(|(run, _)| run == last_run));
         let Some((run, running)) = present else { continue };
         if has_crashed {
-            return (running, Offence::Crashed);
+            return (running, CrashKind::Crashed);
         }
         if std::mem::replace(&mut last_run, run) != run {
             slow_run = None;
@@ -74,19 +74,19 @@ fn watch(guard: &CallGuard, stat: &File) -> (Running, Offence) {
         });
         *slept += TICK * u32::from(usage.is_asleep);
         let grown_mib = usage.resident_bytes.saturating_sub(opening.resident_bytes) >> 20;
-        let offence = if usage.cpu - opening.cpu + *slept > *guard.limits.call_time {
-            Offence::Hung
+        let crash_kind = if usage.cpu - opening.cpu + *slept > *guard.limits.call_time {
+            CrashKind::Hung
         } else if grown_mib > guard.limits.call_memory {
-            Offence::Hoarded
+            CrashKind::OverMemoryLimit
         } else {
             continue;
         };
-        if running.on_trial || !running.suspect {
-            return (running, offence);
+        if running.is_isolated_retry || !running.suspect {
+            return (running, crash_kind);
         }
         if !std::mem::replace(is_reported, true) {
             tracing::error!(
-                ?offence,
+                ?crash_kind,
                 "a call is over its limit in a replay. It finished once and may have been answered, \
                  so it is left to run. If it never ends, the application is not deterministic"
             );
@@ -96,16 +96,16 @@ fn watch(guard: &CallGuard, stat: &File) -> (Running, Offence) {
 
 /// Reports the call and restarts the program, because a thread cannot be stopped from outside. The
 /// process ID stays the same, so no supervisor is needed.
-fn report_and_restart(guard: Arc<CallGuard>, running: Running, offence: Offence) {
-    let accusation = guard.slot.accusation(running, offence, &guard.worker);
+fn report_and_restart(guard: Arc<CallGuard>, running: Running, crash_kind: CrashKind) {
+    let crash_report = guard.slot.crash_report(running, crash_kind, &guard.worker);
     let (done, accused) = mpsc::channel();
     // Report on a new thread, because the call may hold any lock.
-    let accuser = Arc::clone(&guard);
+    let reporter = Arc::clone(&guard);
     let _ = thread::Builder::new().spawn(move || {
-        accuser.runtime.block_on(accuse(&*accuser.log, accusation));
+        reporter.runtime.block_on(report_crash(&*reporter.log, crash_report));
         done.send(())
     });
-    let _ = accused.recv_timeout(ACCUSATION_PATIENCE);
+    let _ = accused.recv_timeout(CRASH_REPORT_TIMEOUT);
     guard.crash_marker.leave();
     replace_process()
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use epochwright_cluster::worker::{Event, Settings, Snapshot};
 use epochwright_cluster::{Checkpoint, Member, ProgressCounter, View};
-use epochwright_engine::{Absent, Partition, PartitionId, Recall, Secret, WorkerIndex};
+use epochwright_engine::{Absent, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex};
 use epochwright_link::Links;
 use epochwright_snapshot::{Error, LoadProgress, ObjectStore, Part, Snapshots, TokioSpawner};
 use futures::future::{BoxFuture, OptionFuture};
@@ -48,7 +48,7 @@ pub(super) struct Storage {
     /// Tells the saver that it has work.
     needed: Arc<Notify>,
     /// The engine bounds the number of open lookups.
-    recalls: Option<mpsc::UnboundedSender<Recall>>,
+    lookups: Option<mpsc::UnboundedSender<ReplyLookup>>,
     /// The worker bounds the number of open fetches.
     fetches: Option<mpsc::UnboundedSender<(Absent, bool)>>,
     loads: Vec<Task>,
@@ -71,7 +71,7 @@ impl Storage {
         let snapshots = Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), sizes);
         let snapshots = VerifiedSnapshots { snapshots, checked: Arc::default() };
         let retry = Retry(settings.retry_pause);
-        let (saver, recalls, fetches, loads, preload, clean) = Default::default();
+        let (saver, lookups, fetches, loads, preload, clean) = Default::default();
         Self {
             store,
             snapshots,
@@ -85,7 +85,7 @@ impl Storage {
             progress,
             saver,
             needed: Arc::default(),
-            recalls,
+            lookups,
             fetches,
             loads,
             preload,
@@ -123,9 +123,9 @@ impl Storage {
 
     pub(super) fn open(&mut self, view: View, me: WorkerIndex, from: Option<Checkpoint>) {
         let (queue, queued) = mpsc::channel(1);
-        let (recalls, asked) = mpsc::unbounded_channel();
+        let (lookups, asked) = mpsc::unbounded_channel();
         let (fetches, wanted) = mpsc::unbounded_channel();
-        (self.recalls, self.fetches, self.needed) = (Some(recalls), Some(fetches), Arc::default());
+        (self.lookups, self.fetches, self.needed) = (Some(lookups), Some(fetches), Arc::default());
         let needed = Arc::clone(&self.needed);
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         let (retry, compaction_rate) = (self.retry, self.compaction_rate);
@@ -140,7 +140,11 @@ impl Storage {
                 let resume = || snapshots.resume(&saver.view, me, from.as_ref());
                 let writer = retry.until_available(resume).await?;
                 let fetching = saver.fetch(&writer, wanted).map(Ok);
-                tokio::try_join!(saver.run(&writer, queued), saver.recall(&writer, asked), fetching)
+                tokio::try_join!(
+                    saver.run(&writer, queued),
+                    saver.look_up_replies(&writer, asked),
+                    fetching
+                )
             };
             if let Err(damage) = serving.await {
                 let (view, detail) = (saver.view.number, damage.to_string());
@@ -158,9 +162,9 @@ impl Storage {
         self.needed.notify_one();
     }
 
-    pub(super) fn recall(&self, recalls: Vec<Recall>) {
-        let queue = self.recalls.as_ref().expect("a view opens its snapshots before it runs");
-        recalls.into_iter().for_each(|recall| drop(queue.send(recall)));
+    pub(super) fn look_up_replies(&self, lookups: Vec<ReplyLookup>) {
+        let queue = self.lookups.as_ref().expect("a view opens its snapshots before it runs");
+        lookups.into_iter().for_each(|lookup| drop(queue.send(lookup)));
         self.needed.notify_one();
     }
 
@@ -171,7 +175,7 @@ impl Storage {
     }
 
     pub(super) fn close(&mut self) {
-        (self.saver, self.recalls, self.fetches) = (None, None, None);
+        (self.saver, self.lookups, self.fetches) = (None, None, None);
     }
 
     pub(super) fn load(&mut self, checkpoint: Checkpoint, partitions: Vec<PartitionId>) {

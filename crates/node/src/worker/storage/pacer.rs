@@ -26,8 +26,8 @@ const FIRST_SLOT: Duration = Duration::from_millis(100);
 /// A compaction may read this many times as fast as checkpoints are written. One that falls behind
 /// merges more runs at once, and so needs less.
 const COMPACTION_FACTOR: f64 = 1.5;
-const LEAST_COMPACTION_BYTES: f64 = 2e6;
-const LEAST_COPYING_BYTES: f64 = 6e6;
+const MIN_COMPACTION_BYTES: f64 = 2e6;
+const MIN_COPYING_BYTES: f64 = 6e6;
 /// A sweep is paced to take no longer than this, however far behind it is. Every new view abandons
 /// the running one, so a longer one would never end while machines come and go.
 const MAX_SWEEP_TIME: Duration = Duration::from_secs(3);
@@ -40,14 +40,14 @@ const WORKERS_AT_FULL_RATE: f64 = 8.0;
 /// A store that takes longer over a checkpoint is busy. Compactions then slow down in proportion,
 /// because all that runs in the meantime would have to be replayed after a failure.
 const PROMPT_CHECKPOINT: Duration = Duration::from_millis(250);
-const MOST_SLOWDOWN: f64 = 2.0;
+const MAX_SLOWDOWN: f64 = 2.0;
 
 #[derive(Clone)]
 pub(super) struct Pacer {
     me: WorkerIndex,
     workers: u16,
-    most_compaction_bytes: f64,
-    least_bytes: f64,
+    max_compaction_bytes: f64,
+    min_bytes: f64,
     /// The rate at which this job, if it is a minor compaction, finishes in time.
     minor_rate: f64,
     /// The time of the last checkpoint, and the recent checkpoint rate in bytes per second.
@@ -58,12 +58,12 @@ pub(super) struct Pacer {
 }
 
 impl Pacer {
-    pub(super) fn new(me: WorkerIndex, workers: u16, most_compaction_bytes: f64) -> Self {
+    pub(super) fn new(me: WorkerIndex, workers: u16, max_compaction_bytes: f64) -> Self {
         Self {
             me,
             workers,
-            most_compaction_bytes,
-            least_bytes: LEAST_COMPACTION_BYTES,
+            max_compaction_bytes,
+            min_bytes: MIN_COMPACTION_BYTES,
             minor_rate: 0.0,
             recent: Arc::new(Mutex::new((Instant::now(), 0.0))),
             slowdown: Arc::new(Mutex::new(1.0)),
@@ -92,16 +92,16 @@ impl Pacer {
     }
 
     pub(super) fn after_checkpoint(&self, took: Duration) {
-        *self.slowdown.lock() = took.div_duration_f64(PROMPT_CHECKPOINT).clamp(1.0, MOST_SLOWDOWN);
+        *self.slowdown.lock() = took.div_duration_f64(PROMPT_CHECKPOINT).clamp(1.0, MAX_SLOWDOWN);
     }
 
     pub(super) fn allows_merging(&self) -> bool {
-        self.most_compaction_bytes > 0.0
+        self.max_compaction_bytes > 0.0
     }
 
     pub(super) fn for_job(&self, job: &Compaction) -> Self {
-        let least_bytes = if job.mostly_copies() { LEAST_COPYING_BYTES } else { self.least_bytes };
-        Self { least_bytes, ..self.for_minor(job.minor_bytes()) }
+        let min_bytes = if job.mostly_copies() { MIN_COPYING_BYTES } else { self.min_bytes };
+        Self { min_bytes, ..self.for_minor(job.minor_bytes()) }
     }
 
     fn for_minor(&self, bytes: u64) -> Self {
@@ -124,11 +124,11 @@ impl Pacer {
 
     fn rest(&self, bytes: u64) -> Duration {
         let (last, written) = *self.recent.lock();
-        let least = if last.elapsed() > IDLE { IDLE_COMPACTION_BYTES } else { self.least_bytes };
+        let least = if last.elapsed() > IDLE { IDLE_COMPACTION_BYTES } else { self.min_bytes };
         let least = least * (WORKERS_AT_FULL_RATE / f64::from(self.workers)).min(1.0);
         let rate =
             (written * COMPACTION_FACTOR).max(least).max(self.minor_rate) / *self.slowdown.lock();
-        Duration::from_secs_f64(bytes as f64 / rate.min(self.most_compaction_bytes))
+        Duration::from_secs_f64(bytes as f64 / rate.min(self.max_compaction_bytes))
     }
 
     /// Takes this worker's first free slot. Rounds are counted from the last checkpoint, which is

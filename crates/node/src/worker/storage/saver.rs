@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use epochwright_cluster::View;
 use epochwright_cluster::worker::{Event, Snapshot};
-use epochwright_engine::{Absent, Found, Recall};
+use epochwright_engine::{Absent, Found, ReplyLookup};
 use epochwright_snapshot::{Compaction, Error, Writer};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
@@ -18,7 +18,7 @@ use crate::worker::inbox::Inbox;
 use crate::worker::metrics::Metrics;
 
 /// IDs that are sought together share reads.
-const RECALLS_IN_A_BATCH: usize = 512;
+const LOOKUPS_IN_A_BATCH: usize = 512;
 const BATCHES_AT_ONCE: usize = 4;
 /// A checkpoint that takes longer is logged.
 const LATE_CHECKPOINT: Duration = Duration::from_secs(1);
@@ -32,15 +32,16 @@ pub(super) struct Saver {
 }
 
 impl Saver {
-    pub(super) async fn recall(
+    pub(super) async fn look_up_replies(
         &self,
         writer: &Writer,
-        mut asked: mpsc::UnboundedReceiver<Recall>,
+        mut asked: mpsc::UnboundedReceiver<ReplyLookup>,
     ) -> Result<(), Error> {
-        let batches = stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(RECALLS_IN_A_BATCH);
-        let seek = async |batch: Vec<Recall>| {
-            let answers = self.retry.until_available(|| writer.recall(batch.clone())).await?;
-            self.inbox.tell(Event::Recalled { view: self.view.number, answers }).await;
+        let batches = stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(LOOKUPS_IN_A_BATCH);
+        let seek = async |batch: Vec<ReplyLookup>| {
+            let answers =
+                self.retry.until_available(|| writer.look_up_replies(batch.clone())).await?;
+            self.inbox.tell(Event::RepliesLookedUp { view: self.view.number, answers }).await;
             Ok(())
         };
         batches.map(Ok).try_for_each_concurrent(BATCHES_AT_ONCE, &seek).await

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use epochwright_cluster::{Greeting, Member};
+use epochwright_cluster::{Handshake, Member};
 use epochwright_engine::WorkerIndex;
 use epochwright_link::{Link, Links};
 use epochwright_snapshot::{ObjectStore, Part, SharedRead, SharedReaders};
@@ -91,7 +91,7 @@ async fn ask(
     requests: mpsc::UnboundedReceiver<Request>,
 ) -> io::Result<()> {
     let mut link = timeout(ANSWER_TIMEOUT, links.dial(&reader.address)).await??;
-    frames::write(&mut link, &Greeting::SharedReads(reader.incarnation).encode()).await?;
+    frames::write(&mut link, &Handshake::SharedReads(reader.incarnation).encode()).await?;
     let (outgoing, mut answers) = Framed::new(link, LengthDelimitedCodec::new()).split();
     let (sent, mut waiting) = mpsc::unbounded();
     let frames = requests.map(|(read, answer)| {
@@ -192,7 +192,7 @@ mod tests {
         tokio::spawn(async move {
             let socket = listener.accept().await.unwrap().0;
             let mut link = Links::default().accept(socket).await.unwrap();
-            frames::read_greeting(&mut link).await.unwrap();
+            frames::read_handshake(&mut link).await.unwrap();
             cache.serve(link).await
         });
         let (missing, first) =

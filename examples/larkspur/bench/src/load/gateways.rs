@@ -25,7 +25,7 @@ pub(super) struct Gateways {
     probes: Vec<Pool>,
     routes: Vec<Route>,
     turn: Cell<usize>,
-    most_connections: usize,
+    max_connections: usize,
 }
 
 pub(super) enum Protocol {
@@ -49,7 +49,7 @@ impl Route {
 }
 
 impl Gateways {
-    pub(super) fn new(target: &Target, transport: Transport, most_connections: usize) -> Self {
+    pub(super) fn new(target: &Target, transport: Transport, max_connections: usize) -> Self {
         let http2 = transport == Transport::Http2;
         let protocol = |url| {
             if !http2 {
@@ -72,7 +72,7 @@ impl Gateways {
             probes: urls.iter().map(|url| Pool::new(url, target.http1.clone())).collect(),
             routes: routes.collect(),
             turn: Cell::new(0),
-            most_connections,
+            max_connections,
         }
     }
 
@@ -83,7 +83,7 @@ impl Gateways {
     /// Opens so many HTTP/1.1 connections, over all the gateways.
     pub(super) async fn open(&self, connections: usize) {
         for pool in self.routes.iter().filter_map(Route::pool) {
-            pool.open(connections.min(self.most_connections) / self.routes.len()).await;
+            pool.open(connections.min(self.max_connections) / self.routes.len()).await;
         }
     }
 
@@ -109,7 +109,7 @@ impl Gateways {
     /// Closes an idle connection to some other gateway, if a new one would be one too many.
     fn make_room(&self) {
         let mut pools = self.routes.iter().filter_map(Route::pool);
-        if self.in_flight() + pools.clone().map(Pool::idle).sum::<usize>() > self.most_connections {
+        if self.in_flight() + pools.clone().map(Pool::idle).sum::<usize>() > self.max_connections {
             drop(pools.find_map(Pool::take_idle));
         }
     }

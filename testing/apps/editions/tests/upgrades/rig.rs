@@ -15,7 +15,7 @@ use epochwright_local::{Process, http_client};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const OPTIONS: &[&str] = &["--workers", "2", "--partitions", "8", "--no-restart"];
 
 pub(crate) struct Rig {
@@ -176,7 +176,7 @@ pub(crate) fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) 
         if let Some(outcome) = attempt() {
             return outcome;
         }
-        assert!(start.elapsed() < PATIENCE, "waited {PATIENCE:?} for {what}");
+        assert!(start.elapsed() < TIMEOUT, "waited {TIMEOUT:?} for {what}");
         thread::sleep(Duration::from_millis(20));
     }
 }

@@ -36,14 +36,14 @@ fn workers_that_logged(rig: &Rig, words: &str) -> Vec<String> {
     workers.filter(|name| rig.log(name).contains(words)).collect()
 }
 
-fn is_set_aside_after_a_trial_elsewhere(vice: &str, offence: &str) {
+fn is_set_aside_after_a_trial_elsewhere(vice: &str, crash_kind: &str) {
     let rig = Rig::start(3);
     contain(&rig, &[vice]);
-    let accusers = workers_that_logged(&rig, &format!("offence={offence} on_trial=false"));
-    let judges = workers_that_logged(&rig, &format!("offence={offence} on_trial=true"));
+    let reporters = workers_that_logged(&rig, &format!("offence={crash_kind} on_trial=false"));
+    let judges = workers_that_logged(&rig, &format!("offence={crash_kind} on_trial=true"));
     assert!(
-        accusers.len() == 1 && judges.len() == 1 && accusers != judges,
-        "{accusers:?} {judges:?}"
+        reporters.len() == 1 && judges.len() == 1 && reporters != judges,
+        "{reporters:?} {judges:?}"
     );
     // Nobody restarts them, so they came back by themselves.
     rig.client.await_workers(3);

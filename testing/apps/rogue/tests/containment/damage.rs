@@ -128,8 +128,9 @@ fn full_disks_cost_only_time() {
     // This one can write neither to the store, nor to its folder, nor to its output.
     rig.cluster.kill("worker-0").unwrap();
     rig.cluster.wipe("worker-0").unwrap();
-    let mut cramped = Command::new("prlimit");
-    let worker = Started::by(cramped.arg("--fsize=0:").args(&rig.process("worker-0").command));
+    let mut out_of_memory = Command::new("prlimit");
+    let worker =
+        Started::by(out_of_memory.arg("--fsize=0:").args(&rig.process("worker-0").command));
     let third = rig.client.call("third", "", "add");
     assert_eq!(third["result"], 3);
     let bad = rig.client.insist(&[line("bad", "", "commit", json!({"vice": "abort"}))]);

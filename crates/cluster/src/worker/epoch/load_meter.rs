@@ -8,7 +8,7 @@ use crate::worker::{Context, Effect, Observation};
 const WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct Meter {
+pub(crate) struct LoadMeter {
     since: Duration,
     worked: Duration,
     /// Since the last epoch began. It leaves out reads, or a flood of them would make epochs take
@@ -20,7 +20,7 @@ pub(crate) struct Meter {
     busy_permille: u32,
 }
 
-impl Meter {
+impl LoadMeter {
     pub(crate) fn add(&mut self, time: Duration) {
         self.worked += time;
         if !std::mem::take(&mut self.is_reading) {

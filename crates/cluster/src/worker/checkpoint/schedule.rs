@@ -9,13 +9,13 @@ use std::time::Duration;
 use epochwright_engine::Epoch;
 
 use crate::worker::Settings;
-use crate::worker::epoch::agenda::Agenda;
+use crate::worker::epoch::status::EpochStatus;
 
 /// More than an idle cluster runs between two checkpoints.
 const MAX_IDLE_EPOCHS: u32 = 200;
 
 #[derive(Default)]
-pub(crate) struct Cadence {
+pub(crate) struct CheckpointSchedule {
     flight: Option<(Epoch, Part)>,
     /// When the last one of this view was taken. The first is due at once, so that a second failure
     /// need not replay the same epochs.
@@ -40,7 +40,7 @@ enum Part {
     Told,
 }
 
-impl Cadence {
+impl CheckpointSchedule {
     /// When to take the next, unless one is in flight.
     pub(crate) fn due(&self, settings: &Settings) -> Option<Duration> {
         // Reads change nothing, but a recovery would still have to go through their epochs.
@@ -104,8 +104,8 @@ impl Cadence {
     }
 
     /// The checkpoint that an epoch with this agenda announces.
-    pub(crate) fn completed(&mut self, agenda: &Agenda, workers: u16) -> Option<Epoch> {
-        let (epoch, _) = self.flight.take_if(|_| agenda.saved == workers)?;
+    pub(crate) fn completed(&mut self, status: &EpochStatus, workers: u16) -> Option<Epoch> {
+        let (epoch, _) = self.flight.take_if(|_| status.saved == workers)?;
         self.time_in_flight = Duration::ZERO;
         Some(epoch)
     }

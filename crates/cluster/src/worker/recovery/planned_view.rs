@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use epochwright_engine::PartitionId;
 
-use crate::worker::epoch::intake;
+use crate::worker::epoch::input_reader;
 use crate::worker::{Context, Effect};
 use crate::{Intent, View};
 
@@ -27,7 +27,7 @@ const FORGOTTEN: Duration = Duration::from_secs(10);
 /// Each second of waiting for a young checkpoint makes one count as young for this much longer.
 const LENIENCE: f64 = 0.1;
 
-pub(crate) struct Prospect {
+pub(crate) struct PlannedView {
     view: View,
     pub(crate) fingerprint: u64,
     /// The partitions that this worker would gain.
@@ -43,7 +43,7 @@ pub(crate) enum Handover {
     Behind(View),
 }
 
-impl Prospect {
+impl PlannedView {
     pub(crate) fn read(cx: &mut Context, intent: Intent) {
         let (now, me, fingerprint) = (cx.now.elapsed, &cx.identity.member, intent.fingerprint());
         let owned = |view: &View| {
@@ -53,16 +53,16 @@ impl Prospect {
         let mut gains = owned(&intent.view);
         gains.retain(|partition| held.binary_search(partition).is_err());
 
-        let same = cx.prospect.take().filter(|known| known.fingerprint == fingerprint);
+        let same = cx.planned_view.take().filter(|known| known.fingerprint == fingerprint);
         let ready_since = same.and_then(|known| known.ready_since).or(intent.ready.then_some(now));
         let view = intent.view;
         if let Some(me) = view.index_of(me).filter(|_| intent.ready)
-            && let Some(base) = cx.history.counted(cx.history.base())
+            && let Some(base) = cx.history.accepted(cx.history.base())
         {
-            let shards = intake::shards_of(&view, me, &base.cut().ends);
+            let shards = input_reader::shards_of(&view, me, &base.cut().ends);
             cx.effects.push_back(Effect::ExpectShards(shards));
         }
-        cx.prospect = Some(Self { view, fingerprint, gains, last_read: now, ready_since });
+        cx.planned_view = Some(Self { view, fingerprint, gains, last_read: now, ready_since });
     }
 
     pub(crate) fn is_forgotten(&self, now: Duration) -> bool {
@@ -77,15 +77,15 @@ impl Prospect {
     /// The view to append with an announcement, given the time since the checkpoint before it was
     /// taken: what changed in that time is either loaded or replayed in the pause.
     pub(crate) fn due(cx: &Context, span: Duration) -> Option<Handover> {
-        let prospect = cx.prospect.as_ref()?;
-        let waited = prospect.ready_for(cx.now.elapsed)?;
+        let planned_view = cx.planned_view.as_ref()?;
+        let waited = planned_view.ready_for(cx.now.elapsed)?;
         let is_young = span <= cx.settings.handover_span + waited.mul_f64(LENIENCE);
-        let is_growth = prospect.view.adds_to(&cx.history.view()?.members);
+        let is_growth = planned_view.view.adds_to(&cx.history.view()?.members);
         // Only the view that took a checkpoint has redo logs that lead on from it.
         let can_redo =
             cx.history.checkpoint().is_some_and(|it| it.view.number == cx.history.view_number());
         let handover = if can_redo && !is_young { Handover::Ahead } else { Handover::Behind };
         (is_young || (is_growth && waited >= Intent::READY_TIMEOUT / 2))
-            .then(|| handover(prospect.view.clone()))
+            .then(|| handover(planned_view.view.clone()))
     }
 }

@@ -22,32 +22,33 @@ use super::history::History;
 use crate::{Checkpoint, View, ViewNumber};
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Leg {
+pub(crate) struct RedoEntry {
     pub(crate) epoch: Epoch,
     pub(crate) writes: Writes,
-    /// From [`Digest::of_leg`], when they were made.
+    /// From [`Digest::of_entry`], when they were made.
     pub(crate) digest: u64,
     /// About how long a replay of it would take.
     pub(crate) took: Duration,
 }
 
-impl Leg {
+impl RedoEntry {
     fn bytes(&self) -> usize {
         size_of::<Self>() + self.writes.bytes()
     }
 
     /// Puts a leg, or none, in front of an engine's parcel.
-    pub(crate) fn enclose(leg: Option<&Self>, parcel: &mut Bytes) {
-        let mut both = Vec::with_capacity(1 + leg.map_or(0, Self::bytes) + parcel.len());
-        postcard::to_io(&leg, &mut both).expect("a vector takes any write");
-        both.extend_from_slice(parcel);
-        *parcel = both.into();
+    pub(crate) fn enclose(entry: Option<&Self>, message_batch: &mut Bytes) {
+        let mut both = Vec::with_capacity(1 + entry.map_or(0, Self::bytes) + message_batch.len());
+        postcard::to_io(&entry, &mut both).expect("a vector takes any write");
+        both.extend_from_slice(message_batch);
+        *message_batch = both.into();
     }
 
-    pub(crate) fn extract(parcel: &mut Bytes) -> Option<Self> {
-        let (leg, rest) = postcard::take_from_bytes(parcel).expect("bytes from another worker");
-        *parcel = parcel.slice_ref(rest);
-        leg
+    pub(crate) fn extract(message_batch: &mut Bytes) -> Option<Self> {
+        let (entry, rest) =
+            postcard::take_from_bytes(message_batch).expect("bytes from another worker");
+        *message_batch = message_batch.slice_ref(rest);
+        entry
     }
 }
 
@@ -62,7 +63,7 @@ impl Digest {
         Self(xxh3_64([view, epoch, epoch_digest].map(u64::to_le_bytes).as_flattened()))
     }
 
-    pub(crate) fn of_leg(self, author: WorkerIndex, writes: &Writes) -> u64 {
+    pub(crate) fn of_entry(self, author: WorkerIndex, writes: &Writes) -> u64 {
         let parts = writes.by_partition().map(|(id, part)| self.of_part(id, part));
         parts.fold(self.of_author(author), u64::wrapping_add)
     }
@@ -78,15 +79,15 @@ impl Digest {
 }
 
 /// Half way round the view, which is on another machine if there are several. A view of one has none.
-pub(crate) fn keeper(view: &View, author: WorkerIndex) -> Option<WorkerIndex> {
+pub(crate) fn backup(view: &View, author: WorkerIndex) -> Option<WorkerIndex> {
     let workers = view.placement.workers;
     (workers > 1).then(|| (author + workers / 2) % workers)
 }
 
-/// The worker whose trail `keeper` keeps.
-pub(crate) fn ward(view: &View, keeper: WorkerIndex) -> Option<WorkerIndex> {
+/// The worker whose trail `backup` keeps.
+pub(crate) fn primary(view: &View, backup: WorkerIndex) -> Option<WorkerIndex> {
     let workers = view.placement.workers;
-    (workers > 1).then(|| (keeper + workers - workers / 2) % workers)
+    (workers > 1).then(|| (backup + workers - workers / 2) % workers)
 }
 
 /// A worker that is short of memory keeps one part in this many.
@@ -96,47 +97,47 @@ const SHORT_OF_MEMORY: usize = 8;
 pub(crate) type Author = (ViewNumber, WorkerIndex);
 
 /// This worker's own trail and its ward's, from the checkpoint's view and from the present one.
-pub(crate) struct Trails {
-    by_author: BTreeMap<Author, Trail>,
-    most_bytes: usize,
+pub(crate) struct RedoLogs {
+    by_author: BTreeMap<Author, RedoLog>,
+    max_bytes: usize,
 }
 
 #[derive(Default)]
-struct Trail {
+struct RedoLog {
     /// In order.
-    legs: VecDeque<Leg>,
+    entries: VecDeque<RedoEntry>,
     bytes: usize,
     took: Duration,
     /// The last leg that was spilled.
     spilled: Epoch,
 }
 
-impl Trail {
-    fn forget(&mut self, leg: &Leg) {
-        self.bytes -= leg.bytes();
-        self.took -= leg.took;
+impl RedoLog {
+    fn forget(&mut self, entry: &RedoEntry) {
+        self.bytes -= entry.bytes();
+        self.took -= entry.took;
     }
 }
 
-impl Trails {
-    pub(crate) fn new(most_bytes: usize) -> Self {
-        Self { by_author: BTreeMap::new(), most_bytes }
+impl RedoLogs {
+    pub(crate) fn new(max_bytes: usize) -> Self {
+        Self { by_author: BTreeMap::new(), max_bytes }
     }
 
     /// A leg that does not fit leaves a gap, until a checkpoint has passed it. A repeat is ignored.
-    pub(crate) fn extend(&mut self, author: Author, leg: Leg) {
-        let trail = self.by_author.entry(author).or_default();
-        let is_new = trail.legs.back().is_none_or(|last| last.epoch < leg.epoch);
-        if is_new && trail.bytes + leg.bytes() <= self.most_bytes {
-            trail.bytes += leg.bytes();
-            trail.took += leg.took;
-            trail.legs.push_back(leg);
+    pub(crate) fn extend(&mut self, author: Author, entry: RedoEntry) {
+        let redo_log = self.by_author.entry(author).or_default();
+        let is_new = redo_log.entries.back().is_none_or(|last| last.epoch < entry.epoch);
+        if is_new && redo_log.bytes + entry.bytes() <= self.max_bytes {
+            redo_log.bytes += entry.bytes();
+            redo_log.took += entry.took;
+            redo_log.entries.push_back(entry);
         }
     }
 
     /// What to send to the keeper after `epoch`.
-    pub(crate) fn news(&self, author: Author, epoch: Epoch) -> Option<&Leg> {
-        self.by_author.get(&author)?.legs.back().filter(|leg| leg.epoch == epoch)
+    pub(crate) fn news(&self, author: Author, epoch: Epoch) -> Option<&RedoEntry> {
+        self.by_author.get(&author)?.entries.back().filter(|entry| entry.epoch == epoch)
     }
 
     /// The next legs to spill, if the trail's epochs took over `long`. They reach no further than
@@ -147,28 +148,28 @@ impl Trails {
         confirmed: Epoch,
         long: Duration,
         room: usize,
-    ) -> Vec<&Leg> {
-        let trail = self.by_author.get_mut(&author).filter(|trail| trail.took > long);
-        let Some(Trail { legs, spilled, .. }) = trail else { return Vec::new() };
+    ) -> Vec<&RedoEntry> {
+        let redo_log = self.by_author.get_mut(&author).filter(|redo_log| redo_log.took > long);
+        let Some(RedoLog { entries, spilled, .. }) = redo_log else { return Vec::new() };
         let (mut taken, mut bytes) = (Vec::new(), 0);
-        for leg in legs.range(legs.partition_point(|leg| leg.epoch <= *spilled)..) {
-            bytes += leg.bytes();
-            if leg.epoch > confirmed || (bytes > room && !taken.is_empty()) {
+        for entry in entries.range(entries.partition_point(|entry| entry.epoch <= *spilled)..) {
+            bytes += entry.bytes();
+            if entry.epoch > confirmed || (bytes > room && !taken.is_empty()) {
                 break;
             }
-            *spilled = leg.epoch;
-            taken.push(leg);
+            *spilled = entry.epoch;
+            taken.push(entry);
         }
         taken
     }
 
     /// Gives up the ends of long trails, since a replay needs no memory.
     pub(crate) fn make_room(&mut self) {
-        for trail in self.by_author.values_mut() {
-            while trail.bytes > self.most_bytes / SHORT_OF_MEMORY
-                && let Some(leg) = trail.legs.pop_back()
+        for redo_log in self.by_author.values_mut() {
+            while redo_log.bytes > self.max_bytes / SHORT_OF_MEMORY
+                && let Some(entry) = redo_log.entries.pop_back()
             {
-                trail.forget(&leg);
+                redo_log.forget(&entry);
             }
         }
     }
@@ -177,20 +178,23 @@ impl Trails {
     pub(crate) fn release(&mut self, checkpoint: Option<&Checkpoint>) {
         let Some(checkpoint) = checkpoint else { return self.by_author.clear() };
         self.by_author.retain(|(view, _), _| *view == checkpoint.view.number);
-        for trail in self.by_author.values_mut() {
-            while let Some(leg) = trail.legs.pop_front_if(|leg| leg.epoch <= checkpoint.epoch) {
-                trail.forget(&leg);
+        for redo_log in self.by_author.values_mut() {
+            while let Some(entry) =
+                redo_log.entries.pop_front_if(|entry| entry.epoch <= checkpoint.epoch)
+            {
+                redo_log.forget(&entry);
             }
         }
     }
 
     /// The legs that lead from the newest checkpoint through epochs that counted.
-    pub(crate) fn usable(&self, author: Author, history: &History) -> Vec<&Leg> {
-        let counts = |epoch| history.counted(epoch).is_some_and(|it| it.cut().view == author.0);
-        let all = self.by_author.get(&author).into_iter().flat_map(|trail| &trail.legs);
-        let unbroken = all.zip(history.base() + 1..).take_while(|(leg, epoch)| leg.epoch == *epoch);
-        let mut legs = Vec::from_iter(unbroken.map(|(leg, _)| leg));
-        while legs.pop_if(|leg| !counts(leg.epoch)).is_some() {}
-        legs
+    pub(crate) fn usable(&self, author: Author, history: &History) -> Vec<&RedoEntry> {
+        let counts = |epoch| history.accepted(epoch).is_some_and(|it| it.cut().view == author.0);
+        let all = self.by_author.get(&author).into_iter().flat_map(|redo_log| &redo_log.entries);
+        let unbroken =
+            all.zip(history.base() + 1..).take_while(|(entry, epoch)| entry.epoch == *epoch);
+        let mut entries = Vec::from_iter(unbroken.map(|(entry, _)| entry));
+        while entries.pop_if(|entry| !counts(entry.epoch)).is_some() {}
+        entries
     }
 }

@@ -18,7 +18,7 @@ use crate::model::waiter::{Answers, Waiter};
 use crate::{Answer, PartitionId, Reservation};
 
 /// How many requests wait for the store on one worker, and how many clearances it keeps.
-const MOST_IDS: usize = 1 << 16;
+const MAX_IDS: usize = 1 << 16;
 
 /// How much of what was answered or decoded a worker keeps in memory.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +48,7 @@ impl Default for Retention {
 
 /// A question for the store, which fills in `reply` if it has one.
 #[derive(Clone, Debug, Default)]
-pub struct Recall {
+pub struct ReplyLookup {
     pub partition: PartitionId,
     pub id: Vec<u8>,
     pub reply: Option<Vec<u8>>,
@@ -57,7 +57,7 @@ pub struct Recall {
     pub room: Reservation,
 }
 
-impl Recall {
+impl ReplyLookup {
     /// Reserves memory for the search or its result, or else defers the question.
     pub fn reserve(&mut self, bytes: usize) -> bool {
         self.is_deferred |= !self.room.resize(bytes);
@@ -66,16 +66,16 @@ impl Recall {
 }
 
 #[derive(Default)]
-pub(crate) struct Recalls {
+pub(crate) struct ReplyLookups {
     waiting: BTreeMap<Vec<u8>, BTreeSet<Waiter>>,
     pub(crate) waiters: usize,
-    pub(crate) unasked: Vec<Recall>,
-    pub(crate) answered: Vec<Recall>,
+    pub(crate) unasked: Vec<ReplyLookup>,
+    pub(crate) answered: Vec<ReplyLookup>,
     cleared: BTreeSet<Vec<u8>>,
     room: Reservation,
 }
 
-impl Recalls {
+impl ReplyLookups {
     pub(crate) fn new(retention: &Retention) -> Self {
         Self { room: Reservation::with_limit(retention.repeat_bytes), ..Self::default() }
     }
@@ -95,10 +95,16 @@ impl Recalls {
         waiter: Waiter,
         answers: &mut Answers,
     ) {
-        if self.waiters < MOST_IDS {
+        if self.waiters < MAX_IDS {
             let waiters = self.waiting.entry(id.to_vec()).or_insert_with_key(|id| {
                 let (id, room) = (id.clone(), self.room.clone());
-                self.unasked.push(Recall { partition, id, reply: None, is_deferred: false, room });
+                self.unasked.push(ReplyLookup {
+                    partition,
+                    id,
+                    reply: None,
+                    is_deferred: false,
+                    room,
+                });
                 BTreeSet::new()
             });
             self.waiters += usize::from(waiters.insert(waiter));
@@ -111,7 +117,7 @@ impl Recalls {
 
     /// Passes on what the store has said since the last epoch. `time` is this one's.
     pub(crate) fn settle(&mut self, time: u64, answers: &mut Answers) {
-        for Recall { id, reply, is_deferred, .. } in self.answered.drain(..) {
+        for ReplyLookup { id, reply, is_deferred, .. } in self.answered.drain(..) {
             for waiter in self.waiting.remove(&id).expect("each question is answered once") {
                 self.waiters -= 1;
                 match (&reply, waiter.fingerprint) {
@@ -124,7 +130,7 @@ impl Recalls {
             }
             if reply.is_none() && !is_deferred {
                 // Only lookups, and calls that never came back, leave clearances behind.
-                if self.cleared.len() >= MOST_IDS {
+                if self.cleared.len() >= MAX_IDS {
                     self.cleared.clear();
                 }
                 self.cleared.insert(id);

@@ -10,7 +10,7 @@ use epochwright_engine::testing::{Oracle, OwnedCall};
 use epochwright_engine::{Answer, Epoch, Position, Reply, Stamp, expiry};
 
 use crate::reads::Read;
-use crate::worker::Vices;
+use crate::worker::BadCalls;
 
 /// An ID with its call, or without one for a lookup.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,7 +20,7 @@ pub(crate) struct Question {
 }
 
 #[derive(Default)]
-pub(crate) struct Judge {
+pub(crate) struct Checker {
     /// By ticket.
     attempts: Vec<Attempt>,
     ids: BTreeMap<String, History>,
@@ -70,7 +70,7 @@ impl History {
     }
 }
 
-impl Judge {
+impl Checker {
     /// Returns the attempt's ticket. `time` is the cluster's.
     pub(crate) fn sent(&mut self, question: &Question, time: u64) -> u64 {
         let history = self.ids.entry(question.id.clone()).or_default();
@@ -153,11 +153,11 @@ impl Judge {
     }
 
     /// Once every call has been answered: checks the order of positions, and runs them in it.
-    pub(crate) fn sum_up(
+    pub(crate) fn check_history(
         &self,
         mut oracle: Oracle,
         stamps: &BTreeMap<Epoch, Stamp>,
-        vices: &Vices,
+        bad_calls: &BadCalls,
     ) -> Result<(), String> {
         let mut serial = BTreeMap::new();
         for (id, history) in &self.ids {
@@ -195,8 +195,9 @@ impl Judge {
         for (&epoch, stamp) in stamps {
             while let Some(next) = serial.first_entry().filter(|it| it.key().epoch == epoch) {
                 match next.remove() {
-                    (id, _, Answer::Aborted { code: "set_aside", .. }) if vices.is_fatal(id) => {}
-                    (id, _, answer) if vices.is_fatal(id) => {
+                    (id, _, Answer::Aborted { code: "set_aside", .. })
+                        if bad_calls.is_fatal(id) => {}
+                    (id, _, answer) if bad_calls.is_fatal(id) => {
                         return Err(format!("{id} cannot finish, yet got {answer:?}"));
                     }
                     (id, call, answer) => oracle.check(id, call.borrow(), *stamp, &answer)?,

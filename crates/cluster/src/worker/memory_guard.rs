@@ -8,13 +8,13 @@
 //! limit, the worker first drops every value that is not in use, and then has every worker refuse
 //! new calls. If memory still grows, as it does when a view gives it more rows than it can hold, it
 //! gives up its loads. The view cannot start then, and the worker says that it is
-//! [cramped](crate::Activity::Cramped) until more workers join, or a later attempt fits.
+//! [cramped](crate::Activity::OutOfMemory) until more workers join, or a later attempt fits.
 
 use std::time::Duration;
 
 use epochwright_engine::Partition;
 
-use super::checkpoint::holdings::Holdings;
+use super::checkpoint::owned_partitions::OwnedPartitions;
 use super::recovery::preload::Preloads;
 use super::{Context, Effect, Observation, Phase, Wake};
 
@@ -35,12 +35,12 @@ pub enum Pressure {
 }
 
 #[derive(Default)]
-pub(super) struct Room {
+pub(super) struct MemoryGuard {
     /// Giving up a load frees memory, which is no reason to think that the load would now fit.
     loads_paused_until: Option<Duration>,
 }
 
-impl Room {
+impl MemoryGuard {
     pub(super) fn allows_preloads(&self) -> bool {
         self.loads_paused_until.is_none()
     }
@@ -49,18 +49,18 @@ impl Room {
         &mut self,
         cx: &mut Context,
         phase: &Phase,
-        holdings: &mut Holdings,
+        owned_partitions: &mut OwnedPartitions,
         preloads: &mut Preloads,
     ) -> Wake {
         let now = cx.now.elapsed;
         if cx.pressure >= Pressure::Short {
-            cx.trails.make_room();
+            cx.redo_logs.make_room();
         }
         if cx.pressure == Pressure::Full {
             preloads.abandon(cx);
-            if holdings.cancel_loads(cx) {
+            if owned_partitions.cancel_loads(cx) {
                 tracing::warn!(
-                    partitions = holdings.lacking(),
+                    partitions = owned_partitions.lacking(),
                     "no room for this view's partitions, so nothing can commit; \
                      add workers, or give them more memory"
                 );
@@ -69,7 +69,7 @@ impl Room {
         } else if self.loads_paused_until.take_if(|until| *until <= now).is_some()
             && matches!(phase, Phase::Loading(_))
         {
-            holdings.ask_for_lacking(cx);
+            owned_partitions.ask_for_lacking(cx);
         }
         self.loads_paused_until
     }

@@ -13,18 +13,18 @@ use bytes::Bytes;
 use epochwright_engine::{Epoch, EpochReport, Stamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::agenda::Agenda;
-use super::intake::Logged;
-use crate::worker::recovery::prospect::Handover;
-use crate::worker::{Context, Effect, Horizon, Wake};
+use super::input_reader::Logged;
+use super::status::EpochStatus;
+use crate::worker::recovery::planned_view::Handover;
+use crate::worker::{Context, Effect, TrimPoint, Wake};
 use crate::{Checkpoint, ControlRecord, Cut, Intent, ViewNumber};
 
-pub(crate) struct Scribe {
+pub(crate) struct CutWriter {
     view: ViewNumber,
     previous: u128,
     ends: Vec<u64>,
     time: u64,
-    most_epochs: u32,
+    max_epochs: u32,
     drafts: VecDeque<Draft>,
     /// The last epoch whose cut was complete, and the reports for later ones by epoch and shard.
     completed: Epoch,
@@ -34,7 +34,7 @@ pub(crate) struct Scribe {
     attempt: u32,
     retry_at: Option<Duration>,
     /// What to retire next, and when. The delay spares readers that are a little behind.
-    retiring: Option<(Horizon, Duration)>,
+    next_trim: Option<(TrimPoint, Duration)>,
     /// Preloads follow every checkpoint from the one that was newest when they began, so the store
     /// is cleaned only up to this one, until then. They need nothing of the logs.
     spared: Option<(Checkpoint, Duration)>,
@@ -50,7 +50,7 @@ struct Draft {
     handover: Option<Handover>,
 }
 
-impl Scribe {
+impl CutWriter {
     /// Carries on from the end of the control log.
     pub(crate) fn new(cx: &Context) -> Self {
         let last = cx.history.last_cut();
@@ -59,14 +59,14 @@ impl Scribe {
             previous: cx.history.last_hash(),
             ends: last.map_or_else(|| vec![0; cx.identity.shards.into()], |cut| cut.ends.clone()),
             time: last.map_or(0, |cut| cut.stamp.time),
-            most_epochs: 0,
+            max_epochs: 0,
             drafts: VecDeque::new(),
             completed: last.map_or(0, |cut| cut.epoch),
             reports: BTreeMap::new(),
             unconfirmed: VecDeque::new(),
             attempt: 0,
             retry_at: None,
-            retiring: None,
+            next_trim: None,
             spared: None,
             has_given_up: false,
         }
@@ -82,14 +82,14 @@ impl Scribe {
         &mut self,
         cx: &Context,
         epoch: Epoch,
-        agenda: &Agenda,
+        status: &EpochStatus,
         report: &EpochReport,
         checkpoint: Option<Checkpoint>,
-        resting: bool,
+        quiesced: bool,
     ) {
         self.time = report.stamp.time;
-        self.most_epochs = self.most_epochs.max(report.most_epochs);
-        let legacy = || cx.history.log().legacy(epoch).taken_by(cx.engine.application());
+        self.max_epochs = self.max_epochs.max(report.max_epochs);
+        let metadata = || cx.history.log().metadata(epoch).taken_by(cx.engine.application());
         let cut = Cut {
             view: self.view,
             epoch,
@@ -100,13 +100,13 @@ impl Scribe {
             plan: report.plan.clone(),
             digest: report.digest,
             application: cx.application,
-            most_epochs: self.most_epochs,
-            busy_permille: agenda.busy_permille,
-            resting,
-            legacy: checkpoint.as_ref().map(|_| legacy()).unwrap_or_default(),
+            max_epochs: self.max_epochs,
+            busy_permille: status.busy_permille,
+            quiesced,
+            metadata: checkpoint.as_ref().map(|_| metadata()).unwrap_or_default(),
             checkpoint,
         };
-        self.drafts.push_back(Draft { cut, shards: agenda.shards.clone(), handover: None });
+        self.drafts.push_back(Draft { cut, shards: status.shards.clone(), handover: None });
     }
 
     /// Has a view go with the newest draft. If its append fails, the next announcement is the next chance.
@@ -169,31 +169,31 @@ impl Scribe {
 
     pub(crate) fn advance(&mut self, cx: &mut Context) -> Wake {
         let now = cx.now.elapsed;
-        let counted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
-        while self.unconfirmed.pop_front_if(|(epoch, _)| *epoch <= counted).is_some() {}
+        let accepted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
+        while self.unconfirmed.pop_front_if(|(epoch, _)| *epoch <= accepted).is_some() {}
         if self.retry_at.take_if(|at| *at <= now).is_some() {
             cx.effects.extend(
                 self.unconfirmed.iter().map(|(epoch, record)| self.effect(Some(*epoch), record)),
             );
         }
-        self.retire(cx);
+        self.trim(cx);
         self.retry_at
     }
 
     /// Needs no timer of its own, since even an idle cluster has epochs.
-    fn retire(&mut self, cx: &mut Context) {
+    fn trim(&mut self, cx: &mut Context) {
         let (now, newest) = (cx.now.elapsed, cx.history.base());
-        let ripe = |(old, at): &mut (Horizon, _)| *at <= now && old.checkpoint.epoch < newest;
-        if let Some((mut horizon, _)) = self.retiring.take_if(ripe) {
-            self.spared.take_if(|(_, until)| cx.prospect.is_none() || *until <= now);
-            if cx.prospect.is_some() {
-                let first = (horizon.checkpoint, now + Intent::PATIENCE);
-                horizon.checkpoint = self.spared.get_or_insert(first).0.clone();
+        let ripe = |(old, at): &mut (TrimPoint, _)| *at <= now && old.checkpoint.epoch < newest;
+        if let Some((mut trim_point, _)) = self.next_trim.take_if(ripe) {
+            self.spared.take_if(|(_, until)| cx.planned_view.is_none() || *until <= now);
+            if cx.planned_view.is_some() {
+                let first = (trim_point.checkpoint, now + Intent::TIMEOUT);
+                trim_point.checkpoint = self.spared.get_or_insert(first).0.clone();
             }
-            cx.effects.push_back(Effect::Retire(horizon));
+            cx.effects.push_back(Effect::Trim(trim_point));
         }
-        if self.retiring.is_none() {
-            self.retiring = cx.history.horizon().map(|next| (next, now + cx.settings.retire_gap));
+        if self.next_trim.is_none() {
+            self.next_trim = cx.history.trim_point().map(|next| (next, now + cx.settings.trim_gap));
         }
     }
 

@@ -2,23 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use epochwright_engine::{Facts, WorkerIndex};
+use epochwright_engine::{StepSummary, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::exchange::{Frame, Merge};
 use crate::overload::Usage;
 
-pub type PeerFrame = Frame<StepFacts>;
+pub type PeerFrame = Frame<PeerSummary>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StepFacts {
-    pub(crate) engine: Facts,
+pub struct PeerSummary {
+    pub(crate) engine: StepSummary,
     /// Empty after the first step, and in a replay.
-    pub(crate) agenda: Agenda,
+    pub(crate) status: EpochStatus,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Agenda {
+pub(crate) struct EpochStatus {
     /// The shards that give this epoch input.
     pub(crate) shards: Vec<u16>,
     /// Each worker's wall clock, from which [the epoch's time](super::clock) follows.
@@ -32,31 +32,31 @@ pub(crate) struct Agenda {
     /// The most earlier epochs whose replies any one worker still holds.
     pub(crate) unconfirmed: u64,
     /// How many workers are under a hold, and so give no input.
-    pub(crate) held: u16,
+    pub(crate) draining: u16,
     /// The sum of the workers' meters.
     pub(crate) busy_permille: u32,
     /// Some worker holds too much unsaved state, so the next epoch takes no input.
     pub(crate) full: bool,
     /// Some worker has requests that wait for the store.
-    pub(crate) recalling: bool,
+    pub(crate) has_reply_lookups: bool,
     /// Of the epoch before.
     pub(crate) usage: Option<Box<Usage>>,
 }
 
-impl Merge for StepFacts {
+impl Merge for PeerSummary {
     fn merge(&mut self, other: &Self) {
         self.engine.merge(&other.engine);
-        let (ours, theirs) = (&mut self.agenda, &other.agenda);
+        let (ours, theirs) = (&mut self.status, &other.status);
         ours.shards.extend(&theirs.shards);
         ours.clocks.extend(&theirs.clocks);
         ours.checkpoint |= theirs.checkpoint;
         ours.applications.extend(&theirs.applications);
         ours.busy_permille += theirs.busy_permille;
         ours.unconfirmed = ours.unconfirmed.max(theirs.unconfirmed);
-        ours.held += theirs.held;
+        ours.draining += theirs.draining;
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
-        ours.recalling |= theirs.recalling;
+        ours.has_reply_lookups |= theirs.has_reply_lookups;
         if let Some(usage) = &theirs.usage {
             ours.usage.get_or_insert_default().merge(usage);
         }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochwright_engine::{Absent, Epoch, Found, Partition, PartitionId, vet, vet_values};
+use epochwright_engine::{
+    Absent, Epoch, Found, Partition, PartitionId, check_schema, check_value_schemas,
+};
 
 use crate::worker::epoch::fetches::Fetches;
 use crate::worker::epoch::membership::Membership;
@@ -11,19 +13,19 @@ use crate::worker::recovery::preload::Preloads;
 use crate::worker::{Context, Effect, Halt, Observation};
 
 #[derive(Default)]
-pub(crate) struct Holdings {
+pub(crate) struct OwnedPartitions {
     /// Every partition in the engine or in `loading` is, or can roll back to, this checkpoint.
     base: Option<Epoch>,
     loading: BTreeSet<PartitionId>,
     /// The owned partitions that the engine lacks.
     lacking: BTreeSet<PartitionId>,
     /// The owned partitions that another version stored, and this one has yet to read through.
-    unvetted: Vec<PartitionId>,
+    unchecked_partitions: Vec<PartitionId>,
     /// The large values of the partition that is being read through, which have yet to be fetched.
     unchecked: BTreeMap<Arc<[u8]>, Absent>,
 }
 
-impl Holdings {
+impl OwnedPartitions {
     pub(crate) fn is_at(&self, checkpoint: Epoch) -> bool {
         self.base == Some(checkpoint)
     }
@@ -54,7 +56,8 @@ impl Holdings {
         discard(cx, given_up);
 
         self.lacking = placement.owned_by(membership.me).collect();
-        self.unvetted = placement.owned_by(membership.me).filter(|_| cx.inherits()).collect();
+        self.unchecked_partitions =
+            placement.owned_by(membership.me).filter(|_| cx.inherits()).collect();
         self.unchecked.clear();
         for partition in cx.engine.partitions() {
             self.lacking.remove(&partition.id());
@@ -102,13 +105,17 @@ impl Holdings {
 
     /// Vets one partition, once none is lacking. Returns false if none was left. No cut is made
     /// without every member, so a version that fails here has written nothing.
-    pub(crate) fn vet_next(&mut self, cx: &Context, fetches: &mut Fetches) -> Result<bool, Halt> {
-        let Some(id) = self.unvetted.pop() else { return Ok(false) };
+    pub(crate) fn check_next_schema(
+        &mut self,
+        cx: &Context,
+        fetches: &mut Fetches,
+    ) -> Result<bool, Halt> {
+        let Some(id) = self.unchecked_partitions.pop() else { return Ok(false) };
         let partition = cx.engine.partitions().find(|partition| partition.id() == id);
         let schema = cx.history.log().schema();
         let (application, partition) =
             (cx.engine.application(), partition.expect("none is lacking"));
-        let absent = vet(application, schema, partition, || cx.progress.advance())?;
+        let absent = check_schema(application, schema, partition, || cx.progress.advance())?;
         self.unchecked = absent.iter().map(|value| (value.key.clone(), value.clone())).collect();
         fetches.want(absent);
         Ok(true)
@@ -119,7 +126,11 @@ impl Holdings {
     }
 
     /// Vets those of these values that were waiting for it.
-    pub(crate) fn vet_fetched(&mut self, cx: &Context, found: &[Found]) -> Result<(), Halt> {
+    pub(crate) fn check_fetched_schemas(
+        &mut self,
+        cx: &Context,
+        found: &[Found],
+    ) -> Result<(), Halt> {
         if self.unchecked.is_empty() {
             return Ok(());
         }
@@ -127,7 +138,7 @@ impl Holdings {
             let is_awaited = self.unchecked.get(&found.key).is_some_and(|it| it.matches(found));
             is_awaited && self.unchecked.remove(&found.key).is_some()
         });
-        Ok(vet_values(cx.engine.application(), cx.history.log().schema(), awaited)?)
+        Ok(check_value_schemas(cx.engine.application(), cx.history.log().schema(), awaited)?)
     }
 
     /// A checkpoint that this worker took has been announced.
@@ -137,7 +148,7 @@ impl Holdings {
         self.cancel_loads(cx);
         cx.effects.push_back(Effect::Observe(Observation::Checkpoint(checkpoint)));
         let total = |each: fn(&Partition) -> usize| cx.engine.partitions().map(each).sum();
-        cx.effects.push_back(Effect::Observe(Observation::Holding {
+        cx.effects.push_back(Effect::Observe(Observation::MemoryUse {
             live_bytes: total(Partition::live_bytes),
             value_bytes: total(Partition::value_bytes),
             cached_bytes: cx.engine.cached_bytes(),

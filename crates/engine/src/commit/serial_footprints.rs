@@ -1,29 +1,29 @@
-//! What this worker's deferred transactions ask of the next [division](crate::step::shares) of the serial lane.
+//! What this worker's deferred transactions ask of the next [division](crate::step::sublanes) of the serial lane.
 
 use bytes::Bytes;
 
 use super::{Attempt, policy};
 use crate::model::encoding::append;
 use crate::model::transaction::Lane;
-use crate::step::shares::Demand;
+use crate::step::sublanes::SerialFootprint;
 
 /// One worker's demands, encoded.
 #[derive(Default)]
-pub(crate) struct Demands {
+pub(crate) struct SerialFootprints {
     encoded: Vec<u8>,
     marks: Vec<u8>,
 }
 
-impl Demands {
+impl SerialFootprints {
     pub(crate) fn push(&mut self, attempt: &Attempt) {
         self.marks.clear();
-        for want in attempt.wants() {
-            let mark = (want.key.hash() as u32) << 1 | u32::from(want.may_write);
+        for copy_request in attempt.copy_requests() {
+            let mark = (copy_request.key.hash() as u32) << 1 | u32::from(copy_request.may_write);
             self.marks.extend(mark.to_le_bytes());
         }
         let order = attempt.transaction.order.deferred(Lane::Serial);
         let needs_whole_lane = policy::needs_whole_lane(&attempt.transaction);
-        append(&mut self.encoded, &Demand { order, needs_whole_lane, marks: &self.marks });
+        append(&mut self.encoded, &SerialFootprint { order, needs_whole_lane, marks: &self.marks });
     }
 
     pub(crate) fn finish(self) -> Option<Bytes> {

@@ -4,26 +4,26 @@ use bytes::Bytes;
 use epochwright_engine::{Malformed, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
-use super::epoch::intake::Logged;
+use super::epoch::input_reader::Logged;
 use crate::ViewNumber;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Note {
+pub struct PeerMessage {
     pub to: WorkerIndex,
     /// The receiver's. Another process at its address ignores the note, as it may follow another log.
     pub(super) incarnation: u64,
-    pub(super) news: News,
+    pub(super) payload: Payload,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum News {
+pub(super) enum Payload {
     /// From a hub to its crew: the control log has this record.
     Control { offset: u64, bytes: Bytes },
     /// From the readers of shards to worker 0, by way of hubs.
     Logged { view: ViewNumber, inputs: Vec<Logged> },
 }
 
-impl Note {
+impl PeerMessage {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a vector takes any write")
     }

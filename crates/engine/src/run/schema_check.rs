@@ -25,8 +25,8 @@ pub struct Unreadable {
 }
 
 /// Checks every field of a partition, from a checkpoint with this `history`. `on_row` shows progress.
-/// Returns the large values that are not in memory, which must be given to [`vet_values`].
-pub fn vet(
+/// Returns the large values that are not in memory, which must be given to [`check_value_schemas`].
+pub fn check_schema(
     application: &dyn Application,
     history: &SchemaHistory,
     partition: &Partition,
@@ -52,7 +52,7 @@ pub fn vet(
 }
 
 /// Checks large values that have been read from the store.
-pub fn vet_values<'a>(
+pub fn check_value_schemas<'a>(
     application: &dyn Application,
     history: &SchemaHistory,
     mut values: impl Iterator<Item = &'a Found>,
@@ -78,12 +78,12 @@ impl<'a> Readers<'a> {
         let is_return = history.has_run(application);
         let mut by_field = BTreeMap::new();
         for old_type in &history.types {
-            let new_type = heir("type", old_type, application.schema(), is_return);
+            let new_type = successor("type", old_type, application.schema(), is_return);
             for old in &old_type.parts {
                 for id in old.ids() {
                     let reader = new_type.clone().and_then(|new_type| {
                         let Some(Named { name, parts, .. }) = new_type else { return Ok(None) };
-                        let Some(new) = heir("field", old, parts, is_return)? else {
+                        let Some(new) = successor("field", old, parts, is_return)? else {
                             return Ok(None);
                         };
                         check_conversions(old, new, id, is_return).map(|()| Some(&name[..]))
@@ -115,14 +115,14 @@ impl<'a> Readers<'a> {
 
 /// Which of `declared` takes the data of `old`, or `None` if that is dropped. A version that has
 /// run before gets its own data back, whatever it has been called since.
-fn heir<'a, T>(
+fn successor<'a, T>(
     kind: &str,
     old: &Named<T>,
     declared: &'a [Named<T>],
     is_return: bool,
 ) -> Result<Option<&'a Named<T>>, String> {
     let Named { name, stored, .. } = old;
-    match old.heir(declared) {
+    match old.successor(declared) {
         Some(new) if new.claim == Claim::Explicit || is_return => Ok(Some(new)),
         Some(new) if new.name == *name && old.is_live() => Ok(Some(new)),
         Some(new) => Err(format!(

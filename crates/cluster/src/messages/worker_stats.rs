@@ -9,7 +9,7 @@ use crate::ViewNumber;
 
 /// Counts are since the worker's process began.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Bulletin {
+pub struct WorkerStats {
     pub uptime_seconds: f64,
     /// The time for which its engine had work.
     pub busy_seconds: f64,
@@ -66,7 +66,7 @@ pub struct Recovery {
     pub replay: Duration,
 }
 
-impl Bulletin {
+impl WorkerStats {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a vector takes any write")
     }

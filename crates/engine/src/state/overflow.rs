@@ -11,7 +11,7 @@ use crate::model::row::{LargeFields, Row};
 /// Half a cache line.
 struct Entity {
     hash: u32,
-    /// When it was last written: see [`Loose::write`].
+    /// When it was last written: see [`Overflow::write`].
     generation: u32,
     /// The key's length in two bytes, the key, and the small fields.
     bytes: Box<[u8]>,
@@ -63,13 +63,13 @@ impl LargeTotal {
     }
 }
 
-pub(super) struct Loose {
+pub(super) struct Overflow {
     table: Table<Entity>,
     small_bytes: usize,
     pub(super) large: LargeTotal,
 }
 
-impl Loose {
+impl Overflow {
     pub(super) fn new(stagger: u32) -> Self {
         Self { table: Table::new(stagger), small_bytes: 0, large: LargeTotal::default() }
     }

@@ -13,30 +13,30 @@
 use bytes::Bytes;
 use epochwright_engine::WorkerIndex;
 
-use super::note::{News, Note};
+use super::peer_message::{Payload, PeerMessage};
 use super::{Context, Effect};
 use crate::{Member, Routes};
 
 #[derive(Default)]
-pub(super) struct Relay {
+pub(super) struct ControlRelay {
     /// This hub's crew, by index and incarnation, for as long as it keeps links to them.
-    crew: Vec<(WorkerIndex, u64)>,
+    spokes: Vec<(WorkerIndex, u64)>,
     /// This worker's hub in the newest view, unless it is a hub or no member.
     hub: Option<Member>,
     /// That reader lags behind the hub, so a trim that overtakes it may have taken nothing unread.
     pub(super) reads_slowly: bool,
 }
 
-impl Relay {
+impl ControlRelay {
     /// Takes the crew whose links have just been asked for.
-    pub(super) fn serve(&mut self, crew: impl IntoIterator<Item = (WorkerIndex, u64)>) {
-        self.crew = crew.into_iter().collect();
+    pub(super) fn serve(&mut self, spokes: impl IntoIterator<Item = (WorkerIndex, u64)>) {
+        self.spokes = spokes.into_iter().collect();
     }
 
     pub(super) fn pass_on(cx: &mut Context, offset: u64, bytes: &Bytes) {
-        for &(to, incarnation) in &cx.relay.crew {
-            let news = News::Control { offset, bytes: bytes.clone() };
-            cx.effects.push_back(Effect::Tell(Note { to, incarnation, news }));
+        for &(to, incarnation) in &cx.relay.spokes {
+            let payload = Payload::Control { offset, bytes: bytes.clone() };
+            cx.effects.push_back(Effect::SendMessage(PeerMessage { to, incarnation, payload }));
         }
     }
 

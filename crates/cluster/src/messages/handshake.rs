@@ -10,18 +10,18 @@ use crate::Member;
 /// The first frame on every connection to a worker. A frame is a big-endian `u32` length, and then
 /// that many bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Greeting {
+pub enum Handshake {
     Peer(Member),
     /// The worker answers with frames of whole replies, [`TimingFrame`](crate::TimingFrame)s, and an
     /// empty frame after each [`KEEPALIVE`](Self::KEEPALIVE) of silence.
     Gateway(GatewayId),
     /// From a gateway that cannot reach the member with this incarnation. The worker greets that
     /// member in the gateway's name, answers with an empty frame, and passes on all that follows.
-    Detour(GatewayId, u64),
+    ReplyRelay(GatewayId, u64),
     /// The worker answers this frame, and each later one, with its incarnation.
     Probe,
-    /// The worker answers with one frame of [`Bulletin`](crate::Bulletin).
-    Bulletin,
+    /// The worker answers with one frame of [`WorkerStats`](crate::WorkerStats).
+    WorkerStats,
     /// From a gateway to the member with this incarnation. Its later frames are each a
     /// [`Preview`](crate::Preview), and get no answer.
     Previews(u64),
@@ -33,7 +33,7 @@ pub enum Greeting {
     SharedReads(u64),
 }
 
-impl Greeting {
+impl Handshake {
     pub const KEEPALIVE: Duration = Duration::from_millis(250);
 
     pub fn encode(&self) -> Vec<u8> {

@@ -4,14 +4,14 @@
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
 )]
-pub(crate) enum Need {
+pub(crate) enum CopyExtent {
     Row,
     /// Also each large value whose length fits in so many bits. So a copy is in proportion to what
     /// the run read, and that to its size, whatever else the entity holds.
     LargeFields(u8),
 }
 
-impl Need {
+impl CopyExtent {
     pub(crate) const ALL: Self = Self::LargeFields(u8::MAX);
 
     pub(crate) fn for_value(bytes: usize) -> Self {

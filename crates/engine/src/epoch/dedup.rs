@@ -4,7 +4,7 @@
 //! *cancelled*: it is already running at its root, so all workers are told to leave it out. These
 //! later attempts, and lookups, wait for the epoch to
 //! close, and are answered from the reply that was recorded for the ID. If that reply may have
-//! been evicted, they wait for the store instead: see [`recall`](crate::epoch::recall). A request whose
+//! been evicted, they wait for the store instead: see [`lookup`](crate::epoch::reply_lookup). A request whose
 //! ID has [expired](crate::model::expiry) is only told so.
 
 use std::ops::Range;
@@ -16,13 +16,13 @@ use serde::{Deserialize, Serialize};
 use crate::commit::Context;
 use crate::epoch::dispatch;
 use crate::epoch::dispatch::Arrival;
-use crate::epoch::recall::Recalls;
+use crate::epoch::reply_lookup::ReplyLookups;
 use crate::model::expiry;
 use crate::model::request::{ActionKind, split};
-use crate::model::transaction::{Lane, Order, Record};
-use crate::model::waiter::{Answers, MOST_WAITERS, Waiter};
+use crate::model::transaction::{DeferralHistory, Lane, Order};
+use crate::model::waiter::{Answers, MAX_WAITERS, Waiter};
 use crate::run::Runner;
-use crate::state::admitted::{Admitted, Claim};
+use crate::state::admitted::{Admitted, IdClaim};
 use crate::state::{State, WARMED_AT_ONCE, Work};
 use crate::{Answer, GatewayId, Refusal, RequestHash, Reservation};
 
@@ -30,15 +30,15 @@ use crate::{Answer, GatewayId, Refusal, RequestHash, Reservation};
 struct Running {
     hash: u64,
     bytes: Range<usize>,
-    claim: Claim,
+    claim: IdClaim,
 }
 
 /// What an epoch did with an admitted call.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Fate<'a> {
+pub(crate) enum Disposition<'a> {
     /// An encoded [`Answer`].
     Finished(#[serde(with = "serde_bytes")] &'a [u8]),
-    Deferred(Lane, Record),
+    Deferred(Lane, DeferralHistory),
     Shed,
 }
 
@@ -52,8 +52,8 @@ pub(crate) struct Requests {
 }
 
 /// What decides, in a first run, whether a call with no reply at hand is admitted.
-pub(crate) struct Door<'a> {
-    pub(crate) recalls: &'a mut Recalls,
+pub(crate) struct DedupOptions<'a> {
+    pub(crate) lookups: &'a mut ReplyLookups,
     pub(crate) mistake_one_in: u64,
     pub(crate) short_of_memory: bool,
     pub(crate) skips_repeats: bool,
@@ -72,27 +72,32 @@ impl Requests {
             let (id, call) = bytes.split_at(claim.id_length as usize);
             let hash = RequestHash::of(&context.state.secret, id);
             let checked = postcard::from_bytes(call).expect("it was encoded on admission");
-            dispatch::send_call(claim.order, hash, claim.record, checked, context);
+            dispatch::send_call(claim.order, hash, claim.history, checked, context);
             requests.push(hash.short(), id, call, claim);
         }
         requests
     }
 
-    pub(crate) fn admit(&mut self, arrivals: &[Arrival], mut door: Door, context: &mut Context) {
+    pub(crate) fn admit(
+        &mut self,
+        arrivals: &[Arrival],
+        mut options: DedupOptions,
+        context: &mut Context,
+    ) {
         self.admitted.reserve(arrivals.len());
         self.bytes.reserve(arrivals.iter().map(|arrival| arrival.request.len()).sum());
         self.by_id.reserve(arrivals.len(), |&at| self.admitted[at as usize].hash);
-        door.recalls.settle(context.runner.stamp.time, &mut self.replies);
+        options.lookups.settle(context.runner.stamp.time, &mut self.replies);
         for some in arrivals.chunks(WARMED_AT_ONCE) {
             context.state.warm_ids(some.iter().map(|arrival| arrival.hash.short()));
             for arrival in some {
-                self.take(arrival, &mut door, context);
+                self.take(arrival, &mut options, context);
             }
         }
     }
 
-    fn take(&mut self, arrival: &Arrival, door: &mut Door, context: &mut Context) {
-        let Context { state, runner, directions, tally, post, .. } = context;
+    fn take(&mut self, arrival: &Arrival, options: &mut DedupOptions, context: &mut Context) {
+        let Context { state, runner, directives, stats, outbox, .. } = context;
         let (ticket, id, kind, call) = split(arrival.request);
         let hash = arrival.hash.short();
         let (order, partition) = (Order::new(arrival.slot), state.partition(hash));
@@ -100,9 +105,9 @@ impl Requests {
         let gateway = GatewayId(u64::from_le_bytes(arrival.gateway));
         let waiter = Waiter { gateway, ticket, fingerprint };
 
-        let (replay, runs) = (directions.is_replay(), kind == ActionKind::Run);
+        let (replay, runs) = (directives.is_replay(), kind == ActionKind::Run);
         // In a replay the plan has cancelled it already.
-        let mut cancel = || post.facts.cancelled.extend((runs && !replay).then_some(order));
+        let mut cancel = || outbox.summary.cancelled.extend((runs && !replay).then_some(order));
 
         if expiry::has_expired(id, runner.stamp.time) {
             self.replies.send(waiter, &Answer::IdExpired);
@@ -114,39 +119,40 @@ impl Requests {
                 Refusal::Quarantined => Answer::Quarantined,
                 Refusal::Overloaded(flow) => Answer::Overloaded(flow),
             };
-            tally.shed += u64::from(refusal != Refusal::SendAgain);
+            stats.shed += u64::from(refusal != Refusal::SendAgain);
             self.replies.send(waiter, &answer);
             return cancel();
         }
-        if door.skips_repeats && (!runs || directions.drops(order)) {
+        if options.skips_repeats && (!runs || directives.drops(order)) {
             return;
         }
         if let Some(&at) = self.by_id.find(hash, |&at| self.id(at) == id) {
-            tally.duplicates += u64::from(call.is_some());
+            stats.duplicates += u64::from(call.is_some());
             self.admitted[at as usize].claim.waiters.push(waiter);
             return cancel();
         }
         let maybe_answered = partition.may_have_answered(hash, id);
         let maybe_old = maybe_answered && partition.old_ids() > 0
-            || hash.checked_rem(door.mistake_one_in) == Some(0);
+            || hash.checked_rem(options.mistake_one_in) == Some(0);
         if maybe_answered && let Some(reply) = partition.reply(hash, id) {
-            tally.duplicates += u64::from(call.is_some());
+            stats.duplicates += u64::from(call.is_some());
             self.replies.repeat(waiter, id, reply);
-        } else if replay && if runs { directions.drops(order) } else { maybe_old } {
+        } else if replay && if runs { directives.drops(order) } else { maybe_old } {
             // A replay waits for nothing. If the gateway still wants an answer, it asks again.
-        } else if !replay && maybe_old && !door.recalls.is_cleared(id) {
-            tally.recalled += 1;
-            door.recalls.ask(partition.id(), id, waiter, &mut self.replies);
+        } else if !replay && maybe_old && !options.lookups.is_cleared(id) {
+            stats.cold_lookups += 1;
+            options.lookups.ask(partition.id(), id, waiter, &mut self.replies);
         } else if !runs {
             self.replies.send(waiter, &Answer::NotFound);
-        } else if !replay && door.short_of_memory {
-            tally.shed += 1;
+        } else if !replay && options.short_of_memory {
+            stats.shed += 1;
             self.replies.send(waiter, &Answer::ShortOfMemory);
         } else {
-            door.recalls.end_clearance(id);
-            let (id_length, record) = (id.len() as u32, Record::default());
+            options.lookups.end_clearance(id);
+            let (id_length, history) = (id.len() as u32, DeferralHistory::default());
             let fingerprint = fingerprint.expect("it is not a lookup");
-            let claim = Claim { order, id_length, fingerprint, waiters: [waiter].into(), record };
+            let claim =
+                IdClaim { order, id_length, fingerprint, waiters: [waiter].into(), history };
             return self.push(hash, id, call.unwrap_or_default(), claim);
         }
         cancel();
@@ -158,7 +164,7 @@ impl Requests {
     }
 
     #[inline]
-    fn push(&mut self, hash: u64, id: &[u8], call: &[u8], claim: Claim) {
+    fn push(&mut self, hash: u64, id: &[u8], call: &[u8], claim: IdClaim) {
         let (index, start) = (self.admitted.len() as u32, self.bytes.len());
         self.bytes.extend_from_slice(id);
         self.bytes.extend_from_slice(call);
@@ -169,16 +175,19 @@ impl Requests {
     /// Records the final replies, keeps the deferred calls, and returns what to tell each gateway.
     pub(crate) fn close(
         mut self,
-        mut fates: Vec<(Order, Fate)>,
+        mut dispositions: Vec<(Order, Disposition)>,
         runner: &Runner,
         state: &mut State,
     ) -> Vec<(GatewayId, Bytes)> {
-        fates.sort_by_key(|(order, _)| *order);
+        dispositions.sort_by_key(|(order, _)| *order);
         let expected = self.admitted.iter().map(|admitted| admitted.claim.order);
-        assert!(fates.iter().map(|(order, _)| *order).eq(expected), "each call has one fate");
+        assert!(
+            dispositions.iter().map(|(order, _)| *order).eq(expected),
+            "each call has one fate"
+        );
 
         let (mut reply, mut rest) = (Vec::new(), self.admitted.into_iter());
-        for (index, (_, fate)) in fates.into_iter().enumerate() {
+        for (index, (_, disposition)) in dispositions.into_iter().enumerate() {
             if index.is_multiple_of(WARMED_AT_ONCE) {
                 state.warm_replies(rest.as_slice().iter().take(WARMED_AT_ONCE).map(|it| it.hash));
             }
@@ -188,8 +197,8 @@ impl Requests {
             state.charge(hash, Work::Request);
             let partition = state.partition_mut(hash);
             let has_expired = expiry::has_expired(id, runner.stamp.time);
-            match fate {
-                Fate::Finished(answer) => {
+            match disposition {
+                Disposition::Finished(answer) => {
                     runner.monitor.finished(id, call, answer);
                     reply.clear();
                     reply.extend_from_slice(&admitted.fingerprint);
@@ -202,27 +211,27 @@ impl Requests {
                         others.iter().for_each(|it| self.replies.repeat(*it, id, &reply));
                     }
                 }
-                Fate::Shed | Fate::Deferred(..) if has_expired => {
+                Disposition::Shed | Disposition::Deferred(..) if has_expired => {
                     for waiter in admitted.waiters {
                         self.replies.send(waiter, &Answer::IdExpired);
                     }
                 }
-                Fate::Shed => {
+                Disposition::Shed => {
                     for waiter in admitted.waiters {
                         let answer =
                             waiter.fingerprint.map_or(Answer::Unfinished, |_| Answer::Shed);
                         self.replies.send(waiter, &answer);
                     }
                 }
-                Fate::Deferred(lane, record) => {
-                    (admitted.order, admitted.record) = (admitted.order.deferred(lane), record);
+                Disposition::Deferred(lane, history) => {
+                    (admitted.order, admitted.history) = (admitted.order.deferred(lane), history);
                     for lookup in admitted.waiters.iter().filter(|w| w.fingerprint.is_none()) {
                         self.replies.send(*lookup, &Answer::Unfinished);
                     }
                     admitted.waiters.retain(|waiter| waiter.fingerprint.is_some());
-                    admitted.waiters.truncate(MOST_WAITERS);
+                    admitted.waiters.truncate(MAX_WAITERS);
                     let bytes = self.bytes[bytes].to_vec();
-                    partition.carried.push(Admitted { claim: admitted, bytes });
+                    partition.deferred.push(Admitted { claim: admitted, bytes });
                 }
             }
         }

@@ -17,13 +17,13 @@ struct Entry {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Roll {
+pub(super) struct HeartbeatTable {
     now: Duration,
     /// By incarnation.
     entries: BTreeMap<u64, Entry>,
 }
 
-impl Roll {
+impl HeartbeatTable {
     pub(super) fn hear(&mut self, now: Duration, heartbeat: Heartbeat) {
         self.now = now;
         let old = self.entries.get(&heartbeat.member.incarnation);
@@ -57,13 +57,15 @@ impl Roll {
         self.entries.values().filter(is_present).map(|entry| &entry.heartbeat)
     }
 
-    pub(super) fn standing<'a>(&'a self, view: Option<&'a View>) -> Standing<'a> {
+    pub(super) fn health<'a>(&'a self, view: Option<&'a View>) -> ClusterHealth<'a> {
         let number = view.map_or(0, |view| view.number);
         let members = view.map_or(&[][..], |view| &view.members);
         let (heard, mut spares): (Vec<_>, Vec<_>) =
             self.present().partition(|worker| members.contains(&worker.member));
         spares.retain(|spare| {
-            spare.condition.view == number && spare.vitals.reaches_log && spare.vitals.reaches_store
+            spare.condition.view == number
+                && spare.self_check.reaches_log
+                && spare.self_check.reaches_store
         });
         // Of two processes with one name, the younger is the one that the operator meant.
         spares.sort_by_key(|spare| (&spare.member.name, spare.beat));
@@ -72,13 +74,13 @@ impl Roll {
         for (prober, report) in heard.iter().flat_map(|it| it.peers.iter().map(move |r| (it, r))) {
             reports.entry(report.incarnation).or_default().push((&prober.member, report));
         }
-        Standing { roll: self, number, members, heard, spares, reports }
+        ClusterHealth { heartbeats: self, number, members, heard, spares, reports }
     }
 }
 
 /// The roll, held against the present view.
-pub(super) struct Standing<'a> {
-    roll: &'a Roll,
+pub(super) struct ClusterHealth<'a> {
+    heartbeats: &'a HeartbeatTable,
     pub(super) number: ViewNumber,
     pub(super) members: &'a [Member],
     /// From the members that can be heard. Only their reports count.
@@ -89,7 +91,7 @@ pub(super) struct Standing<'a> {
     reports: BTreeMap<u64, Vec<(&'a Member, &'a ProbeReport)>>,
 }
 
-impl<'a> Standing<'a> {
+impl<'a> ClusterHealth<'a> {
     pub(super) fn member(&self, incarnation: u64) -> Option<&'a Member> {
         self.members.iter().find(|member| member.incarnation == incarnation)
     }
@@ -114,7 +116,7 @@ impl<'a> Standing<'a> {
     }
 
     pub(super) fn unheard_for(&self, member: &Member) -> Duration {
-        self.entry(member).map_or(Duration::MAX, |entry| self.roll.now - entry.heard)
+        self.entry(member).map_or(Duration::MAX, |entry| self.heartbeats.now - entry.heard)
     }
 
     /// `None` unless it was running, and so not recovering, when it was last heard.
@@ -124,7 +126,7 @@ impl<'a> Standing<'a> {
     }
 
     pub(super) fn was_heard_after(&self, incarnation: u64, time: Duration) -> bool {
-        self.roll.entries.get(&incarnation).is_some_and(|entry| entry.heard > time)
+        self.heartbeats.entries.get(&incarnation).is_some_and(|entry| entry.heard > time)
     }
 
     pub(super) fn progressed(&self, member: &Member) -> Duration {
@@ -142,6 +144,6 @@ impl<'a> Standing<'a> {
     }
 
     fn entry(&self, member: &Member) -> Option<&Entry> {
-        self.roll.entries.get(&member.incarnation)
+        self.heartbeats.entries.get(&member.incarnation)
     }
 }

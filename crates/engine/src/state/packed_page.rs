@@ -8,10 +8,10 @@ use crate::Secret;
 use crate::model::prefetch::prefetch;
 
 /// Only keys that were chosen to collide can fill a shelf so far.
-const MOST_BYTES: usize = 4 << 20;
+const MAX_BYTES: usize = 4 << 20;
 /// Removed records are at most this share of the others.
 const DEAD_DIVISOR: usize = 8;
-const LEAST_SLOTS: usize = 16;
+const MIN_SLOTS: usize = 16;
 
 /// The highest eight bits of an entity's hash, and its place counted from 1.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,23 +45,23 @@ impl Slot {
     }
 }
 
-pub(super) struct Shelf {
+pub(super) struct PackedPage {
     /// Probed linearly, and at most four fifths taken.
     slots: Box<[Slot]>,
     taken: usize,
     records: Records,
 }
 
-impl Default for Shelf {
+impl Default for PackedPage {
     fn default() -> Self {
         Self::new(Records::default(), [])
     }
 }
 
-impl Shelf {
+impl PackedPage {
     /// The records' keys are all different, and `hashes` are theirs, in order.
     pub(super) fn new(records: Records, hashes: impl IntoIterator<Item = u64>) -> Self {
-        let mut slots: Box<_> = vec![Slot::EMPTY; LEAST_SLOTS + records.count() * 7 / 4].into();
+        let mut slots: Box<_> = vec![Slot::EMPTY; MIN_SLOTS + records.count() * 7 / 4].into();
         let mut hashes = hashes.into_iter();
         records.iter().for_each(|(place, _)| {
             let hash = hashes.next().expect("a hash for each record");
@@ -72,7 +72,7 @@ impl Shelf {
     }
 
     pub(super) fn has_room(records: &Records) -> bool {
-        records.live_bytes() < MOST_BYTES
+        records.live_bytes() < MAX_BYTES
     }
 
     pub(super) fn records(&self) -> &Records {
@@ -160,7 +160,7 @@ impl Shelf {
             self.close_gaps();
         }
         // An index that removals have left mostly empty is made again too.
-        let is_sparse = has_gaps && self.slots.len() > LEAST_SLOTS + 2 * self.records.count();
+        let is_sparse = has_gaps && self.slots.len() > MIN_SLOTS + 2 * self.records.count();
         if self.taken * 5 <= self.slots.len() * 4 && !is_sparse {
             return;
         }

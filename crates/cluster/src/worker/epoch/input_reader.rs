@@ -40,7 +40,7 @@ pub(crate) struct Logged {
 }
 
 #[derive(Default)]
-pub(crate) struct Intake {
+pub(crate) struct InputReader {
     shards: Vec<Shard>,
     /// This worker's part of the running epoch, or of the last.
     pub(crate) usage: Usage,
@@ -56,7 +56,7 @@ pub(crate) fn shards_of(view: &View, me: WorkerIndex, offsets: &[u64]) -> Vec<(u
     all.filter(|(shard, _)| shard_reader(*shard, offsets.len(), view.members.len()) == me).collect()
 }
 
-impl Intake {
+impl InputReader {
     /// Starts reading at `from`, which has an offset for every shard.
     pub(crate) fn open(cx: &mut Context, view: &View, me: WorkerIndex, from: &[u64]) -> Self {
         let mut shards = Vec::new();
@@ -133,8 +133,8 @@ impl Intake {
 
     /// What worker 0 should be told now, which is nothing or all that it may lack.
     pub(crate) fn report(&mut self, cx: &mut Context) -> Vec<Logged> {
-        let (now, counted) = (cx.now.elapsed, cx.history.last_cut().map_or(0, |cut| cut.epoch));
-        self.reports.retain(|logged| logged.epoch > counted);
+        let (now, accepted) = (cx.now.elapsed, cx.history.last_cut().map_or(0, |cut| cut.epoch));
+        self.reports.retain(|logged| logged.epoch > accepted);
         let known = self.reports.len();
         for shard in &mut self.shards {
             self.reports.extend(std::iter::from_fn(|| shard.next_logged(cx)));

@@ -6,28 +6,28 @@ use std::time::Duration;
 use crate::Activity;
 
 /// For a coordinator to plan its release, or to repeat the plan.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// No such plan is made during a recovery.
-const PATIENCE_IN_RECOVERY: Duration = Duration::from_secs(30);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub(crate) struct Departure {
-    hoped: Duration,
+pub(crate) struct Shutdown {
+    requested_at: Duration,
     recovered: Duration,
 }
 
-impl Departure {
+impl Shutdown {
     /// Also for each intent that would release it.
-    pub(crate) fn hoping(now: Duration) -> Self {
-        Self { hoped: now, recovered: now }
+    pub(crate) fn requested(now: Duration) -> Self {
+        Self { requested_at: now, recovered: now }
     }
 
     /// When to stop.
     pub(crate) fn due(&mut self, now: Duration, activity: Activity) -> Duration {
         match activity {
-            Activity::Spare | Activity::Cramped | Activity::Stranded => return now,
+            Activity::Spare | Activity::OutOfMemory | Activity::NeedsView => return now,
             Activity::Loading | Activity::Replaying => self.recovered = now,
             Activity::Running => {}
         }
-        (self.recovered + PATIENCE).min(self.hoped + PATIENCE_IN_RECOVERY)
+        (self.recovered + TIMEOUT).min(self.requested_at + RECOVERY_TIMEOUT)
     }
 }

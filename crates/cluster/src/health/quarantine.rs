@@ -1,0 +1,235 @@
+//! The cases against calls that hung or killed a worker.
+//!
+//! A first accusation proves nothing: the call may have run on guessed state, or on a sick machine.
+//! It only sends the call to trial, where it runs alone, on validated state, on another worker. The
+//! call is set aside if that worker sees it offend too. A worker that was killed cannot tell by
+//! whom, so it takes several such trials.
+//!
+//! Each accusation and each trial stops the cluster. So with several cases, a view begins with a
+//! *respite*, in which nobody is tried. In a *storm* more bad calls are probably waiting in the input,
+//! so during the respite the functions of the accused are *doubted*: their calls get `retry`, but
+//! for a random share that doubles again and again. That blames nobody, and whatever the number of
+//! bad calls, others commit before the next one runs.
+//!
+//! A worker that dies outside application code can accuse no call. That is left to the docket's
+//! [`Strikes`], which start a storm too if they do not help.
+//!
+//! The docket is a function of the control log, and a view's rulings are those of the docket when
+//! the view counted, so its members agree on them without talking. No answer depends on a ruling
+//! being kept: what an epoch did with it is in that epoch's plan, and a lost one is made again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use epochwright_engine::{
+    CoolDown, Epoch, FunctionId, QuarantineDecision, RequestHash, WorkerIndex,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::health::strikes::{ScreenedBatches, Strikes};
+use crate::{View, ViewNumber};
+
+/// How long a case stays open after its last accusation. Few epochs pass while a call holds the
+/// cluster up, so this need only outlast the epochs that a rollback takes back.
+const SUSPECT_EPOCHS: Epoch = 4096;
+/// Each is about as long as the stop that it follows.
+const COOL_DOWN: Duration = Duration::from_millis(250);
+const COOL_DOWN_AFTER_HANG: Duration = Duration::from_secs(2);
+/// A respite ends early after this many, which do not count against the cases that wait for a trial.
+const COOL_DOWN_EPOCHS: Epoch = 1024;
+/// This many incidents make a storm. If they are in as many functions, every function is doubted.
+const BREAKER_INCIDENTS: usize = 3;
+/// A storm lasts until a trial, or until this many epochs have brought no accusation.
+const BREAKER_EPOCHS: Epoch = 512;
+/// At first, one call in two to the power of this is let through.
+const MAX_SHED_EXPONENT: f64 = 20.0;
+const KILLS_TO_SET_ASIDE: u8 = 3;
+/// More than the lines of a batch, and few enough for a cut.
+const MAX_SUSPECTS: usize = 16_384;
+const MAX_SET_ASIDE: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CrashKind {
+    /// It ran or slept past the limit.
+    Hung,
+    /// It took more memory than the limit.
+    OverMemoryLimit,
+    /// It faulted, aborted or called `exit`.
+    Crashed,
+    /// The process vanished while it ran, which may have been anyone's doing.
+    Killed,
+}
+
+/// One worker's word on how it ended. Anyone may append it, any number of times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrashReport {
+    pub request: RequestHash,
+    pub function: Option<FunctionId>,
+    pub crash_kind: CrashKind,
+    pub is_isolated_retry: bool,
+    /// The worker's name, and the view that it was in.
+    pub worker: String,
+    pub view: ViewNumber,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quarantine {
+    suspects: BTreeMap<RequestHash, Suspect>,
+    /// The closed cases that were proven, oldest first. A repeat starts to run before its ID is
+    /// checked, so without a ruling each would kill a worker again.
+    set_aside: Vec<RequestHash>,
+    /// Both are of the last accusation.
+    breaker_until: Epoch,
+    was_hang: bool,
+    pub(crate) strikes: Strikes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Suspect {
+    /// Of the last accusation. Each view can bring one, so a repeat adds no weight.
+    reporter: String,
+    view: ViewNumber,
+    function: Option<FunctionId>,
+    was_killed: bool,
+    isolated_kills: u8,
+    is_confirmed: bool,
+    expires: Epoch,
+}
+
+/// One view's rulings.
+#[derive(Clone, Debug, Default)]
+pub struct QuarantineDecisions {
+    view: ViewNumber,
+    /// The last one before the view.
+    epoch: Epoch,
+    /// Each with its last epoch.
+    all: Vec<(RequestHash, QuarantineDecision, Epoch)>,
+    cool_down: Duration,
+    shed_functions: Vec<Option<FunctionId>>,
+}
+
+impl Quarantine {
+    /// Says whether the accusation counts. `epoch` is that of the last cut.
+    pub(crate) fn accept(&mut self, crash_report: &CrashReport, epoch: Epoch) -> bool {
+        let CrashReport { request, function, crash_kind, is_isolated_retry, worker, view } =
+            crash_report;
+        let earlier = self.suspects.get(request).map(|suspect| suspect.view);
+        if earlier.map_or(self.suspects.len() >= MAX_SUSPECTS, |earlier| earlier >= *view) {
+            return false;
+        }
+        let suspect = self.suspects.entry(*request).or_default();
+        if *is_isolated_retry && earlier.is_some() && !suspect.is_confirmed {
+            suspect.isolated_kills += u8::from(*crash_kind == CrashKind::Killed);
+            suspect.is_confirmed =
+                *crash_kind != CrashKind::Killed || suspect.isolated_kills == KILLS_TO_SET_ASIDE;
+        }
+        (suspect.reporter, suspect.view, suspect.expires) =
+            (worker.clone(), *view, epoch + SUSPECT_EPOCHS);
+        (suspect.function, suspect.was_killed) = (*function, *crash_kind == CrashKind::Killed);
+        for waiting in self.suspects.values_mut().filter(|suspect| !suspect.is_confirmed) {
+            waiting.expires = (waiting.expires + COOL_DOWN_EPOCHS).min(epoch + SUSPECT_EPOCHS);
+        }
+        self.breaker_until = if *is_isolated_retry { 0 } else { epoch + BREAKER_EPOCHS };
+        self.was_hang = *crash_kind == CrashKind::Hung;
+        self.strikes.explain(crash_report);
+        true
+    }
+
+    /// Strikes the requests of the attempts that are still open, unless a call is known to have
+    /// ended the view, or the next one only adds members.
+    pub(crate) fn end_view(&mut self, ended: &View, next: &View, open: ScreenedBatches) {
+        let is_of_view = |suspect: &Suspect| suspect.view == ended.number;
+        let is_certain = |suspect: &Suspect| !suspect.was_killed || suspect.isolated_kills > 0;
+        let is_explained =
+            self.suspects.values().any(|suspect| is_of_view(suspect) && is_certain(suspect))
+                || next.members.len() > ended.members.len()
+                    && ended.members.iter().all(|member| next.members.contains(member));
+        let requests =
+            open.values().flat_map(|it| it.requests.iter().map(|id| (*id, it.requests.len())));
+        let suspects = requests.filter(|(id, _)| !self.suspects.get(id).is_some_and(is_of_view));
+        self.strikes.end_view(ended.number, (!is_explained).then(|| suspects.collect()));
+    }
+
+    /// The cases that are still open at `epoch`.
+    pub(crate) fn open_at(&self, epoch: Epoch) -> Self {
+        let mut open = self.clone();
+        let closed = open.suspects.extract_if(.., |_, suspect| epoch > suspect.expires);
+        open.set_aside.extend(closed.filter(|(_, suspect)| suspect.is_confirmed).map(|(id, _)| id));
+        open.set_aside.drain(..open.set_aside.len().saturating_sub(MAX_SET_ASIDE));
+        open.strikes.expire();
+        open
+    }
+
+    /// For a view that follows the cut of `epoch`.
+    pub(crate) fn decisions(&self, view: &View, epoch: Epoch) -> QuarantineDecisions {
+        let decision = |suspect: &Suspect| {
+            // The last worker runs the serial lane anyway.
+            let other = view.members.iter().rposition(|member| member.name != suspect.reporter);
+            let isolated_retry =
+                QuarantineDecision::IsolatedRetry(other.unwrap_or(0) as WorkerIndex);
+            if suspect.is_confirmed { QuarantineDecision::SetAside } else { isolated_retry }
+        };
+        let expires =
+            |suspect: &Suspect| if suspect.is_confirmed { Epoch::MAX } else { suspect.expires };
+        let open =
+            self.suspects.iter().map(|(id, suspect)| (*id, decision(suspect), expires(suspect)));
+        let closed =
+            self.set_aside.iter().map(|id| (*id, QuarantineDecision::SetAside, Epoch::MAX));
+        let all = open.chain(closed).collect();
+        let cool_down = match self.suspects.len() {
+            ..=1 if self.strikes.sheds() => COOL_DOWN,
+            ..=1 => Duration::ZERO,
+            _ if self.was_hang => COOL_DOWN_AFTER_HANG,
+            _ => COOL_DOWN,
+        };
+        let is_breaker_open = self.incidents() >= BREAKER_INCIDENTS && epoch < self.breaker_until;
+        let shed_functions = match is_breaker_open {
+            true => self.suspect_functions(),
+            false if self.strikes.sheds() => vec![None],
+            false => Vec::new(),
+        };
+        QuarantineDecisions { view: view.number, epoch, all, cool_down, shed_functions }
+    }
+
+    /// Workers that were killed in one view were probably killed together, and by none of their calls.
+    fn incidents(&self) -> usize {
+        let incident =
+            |(id, suspect): (_, &Suspect)| (suspect.view, (!suspect.was_killed).then_some(id));
+        BTreeSet::from_iter(self.suspects.iter().map(incident)).len()
+    }
+
+    fn suspect_functions(&self) -> Vec<Option<FunctionId>> {
+        let functions = BTreeSet::from_iter(self.suspects.values().map(|suspect| suspect.function));
+        if functions.len() >= BREAKER_INCIDENTS { vec![None] } else { Vec::from_iter(functions) }
+    }
+}
+
+impl QuarantineDecisions {
+    pub fn in_force(&self, epoch: Epoch) -> Vec<(RequestHash, QuarantineDecision)> {
+        let current = self.all.iter().filter(|(.., expires)| epoch <= *expires);
+        current.map(|&(request, decision, _)| (request, decision)).collect()
+    }
+
+    pub fn has_isolated_retries(&self) -> bool {
+        self.all
+            .iter()
+            .any(|(_, decision, _)| matches!(decision, QuarantineDecision::IsolatedRetry(_)))
+    }
+
+    /// For a worker that has been running new epochs in this view for so long.
+    pub fn cool_down(&self, epoch: Epoch, running_for: Duration) -> CoolDown {
+        let epochs = epoch - self.epoch;
+        if running_for >= self.cool_down || epochs >= COOL_DOWN_EPOCHS {
+            return CoolDown::default();
+        }
+        let by_time = running_for.div_duration_f64(self.cool_down);
+        let passed = by_time.max(epochs as f64 / COOL_DOWN_EPOCHS as f64);
+        let shed_exponent = (MAX_SHED_EXPONENT * (1.0 - passed)) as u32;
+        CoolDown {
+            postpones_retries: true,
+            shed_functions: self.shed_functions.clone(),
+            shed_exponent,
+            seed: self.view,
+        }
+    }
+}
