@@ -328,7 +328,7 @@ const DETECTION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "stalls do not lengthen timeouts",
-        edits: &[("cluster/src/coordinator/suspicion.rs", ".max(TUNING.noise_factor * self.noise)", "")],
+        edits: &[("cluster/src/coordinator/suspicion.rs", ".max(TUNING.detection.noise_factor * self.noise)", "")],
     },
     Mutant {
         bug: "false alarms do not lengthen timeouts",

@@ -15,6 +15,7 @@ mod exchange;
 mod health;
 mod messages;
 pub mod overload;
+mod tuning;
 pub mod worker;
 
 pub use control::drain::{Drain, version_hash};
@@ -27,9 +28,9 @@ pub use health::heartbeat::{Activity, Condition, Heartbeat, Load, ProbeReport, S
 pub use health::liveness::{Liveness, ProgressCounter, Tick};
 pub use health::quarantine::{CrashKind, CrashReport, Quarantine, QuarantineDecisions};
 pub use health::strikes::ScreenedBatch;
-pub use health::tuning::{Service, TUNING, Tuning};
 pub use messages::handshake::Handshake;
 pub use messages::preview::{Preview, shard_reader};
 pub use messages::read_batch::ReadBatch;
 pub use messages::timing::{EpochTimes, Timing, TimingFrame};
 pub use messages::worker_stats::{ClosedSteps, HotEntity, Recovery, WorkerStats};
+pub use tuning::{Service, TUNING, Tuning};

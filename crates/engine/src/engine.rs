@@ -16,14 +16,12 @@ use crate::state::State;
 use crate::step::directives::Directives;
 use crate::step::outbox::OutboxBuilder;
 use crate::step::sublanes::Sublanes;
+use crate::tuning::TUNING;
 use crate::{
     Absent, Application, Batch, Call, Changes, Epoch, EpochInput, EpochReport, EpochStats, Found,
     Inbox, Monitor, Outbox, Partition, PartitionId, Placement, Progress, Refusal, ReplyLookup,
     RequestHash, Reservation, Retention, Secret, StepSummary, WorkerIndex, Writes,
 };
-
-/// What an epoch evicts beyond what it has added, while replies are over their budget.
-const CATCH_UP_BYTES: usize = 32 << 10;
 
 /// One worker's partitions, and the epoch that is running on them. It is `Send`, and its thread
 /// needs a stack of [`Engine::STACK_BYTES`].
@@ -356,7 +354,8 @@ impl Engine {
     fn evict_replies(&mut self) {
         let held = self.state.reply_bytes();
         let excess = held.saturating_sub(self.retention.reply_bytes);
-        let allowance = 2 * held.saturating_sub(self.reply_bytes) + CATCH_UP_BYTES;
+        let allowance =
+            2 * held.saturating_sub(self.reply_bytes) + TUNING.replies.eviction_catch_up_bytes;
         let bytes = if self.short_of_memory { held } else { excess.min(allowance) };
         self.reply_bytes = held - self.state.evict_replies(bytes);
     }

@@ -35,6 +35,7 @@ mod step;
 pub mod testing;
 #[cfg(test)]
 mod transcripts;
+mod tuning;
 
 pub use engine::Engine;
 pub use epoch::reply_lookup::{ReplyLookup, Retention};

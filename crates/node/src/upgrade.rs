@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use epochwright_cluster::TUNING;
 use epochwright_cluster::{ControlLog, ControlRecord, Cut, Drain, version_hash};
 use epochwright_engine::{Application, Partition, check_schema};
 use epochwright_link::{Credentials, Links};
@@ -196,7 +197,7 @@ impl Cluster {
         loop {
             // If this append fails, the next one replaces it.
             drop(self.log.append(Stream::Control, ControlRecord::Drain(drain).encode().into()));
-            sleep(Drain::REPEAT).await;
+            sleep(TUNING.views.drain_interval).await;
         }
     }
 

@@ -4,8 +4,6 @@
 //! in the log, finish what they carry, and take a checkpoint. Then their cuts say that they are
 //! [resting](crate::Cut::quiesced): there is nothing left to replay but empty epochs.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,11 +13,6 @@ use xxhash_rust::xxh3::xxh3_64;
 pub struct Drain {
     /// The [`version_hash`] of the version that is to take over, and so need not wait.
     pub successor: Option<u64>,
-}
-
-impl Drain {
-    pub const REPEAT: Duration = Duration::from_millis(200);
-    pub(crate) const LAPSE: Duration = Duration::from_secs(2);
 }
 
 /// What the control log calls a version of the application.

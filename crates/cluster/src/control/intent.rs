@@ -1,7 +1,5 @@
 //! Notice of a change of view that is not urgent, so that it can be prepared.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,14 +18,6 @@ pub struct Intent {
 }
 
 impl Intent {
-    pub(crate) const REPEAT: Duration = Duration::from_secs(1);
-    pub(crate) const LAPSE: Duration = Duration::from_secs(3);
-    /// A view that adds workers comes once it has been ready for this long, however old the checkpoint.
-    /// Under overload none is ever young, and that is when more workers are needed most.
-    pub(crate) const READY_TIMEOUT: Duration = Duration::from_secs(3);
-    /// After this long the view changes, prepared or not, since clean-up cannot wait for ever.
-    pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
-
     /// What a worker calls it by, when it says that it has prepared.
     pub fn fingerprint(&self) -> u64 {
         xxh3_64(&postcard::to_stdvec(&self.view).expect("a vector takes any write"))

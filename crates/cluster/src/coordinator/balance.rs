@@ -10,22 +10,8 @@ use epochwright_engine::Placement;
 
 use super::heartbeats::ClusterHealth;
 use crate::control::placement::{Takers, next_view_by_load};
+use crate::tuning::TUNING;
 use crate::{Member, View, next_view};
-
-const SAMPLE_GAP: Duration = Duration::from_secs(1);
-/// The weight of each sample in the running averages.
-const SMOOTHING: f64 = 0.3;
-/// While every engine is busy for less of its time than this, balance gains less than the
-/// pause of a move costs.
-const BUSY: f64 = 0.75;
-/// What a partition weighs for its memory alone, next to the mean partition's load.
-const IDLE_WEIGHT: f64 = 0.05;
-
-// The heaviest share, in mean shares.
-const TOO_HEAVY: f64 = 1.2;
-const TOLERABLE: f64 = 1.1;
-/// A move must leave no more than this part of the heaviest share.
-const WORTHWHILE: f64 = 0.9;
 
 /// What a placement with the same members could do better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,14 +38,14 @@ impl Balance {
         if now < self.next_sample || !is_whole {
             return;
         }
-        self.next_sample = now + SAMPLE_GAP;
+        self.next_sample = now + TUNING.placement.sample_gap;
         let busiest = loads().map(|load| load.busy).fold(0.0, f32::max);
-        self.busiest += SMOOTHING * (f64::from(busiest) - self.busiest);
+        self.busiest += TUNING.placement.smoothing * (f64::from(busiest) - self.busiest);
         self.work.resize(view.placement.owners.len(), 0.0);
-        self.work.iter_mut().for_each(|work| *work *= 1.0 - SMOOTHING);
+        self.work.iter_mut().for_each(|work| *work *= 1.0 - TUNING.placement.smoothing);
         for &(partition, work) in loads().flat_map(|load| &load.work) {
             if let Some(average) = self.work.get_mut(partition as usize) {
-                *average += SMOOTHING * f64::from(work);
+                *average += TUNING.placement.smoothing * f64::from(work);
             }
         }
         self.imbalance = self.diagnose(view);
@@ -90,7 +76,8 @@ impl Balance {
         let [by_load, by_count] =
             [Imbalance::Load, Imbalance::Counts].map(|it| self.rebalanced(view, it));
         if !has_equal_counts(&view.placement)
-            && heaviest(&by_count, &weights) <= heaviest(&by_load, &weights).max(TOLERABLE)
+            && heaviest(&by_count, &weights)
+                <= heaviest(&by_load, &weights).max(TUNING.placement.tolerable)
         {
             return Some(Imbalance::Counts);
         }
@@ -98,7 +85,7 @@ impl Balance {
     }
 
     fn is_busy(&self) -> bool {
-        self.busiest >= BUSY && self.work.iter().any(|work| *work > 0.0)
+        self.busiest >= TUNING.placement.busy && self.work.iter().any(|work| *work > 0.0)
     }
 
     fn weights(&self, view: &View) -> Vec<f64> {
@@ -106,12 +93,13 @@ impl Balance {
             return vec![1.0; view.placement.owners.len()];
         }
         let mean = self.work.iter().sum::<f64>() / self.work.len() as f64;
-        self.work.iter().map(|work| work / mean + IDLE_WEIGHT).collect()
+        self.work.iter().map(|work| work / mean + TUNING.placement.idle_weight).collect()
     }
 }
 
 fn relieves(better: &View, worse: &View, weights: &[f64]) -> bool {
-    heaviest(worse, weights) > TOO_HEAVY.max(heaviest(better, weights) / WORTHWHILE)
+    heaviest(worse, weights)
+        > TUNING.placement.too_heavy.max(heaviest(better, weights) / TUNING.placement.worthwhile)
 }
 
 /// In mean shares.

@@ -4,28 +4,9 @@ use std::time::Duration;
 
 use super::heartbeats::ClusterHealth;
 use super::{Coordinator, Fault, Imbalance, Reason};
-use crate::health::tuning::Backoff;
+use crate::tuning::Backoff;
+use crate::tuning::TUNING;
 use crate::{Activity, Member};
-
-/// Lets failures with one cause arrive together.
-const EVICTION_DELAY: Duration = Duration::from_millis(8);
-/// The same for the workers of a fresh start.
-const START_DELAY: Duration = Duration::from_millis(30);
-/// Lets a coordinator that hears the larger side of a split act first.
-const MINORITY_DELAY: Duration = Duration::from_millis(600);
-/// A stranded worker has often just lost a peer, and the eviction will bring a new view anyway.
-const RENEWAL_DELAY: Duration = Duration::from_millis(150);
-/// Lets workers that were started or stopped together move together.
-const RESIZE_DELAY: Duration = Duration::from_millis(400);
-/// Even a prepared move has a price, so an imbalance must last.
-const REBALANCE_DELAY: Duration = Duration::from_secs(10);
-const EQUAL_COUNTS_DELAY: Duration = Duration::from_secs(20);
-/// Since the last spare arrived, if nobody said how many to expect, or it outlived the members.
-const BOOTSTRAP_DELAY: Duration = Duration::from_secs(1);
-/// For expected workers that do not come, and for a cut from members that may still be alive.
-const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(3);
-/// With no cut for this long, a member that only its peers can hear is presumed to be the cause.
-const STALL: Duration = Duration::from_secs(10);
 
 #[derive(Debug, PartialEq)]
 pub(super) struct Change {
@@ -71,15 +52,17 @@ impl Coordinator {
         let has_outlived =
             |spare: &Member| self.heartbeats.was_heard_before(spare, self.progressed);
         let delay = match self.settings.expected_workers {
-            _ if !is_fresh_start && is_over => BOOTSTRAP_TIMEOUT,
+            _ if !is_fresh_start && is_over => TUNING.views.bootstrap_timeout,
             // The sides of a split may take over from each other in turns. Evictions are no sign of that.
-            _ if !is_fresh_start => backed_off(BOOTSTRAP_TIMEOUT, self.takeovers_since_cut),
-            _ if is_over && self.has_seen_news => START_DELAY,
-            Some(expected) if members.len() >= expected => START_DELAY,
-            Some(_) if health.members.is_empty() || !members.iter().any(has_outlived) => {
-                BOOTSTRAP_TIMEOUT
+            _ if !is_fresh_start => {
+                backed_off(TUNING.views.bootstrap_timeout, self.takeovers_since_cut)
             }
-            _ => BOOTSTRAP_DELAY,
+            _ if is_over && self.has_seen_news => TUNING.views.start_delay,
+            Some(expected) if members.len() >= expected => TUNING.views.start_delay,
+            Some(_) if health.members.is_empty() || !members.iter().any(has_outlived) => {
+                TUNING.views.bootstrap_timeout
+            }
+            _ => TUNING.views.bootstrap_delay,
         };
         (!members.is_empty()).then_some(Change { members, reason: Reason::Bootstrap, delay })
     }
@@ -97,7 +80,11 @@ impl Coordinator {
         let mut members: Vec<Member> =
             health.members.iter().filter(|member| !is_evicted(member)).cloned().collect();
         let alive = faults.iter().filter(|(_, fault)| *fault != Fault::Dead).count();
-        let delay = if alive > members.len() { MINORITY_DELAY } else { EVICTION_DELAY };
+        let delay = if alive > members.len() {
+            TUNING.views.minority_delay
+        } else {
+            TUNING.views.eviction_delay
+        };
         // Other spares would make survivors give up partitions, and lengthen the recovery.
         let is_successor = |spare: &Member| {
             faults.iter().any(|(faulty, _)| faulty.name == spare.name)
@@ -117,7 +104,8 @@ impl Coordinator {
         now: Duration,
         health: &ClusterHealth<'a>,
     ) -> Vec<(&'a Member, Fault)> {
-        let is_stalled = now - self.progressed >= backed_off(STALL, self.views_since_cut)
+        let is_stalled = now - self.progressed
+            >= backed_off(TUNING.views.no_cut_timeout, self.views_since_cut)
             && !health.any_is(Activity::Loading)
             && health.heard.iter().all(|member| member.self_check.reaches_log);
         let unheard = health.members.iter().filter(|m| is_stalled && !health.is_heard(m));
@@ -128,7 +116,7 @@ impl Coordinator {
         (health.any_is(Activity::NeedsView) && !self.suspicions.doubts_a_link()).then(|| Change {
             members: health.members.to_vec(),
             reason: Reason::Renewal,
-            delay: backed_off(RENEWAL_DELAY, self.views_since_cut),
+            delay: backed_off(TUNING.views.renewal_delay, self.views_since_cut),
         })
     }
 
@@ -137,8 +125,9 @@ impl Coordinator {
         let is_new = |spare: &&Member| health.members.iter().all(|m| m.name != spare.name);
         let joining = ready.iter().copied().filter(is_new);
         let members = Vec::from_iter(health.members.iter().chain(joining).cloned());
-        (health.any_is(Activity::OutOfMemory) && members.len() > health.members.len())
-            .then_some(Change { members, reason: Reason::OutOfMemory, delay: RESIZE_DELAY })
+        (health.any_is(Activity::OutOfMemory) && members.len() > health.members.len()).then_some(
+            Change { members, reason: Reason::OutOfMemory, delay: TUNING.views.resize_delay },
+        )
     }
 
     fn resize(&self, health: &ClusterHealth<'_>, mut ready: Vec<&Member>) -> Option<Change> {
@@ -149,13 +138,17 @@ impl Coordinator {
         (self.is_settled() && !members.is_empty() && members != health.members).then_some(Change {
             members,
             reason: Reason::Resize,
-            delay: RESIZE_DELAY,
+            delay: TUNING.views.resize_delay,
         })
     }
 
     fn rebalance(&self, health: &ClusterHealth<'_>) -> Option<Change> {
         let imbalance = self.balance.imbalance.filter(|_| self.is_settled())?;
-        let delay = if imbalance == Imbalance::Load { REBALANCE_DELAY } else { EQUAL_COUNTS_DELAY };
+        let delay = if imbalance == Imbalance::Load {
+            TUNING.views.rebalance_delay
+        } else {
+            TUNING.views.equal_counts_delay
+        };
         Some(Change {
             members: health.members.to_vec(),
             reason: Reason::Imbalance(imbalance),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Fault;
 use super::heartbeats::ClusterHealth;
 use super::slowness::Baseline;
-use crate::health::tuning::TUNING;
+use crate::tuning::TUNING;
 use crate::{Activity, Heartbeat, Member};
 
 /// Returns since when each member, by its incarnation, has failed each check.
@@ -38,7 +38,7 @@ pub(super) fn run(
             // without the log, a recovery may be for a view that is over.
             let not_before = match fault {
                 Fault::CutFromLog if anyone_reaches_log => Duration::ZERO,
-                Fault::CutFromLog => now + TUNING.after_outage,
+                Fault::CutFromLog => now + TUNING.detection.after_outage,
                 _ => health.progressed(member),
             };
             let key = (member.incarnation, fault);
@@ -87,7 +87,8 @@ fn silence(health: &ClusterHealth<'_>, member: &Member) -> Option<Duration> {
         silences.push(report.silence);
     }
     silences.sort_unstable();
-    let lasted = lasted.min(*silences.iter().nth_back(1).filter(|it| **it >= TUNING.stall)?);
+    let lasted =
+        lasted.min(*silences.iter().nth_back(1).filter(|it| **it >= TUNING.detection.stall)?);
     let audible = health.members.iter().filter(|other| health.unheard_for(other) < lasted);
     (2 * audible.count() >= health.members.len()).then_some(lasted)
 }
@@ -104,7 +105,8 @@ fn ends_of_broken_links<'a>(
     for member in health.members {
         // One cut silences many links, whose timers run out one by one. Waiting for each could blame
         // the wrong end of the first.
-        let broken = health.reports_on(member).filter(|it| it.1.silence >= TUNING.broken_link / 2);
+        let broken =
+            health.reports_on(member).filter(|it| it.1.silence >= TUNING.detection.broken_link / 2);
         links.extend(broken.map(|(prober, report)| ([prober, member], report.silence)));
     }
     let mut ends = Vec::new();

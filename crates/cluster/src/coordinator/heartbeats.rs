@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::health::tuning::TUNING;
+use crate::tuning::TUNING;
 use crate::{Activity, Heartbeat, Member, ProbeReport, View, ViewNumber};
 
 #[derive(Debug)]
@@ -44,7 +44,7 @@ impl HeartbeatTable {
 
     pub(super) fn advance(&mut self, now: Duration) {
         self.now = now;
-        self.entries.retain(|_, entry| now - entry.heard < TUNING.memory);
+        self.entries.retain(|_, entry| now - entry.heard < TUNING.detection.memory);
     }
 
     pub(super) fn was_heard_before(&self, worker: &Member, time: Duration) -> bool {
@@ -53,7 +53,8 @@ impl HeartbeatTable {
 
     /// The workers that can be heard now.
     pub(super) fn present(&self) -> impl Iterator<Item = &Heartbeat> {
-        let is_present = |entry: &&Entry| !entry.hung_up && self.now - entry.heard <= TUNING.fresh;
+        let is_present =
+            |entry: &&Entry| !entry.hung_up && self.now - entry.heard <= TUNING.detection.fresh;
         self.entries.values().filter(is_present).map(|entry| &entry.heartbeat)
     }
 

@@ -42,12 +42,8 @@ use self::probation::Probation;
 pub use self::proposal::{Fault, Proposal, Reason};
 use self::suspicion::Suspicions;
 use crate::health::awake::AwakeClock;
-use crate::health::tuning::TUNING;
+use crate::tuning::TUNING;
 use crate::{ControlLog, ControlRecord, Heartbeat, View, next_view};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// For a proposal to appear in the log, before it is made again.
-const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -85,7 +81,7 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn new(settings: Settings) -> Self {
         let mut clock = AwakeClock::default();
-        clock.sleep = POLL_INTERVAL;
+        clock.sleep = TUNING.views.poll_interval;
         Self {
             settings,
             clock,
@@ -159,7 +155,9 @@ impl Coordinator {
 
     /// Whether workers should sprint, because a slow sprint must be compared with theirs.
     pub fn wants_cpu_probes(&self) -> bool {
-        self.heartbeats.present().any(|it| it.self_check.cpu_probe_slowdown > Some(TUNING.slowdown))
+        self.heartbeats
+            .present()
+            .any(|it| it.self_check.cpu_probe_slowdown > Some(TUNING.detection.slowdown))
     }
 
     /// The longest recent stall that ended by itself. No timeout is less than a few times this.
@@ -201,7 +199,7 @@ impl Coordinator {
                 plan,
             )?
         } else {
-            *due = now + PROPOSAL_TIMEOUT;
+            *due = now + TUNING.views.proposal_timeout;
             ControlRecord::View(plan())
         };
         Some(Proposal { record, reason: change.reason.clone() })
@@ -210,7 +208,8 @@ impl Coordinator {
     /// How soon to [`poll`](Self::poll) again, unless there is word of a death first.
     pub fn poll_interval(&self) -> Duration {
         let delay = self.pending.as_ref().map(|(change, _)| change.delay);
-        let usual = POLL_INTERVAL / if self.suspicions.is_anyone_silent() { 4 } else { 1 };
+        let usual =
+            TUNING.views.poll_interval / if self.suspicions.is_anyone_silent() { 4 } else { 1 };
         delay.map_or(usual, |delay| delay.min(usual))
     }
 

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use super::PROPOSAL_TIMEOUT;
 use super::heartbeats::ClusterHealth;
+use crate::tuning::TUNING;
 use crate::{ControlRecord, Intent, Member, View};
 
 #[derive(Debug, Default)]
@@ -55,20 +55,22 @@ impl Moves {
             }
             _ => Some(ControlRecord::Intent(Intent { view: plan(), ready: false })),
         }?;
-        self.quiet_until = now + PROPOSAL_TIMEOUT;
+        self.quiet_until = now + TUNING.views.proposal_timeout;
         Some(record)
     }
 
     fn notice(&self, now: Duration) -> Option<&Notice> {
-        self.current.as_ref().filter(|notice| now - notice.last_read < Intent::LAPSE)
+        self.current.as_ref().filter(|notice| now - notice.last_read < TUNING.views.intent_ttl)
     }
 }
 
 impl Notice {
     fn follow_up(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<ControlRecord> {
         let view = &self.intent.view;
-        let is_overdue = self.ready_since.is_some_and(|since| now - since >= Intent::READY_TIMEOUT);
-        if (is_overdue && view.adds_to(health.members)) || now - self.first_read >= Intent::TIMEOUT
+        let is_overdue =
+            self.ready_since.is_some_and(|since| now - since >= TUNING.views.ready_timeout);
+        if (is_overdue && view.adds_to(health.members))
+            || now - self.first_read >= TUNING.views.intent_timeout
         {
             return Some(ControlRecord::View(view.clone()));
         }
@@ -78,7 +80,7 @@ impl Notice {
             })
         };
         let ready = self.intent.ready || view.members.iter().all(is_prepared);
-        (ready != self.intent.ready || now - self.last_read >= Intent::REPEAT)
+        (ready != self.intent.ready || now - self.last_read >= TUNING.views.intent_interval)
             .then(|| ControlRecord::Intent(Intent { view: view.clone(), ready }))
     }
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use super::heartbeats::ClusterHealth;
 use super::slowness::Baseline;
-use crate::health::tuning::TUNING;
 use crate::health::watchlist::sample;
+use crate::tuning::TUNING;
 use crate::{Heartbeat, Member, View};
 
 #[derive(Debug, Default)]
@@ -38,7 +38,7 @@ impl Probation {
             record.has_passed = false;
             let has_left = view.members.iter().all(|member| member.incarnation != *worker);
             if let Some(since) = record.member_since.take_if(|_| has_left) {
-                let has_relapsed = is_news && now - since < TUNING.calm;
+                let has_relapsed = is_news && now - since < TUNING.detection.calm;
                 let failures = if has_relapsed { record.failures + 1 } else { 1 };
                 *record =
                     Record { failures, was_evicted: true, last_seen: now, ..Record::default() };
@@ -63,7 +63,8 @@ impl Probation {
             record.last_seen = now;
             if reaches_all(spare, health) && (record.has_passed || baseline.keeps_up(spare)) {
                 healthy.push(spare.member.incarnation);
-                let term = record.failures.checked_sub(1).map(|it| TUNING.rejoin.after(it));
+                let term =
+                    record.failures.checked_sub(1).map(|it| TUNING.detection.rejoin.after(it));
                 record.has_passed = Some(now - *record.healthy_since.get_or_insert(now)) >= term;
                 ready.extend(record.has_passed.then_some(&spare.member));
             }
@@ -73,7 +74,7 @@ impl Probation {
                 record.failures += usize::from(std::mem::take(&mut record.has_passed));
                 record.healthy_since = None;
             }
-            record.member_since.is_some() || now - record.last_seen < TUNING.memory
+            record.member_since.is_some() || now - record.last_seen < TUNING.detection.memory
         });
         ready
     }
@@ -84,6 +85,6 @@ fn reaches_all(spare: &Heartbeat, health: &ClusterHealth<'_>) -> bool {
         && health.members.iter().filter_map(|member| spare.report_on(member)).all(|report| {
             report.round_trip.is_some()
                 && !report.refused
-                && report.silence < TUNING.broken_link / 2
+                && report.silence < TUNING.detection.broken_link / 2
         })
 }

@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use super::heartbeats::ClusterHealth;
-use crate::health::tuning::TUNING;
+use crate::tuning::TUNING;
 use crate::{Heartbeat, Member};
 
 /// The median member's measures.
@@ -40,15 +40,16 @@ impl<'a> Baseline<'a> {
         let own = self.health.heard_from(member).map(|it| it.self_check).unwrap_or_default();
         // Two members see the same lag. The way to the coordinators shows whose it is.
         is_far_above(lag, self.lag)
-            || (is_far_above(own.round_trip, self.round_trip) && lag > Some(TUNING.lag_margin))
+            || (is_far_above(own.round_trip, self.round_trip)
+                && lag > Some(TUNING.detection.lag_margin))
             || (own.starved
-                && own.cpu_probe_slowdown > self.slowdown.map(|it| it * TUNING.slowdown))
+                && own.cpu_probe_slowdown > self.slowdown.map(|it| it * TUNING.detection.slowdown))
     }
 
     /// A spare must do clearly better than what gets a member evicted, or it would come and go.
     pub(super) fn keeps_up(&self, spare: &Heartbeat) -> bool {
         let lag = median(spare.peers.iter().map(|report| report.round_trip));
-        let limit = TUNING.slowdown.max(2.0 * self.slowdown.unwrap_or_default());
+        let limit = TUNING.detection.slowdown.max(2.0 * self.slowdown.unwrap_or_default());
         !is_far_above(lag.map(|lag| 2 * lag), self.lag.max(self.round_trip))
             && spare.self_check.cpu_probe_slowdown.is_some_and(|slowdown| slowdown <= limit)
     }
@@ -59,7 +60,9 @@ fn lag(health: &ClusterHealth<'_>, member: &Member) -> Option<Duration> {
 }
 
 fn is_far_above(time: Option<Duration>, usual: Option<Duration>) -> bool {
-    usual.is_some_and(|usual| time > Some(TUNING.lag_margin + TUNING.lag_factor * usual))
+    usual.is_some_and(|usual| {
+        time > Some(TUNING.detection.lag_margin + TUNING.detection.lag_factor * usual)
+    })
 }
 
 /// The lower one of two, so that a slow prober cannot accuse a healthy peer.

@@ -21,12 +21,7 @@ use std::time::Duration;
 use super::heartbeats::ClusterHealth;
 use super::{Fault, checks};
 use crate::Member;
-use crate::health::tuning::{TUNING, timeout};
-
-/// Twice as many as take every timeout to its maximum, since some may not count.
-const MAX_ALARMS: usize = 8;
-/// For how long a new coordinator remembers noise, and what each stall adds to that.
-const MIN_MEMORY: Duration = Duration::from_secs(2);
+use crate::tuning::{TUNING, timeout};
 
 #[derive(Debug)]
 struct Alarm {
@@ -59,7 +54,7 @@ pub(super) struct Suspicions {
 impl Suspicions {
     /// A new coordinator has yet to see that the machines are quiet.
     pub(super) fn new() -> Self {
-        Self { noise: TUNING.broken_link / 2, ..Self::default() }
+        Self { noise: TUNING.detection.broken_link / 2, ..Self::default() }
     }
 
     /// Returns the members to evict.
@@ -83,8 +78,8 @@ impl Suspicions {
     }
 
     pub(super) fn cut(&mut self, now: Duration) {
-        self.calm += TUNING.fresh.min(now - std::mem::replace(&mut self.last_cut, now));
-        if self.calm >= TUNING.calm {
+        self.calm += TUNING.detection.fresh.min(now - std::mem::replace(&mut self.last_cut, now));
+        if self.calm >= TUNING.detection.calm {
             self.alarms.clear();
         }
     }
@@ -92,7 +87,7 @@ impl Suspicions {
     /// A worker, or this coordinator, stood still for so long and then went on.
     pub(super) fn note_stall(&mut self, stall: Duration) {
         // No timeout would have waited for a longer one, so that was a real fault.
-        if stall < TUNING.broken_link {
+        if stall < TUNING.detection.broken_link {
             self.noise = self.noise.max(stall);
         }
     }
@@ -108,7 +103,7 @@ impl Suspicions {
 
     fn level(&self, now: Duration, key: (u64, Fault), alarms: usize) -> f32 {
         let Some(mut timeout) = timeout(key.1) else { return 1.0 };
-        timeout.base = timeout.base.max(TUNING.noise_factor * self.noise);
+        timeout.base = timeout.base.max(TUNING.detection.noise_factor * self.noise);
         now.saturating_sub(self.since[&key]).div_duration_f32(timeout.after(alarms))
     }
 
@@ -140,13 +135,14 @@ impl Suspicions {
                     .insert(0, Alarm { workers: vec![worker], raised: now, was_eviction }),
             }
         }
-        self.alarms.truncate(MAX_ALARMS);
+        self.alarms.truncate(TUNING.detection.max_alarms);
     }
 
     fn measure_noise(&mut self, now: Duration, health: &ClusterHealth<'_>) {
         // Processes that are starting stall each other, so a young coordinator forgets sooner, unless
         // stalls keep coming.
-        let memory = (now / 2 + MIN_MEMORY * self.stalls).clamp(MIN_MEMORY, TUNING.memory);
+        let memory = (now / 2 + TUNING.detection.min_noise_memory * self.stalls)
+            .clamp(TUNING.detection.min_noise_memory, TUNING.detection.memory);
         let elapsed = now - std::mem::replace(&mut self.examined, now);
         self.noise = self.noise.mul_f64(memory.div_duration_f64(memory + elapsed));
 
@@ -155,8 +151,8 @@ impl Suspicions {
                 && !self.since.contains_key(&(worker, Fault::Silent));
             if health.was_heard_after(worker, since) {
                 self.note_stall(now - since);
-                self.stalls += u32::from(now - since >= TUNING.stall);
-            } else if !is_cleared && now - since < TUNING.broken_link {
+                self.stalls += u32::from(now - since >= TUNING.detection.stall);
+            } else if !is_cleared && now - since < TUNING.detection.broken_link {
                 self.silences.insert(worker, since);
             }
         }

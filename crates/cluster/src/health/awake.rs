@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::health::tuning::TUNING;
+use crate::tuning::TUNING;
 
 /// Whoever wakes from a pause finds that everyone has been silent. Timing silence by this clock
 /// keeps them from blaming the others.
@@ -19,7 +19,7 @@ pub(crate) struct AwakeClock {
 impl AwakeClock {
     pub(crate) fn read(&mut self, now: Duration) -> Duration {
         let gap = now.saturating_sub(self.last_read.replace(now).unwrap_or(now));
-        let counted = gap.min(self.sleep + TUNING.tick);
+        let counted = gap.min(self.sleep + TUNING.detection.tick);
         self.pause = self.pause.max(gap - counted);
         self.awake += counted;
         self.awake

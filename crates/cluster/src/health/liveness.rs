@@ -13,8 +13,8 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::health::awake::AwakeClock;
-use crate::health::tuning::{Service, TUNING};
 use crate::health::watchlist::to_watch;
+use crate::tuning::{Service, TUNING};
 use crate::{Activity, Condition, Heartbeat, Load, Member, ProbeReport, SelfCheck, View};
 
 /// Rises whenever a recovery gets further. Clones share it, so that it reaches the heartbeats from
@@ -95,7 +95,7 @@ impl Liveness {
         let now = self.clock.read(now);
         let (peers, is_spare) = (to_watch(view, &self.me), view.index_of(&self.me).is_none());
         self.watches.retain(|_, watch| {
-            let is_lost = is_spare && watch.silence(now) >= TUNING.broken_link / 2;
+            let is_lost = is_spare && watch.silence(now) >= TUNING.detection.broken_link / 2;
             (is_lost && view.members.contains(&watch.member)) || peers.contains(&&watch.member)
         });
         for member in peers.into_iter().cloned() {
@@ -126,29 +126,32 @@ impl Liveness {
         let in_step = (condition.step > 0).then_some(now - self.step.1);
         let unanswered = self.watches.values().filter_map(|it| Some(now - it.unanswered_since?));
         // After a longer wait than this, no decision depends on haste.
-        let wait = unanswered.chain(in_step).filter(|wait| *wait < TUNING.broken_link).max();
+        let wait =
+            unanswered.chain(in_step).filter(|wait| *wait < TUNING.detection.broken_link).max();
 
         let is_round = now >= self.next_round;
         if is_round {
             // At a fixed interval, pings could fall in step with the time slices of a throttled peer.
             let percent =
                 60 + xxh3_64_with_seed(&self.beat.to_le_bytes(), self.me.incarnation) % 80;
-            self.next_round = now + TUNING.interval * percent as u32 / 100;
+            self.next_round = now + TUNING.detection.interval * percent as u32 / 100;
         }
-        let ping = is_round || (wait >= Some(TUNING.tick) && now >= self.pinged + 2 * TUNING.tick);
+        let ping = is_round
+            || (wait >= Some(TUNING.detection.tick)
+                && now >= self.pinged + 2 * TUNING.detection.tick);
         if ping {
             self.pinged = now;
             self.watches.values_mut().for_each(|it| _ = it.unanswered_since.get_or_insert(now));
         }
         let fallen_silent = Vec::from_iter(self.watches.iter_mut().filter_map(|(peer, watch)| {
-            let is_silent = watch.refused || watch.silence(now) >= TUNING.stall;
+            let is_silent = watch.refused || watch.silence(now) >= TUNING.detection.stall;
             (!std::mem::replace(&mut watch.is_silent, is_silent) && is_silent).then_some(*peer)
         }));
-        let is_idle = !ping && wait.is_none() && now - self.step.1 >= TUNING.interval;
-        self.clock.sleep = if is_idle { self.next_round - now } else { TUNING.tick };
+        let is_idle = !ping && wait.is_none() && now - self.step.1 >= TUNING.detection.interval;
+        self.clock.sleep = if is_idle { self.next_round - now } else { TUNING.detection.tick };
         // The first heartbeat after a pause tells the coordinators how long it was.
-        let has_woken = std::mem::take(&mut self.clock.pause) >= TUNING.tick;
-        let heartbeat = is_round || has_woken || wait >= Some(TUNING.stall);
+        let has_woken = std::mem::take(&mut self.clock.pause) >= TUNING.detection.tick;
+        let heartbeat = is_round || has_woken || wait >= Some(TUNING.detection.stall);
         // A spare has no work that would show that it is still starved.
         self.is_cpu_probe_wanted |= condition.activity == Activity::Spare;
         let cpu_probe = self.begin_cpu_probe(now);
@@ -159,10 +162,10 @@ impl Liveness {
     /// sprint soon, since an eviction takes several. After a quick one it rests three times as long,
     /// unless it has only since then begun to seem starved.
     fn begin_cpu_probe(&mut self, now: Duration) -> bool {
-        let was_slow = self.cpu_probe_slowdown > Some(TUNING.slowdown);
+        let was_slow = self.cpu_probe_slowdown > Some(TUNING.detection.slowdown);
         let seems_starved = self.seems_starved(now);
         let is_urgent = was_slow || (seems_starved && !self.probed_while_starved);
-        let interval = TUNING.cpu_probe_interval * if is_urgent { 1 } else { 3 };
+        let interval = TUNING.detection.cpu_probe_interval * if is_urgent { 1 } else { 3 };
         let is_wanted = was_slow || self.starved > self.cpu_probe_began || self.is_cpu_probe_wanted;
         let is_due = self.cpu_probe_began.is_none_or(|began| is_wanted && now - began >= interval);
         if is_due {
@@ -173,7 +176,7 @@ impl Liveness {
     }
 
     fn seems_starved(&self, now: Duration) -> bool {
-        self.starved.is_some_and(|at| now - at <= TUNING.fresh)
+        self.starved.is_some_and(|at| now - at <= TUNING.detection.fresh)
     }
 
     pub fn peer_answered(&mut self, incarnation: u64, round_trip: Duration) {
@@ -201,14 +204,15 @@ impl Liveness {
 
     /// For how long the engine's thread has run, and waited for a CPU, since the last call.
     pub fn worked(&mut self, now: Duration, ran: Duration, waited: Duration) {
-        if waited >= TUNING.tick && ran + waited > ran.mul_f32(TUNING.slowdown) {
+        if waited >= TUNING.detection.tick && ran + waited > ran.mul_f32(TUNING.detection.slowdown)
+        {
             self.starved = Some(self.clock.read(now));
         }
     }
 
     /// A tick came this late. That shows a process that is often stopped, or has little to do.
     pub fn overslept(&mut self, now: Duration, by: Duration) {
-        self.late_ticks = self.late_ticks << 1 | u8::from(by > TUNING.late_timer);
+        self.late_ticks = self.late_ticks << 1 | u8::from(by > TUNING.detection.late_timer);
         if self.late_ticks.count_ones() >= u8::BITS / 2 {
             self.starved = Some(self.clock.read(now));
         }

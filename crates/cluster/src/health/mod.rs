@@ -6,5 +6,4 @@ pub(crate) mod heartbeat;
 pub(crate) mod liveness;
 pub(crate) mod quarantine;
 pub(crate) mod strikes;
-pub(crate) mod tuning;
 pub(crate) mod watchlist;

@@ -27,26 +27,8 @@ use epochwright_engine::{
 use serde::{Deserialize, Serialize};
 
 use crate::health::strikes::{ScreenedBatches, Strikes};
+use crate::tuning::TUNING;
 use crate::{View, ViewNumber};
-
-/// How long a case stays open after its last accusation. Few epochs pass while a call holds the
-/// cluster up, so this need only outlast the epochs that a rollback takes back.
-const SUSPECT_EPOCHS: Epoch = 4096;
-/// Each is about as long as the stop that it follows.
-const COOL_DOWN: Duration = Duration::from_millis(250);
-const COOL_DOWN_AFTER_HANG: Duration = Duration::from_secs(2);
-/// A respite ends early after this many, which do not count against the cases that wait for a trial.
-const COOL_DOWN_EPOCHS: Epoch = 1024;
-/// This many incidents make a storm. If they are in as many functions, every function is doubted.
-const BREAKER_INCIDENTS: usize = 3;
-/// A storm lasts until a trial, or until this many epochs have brought no accusation.
-const BREAKER_EPOCHS: Epoch = 512;
-/// At first, one call in two to the power of this is let through.
-const MAX_SHED_EXPONENT: f64 = 20.0;
-const KILLS_TO_SET_ASIDE: u8 = 3;
-/// More than the lines of a batch, and few enough for a cut.
-const MAX_SUSPECTS: usize = 16_384;
-const MAX_SET_ASIDE: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CrashKind {
@@ -114,22 +96,26 @@ impl Quarantine {
         let CrashReport { request, function, crash_kind, is_isolated_retry, worker, view } =
             crash_report;
         let earlier = self.suspects.get(request).map(|suspect| suspect.view);
-        if earlier.map_or(self.suspects.len() >= MAX_SUSPECTS, |earlier| earlier >= *view) {
+        if earlier.map_or(self.suspects.len() >= TUNING.quarantine.max_suspects, |earlier| {
+            earlier >= *view
+        }) {
             return false;
         }
         let suspect = self.suspects.entry(*request).or_default();
         if *is_isolated_retry && earlier.is_some() && !suspect.is_confirmed {
             suspect.isolated_kills += u8::from(*crash_kind == CrashKind::Killed);
-            suspect.is_confirmed =
-                *crash_kind != CrashKind::Killed || suspect.isolated_kills == KILLS_TO_SET_ASIDE;
+            suspect.is_confirmed = *crash_kind != CrashKind::Killed
+                || suspect.isolated_kills == TUNING.quarantine.kills_to_set_aside;
         }
         (suspect.reporter, suspect.view, suspect.expires) =
-            (worker.clone(), *view, epoch + SUSPECT_EPOCHS);
+            (worker.clone(), *view, epoch + TUNING.quarantine.suspect_epochs);
         (suspect.function, suspect.was_killed) = (*function, *crash_kind == CrashKind::Killed);
         for waiting in self.suspects.values_mut().filter(|suspect| !suspect.is_confirmed) {
-            waiting.expires = (waiting.expires + COOL_DOWN_EPOCHS).min(epoch + SUSPECT_EPOCHS);
+            waiting.expires = (waiting.expires + TUNING.quarantine.cool_down_epochs)
+                .min(epoch + TUNING.quarantine.suspect_epochs);
         }
-        self.breaker_until = if *is_isolated_retry { 0 } else { epoch + BREAKER_EPOCHS };
+        self.breaker_until =
+            if *is_isolated_retry { 0 } else { epoch + TUNING.quarantine.breaker_epochs };
         self.was_hang = *crash_kind == CrashKind::Hung;
         self.strikes.explain(crash_report);
         true
@@ -155,7 +141,8 @@ impl Quarantine {
         let mut open = self.clone();
         let closed = open.suspects.extract_if(.., |_, suspect| epoch > suspect.expires);
         open.set_aside.extend(closed.filter(|(_, suspect)| suspect.is_confirmed).map(|(id, _)| id));
-        open.set_aside.drain(..open.set_aside.len().saturating_sub(MAX_SET_ASIDE));
+        open.set_aside
+            .drain(..open.set_aside.len().saturating_sub(TUNING.quarantine.max_set_aside));
         open.strikes.expire();
         open
     }
@@ -177,12 +164,13 @@ impl Quarantine {
             self.set_aside.iter().map(|id| (*id, QuarantineDecision::SetAside, Epoch::MAX));
         let all = open.chain(closed).collect();
         let cool_down = match self.suspects.len() {
-            ..=1 if self.strikes.sheds() => COOL_DOWN,
+            ..=1 if self.strikes.sheds() => TUNING.quarantine.cool_down,
             ..=1 => Duration::ZERO,
-            _ if self.was_hang => COOL_DOWN_AFTER_HANG,
-            _ => COOL_DOWN,
+            _ if self.was_hang => TUNING.quarantine.cool_down_after_hang,
+            _ => TUNING.quarantine.cool_down,
         };
-        let is_breaker_open = self.incidents() >= BREAKER_INCIDENTS && epoch < self.breaker_until;
+        let is_breaker_open =
+            self.incidents() >= TUNING.quarantine.breaker_incidents && epoch < self.breaker_until;
         let shed_functions = match is_breaker_open {
             true => self.suspect_functions(),
             false if self.strikes.sheds() => vec![None],
@@ -200,7 +188,11 @@ impl Quarantine {
 
     fn suspect_functions(&self) -> Vec<Option<FunctionId>> {
         let functions = BTreeSet::from_iter(self.suspects.values().map(|suspect| suspect.function));
-        if functions.len() >= BREAKER_INCIDENTS { vec![None] } else { Vec::from_iter(functions) }
+        if functions.len() >= TUNING.quarantine.breaker_incidents {
+            vec![None]
+        } else {
+            Vec::from_iter(functions)
+        }
     }
 }
 
@@ -219,12 +211,12 @@ impl QuarantineDecisions {
     /// For a worker that has been running new epochs in this view for so long.
     pub fn cool_down(&self, epoch: Epoch, running_for: Duration) -> CoolDown {
         let epochs = epoch - self.epoch;
-        if running_for >= self.cool_down || epochs >= COOL_DOWN_EPOCHS {
+        if running_for >= self.cool_down || epochs >= TUNING.quarantine.cool_down_epochs {
             return CoolDown::default();
         }
         let by_time = running_for.div_duration_f64(self.cool_down);
-        let passed = by_time.max(epochs as f64 / COOL_DOWN_EPOCHS as f64);
-        let shed_exponent = (MAX_SHED_EXPONENT * (1.0 - passed)) as u32;
+        let passed = by_time.max(epochs as f64 / TUNING.quarantine.cool_down_epochs as f64);
+        let shed_exponent = (TUNING.quarantine.max_shed_exponent * (1.0 - passed)) as u32;
         CoolDown {
             postpones_retries: true,
             shed_functions: self.shed_functions.clone(),

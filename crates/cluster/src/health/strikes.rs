@@ -20,28 +20,8 @@ use std::time::Duration;
 use epochwright_engine::{RequestHash, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
+use crate::tuning::TUNING;
 use crate::{CrashKind, CrashReport, ViewNumber};
-
-/// A view is short if its cuts span less than this, and are fewer than that.
-const SHORT_VIEW: Duration = Duration::from_secs(2);
-const SHORT_VIEW_CUTS: u32 = 4096;
-/// One machine's failure can take two evictions, and so make one short view.
-const SHORT_VIEWS_TO_SCREEN: u8 = 2;
-/// By then strikes have not helped, so new bad input keeps coming, or it was admitted earlier.
-const SHORT_VIEWS_TO_SHED: u8 = 4;
-/// How long a struck request is refused. It outlasts a short view, which ends the screening.
-const MIN_DELAY: Duration = Duration::from_millis(2500);
-const MAX_DELAY: Duration = Duration::from_secs(160);
-/// Strikes are forgotten this long after four times their delay.
-const MEMORY: Duration = Duration::from_secs(60);
-/// The most requests with no strike in one attempt.
-pub(crate) const MAX_GROUP: usize = 4096;
-/// Each strike splits a group into this many, so that the innocent need few attempts to finish.
-const SPLIT: usize = 8;
-/// The least size of a group after one strike, and after two. Those may well be by chance.
-const MIN_GROUPS: [usize; 2] = [32, 4];
-/// Few enough for a cut.
-const MAX_STRUCK: usize = 32_768;
 
 /// The requests that one worker is about to run. It replaces that worker's last, so an empty one
 /// closes it. It may be appended any number of times.
@@ -86,14 +66,17 @@ impl Struck {
     fn strike(&mut self, view: ViewNumber, size: usize) {
         self.strikes_alone = self.strikes_alone.saturating_add(self.runs_alone().into());
         let size = if self.strikes == 0 { size } else { size.min(self.group) };
-        let least = MIN_GROUPS.get(usize::from(self.strikes)).unwrap_or(&1);
-        (self.group, self.strikes) =
-            (size.div_ceil(SPLIT).max(*least), self.strikes.saturating_add(1));
+        let least = TUNING.quarantine.min_groups.get(usize::from(self.strikes)).unwrap_or(&1);
+        (self.group, self.strikes) = (
+            size.div_ceil(TUNING.quarantine.group_split).max(*least),
+            self.strikes.saturating_add(1),
+        );
         (self.view, self.since) = (view, None);
     }
 
     pub(crate) fn delay(&self) -> Duration {
-        (MIN_DELAY * 4u32.pow(self.strikes_alone.min(8).into())).min(MAX_DELAY)
+        (TUNING.quarantine.min_strike_delay * 4u32.pow(self.strikes_alone.min(8).into()))
+            .min(TUNING.quarantine.max_strike_delay)
     }
 
     fn runs_alone(&self) -> bool {
@@ -151,16 +134,17 @@ impl Strikes {
     ) {
         let span = Duration::from_micros(self.last_cut.saturating_sub(self.first_cut));
         let cuts = std::mem::take(&mut self.cuts);
-        let is_short = cuts == 0 || (span < SHORT_VIEW && cuts < SHORT_VIEW_CUTS);
+        let is_short = cuts == 0
+            || (span < TUNING.quarantine.short_view && cuts < TUNING.quarantine.short_view_cuts);
         let more = u8::from(suspects.is_some());
         self.short_views = if is_short { self.short_views.saturating_add(more) } else { 0 };
         for (request, size) in suspects.into_iter().flatten() {
             self.struck.entry(request).or_default().strike(view, size);
         }
-        if self.struck.len() > MAX_STRUCK {
+        if self.struck.len() > TUNING.quarantine.max_struck {
             let mut all = Vec::from_iter(std::mem::take(&mut self.struck));
             all.sort_by_key(|(_, it)| (Reverse(it.strikes), it.age(self.last_cut)));
-            self.struck = all.into_iter().take(MAX_STRUCK).collect();
+            self.struck = all.into_iter().take(TUNING.quarantine.max_struck).collect();
         }
     }
 
@@ -174,7 +158,9 @@ impl Strikes {
     }
 
     pub(crate) fn expire(&mut self) {
-        self.struck.retain(|_, it| it.age(self.last_cut) < 4 * it.delay() + MEMORY);
+        self.struck.retain(|_, it| {
+            it.age(self.last_cut) < 4 * it.delay() + TUNING.quarantine.strike_memory
+        });
     }
 
     pub(crate) fn of(&self, request: &RequestHash) -> Option<&Struck> {
@@ -191,10 +177,10 @@ impl Strikes {
     }
 
     pub(crate) fn screens(&self) -> bool {
-        self.short_views >= SHORT_VIEWS_TO_SCREEN
+        self.short_views >= TUNING.quarantine.short_views_to_screen
     }
 
     pub(crate) fn sheds(&self) -> bool {
-        self.short_views >= SHORT_VIEWS_TO_SHED
+        self.short_views >= TUNING.quarantine.short_views_to_shed
     }
 }

@@ -1,11 +1,7 @@
 //! Whom each worker pings. Nobody's list grows faster than the square root of the view.
 
+use crate::tuning::TUNING;
 use crate::{Member, Routes, View};
-
-/// A spare watches all of a view up to this size, and about this many of a larger one.
-const SAMPLE: usize = 24;
-/// How many members on other machines watch each member, besides its neighbours.
-const REMOTE_PROBERS: usize = 2;
 
 /// A member watches its neighbours in the exchange. Those may all be on its own machine, and die
 /// with it, so each also has witnesses elsewhere.
@@ -21,8 +17,8 @@ pub(crate) fn to_watch<'a>(view: &'a View, me: &'a Member) -> Vec<&'a Member> {
 
 /// They are evenly spaced around the view.
 fn remote_probers(members: &[Member], place: usize) -> impl Iterator<Item = &Member> {
-    (1..=REMOTE_PROBERS).filter_map(move |nth| {
-        let first = place + members.len() * nth / (REMOTE_PROBERS + 1);
+    (1..=TUNING.detection.remote_probers).filter_map(move |nth| {
+        let first = place + members.len() * nth / (TUNING.detection.remote_probers + 1);
         let mut onwards =
             (first..first + members.len()).map(|other| &members[other % members.len()]);
         onwards.find(|other| other.host() != members[place].host())
@@ -35,7 +31,7 @@ pub(crate) fn sample<'a>(
     members: &'a [Member],
     spare: &'a Member,
 ) -> impl Iterator<Item = &'a Member> {
-    let stride = members.len().div_ceil(SAMPLE).max(1) as u64;
+    let stride = members.len().div_ceil(TUNING.detection.spare_sample).max(1) as u64;
     (0..).zip(members).filter_map(move |(place, member)| {
         let is_drawn = place % stride == spare.incarnation % stride;
         (is_drawn || member.name == spare.name || member.address == spare.address).then_some(member)
@@ -82,7 +78,10 @@ mod tests {
         let view = next_view(None, (0..1000).map(|n| worker(n, 1)).collect(), 1024, Secret::PUBLIC);
         let successor = Member { incarnation: 4242, ..worker(17, 1) };
         let watched = to_watch(&view, &successor);
-        assert!((SAMPLE - 1..=SAMPLE + 1).contains(&watched.len()));
+        assert!(
+            (TUNING.detection.spare_sample - 1..=TUNING.detection.spare_sample + 1)
+                .contains(&watched.len())
+        );
         assert!(watched.contains(&&worker(17, 1)));
     }
 

@@ -23,16 +23,15 @@
 
 mod flows;
 mod size;
-mod tuning;
 mod usage;
 
 use std::time::Duration;
 
+pub use crate::tuning::overload::Tuning;
 use epochwright_engine::Batch;
 use flows::Demand;
 pub use flows::{Flow, Flows};
 pub use size::EpochSizer;
-pub use tuning::Tuning;
 pub use usage::Usage;
 
 /// How much of an average is left after one more epoch.

@@ -12,14 +12,12 @@
 
 use std::time::Duration;
 
+use crate::tuning::TUNING;
 use epochwright_engine::Partition;
 
 use super::checkpoint::owned_partitions::OwnedPartitions;
 use super::recovery::preload::Preloads;
 use super::{Context, Effect, Observation, Phase, Wake};
-
-/// However large its rows are, a worker's values get one part in this many of its memory for state.
-const MIN_VALUE_SHARE: usize = 8;
 
 /// How near the process is to its memory limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,7 +79,10 @@ fn room_for_values(cx: &Context) -> usize {
         return 0;
     }
     let fixed = cx.engine.partitions().map(Partition::fixed_bytes).sum();
-    cx.settings.state_bytes.saturating_sub(fixed).max(cx.settings.state_bytes / MIN_VALUE_SHARE)
+    cx.settings
+        .state_bytes
+        .saturating_sub(fixed)
+        .max(cx.settings.state_bytes / TUNING.worker.min_value_divisor)
 }
 
 /// Whether values that nobody has asked for would displace none. The last tenth is not for them, or

@@ -37,12 +37,12 @@ mod memory_guard;
 mod peer_message;
 mod reactions;
 mod recovery;
-mod settings;
 
 use std::time::Duration;
 
 use epochwright_engine::{Engine, Epoch, Secret};
 
+pub use crate::tuning::Settings;
 pub use effect::{Effect, Observation, RecoveryTimes, TrimPoint};
 pub use epoch::confirm::{Replies, Snapshot};
 pub use epoch::status::{PeerFrame, PeerSummary};
@@ -50,7 +50,6 @@ pub use event::{Event, Now};
 pub use halt::Halt;
 pub use memory_guard::Pressure;
 pub use peer_message::PeerMessage;
-pub use settings::Settings;
 
 use crate::{Activity, Condition, Member, ProgressCounter, ViewNumber};
 use checkpoint::owned_partitions::OwnedPartitions;

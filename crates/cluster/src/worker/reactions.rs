@@ -10,7 +10,7 @@ use super::peer_message::Payload;
 use super::recovery::planned_view::PlannedView;
 use super::recovery::shutdown::Shutdown;
 use super::{Effect, Event, Halt, Observation, Phase, Pressure, StoreClaim, Worker};
-use crate::Drain;
+use crate::tuning::TUNING;
 
 impl Worker {
     pub(super) fn take(&mut self, event: Event) -> Result<(), Halt> {
@@ -174,7 +174,7 @@ impl Worker {
                 }
             }
             Entry::Drain(drain) if drain.successor != Some(cx.application) => {
-                cx.draining_until = cx.now.elapsed + Drain::LAPSE;
+                cx.draining_until = cx.now.elapsed + TUNING.views.drain_ttl;
             }
             Entry::Drain(_) | Entry::Other => {}
         }

@@ -203,8 +203,8 @@ impl Rig {
             worker.liveness.cpu_probe_finished(1.0 / worker.cpu_probe_share as f32);
         }
         if tick.cpu_probe {
-            let length = TUNING.cpu_probe.div_f64(worker.cpu_probe_share);
-            worker.cpu_probe_ends = Some(now + length.min(TUNING.cpu_probe_interval));
+            let length = TUNING.detection.cpu_probe.div_f64(worker.cpu_probe_share);
+            worker.cpu_probe_ends = Some(now + length.min(TUNING.detection.cpu_probe_interval));
         }
         if tick.ping || is_round {
             self.ping(i);

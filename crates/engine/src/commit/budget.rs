@@ -15,16 +15,7 @@ use std::time::Duration;
 use crate::FunctionId;
 use crate::model::transaction::{Lane, Order};
 use crate::step::failure::Cause;
-
-/// So much of each run or check is free, because the size of an epoch bounds their number.
-const FREE_TIME: Duration = Duration::from_micros(30);
-const FREE_BYTES: usize = 2 << 10;
-/// Memory is charged as time, so that one budget bounds both.
-const BYTE: Duration = Duration::from_nanos(1);
-const ENTITY_BUDGET: Duration = Duration::from_millis(6);
-const FUNCTION_BUDGET: Duration = Duration::from_millis(24);
-/// How much work may wait for one account.
-const BACKLOG: Duration = Duration::from_millis(250);
+use crate::tuning::TUNING;
 
 /// Who pays for a run or a check.
 #[derive(Clone, Copy)]
@@ -44,7 +35,10 @@ enum Name {
 impl BudgetKey {
     fn accounts(self) -> [(Name, Duration); 2] {
         let function = Name::Function(self.function, self.order.lane());
-        [(Name::Entity(self.entity), ENTITY_BUDGET), (function, FUNCTION_BUDGET)]
+        [
+            (Name::Entity(self.entity), TUNING.budget.per_entity),
+            (function, TUNING.budget.per_function),
+        ]
     }
 }
 
@@ -66,7 +60,7 @@ impl Account {
     }
 
     fn is_spent(&self, budget: Duration) -> bool {
-        self.spent > if self.is_expensive() { budget } else { BACKLOG }
+        self.spent > if self.is_expensive() { budget } else { TUNING.budget.max_backlog }
     }
 }
 
@@ -93,11 +87,16 @@ impl Budget {
     /// alone was a function's whole budget.
     pub(crate) fn charge(&mut self, budget_key: BudgetKey, now: Duration, bytes: usize) -> bool {
         let time = now - std::mem::replace(&mut self.since, now);
-        if time <= FREE_TIME && bytes <= FREE_BYTES && self.accounts.is_empty() {
+        if time <= TUNING.budget.free_time
+            && bytes <= TUNING.budget.free_bytes
+            && self.accounts.is_empty()
+        {
             return false;
         }
-        let bytes = u32::try_from(bytes.saturating_sub(FREE_BYTES)).unwrap_or(u32::MAX);
-        let cost = time.saturating_sub(FREE_TIME) + BYTE * bytes;
+        let bytes =
+            u32::try_from(bytes.saturating_sub(TUNING.budget.free_bytes)).unwrap_or(u32::MAX);
+        let cost =
+            time.saturating_sub(TUNING.budget.free_time) + TUNING.budget.time_per_byte * bytes;
         for (name, _) in budget_key.accounts() {
             if !cost.is_zero() {
                 let account = self.accounts.entry(name).or_default();
@@ -108,7 +107,7 @@ impl Budget {
                 account.free += 1;
             }
         }
-        cost > FUNCTION_BUDGET
+        cost > TUNING.budget.per_function
     }
 
     /// Whether there is time for work that nothing depends on.
@@ -131,7 +130,7 @@ impl Budget {
                 }
                 account.waiting += 1;
                 let backlog = account.spent / account.charged * account.waiting;
-                if account.is_expensive() && backlog > BACKLOG {
+                if account.is_expensive() && backlog > TUNING.budget.max_backlog {
                     cause = Cause::Overloaded;
                 }
             }

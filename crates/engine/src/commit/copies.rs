@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::loans::Right;
-use super::policy::POPULAR_READERS;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
 use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::Lane;
 use crate::run::CopyRequest;
+use crate::tuning::TUNING;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Copy<'a> {
@@ -86,8 +86,9 @@ impl Copies {
 
     /// Those that new calls will probably read in the next epoch too, as they would a price list.
     pub(super) fn popular(&self) -> impl Iterator<Item = (KeyRef<'_>, CopyExtent)> {
-        let is_popular =
-            |held: &Held| held.readers >= POPULAR_READERS && held.current == held.received;
+        let is_popular = |held: &Held| {
+            held.readers >= TUNING.commit.popular_readers && held.current == held.received
+        };
         let popular = self.table.iter().filter(move |(_, held)| is_popular(held));
         popular.map(|(key, held)| (key.as_ref(), held.extent))
     }

@@ -7,9 +7,7 @@ use crate::model::key::{EntityKey, KeyMap, KeyRef};
 use crate::model::row::{PackedRow, Row};
 use crate::state::State;
 use crate::step::failure::Chain;
-
-/// How many entities a transaction touches, as a guess at how much room to reserve.
-const USUAL_VISITS: usize = 5;
+use crate::tuning::TUNING;
 
 pub(super) type EntityId = u32;
 pub(super) type RowId = u32;
@@ -64,7 +62,7 @@ pub(super) struct Entities {
 
 impl Entities {
     pub(super) fn for_transactions(count: usize) -> Self {
-        let visits = count * USUAL_VISITS;
+        let visits = count * TUNING.commit.usual_visits;
         Self { table: KeyMap::with_capacity(visits), rows: Vec::with_capacity(2 * visits) }
     }
 

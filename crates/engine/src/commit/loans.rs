@@ -15,15 +15,9 @@ use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, Transaction};
 use crate::run::CopyRequest;
-use crate::state::{State, WARMED_AT_ONCE};
+use crate::state::State;
 use crate::step::sublanes::{Sublane, Sublanes};
-
-/// The large values that a worker lends in one step, shared equally by the borrowers. So none
-/// receives more either. A transaction that goes without ends up in the serial lane's rounds, which
-/// get what they ask for.
-const MAX_LENT_BYTES: usize = 128 << 20;
-/// An entity whose large values come to no more is lent whole, which may save an epoch.
-const WHOLE_BYTES: usize = 4 << 10;
+use crate::tuning::TUNING;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Borrower {
@@ -64,8 +58,8 @@ impl Loans {
             };
             let mut room = LoanBudget::new(cx.state);
             for (at, &(ref key, (extent, may_write))) in asked.iter().enumerate() {
-                if at.is_multiple_of(WARMED_AT_ONCE) {
-                    let next = at..asked.len().min(at + WARMED_AT_ONCE);
+                if at.is_multiple_of(TUNING.state.prefetch_batch) {
+                    let next = at..asked.len().min(at + TUNING.state.prefetch_batch);
                     cx.state.warm(next.map(|at| asked.key(at).hash()));
                 }
                 let right = match lane {
@@ -104,7 +98,7 @@ pub(super) struct LoanBudget(usize);
 
 impl LoanBudget {
     pub(super) fn new(state: &State) -> Self {
-        Self(MAX_LENT_BYTES / usize::from(state.placement.workers))
+        Self(TUNING.commit.max_lent_bytes / usize::from(state.placement.workers))
     }
 
     /// A copy with all that is needed, and with the rest too if that is short.
@@ -116,7 +110,8 @@ impl LoanBudget {
         extent: CopyExtent,
         row: &'a Row,
     ) -> Copy<'a> {
-        let is_whole = bytes_for(CopyExtent::ALL, row) <= WHOLE_BYTES.min(self.0);
+        let is_whole =
+            bytes_for(CopyExtent::ALL, row) <= TUNING.commit.lend_whole_bytes.min(self.0);
         let sent = if is_whole { CopyExtent::ALL } else { extent };
         self.0 = self.0.saturating_sub(bytes_for(sent, row));
         Copy {

@@ -15,7 +15,7 @@
 //! A visit that does not stand is announced to everyone, and in the next pass every owner leaves that
 //! transaction out. When a pass announces nothing, the outcome is the serial one, by induction over
 //! the order. Leaving one transaction out can fail another, so [`Policy`] makes that rare, and after
-//! [`MAX_PASSES`] everything from the first failure on is deferred at once.
+//! `max_passes` everything from the first failure on is deferred at once.
 //!
 //! **Defer.** A deferred transaction goes before all new ones, with copies of the entities that it
 //! touched, much as after a reconnaissance query in Calvin (Thomson et al., 2012). At first it runs
@@ -77,10 +77,8 @@ use crate::model::transaction::{Lane, Order, PackedTransaction};
 use crate::run::CopyRequest;
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::sublanes::Sublane;
+use crate::tuning::TUNING;
 use crate::{Abort, Sample, StepSummary, WorkerIndex};
-
-/// With the step that dispatches, the step that runs and a last pass, an epoch has at most seven.
-const MAX_PASSES: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
@@ -305,7 +303,7 @@ impl Commit {
         if number == 2 && !summary.failures.is_empty() {
             cx.policy.note_failures();
         }
-        let is_last = number > MAX_PASSES;
+        let is_last = number > TUNING.commit.max_passes;
         if is_last {
             // No visit before the first failure depends on any that comes after it.
             summary.failures.iter().for_each(|failure| self.optimistic.end_at(failure.order));

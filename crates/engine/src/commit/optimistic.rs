@@ -13,7 +13,7 @@ use super::entities::{Entities, Entity, EntityId, RowId};
 use super::failures::Failures;
 use super::groups::{Groups, Outgoing, PackedGroup};
 use super::pass::{Pass, Rules};
-use super::policy::{DeferReason, HOT_VISITS};
+use super::policy::DeferReason;
 use super::{Attempt, Message, Status};
 use crate::commit::Context;
 use crate::model::encoding::{append, read_all};
@@ -21,8 +21,9 @@ use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyRef};
 use crate::model::transaction::{Lane, Order, PackedTransaction};
 use crate::run::{Access, CopyRequest, Run, RunMode, TouchedEntity, first_function, limits};
-use crate::state::{State, WARMED_AT_ONCE, Work};
+use crate::state::{State, Work};
 use crate::step::failure::{Cause, Chain};
+use crate::tuning::TUNING;
 use crate::{Abort, FunctionId, RequestHash, Sample, StepSummary, WorkerIndex};
 
 /// What every owner must know of a transaction.
@@ -244,7 +245,7 @@ impl Optimistic {
         let mut waiting =
             Vec::from_iter(deferred.filter(|it| it.history.waits > 0).map(|it| it.request));
         waiting.sort_unstable();
-        for some in transactions.chunks(WARMED_AT_ONCE) {
+        for some in transactions.chunks(TUNING.state.prefetch_batch) {
             cx.state.warm(some.iter().map(|packed| packed.root.hash()));
             some.iter().for_each(|packed| _ = entities.open(packed.root, cx.state));
         }
@@ -361,7 +362,7 @@ impl Optimistic {
         sorted.sort_by_key(|(order, _)| *order);
         self.remote_visits.reserve(sorted.len());
         entities.reserve(sorted.len());
-        for some in sorted.chunks(WARMED_AT_ONCE) {
+        for some in sorted.chunks(TUNING.state.prefetch_batch) {
             let hashes = some.iter().map(|(_, (_, visit))| visit.key.hash());
             state.warm(hashes.filter(|hash| !entities.may_have(*hash)));
             for &(_, &(from, PackedVisit { key, header, trace })) in some {
@@ -382,7 +383,7 @@ impl Optimistic {
         entities: &mut Entities,
         state: &mut State,
     ) {
-        for some in groups.chunks(WARMED_AT_ONCE) {
+        for some in groups.chunks(TUNING.state.prefetch_batch) {
             let hashes = some.iter().map(|(_, group)| group.key.hash());
             state.warm(hashes.filter(|hash| !entities.may_have(*hash)));
             for (from, group) in some {
@@ -450,7 +451,8 @@ impl Optimistic {
         &'a self,
         entities: &'a Entities,
     ) -> impl Iterator<Item = (WorkerIndex, &'a EntityKey)> {
-        let is_worth = |entity: &Entity| entity.visits >= HOT_VISITS && !entity.is_written();
+        let is_worth =
+            |entity: &Entity| entity.visits >= TUNING.commit.hot_visits && !entity.is_written();
         let remote_visits = self
             .remote_visits
             .iter()

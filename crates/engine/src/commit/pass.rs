@@ -13,7 +13,7 @@ use super::entities::{Entities, EntityId, Writers};
 use super::failures::Failures;
 use super::groups::{Groups, Unpacked};
 use super::optimistic::{Arena, LocalTransaction, RemoteVisit, Visit, VisitHeader, allowance};
-use super::policy::{DeferReason, HOT_VISITS};
+use super::policy::DeferReason;
 use super::{Message, Status};
 use crate::commit::Context;
 use crate::model::key::{EntityKey, KeyMap};
@@ -22,6 +22,7 @@ use crate::model::transaction::{Lane, Order};
 use crate::run::{Checked, Run, RunMode, Verdict, add_all};
 use crate::state::{State, Work};
 use crate::step::failure::{Cause, Failure};
+use crate::tuning::TUNING;
 use crate::{Abort, FunctionId};
 
 #[derive(Clone, Copy)]
@@ -198,7 +199,11 @@ impl<'a, 'b> Pass<'a, 'b> {
         if is_shared && entity.writers.expose(header.chain) && is_strict() {
             return VisitResult::Fails(Cause::Exposed);
         }
-        if self.rules.postpones && entity.visits >= HOT_VISITS && !entity.is_root && !is_strict() {
+        if self.rules.postpones
+            && entity.visits >= TUNING.commit.hot_visits
+            && !entity.is_root
+            && !is_strict()
+        {
             (visit.validated, self.has_postponed) = (None, true);
             return VisitResult::Postponed;
         }

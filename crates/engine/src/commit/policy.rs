@@ -13,47 +13,8 @@ use super::loans::Lent;
 use crate::model::key::EntityKey;
 use crate::model::transaction::{Lane, Order, Transaction};
 use crate::step::failure::Cause;
+use crate::tuning::TUNING;
 use crate::{Epoch, FunctionId, RequestHash};
-
-/// A function that fails late again within this many epochs is strict for twice as long as before.
-/// So at most about one epoch in this many pays a step for it.
-const CALM_EPOCHS: Epoch = 64;
-const MAX_STRICT_EPOCHS: Epoch = 512;
-/// An entity with this many visits keeps every worker waiting, so it is worth checking only once.
-pub(super) const HOT_VISITS: u32 = 64;
-/// A copy that so many transactions read in one epoch is asked for again.
-pub(super) const POPULAR_READERS: u32 = 2;
-/// After so many stalls a transaction moves to the serial lane. It gets a round there, and one more
-/// for each further stall. Otherwise one whose keys change from epoch to epoch would never have them all.
-const MAX_STALLS: u32 = 2;
-/// A round cannot fetch what another share writes, so after so many stalls the lane is not divided.
-const MAX_STALLS_IN_A_SUBLANE: u32 = 4;
-/// The epoch of a transaction in which it gets more rounds in any case, and how many.
-const LAST_USUAL_EPOCH: u32 = 4;
-const LAST_USUAL_ROUNDS: u32 = 1;
-/// Calls follow their root to the serial lane, which keeps the root there. So now and then they stay
-/// behind until the lane has let go of it, in case the conflicts that brought it there are over. Each
-/// time that they are not, calls follow for four times as long.
-const MIN_FOLLOWING_EPOCHS: Epoch = 48;
-const MAX_FOLLOWING_EPOCHS: Epoch = 3072;
-const STAYING_EPOCHS: Epoch = 8;
-/// After so many, only one in as many new calls of a function fetches copies for a second look.
-const MAX_USELESS_PEEKS: u64 = 16;
-/// A call on trial may not guess, so each round finds it only one more entity.
-const ISOLATED_RETRY_ROUNDS: u32 = 32;
-/// The most epochs that a transaction waits for a time budget before it is shed.
-const MAX_WAITS: u32 = 128;
-/// The same for the store: a second or more.
-const MAX_WAITS_FOR_STORE: u32 = 512;
-/// Each transaction that waits for the store runs again in every epoch. So that this delays no other,
-/// a worker sheds those beyond this number, the youngest first.
-const MAX_WAITING_FOR_STORE: u32 = 1024;
-/// What one worker defers beyond this is shed, the youngest first.
-const MAX_DEFERRED_BYTES: usize = 8 << 20;
-/// How many requests a worker remembers as slow.
-const MAX_SLOW: usize = 4096;
-/// A replay would need many rounds to find more entities than this, so the plan names them.
-const REACH_FOR_HINTS: u32 = 16;
 
 /// Why a transaction does not finish in this epoch.
 #[derive(Clone, Copy, Debug)]
@@ -103,13 +64,13 @@ struct Following {
 impl Policy {
     pub(crate) fn begin_epoch(&mut self) {
         self.epoch += 1;
-        self.strict.retain(|_, it| self.epoch <= it.through + CALM_EPOCHS);
-        self.followed.retain(|_, it| self.epoch <= it.last + 2 * STAYING_EPOCHS);
+        self.strict.retain(|_, it| self.epoch <= it.through + TUNING.commit.calm_epochs);
+        self.followed.retain(|_, it| self.epoch <= it.last + 2 * TUNING.commit.staying_epochs);
     }
 
     /// Says, in each epoch, whether the store has stopped answering. Nothing waits for it then.
     pub(crate) fn note_store(&mut self, is_late: bool) {
-        self.room_to_wait = if is_late { 0 } else { MAX_WAITING_FOR_STORE };
+        self.room_to_wait = if is_late { 0 } else { TUNING.commit.max_waiting_for_store };
     }
 
     /// Makes strict the functions that have failed late, on any worker.
@@ -117,7 +78,7 @@ impl Policy {
         for function in functions {
             let strictness = self.strict.entry(*function).or_default();
             if strictness.through < self.epoch {
-                let span = (strictness.span * 2).clamp(1, MAX_STRICT_EPOCHS);
+                let span = (strictness.span * 2).clamp(1, TUNING.commit.max_strict_epochs);
                 *strictness = Strictness { through: self.epoch + span, span };
             }
         }
@@ -128,7 +89,7 @@ impl Policy {
     }
 
     pub(super) fn note_slow(&mut self, request: RequestHash) {
-        if self.slow.len() >= MAX_SLOW {
+        if self.slow.len() >= TUNING.commit.max_slow_requests {
             self.slow.pop_first();
         }
         self.slow.insert(request);
@@ -153,8 +114,8 @@ impl Policy {
     /// calls need only one look, but in the serial lane others would wait while it scouts.
     pub(super) fn peeks(&self, transaction: &Transaction, lane: Lane) -> bool {
         let useless = self.useless_peeks.get(&transaction.function).copied().unwrap_or(0);
-        let may_gain = useless < MAX_USELESS_PEEKS
-            || transaction.request.short().is_multiple_of(MAX_USELESS_PEEKS);
+        let may_gain = useless < TUNING.commit.max_useless_peeks
+            || transaction.request.short().is_multiple_of(TUNING.commit.max_useless_peeks);
         transaction.order.age() > 0 || (lane == Lane::Serial && may_gain)
     }
 
@@ -176,9 +137,11 @@ impl Policy {
         let (lane, is_strict) = (order.lane(), self.is_strict(function));
         let is_serial = match reason {
             DeferReason::Failed(Cause::Overloaded) => return Status::Shed,
-            DeferReason::Failed(Cause::Busy) if history.waits >= MAX_WAITS => return Status::Shed,
+            DeferReason::Failed(Cause::Busy) if history.waits >= TUNING.commit.max_budget_waits => {
+                return Status::Shed;
+            }
             DeferReason::AwaitsStore if self.room_to_wait == 0 => return Status::Shed,
-            DeferReason::AwaitsStore if history.waits >= MAX_WAITS_FOR_STORE => {
+            DeferReason::AwaitsStore if history.waits >= TUNING.max_store_waits => {
                 return Status::Shed;
             }
             DeferReason::Failed(Cause::Busy) | DeferReason::AwaitsStore => {
@@ -191,9 +154,9 @@ impl Policy {
             DeferReason::Lacks { reach } => {
                 history.stalls += u32::from(reach <= history.reach);
                 history.reach = history.reach.max(reach);
-                history.stalls >= MAX_STALLS
+                history.stalls >= TUNING.commit.max_stalls
             }
-            DeferReason::Spreads => is_strict || order.age() >= MAX_STALLS,
+            DeferReason::Spreads => is_strict || order.age() >= TUNING.commit.max_stalls,
             DeferReason::Failed(Cause::Exposed) => true,
             // Its chain has become shorter, which is progress.
             DeferReason::Failed(Cause::Behind) => is_strict,
@@ -207,12 +170,12 @@ impl Policy {
 
     /// Whether a transaction is to stay at its root, which the serial lane has in this epoch.
     fn stays(&mut self, root: &EntityKey) -> bool {
-        let (now, span) = (self.epoch, MIN_FOLLOWING_EPOCHS);
+        let (now, span) = (self.epoch, TUNING.commit.min_following_epochs);
         let first = Following { last: now, through: now + span, span };
         let root = self.followed.entry(root.hash()).or_insert(first);
         root.last = now;
-        if now > root.through + STAYING_EPOCHS {
-            root.span = MAX_FOLLOWING_EPOCHS.min(root.span * 4);
+        if now > root.through + TUNING.commit.staying_epochs {
+            root.span = TUNING.commit.max_following_epochs.min(root.span * 4);
             root.through = now + root.span;
         }
         now > root.through
@@ -223,7 +186,7 @@ impl Policy {
         let mut bytes = 0;
         move |transaction| {
             bytes += transaction.bytes();
-            bytes <= MAX_DEFERRED_BYTES
+            bytes <= TUNING.commit.max_deferred_bytes
         }
     }
 }
@@ -234,18 +197,18 @@ pub(super) fn defer(order: Order, lane: Lane) -> Status {
 
 /// How often in one epoch the serial lane waits for copies that this transaction lacks.
 pub(super) fn extra_rounds(transaction: &Transaction, is_suspect: bool) -> u32 {
-    let earned = transaction.history.stalls.saturating_sub(MAX_STALLS - 1);
+    let earned = transaction.history.stalls.saturating_sub(TUNING.commit.max_stalls - 1);
     match transaction.order.age() + 1 {
-        _ if is_suspect => earned.max(ISOLATED_RETRY_ROUNDS),
-        LAST_USUAL_EPOCH => earned.max(LAST_USUAL_ROUNDS),
+        _ if is_suspect => earned.max(TUNING.commit.isolated_retry_rounds),
+        epoch if epoch == TUNING.commit.extra_round_epoch => earned.max(TUNING.commit.extra_rounds),
         _ => earned,
     }
 }
 
 pub(super) fn needs_whole_lane(transaction: &Transaction) -> bool {
-    transaction.history.stalls >= MAX_STALLS_IN_A_SUBLANE
+    transaction.history.stalls >= TUNING.commit.max_stalls_in_sublane
 }
 
 pub(super) fn needs_hints(transaction: &Transaction) -> bool {
-    transaction.history.reach > REACH_FOR_HINTS
+    transaction.history.reach > TUNING.commit.reach_for_hints
 }

@@ -20,10 +20,11 @@ use crate::epoch::reply_lookup::ReplyLookups;
 use crate::model::expiry;
 use crate::model::request::{ActionKind, split};
 use crate::model::transaction::{DeferralHistory, Lane, Order};
-use crate::model::waiter::{Answers, MAX_WAITERS, Waiter};
+use crate::model::waiter::{Answers, Waiter};
 use crate::run::Runner;
 use crate::state::admitted::{Admitted, IdClaim};
-use crate::state::{State, WARMED_AT_ONCE, Work};
+use crate::state::{State, Work};
+use crate::tuning::TUNING;
 use crate::{Answer, GatewayId, Refusal, RequestHash, Reservation};
 
 /// An [`Admitted`] during an epoch, whose bytes are in [`Requests::bytes`].
@@ -88,7 +89,7 @@ impl Requests {
         self.bytes.reserve(arrivals.iter().map(|arrival| arrival.request.len()).sum());
         self.by_id.reserve(arrivals.len(), |&at| self.admitted[at as usize].hash);
         options.lookups.settle(context.runner.stamp.time, &mut self.replies);
-        for some in arrivals.chunks(WARMED_AT_ONCE) {
+        for some in arrivals.chunks(TUNING.state.prefetch_batch) {
             context.state.warm_ids(some.iter().map(|arrival| arrival.hash.short()));
             for arrival in some {
                 self.take(arrival, &mut options, context);
@@ -188,8 +189,10 @@ impl Requests {
 
         let (mut reply, mut rest) = (Vec::new(), self.admitted.into_iter());
         for (index, (_, disposition)) in dispositions.into_iter().enumerate() {
-            if index.is_multiple_of(WARMED_AT_ONCE) {
-                state.warm_replies(rest.as_slice().iter().take(WARMED_AT_ONCE).map(|it| it.hash));
+            if index.is_multiple_of(TUNING.state.prefetch_batch) {
+                state.warm_replies(
+                    rest.as_slice().iter().take(TUNING.state.prefetch_batch).map(|it| it.hash),
+                );
             }
             let Running { hash, bytes, claim: mut admitted } =
                 rest.next().expect("each fate has its call");
@@ -229,7 +232,7 @@ impl Requests {
                         self.replies.send(*lookup, &Answer::Unfinished);
                     }
                     admitted.waiters.retain(|waiter| waiter.fingerprint.is_some());
-                    admitted.waiters.truncate(MAX_WAITERS);
+                    admitted.waiters.truncate(TUNING.replies.max_waiters);
                     let bytes = self.bytes[bytes].to_vec();
                     partition.deferred.push(Admitted { claim: admitted, bytes });
                 }

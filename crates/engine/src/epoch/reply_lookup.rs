@@ -15,10 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::model::expiry;
 use crate::model::waiter::{Answers, Waiter};
+use crate::tuning::TUNING;
 use crate::{Answer, PartitionId, Reservation};
-
-/// How many requests wait for the store on one worker, and how many clearances it keeps.
-const MAX_IDS: usize = 1 << 16;
 
 /// How much of what was answered or decoded a worker keeps in memory.
 #[derive(Clone, Copy, Debug)]
@@ -95,7 +93,7 @@ impl ReplyLookups {
         waiter: Waiter,
         answers: &mut Answers,
     ) {
-        if self.waiters < MAX_IDS {
+        if self.waiters < TUNING.replies.max_lookups {
             let waiters = self.waiting.entry(id.to_vec()).or_insert_with_key(|id| {
                 let (id, room) = (id.clone(), self.room.clone());
                 self.unasked.push(ReplyLookup {
@@ -130,7 +128,7 @@ impl ReplyLookups {
             }
             if reply.is_none() && !is_deferred {
                 // Only lookups, and calls that never came back, leave clearances behind.
-                if self.cleared.len() >= MAX_IDS {
+                if self.cleared.len() >= TUNING.replies.max_lookups {
                     self.cleared.clear();
                 }
                 self.cleared.insert(id);

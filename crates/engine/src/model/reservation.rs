@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// A reply this short takes little more than its request did, and needs no room.
-const SMALL_REPLY_BYTES: usize = 256;
+use crate::tuning::TUNING;
 
 /// A share of a limit. A clone shares the limit, and starts with nothing.
 #[derive(Debug)]
@@ -39,7 +38,7 @@ impl Reservation {
     }
 
     pub(crate) fn is_small(&self, bytes: usize) -> bool {
-        bytes <= SMALL_REPLY_BYTES.min(self.limit)
+        bytes <= TUNING.replies.small_bytes.min(self.limit)
     }
 }
 

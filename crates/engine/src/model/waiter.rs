@@ -6,12 +6,8 @@ use bytes::Bytes;
 
 use crate::model::encoding::append;
 use crate::model::reply::SAME_ANSWER;
+use crate::tuning::TUNING;
 use crate::{Answer, GatewayId, Reservation};
-
-/// Attempts with one ID beyond this many do not wait past their epoch. Their gateways ask again.
-pub(crate) const MAX_WAITERS: usize = 64;
-/// A frame to a gateway ends with the reply that takes it past this size.
-const FRAME_BYTES: usize = 1 << 20;
 
 /// Tells a repeated call from another call with the same ID.
 pub(crate) type Fingerprint = [u8; 16];
@@ -89,7 +85,7 @@ impl Answers {
 
     fn begin(&mut self, waiter: Waiter) -> &mut Vec<u8> {
         let frame = self.open.entry(waiter.gateway).or_default();
-        if frame.len() >= FRAME_BYTES {
+        if frame.len() >= TUNING.replies.frame_bytes {
             self.full.push((waiter.gateway, std::mem::take(frame).into()));
         }
         append(frame, &waiter.ticket);

@@ -47,24 +47,16 @@ use crate::model::row::Row;
 use crate::model::transaction::{DeferralHistory, Order, PackedTransaction};
 use crate::model::waiter::{Answers, Waiter};
 use crate::run::{Guesses, RunMode, Runner};
-use crate::state::{State, WARMED_AT_ONCE, Work};
+use crate::state::{State, Work};
 use crate::step::directives::{Directives, ReadDirective};
 use crate::step::failure::Cause;
 use crate::step::outbox::OutboxBuilder;
 pub(crate) use crate::step::pins::Pins;
+use crate::tuning::TUNING;
 use crate::{
     Answer, Batch, Epoch, GatewayId, Inbox, Outbox, Position, Refusal, RequestHash, Reservation,
     Secret, Stamp, WorkerIndex,
 };
-
-/// What unfinished reads may hold on one worker: room for the largest, and as much again.
-const MAX_HELD_BYTES: usize = 2 * crate::limits::TRANSACTION_BYTES;
-/// The copies that a worker sends in one step. The rest wait for the next.
-const MAX_SENT_BYTES: usize = 16 << 20;
-/// While no epoch finishes, no more reads than this are told that they were shed.
-const MAX_UNSENT_REPLIES: usize = 1 << 20;
-/// A read that was set aside gets another chance after this many microseconds.
-const IDENTITY_PERIOD: u64 = 3_600_000_000;
 
 /// Stands for a read where a call has its ID: in accusations, rulings and strikes. A read may be sent
 /// again under any label, so it goes by what it asks. No ruling outlasts the version or the hour.
@@ -74,7 +66,8 @@ pub(crate) fn identify(
     time: u64,
     encoded_call: &[u8],
 ) -> RequestHash {
-    let salt = u128::from(version) << 64 | u128::from(!(time / IDENTITY_PERIOD));
+    let salt =
+        u128::from(version) << 64 | u128::from(!(time / TUNING.reads.identity_period_micros));
     RequestHash(secret.identify(encoded_call) ^ salt).of_read()
 }
 
@@ -162,11 +155,13 @@ impl Reads {
         cx: &mut Context,
     ) {
         self.budget.resume(cx.runner.monitor.elapsed());
-        let (gateway, mut some) = (batch.gateway(), Vec::with_capacity(WARMED_AT_ONCE));
+        let (gateway, mut some) =
+            (batch.gateway(), Vec::with_capacity(TUNING.state.prefetch_batch));
         let mut requests =
             batch.encoded().map(|(_, request)| split(request)).enumerate().peekable();
         while requests.peek().is_some() {
-            for (index, (ticket, _, _, call)) in requests.by_ref().take(WARMED_AT_ONCE) {
+            for (index, (ticket, _, _, call)) in requests.by_ref().take(TUNING.state.prefetch_batch)
+            {
                 let waiter = Waiter { gateway, ticket, fingerprint: None };
                 match (refusal(index), call) {
                     (Some(Refusal::SendAgain), _) => self.answer(waiter, &Answer::SendAgain),
@@ -182,7 +177,7 @@ impl Reads {
     }
 
     pub(crate) fn shed(&mut self, batch: &Batch) {
-        if self.answered < MAX_UNSENT_REPLIES {
+        if self.answered < TUNING.reads.max_unsent_replies {
             for request in batch.requests() {
                 let (gateway, ticket) = (batch.gateway(), request.ticket);
                 self.answer(Waiter { gateway, ticket, fingerprint: None }, &Answer::Shed);
@@ -271,7 +266,7 @@ impl Reads {
     }
 
     fn keep(&mut self, read: Read) {
-        if self.held_bytes + read.bytes() > MAX_HELD_BYTES {
+        if self.held_bytes + read.bytes() > TUNING.reads.max_held_bytes {
             return self.answer(read.waiter, &Answer::Shed);
         }
         self.held_bytes += read.bytes();
@@ -340,7 +335,7 @@ impl Reads {
             );
         }
         let mut sent = 0;
-        while sent < MAX_SENT_BYTES
+        while sent < TUNING.reads.max_sent_bytes
             && let Some((to, read, epoch, key, extent)) = self.fetches.pop_front()
         {
             let row = self.lend(&key, extent, epoch, present.epoch, cx.state);

@@ -8,10 +8,8 @@ use crate::model::transaction::Transaction;
 use crate::model::waiter::Waiter;
 use crate::run::{Run, RunMode, Runner};
 use crate::state::State;
+use crate::tuning::TUNING;
 use crate::{Epoch, Stamp, limits};
-
-/// How often a read waits for a time budget, a trial or the store, or starts over, before it is shed.
-const MAX_WAITS: u32 = 512;
 
 /// The state that an epoch left, with that epoch's time and seed.
 #[derive(Clone, Copy)]
@@ -76,7 +74,7 @@ impl Read {
     /// Counts one more wait.
     pub(super) fn waits_too_long(&mut self) -> bool {
         self.waits += 1;
-        self.waits > MAX_WAITS
+        self.waits > TUNING.max_store_waits
     }
 
     /// `own` gives one of this worker's entities as of the snapshot, unless that is lost.

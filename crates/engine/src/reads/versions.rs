@@ -12,9 +12,7 @@ use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
 use crate::state::State;
 use crate::step::pins::Pins;
-
-/// Beyond this the oldest generation is dropped, and its reads start over.
-const MAX_BYTES: usize = 64 << 20;
+use crate::tuning::TUNING;
 
 #[derive(Default)]
 pub(super) struct Versions {
@@ -72,7 +70,9 @@ impl Versions {
             });
         }
         let mut bytes: usize = self.generations.iter().map(|generation| generation.bytes).sum();
-        while let Some(dropped) = self.generations.pop_front_if(|_| bytes > MAX_BYTES) {
+        while let Some(dropped) =
+            self.generations.pop_front_if(|_| bytes > TUNING.reads.max_version_bytes)
+        {
             bytes -= dropped.bytes;
         }
     }

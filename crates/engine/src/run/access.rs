@@ -9,13 +9,10 @@
 
 use super::decoded::Decoded;
 use crate::model::row::Row;
+use crate::tuning::TUNING;
 use crate::{
     Application, FieldId, IntegerField, Invocation, Json, RequestHash, Scope, Stamp, Stop, Stored,
 };
-
-/// A visit that does more is checked by running it.
-const MAX_ACCESSES: usize = 16;
-const MAX_BACKOFF: u32 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -61,7 +58,7 @@ impl Accesses {
             | (Access::Add(added, _), Access::Read(read)) => read == added.id(),
             _ => false,
         });
-        self.is_unknown = is_both || self.list.len() == MAX_ACCESSES;
+        self.is_unknown = is_both || self.list.len() == TUNING.run.max_accesses;
         self.list.push(access);
     }
 }
@@ -100,7 +97,7 @@ impl Backoff {
             scope.accesses.give_up();
         }
         if scope.accesses.is_unknown {
-            self.span = (self.span * 2).clamp(1, MAX_BACKOFF);
+            self.span = (self.span * 2).clamp(1, TUNING.run.max_blind_backoff);
             self.left = self.span;
         } else {
             self.span = self.span.saturating_sub(1);

@@ -5,15 +5,8 @@
 //! has lately needed, and more for each call that it could really make. So a plain loop of independent
 //! calls finds all its entities in one run, once this worker has seen that function finish.
 
+use crate::tuning::TUNING;
 use crate::{FunctionId, Json};
-
-/// A function that has not been seen to finish gets this many guesses for each real call.
-const GUESSES_PER_CALL: u32 = 7;
-/// A result of up to this length replaces the last one. A longer one is too dear to copy every time.
-const CHEAP_BYTES: usize = 1 << 10;
-const MAX_BYTES: usize = 64 << 10;
-/// Each shorter run closes this fraction of the gap to the longest one that is remembered.
-const FORGETTING: f32 = 1.0 / 64.0;
 
 /// By function.
 pub(crate) struct Guesses(Vec<FunctionHistory>);
@@ -34,7 +27,13 @@ impl Guesses {
 
     pub(super) fn note_result(&mut self, function: FunctionId, result: &[u8]) {
         let last = &mut self.0[usize::from(function.0)].result;
-        if result.len() <= if last.is_some() { CHEAP_BYTES } else { MAX_BYTES } {
+        if result.len()
+            <= if last.is_some() {
+                TUNING.run.cheap_result_bytes
+            } else {
+                TUNING.run.max_result_bytes
+            }
+        {
             let last = last.get_or_insert_default();
             last.clear();
             last.extend_from_slice(result);
@@ -52,13 +51,13 @@ impl Guesses {
     /// A transaction of this function has come to its end, if only on guesses.
     pub(super) fn note_end(&mut self, function: FunctionId, calls: u32) {
         let (usual, calls) = (&mut self.0[usize::from(function.0)].calls, calls as f32);
-        *usual = calls.max(*usual + (calls - *usual) * FORGETTING);
+        *usual = calls.max(*usual + (calls - *usual) * TUNING.run.call_count_decay);
     }
 
     /// How many guesses a transaction of this function may make, after so many real calls.
     pub(super) fn limit(&self, function: FunctionId, real_calls: u32) -> u32 {
         let usual = self.0[usize::from(function.0)].calls as u32;
-        ((1 + real_calls) * GUESSES_PER_CALL).max(2 * usual)
+        ((1 + real_calls) * TUNING.run.guesses_per_call).max(2 * usual)
     }
 
     pub(super) fn result(&self, function: FunctionId) -> Option<Json> {

@@ -12,7 +12,6 @@ use std::hint::select_unpredictable;
 
 use smallvec::SmallVec;
 
-use super::WARMED_AT_ONCE;
 use super::overflow::{LargeTotal, Overflow};
 use super::packed_page::PackedPage;
 use super::records::{Record, Records};
@@ -20,9 +19,7 @@ use crate::Secret;
 use crate::model::key::EntityKey;
 use crate::model::prefetch::{prefetch, prefetch_entry};
 use crate::model::row::Row;
-
-/// The mean. A shelf that is about to be split has up to twice as much.
-const PAGE_BYTES: usize = 128 << 10;
+use crate::tuning::TUNING;
 
 pub(super) struct Entities {
     pub(super) secret: Secret,
@@ -82,7 +79,7 @@ impl Entities {
             self.overflow.write(key, row, generation)
         };
         self.packed_bytes += page.records().live_bytes();
-        if self.packed_bytes > self.pages.len() * PAGE_BYTES {
+        if self.packed_bytes > self.pages.len() * TUNING.state.page_bytes {
             self.split();
         }
         first
@@ -109,7 +106,7 @@ impl Entities {
             return;
         }
         assert_eq!(self.packed_bytes, 0, "entities were written in the middle of a load");
-        let count = self.unindexed.live_bytes().div_ceil(PAGE_BYTES);
+        let count = self.unindexed.live_bytes().div_ceil(TUNING.state.page_bytes);
         let mut dealt = Vec::from_iter((0..count).map(|_| (Records::default(), Vec::new())));
         std::mem::take(&mut self.unindexed).drain(|record| {
             let hash = self.secret.hash(record.key);
@@ -163,7 +160,9 @@ impl Entities {
 /// in loops this short, those of many entities overlap.
 pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Entities, u64)>, are_written: bool) {
     let wanted = wanted.map(|(all, hash)| (all.page(hash), &all.overflow, hash));
-    let wanted = SmallVec::<[_; WARMED_AT_ONCE]>::from_iter(wanted.inspect(|it| prefetch(it.0)));
+    let wanted = SmallVec::<[_; TUNING.state.prefetch_batch]>::from_iter(
+        wanted.inspect(|it| prefetch(it.0)),
+    );
     for (page, overflow, hash) in &wanted {
         page.prefetch(*hash);
         overflow.prefetch(*hash);

@@ -12,9 +12,9 @@ use std::ops::{Index, Range};
 
 use smallvec::SmallVec;
 
-use super::WARMED_AT_ONCE;
 use super::remainders::{Remainder, Remainders, sort, value};
 use crate::model::prefetch::prefetch;
+use crate::tuning::TUNING;
 use crate::{RequestHash, Secret};
 
 const CLUSTER_BUCKETS: usize = 1 << 20;
@@ -186,11 +186,12 @@ impl Ids {
 pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Ids, IdHash)>) {
     const REACH: usize = 10;
     let buckets = wanted.filter_map(|(ids, hash)| ids.bucket(hash));
-    let buckets =
-        SmallVec::<[_; WARMED_AT_ONCE]>::from_iter(buckets.inspect(|&(header, block, _)| {
+    let buckets = SmallVec::<[_; TUNING.state.prefetch_batch]>::from_iter(buckets.inspect(
+        |&(header, block, _)| {
             prefetch(header);
             prefetch(block);
-        }));
+        },
+    ));
     let buckets = || buckets.iter().filter(|(header, ..)| header.start < header.end);
     buckets()
         .for_each(|(header, block, wanted)| block.prefetch_chunk(guess(header.sorted(), *wanted)));

@@ -33,11 +33,8 @@ pub(crate) use work::Work;
 use crate::model::key::EntityKey;
 use crate::model::large::ValueCache;
 use crate::model::row::Row;
+use crate::tuning::TUNING;
 use crate::{Epoch, PartitionId, Placement, Secret, WorkerIndex};
-
-/// How many entities or IDs to warm before using them. The cache would hold far more, but each lies
-/// on pages of its own, and the processor remembers the addresses of only a thousand or two.
-pub(crate) const WARMED_AT_ONCE: usize = 64;
 
 /// One worker's place in a view, and the partitions that it holds.
 pub(crate) struct State {
@@ -135,9 +132,9 @@ impl State {
         entities: impl Iterator<Item = (&'a EntityKey, &'a Row, &'a Row)>,
     ) {
         let mut changed = entities.filter(|(_, old, new)| new.differs_from(old)).peekable();
-        let mut some = Vec::with_capacity(WARMED_AT_ONCE);
+        let mut some = Vec::with_capacity(TUNING.state.prefetch_batch);
         while changed.peek().is_some() {
-            some.extend(changed.by_ref().take(WARMED_AT_ONCE));
+            some.extend(changed.by_ref().take(TUNING.state.prefetch_batch));
             let wanted = some.iter().map(|(key, ..)| {
                 let partition = self.partition(key.hash());
                 partition.prefetch_logs();

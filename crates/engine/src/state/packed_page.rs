@@ -6,12 +6,7 @@
 use super::records::{CHUNK_BYTES, MIN_RECORD_BYTES, Place, Record, Records};
 use crate::Secret;
 use crate::model::prefetch::prefetch;
-
-/// Only keys that were chosen to collide can fill a shelf so far.
-const MAX_BYTES: usize = 4 << 20;
-/// Removed records are at most this share of the others.
-const DEAD_DIVISOR: usize = 8;
-const MIN_SLOTS: usize = 16;
+use crate::tuning::TUNING;
 
 /// The highest eight bits of an entity's hash, and its place counted from 1.
 #[derive(Clone, Copy, PartialEq)]
@@ -61,7 +56,8 @@ impl Default for PackedPage {
 impl PackedPage {
     /// The records' keys are all different, and `hashes` are theirs, in order.
     pub(super) fn new(records: Records, hashes: impl IntoIterator<Item = u64>) -> Self {
-        let mut slots: Box<_> = vec![Slot::EMPTY; MIN_SLOTS + records.count() * 7 / 4].into();
+        let mut slots: Box<_> =
+            vec![Slot::EMPTY; TUNING.state.min_slots + records.count() * 7 / 4].into();
         let mut hashes = hashes.into_iter();
         records.iter().for_each(|(place, _)| {
             let hash = hashes.next().expect("a hash for each record");
@@ -72,7 +68,7 @@ impl PackedPage {
     }
 
     pub(super) fn has_room(records: &Records) -> bool {
-        records.live_bytes() < MAX_BYTES
+        records.live_bytes() < TUNING.state.max_page_bytes
     }
 
     pub(super) fn records(&self) -> &Records {
@@ -154,13 +150,14 @@ impl PackedPage {
     }
 
     fn tidy(&mut self, secret: &Secret) {
-        let allowed = (self.records.live_bytes() / DEAD_DIVISOR).max(CHUNK_BYTES);
+        let allowed = (self.records.live_bytes() / TUNING.state.dead_divisor).max(CHUNK_BYTES);
         let has_gaps = self.records.dead_bytes() > allowed;
         if has_gaps {
             self.close_gaps();
         }
         // An index that removals have left mostly empty is made again too.
-        let is_sparse = has_gaps && self.slots.len() > MIN_SLOTS + 2 * self.records.count();
+        let is_sparse =
+            has_gaps && self.slots.len() > TUNING.state.min_slots + 2 * self.records.count();
         if self.taken * 5 <= self.slots.len() * 4 && !is_sparse {
             return;
         }

@@ -14,15 +14,12 @@ use super::table::{Hashed, Table};
 use crate::model::encoding::{append, read_all};
 use crate::model::expiry::{self, Second};
 use crate::model::prefetch::prefetch_end;
+use crate::tuning::TUNING;
 
-const CHUNK_BYTES: usize = 16 << 10;
 /// More than the two lengths in an entry take.
 const LENGTH_BYTES: usize = 8;
 /// About what a reply takes in an index.
 const INDEX_BYTES: usize = 12;
-/// A new index is for this share of the replies, so that there are always few.
-const INDEX_DIVISOR: usize = 8;
-const MIN_INDEXED: usize = 64;
 
 /// A point between two replies, by how much was appended before it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,15 +105,21 @@ impl Replies {
         };
         if !self.indexes.back().is_some_and(has_room) {
             // Partitions fill alike, and would otherwise all make their indexes in one epoch.
-            let capacity = (self.len() / INDEX_DIVISOR).max(MIN_INDEXED) + hash as usize % 32;
+            let capacity = (self.len() / TUNING.replies.index_divisor)
+                .max(TUNING.replies.min_indexed)
+                + hash as usize % 32;
             self.indexes.push_back(Index { start, capacity, places: Table::holding(capacity) });
         }
         let index = self.indexes.back_mut().expect("it was just made sure of");
         let offset = index.offset(start.bytes).expect("it has room");
         index.places.insert(Place { hash: hash as u32, offset });
 
-        if self.chunks.back().is_none_or(|chunk| chunk.entries.len() + length > CHUNK_BYTES) {
-            self.begin_chunk(length.max(CHUNK_BYTES));
+        if self
+            .chunks
+            .back()
+            .is_none_or(|chunk| chunk.entries.len() + length > TUNING.replies.chunk_bytes)
+        {
+            self.begin_chunk(length.max(TUNING.replies.chunk_bytes));
         }
         let chunk = self.chunks.back_mut().expect("it was just made sure of");
         chunk.expiry = chunk.expiry.into_iter().chain(expiry::of(id)).min();
@@ -189,7 +192,8 @@ impl Replies {
     }
 
     fn begin_chunk(&mut self, capacity: usize) {
-        let is_sparse = |chunk: &&mut Chunk| chunk.entries.len() < CHUNK_BYTES * 3 / 4;
+        let is_sparse =
+            |chunk: &&mut Chunk| chunk.entries.len() < TUNING.replies.chunk_bytes * 3 / 4;
         if let Some(chunk) = self.chunks.back_mut().filter(is_sparse) {
             chunk.entries.shrink_to_fit();
         }
@@ -230,7 +234,8 @@ mod tests {
                     assert!(gone.iter().all(|(id, _)| replies.get(xxh3_64(id), id).is_none()));
                 }
                 roll => {
-                    let length = if roll == 9 { 2 * CHUNK_BYTES } else { roll as usize };
+                    let length =
+                        if roll == 9 { 2 * TUNING.replies.chunk_bytes } else { roll as usize };
                     let (id, reply) = (step.to_le_bytes(), vec![step as u8; length]);
                     replies.insert(xxh3_64(&id), &id, &reply);
                     model.push((id, reply));

@@ -6,6 +6,7 @@
 //! at the same rate can be made to grow at different times.
 
 use crate::model::prefetch::prefetch;
+use crate::tuning::TUNING;
 
 pub(super) trait Hashed {
     fn hash(&self) -> u32;
@@ -17,18 +18,16 @@ pub(super) struct Table<T> {
     len: usize,
 }
 
-const MIN_SLOTS: usize = 16;
-
 impl<T: Hashed> Table<T> {
     /// Tables with different `stagger` double at different sizes.
     pub(super) fn new(stagger: u32) -> Self {
         let spread = stagger.wrapping_mul(0x9e37_79b9) >> 28;
-        Self { slots: empty(MIN_SLOTS + spread as usize), len: 0 }
+        Self { slots: empty(TUNING.state.min_slots + spread as usize), len: 0 }
     }
 
     /// One that takes so many entries before it grows.
     pub(super) fn holding(entries: usize) -> Self {
-        Self { slots: empty(MIN_SLOTS + entries * 4 / 3), len: 0 }
+        Self { slots: empty(TUNING.state.min_slots + entries * 4 / 3), len: 0 }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -84,7 +83,7 @@ impl<T: Hashed> Table<T> {
             }
             at = self.after(at);
         }
-        if self.len * 8 < self.slots.len() && self.slots.len() >= 2 * MIN_SLOTS {
+        if self.len * 8 < self.slots.len() && self.slots.len() >= 2 * TUNING.state.min_slots {
             self.resize(self.slots.len() / 2);
         }
     }

@@ -4,10 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::model::encoding::{append, read_all};
+use crate::tuning::TUNING;
 use crate::{Outbox, StepSummary, WorkerIndex};
-
-/// What a step usually sends in all. A parcel starts with its share, so that it is seldom moved.
-const USUAL_STEP_BYTES: usize = 128 << 10;
 
 /// An outbox that is being filled. What a parcel holds depends on the phase, which all workers share.
 pub(crate) struct OutboxBuilder {
@@ -24,7 +22,7 @@ impl OutboxBuilder {
         let (workers, message_batch) =
             (self.message_batches.len(), &mut self.message_batches[usize::from(to)]);
         if message_batch.is_empty() {
-            message_batch.reserve(USUAL_STEP_BYTES / workers);
+            message_batch.reserve(TUNING.commit.usual_step_bytes / workers);
         }
         append(message_batch, message);
     }

@@ -54,7 +54,8 @@ impl Connection {
     }
 
     async fn connect(&self) -> io::Result<Frames> {
-        let mut frames = framed(timeout(TUNING.reconnect, self.links.dial(&self.address)).await??);
+        let mut frames =
+            framed(timeout(TUNING.detection.reconnect, self.links.dial(&self.address)).await??);
         if let Some(handshake) = &self.handshake {
             exchange(&mut frames, handshake.clone()).await?;
         }
@@ -67,5 +68,5 @@ async fn exchange(frames: &mut Frames, question: Bytes) -> io::Result<BytesMut> 
         frames.send(question).await?;
         frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)?
     };
-    timeout(TUNING.reconnect, round_trip).await?
+    timeout(TUNING.detection.reconnect, round_trip).await?
 }

@@ -18,6 +18,8 @@ pub(super) fn ran_and_waited(schedstat: &Path) -> Option<[Duration; 2]> {
 pub(super) fn cpu_probe() -> f32 {
     let cpu = || Duration::from(clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("a clock"));
     let (began, before) = (Instant::now(), cpu());
-    while cpu() - before < TUNING.cpu_probe && began.elapsed() < TUNING.cpu_probe_interval {}
+    while cpu() - before < TUNING.detection.cpu_probe
+        && began.elapsed() < TUNING.detection.cpu_probe_interval
+    {}
     began.elapsed().div_duration_f32(cpu() - before)
 }

@@ -131,7 +131,8 @@ impl HealthReporter {
             let mut frames = moved.map(|()| connection::framed(link)).ok()?;
             loop {
                 frames.send(answer.clone()).await.ok()?;
-                if !matches!(timeout(TUNING.memory, frames.next()).await, Ok(Some(Ok(_)))) {
+                if !matches!(timeout(TUNING.detection.memory, frames.next()).await, Ok(Some(Ok(_))))
+                {
                     return Some(());
                 }
             }

@@ -5,14 +5,8 @@
 //! move. Orphans of about the usual weight are then as good as each other, so each heir gets
 //! neighbours among them, which load in fewer requests.
 
+use crate::tuning::TUNING;
 use epochwright_engine::{Placement, WorkerIndex};
-
-/// Memory goes by counts, so nobody is given more than this many times an equal count.
-const MAX_PARTITIONS: f64 = 1.2;
-/// A difference between two workers, in mean shares, that is not worth a move.
-const SLACK: f64 = 0.05;
-/// A weight within this factor of the median is usual.
-const USUAL: f64 = 1.25;
 
 /// Who may be given a partition that has a holder.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,7 +39,7 @@ pub(crate) fn deal(
     may_take
         .retain(|worker| takers == Takers::Anyone || assignments[*worker].partitions.is_empty());
 
-    let most = (MAX_PARTITIONS * holders.len() as f64 / workers as f64) as usize;
+    let most = (TUNING.placement.max_count_ratio * holders.len() as f64 / workers as f64) as usize;
     let most = most.max(holders.len().div_ceil(workers));
     let lightest = |assignments: &[Assignment], among: &[usize]| {
         let with_room = among.iter().copied().filter(|w| assignments[*w].partitions.len() < most);
@@ -56,7 +50,10 @@ pub(crate) fn deal(
     for &orphan in partitions.iter().rev().filter(|(_, id)| holders[*id].is_none()) {
         let successor = lightest(&planned, &everyone).expect("there is room for every partition");
         planned[successor].add(orphan);
-        if (median / USUAL..median * USUAL).contains(&orphan.0) {
+        if (median / TUNING.placement.usual_weight_ratio
+            ..median * TUNING.placement.usual_weight_ratio)
+            .contains(&orphan.0)
+        {
             successors.push(successor);
             usual.push(orphan);
         } else {
@@ -71,7 +68,7 @@ pub(crate) fn deal(
         .for_each(|(successor, orphan)| assignments[successor].add(orphan));
 
     // Every move lowers the sum of the squares of the shares' weights, so this ends.
-    let slack = SLACK * weights.iter().sum::<f64>() / workers as f64;
+    let slack = TUNING.placement.slack * weights.iter().sum::<f64>() / workers as f64;
     while let Some(taker) = lightest(&assignments, &may_take) {
         let offers = (0..workers).filter_map(|giver| {
             let gap = assignments[giver].weight - assignments[taker].weight;

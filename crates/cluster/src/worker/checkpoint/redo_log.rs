@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::history::History;
+use crate::tuning::TUNING;
 use crate::{Checkpoint, View, ViewNumber};
 
 #[derive(Serialize, Deserialize)]
@@ -89,9 +90,6 @@ pub(crate) fn primary(view: &View, backup: WorkerIndex) -> Option<WorkerIndex> {
     let workers = view.placement.workers;
     (workers > 1).then(|| (backup + workers - workers / 2) % workers)
 }
-
-/// A worker that is short of memory keeps one part in this many.
-const SHORT_OF_MEMORY: usize = 8;
 
 /// A trail's author, by its place in a view.
 pub(crate) type Author = (ViewNumber, WorkerIndex);
@@ -166,7 +164,7 @@ impl RedoLogs {
     /// Gives up the ends of long trails, since a replay needs no memory.
     pub(crate) fn make_room(&mut self) {
         for redo_log in self.by_author.values_mut() {
-            while redo_log.bytes > self.max_bytes / SHORT_OF_MEMORY
+            while redo_log.bytes > self.max_bytes / TUNING.worker.low_memory_redo_divisor
                 && let Some(entry) = redo_log.entries.pop_back()
             {
                 redo_log.forget(&entry);

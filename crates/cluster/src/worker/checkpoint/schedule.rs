@@ -8,11 +8,9 @@ use std::time::Duration;
 
 use epochwright_engine::Epoch;
 
+use crate::tuning::TUNING;
 use crate::worker::Settings;
 use crate::worker::epoch::status::EpochStatus;
-
-/// More than an idle cluster runs between two checkpoints.
-const MAX_IDLE_EPOCHS: u32 = 200;
 
 #[derive(Default)]
 pub(crate) struct CheckpointSchedule {
@@ -44,7 +42,7 @@ impl CheckpointSchedule {
     /// When to take the next, unless one is in flight.
     pub(crate) fn due(&self, settings: &Settings) -> Option<Duration> {
         // Reads change nothing, but a recovery would still have to go through their epochs.
-        let is_active = self.changed || self.epochs_since > MAX_IDLE_EPOCHS;
+        let is_active = self.changed || self.epochs_since > TUNING.worker.max_idle_epochs;
         let gap = if is_active { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
         let gap = if self.hurried || self.pressed { gap.min(settings.handover_gap) } else { gap };
         self.flight.is_none().then(|| self.last_taken.map_or(Duration::ZERO, |last| last + gap))

@@ -19,16 +19,12 @@ use epochwright_engine::WorkerIndex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::redo_log::{Author, RedoEntry};
+use crate::tuning::TUNING;
 use crate::worker::{Context, Effect};
 
 /// The first byte, where a record of calls has its format. A checksum of the rest follows.
 const TAG: u8 = 0x80;
 const HEADER_BYTES: usize = 1 + 8;
-/// A redo log is long once its epochs took this fraction of `unsaved_time`.
-const LONG_DIVISOR: u32 = 10;
-/// The size of a record and the pause after it bound a worker's rate, since calls share the shard.
-const TARGET_BYTES: usize = 512 << 10;
-const PAUSE: Duration = Duration::from_millis(10);
 
 /// The writing end, in one view.
 #[derive(Default)]
@@ -44,8 +40,9 @@ impl Spiller {
             return;
         }
         let confirmed = cx.history.last_cut().map_or(0, |cut| cut.epoch);
-        let long = cx.settings.unsaved_time / LONG_DIVISOR;
-        let entries = cx.redo_logs.take_unspilled(author, confirmed, long, TARGET_BYTES);
+        let long = cx.settings.unsaved_time / TUNING.worker.spill_divisor;
+        let entries =
+            cx.redo_logs.take_unspilled(author, confirmed, long, TUNING.worker.spill_bytes);
         if entries.is_empty() {
             return;
         }
@@ -59,7 +56,7 @@ impl Spiller {
     }
 
     pub(crate) fn appended(&mut self, now: Duration) {
-        (self.is_appending, self.next_at) = (false, now + PAUSE);
+        (self.is_appending, self.next_at) = (false, now + TUNING.worker.spill_pause);
     }
 }
 

@@ -15,9 +15,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::input_reader::Logged;
 use super::status::EpochStatus;
+use crate::tuning::TUNING;
 use crate::worker::recovery::planned_view::Handover;
 use crate::worker::{Context, Effect, TrimPoint, Wake};
-use crate::{Checkpoint, ControlRecord, Cut, Intent, ViewNumber};
+use crate::{Checkpoint, ControlRecord, Cut, ViewNumber};
 
 pub(crate) struct CutWriter {
     view: ViewNumber,
@@ -187,7 +188,7 @@ impl CutWriter {
         if let Some((mut trim_point, _)) = self.next_trim.take_if(ripe) {
             self.spared.take_if(|(_, until)| cx.planned_view.is_none() || *until <= now);
             if cx.planned_view.is_some() {
-                let first = (trim_point.checkpoint, now + Intent::TIMEOUT);
+                let first = (trim_point.checkpoint, now + TUNING.views.intent_timeout);
                 trim_point.checkpoint = self.spared.get_or_insert(first).0.clone();
             }
             cx.effects.push_back(Effect::Trim(trim_point));

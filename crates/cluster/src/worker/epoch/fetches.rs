@@ -13,16 +13,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochwright_engine::{Absent, Found, limits};
+use epochwright_engine::{Absent, Found};
 
+use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Pressure, Wake, memory_guard};
-
-/// The most requests that are out at once.
-const MAX_REQUESTS: usize = 128;
-/// A request is slow once it has been out for this long.
-const SLOW: Duration = Duration::from_millis(50);
-/// Slow requests give up only so much of the window, since a stalled store may answer them all at once.
-const MAX_SLOW_BYTES: usize = limits::FIELD_BYTES;
 
 #[derive(Default)]
 pub(crate) struct Fetches {
@@ -82,7 +76,7 @@ impl Fetches {
         self.queue.front()?;
         let now = cx.now.elapsed;
         let mut bytes = self.bytes_in_window(now);
-        while self.asked.len() < MAX_REQUESTS
+        while self.asked.len() < TUNING.worker.max_fetches
             && bytes < cx.settings.fetch_bytes
             && let Some(wanted) = self.queue.pop_front()
         {
@@ -96,7 +90,7 @@ impl Fetches {
                 self.last_heard = now;
             }
             bytes += wanted.bytes();
-            self.asked.insert(wanted.key.clone(), (wanted.clone(), now + SLOW));
+            self.asked.insert(wanted.key.clone(), (wanted.clone(), now + TUNING.worker.slow_fetch));
             let with_neighbours = is_unchecked || memory_guard::has_room_for_values(cx);
             cx.effects.push_back(Effect::Fetch { wanted, with_neighbours });
         }
@@ -107,6 +101,7 @@ impl Fetches {
     fn bytes_in_window(&self, now: Duration) -> usize {
         let bytes = |(wanted, _): &(Absent, _)| wanted.bytes();
         let slow = self.asked.values().filter(|(_, slow_at)| *slow_at <= now);
-        self.asked.values().map(bytes).sum::<usize>() - MAX_SLOW_BYTES.min(slow.map(bytes).sum())
+        self.asked.values().map(bytes).sum::<usize>()
+            - TUNING.worker.max_slow_fetch_bytes.min(slow.map(bytes).sum())
     }
 }

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use crate::Load;
+use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Observation};
-
-const WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct LoadMeter {
@@ -38,7 +37,7 @@ impl LoadMeter {
     /// Returns the thousandths of its time that this worker has lately been busy.
     pub(crate) fn read(cx: &mut Context) -> u32 {
         let (meter, now) = (&mut cx.meter, cx.now.elapsed);
-        if now - meter.since >= WINDOW {
+        if now - meter.since >= TUNING.worker.load_window {
             let seconds = (now - std::mem::replace(&mut meter.since, now)).as_secs_f32();
             let busy = (std::mem::take(&mut meter.worked).as_secs_f32() / seconds).min(1.0);
             meter.busy_permille = (busy * 1000.0) as u32;

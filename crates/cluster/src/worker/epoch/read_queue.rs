@@ -15,16 +15,8 @@ use std::time::Duration;
 use epochwright_engine::Batch;
 
 use crate::ReadBatch;
+use crate::tuning::TUNING;
 use crate::worker::Context;
-
-/// More reads than fit in this are shed.
-const MAX_BYTES: usize = 8 << 20;
-/// The time after each step in which reads may begin, so that a flood of them cannot stop the calls.
-const TIME_EACH_STEP: Duration = Duration::from_millis(4);
-/// By then its gateway has given up on it.
-const MAX_WAIT: Duration = Duration::from_secs(5);
-/// A read sees the time of the last epoch. If that began longer before it arrived, it waits for the next.
-const MAX_CLOCK_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct ReadQueue {
@@ -42,10 +34,14 @@ pub(crate) struct ReadQueue {
 impl ReadQueue {
     pub(crate) fn arrive(cx: &mut Context, reads: ReadBatch) {
         let (queue, now) = (&mut cx.reads, cx.now.elapsed);
-        while queue.batches.front().is_some_and(|(_, arrived)| now - *arrived > MAX_WAIT) {
+        while queue
+            .batches
+            .front()
+            .is_some_and(|(_, arrived)| now - *arrived > TUNING.worker.max_read_wait)
+        {
             queue.pop();
         }
-        if queue.bytes > MAX_BYTES {
+        if queue.bytes > TUNING.worker.read_queue_bytes {
             return cx.engine.shed_reads(&reads.batch);
         }
         queue.bytes += reads.batch.bytes();
@@ -76,8 +72,10 @@ impl ReadQueue {
         let may_begin = (queue.sealed > 0 || is_between_epochs)
             && !is_draining
             && reads.view <= cx.history.view_number()
-            && queue.state_time.is_some_and(|time| time + MAX_CLOCK_AGE >= *arrived)
-            && now - *queue.running_since.get_or_insert(now) < TIME_EACH_STEP;
+            && queue
+                .state_time
+                .is_some_and(|time| time + TUNING.worker.max_read_clock_age >= *arrived)
+            && now - *queue.running_since.get_or_insert(now) < TUNING.worker.read_time_per_step;
         may_begin.then(|| queue.pop())
     }
 

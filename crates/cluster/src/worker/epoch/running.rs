@@ -19,20 +19,12 @@ use super::read_queue::ReadQueue;
 use super::screening::Screening;
 use super::status::EpochStatus;
 use crate::Checkpoint;
+use crate::tuning::TUNING;
 use crate::worker::checkpoint::schedule::CheckpointSchedule;
 use crate::worker::checkpoint::spill::Spiller;
 use crate::worker::peer_message::{Payload, PeerMessage};
 use crate::worker::recovery::planned_view::PlannedView;
 use crate::worker::{Context, Effect, Halt, Observation, Wake};
-
-/// No input is taken while more transactions are carried, since each adds to every cut.
-const MAX_DEFERRED: u64 = 500_000;
-/// A bad call that ends the view again would have the replay repeated. One this long is not risked
-/// while a call awaits its trial, and one of the second length not at all.
-const LONG_REPLAY: Duration = Duration::from_secs(1);
-const VERY_LONG_REPLAY: Duration = Duration::from_secs(5);
-/// An epoch that took longer was waiting for something, and its replay would not.
-const MAX_EPOCH_WORK: Duration = Duration::from_secs(1);
 
 pub(crate) struct Running {
     pub(crate) membership: Membership,
@@ -74,7 +66,12 @@ impl Running {
     ) -> Self {
         LoadMeter::restart(cx);
         let has_isolated_retries = cx.history.log().decisions().has_isolated_retries();
-        let is_at_risk = replay > if has_isolated_retries { LONG_REPLAY } else { VERY_LONG_REPLAY };
+        let is_at_risk = replay
+            > if has_isolated_retries {
+                TUNING.quarantine.long_replay
+            } else {
+                TUNING.quarantine.very_long_replay
+            };
         let mut schedule = CheckpointSchedule::default();
         schedule.note_time(replay + spared);
         Self {
@@ -234,7 +231,7 @@ impl Running {
     fn takes_input(&self, cx: &Context) -> bool {
         !self.anyone_full
             && !cx.is_draining()
-            && self.deferred <= MAX_DEFERRED
+            && self.deferred <= TUNING.worker.max_deferred
             && cx.now.elapsed >= self.began
     }
 
@@ -303,7 +300,8 @@ impl Running {
         }
         // The empty epochs that a full cluster needs for its checkpoint must not keep it full.
         let has_worked = !self.anyone_full || self.deferred > 0;
-        let work = (now - self.last_start).min(MAX_EPOCH_WORK) * u32::from(has_worked);
+        let work =
+            (now - self.last_start).min(TUNING.worker.max_epoch_work) * u32::from(has_worked);
         self.schedule.note_time(work);
         if self.schedule.has_taken_any() {
             self.membership.append_redo_entry(cx, &report, work);

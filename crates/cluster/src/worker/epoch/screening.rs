@@ -12,24 +12,13 @@ use epochwright_engine::{Batch, Epoch, Refusal, Refusals, Request, RequestHash, 
 use super::input_reader::Input;
 use super::membership::Membership;
 use super::status::EpochStatus;
-use crate::health::strikes::{MAX_GROUP, Struck};
+use crate::health::strikes::Struck;
+use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Wake};
 use crate::{ControlRecord, ScreenedBatch, ViewNumber};
 
-/// An attempt stays open for this many epochs after its cut, in which its replies are sent. Epochs
-/// in which some worker has not read that cut yet do not count.
-const WATCHED_EPOCHS: Epoch = 2;
-/// Its requests may be among those that are deferred, or that wait for the store. It waits for
-/// those too, up to these limits.
-const DEFERRED_EPOCHS: Epoch = 16;
-const STORE_TIMEOUT: Duration = Duration::from_secs(1);
-/// For an attempt to appear in the log, before it is appended again.
-const APPEND_TIMEOUT: Duration = Duration::from_millis(250);
-const REMEMBERED_VIEWS: ViewNumber = 256;
 /// The shard of reads.
 const READS: u16 = u16::MAX;
-/// Beyond this, reads that wait for a share are shed.
-const MAX_READ_BYTES: usize = 512 << 10;
 
 /// What this worker gives to one epoch.
 #[derive(Default)]
@@ -80,7 +69,7 @@ pub(crate) struct Screening {
 
 impl Screening {
     pub(crate) fn new(cx: &mut Context, view: ViewNumber, worker: WorkerIndex) -> Self {
-        cx.running_since.retain(|earlier, _| view - earlier < REMEMBERED_VIEWS);
+        cx.running_since.retain(|earlier, _| view - earlier < TUNING.quarantine.remembered_views);
         cx.running_since.insert(view, cx.now.elapsed);
         let strikes = cx.history.log().strikes();
         if screens_all(cx, Duration::ZERO) {
@@ -112,11 +101,12 @@ impl Screening {
         if let Stage::Watched { ran, until } = &mut self.stage
             && epoch - status.unconfirmed <= *ran
         {
-            *until = epoch + WATCHED_EPOCHS;
+            *until = epoch + TUNING.quarantine.watched_epochs;
         }
         if matches!(self.stage, Stage::Running(_) | Stage::Watched { .. })
-            && (deferred && epoch < self.began.0 + DEFERRED_EPOCHS
-                || status.has_reply_lookups && cx.now.elapsed < self.began.1 + STORE_TIMEOUT)
+            && (deferred && epoch < self.began.0 + TUNING.quarantine.max_deferred_epochs
+                || status.has_reply_lookups
+                    && cx.now.elapsed < self.began.1 + TUNING.quarantine.store_timeout)
         {
             self.stage = Stage::Running(epoch + 1);
         }
@@ -127,7 +117,10 @@ impl Screening {
         let accepted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         match self.stage {
             Stage::Running(epoch) if epoch <= accepted => {
-                self.stage = Stage::Watched { ran: epoch, until: finished + WATCHED_EPOCHS };
+                self.stage = Stage::Watched {
+                    ran: epoch,
+                    until: finished + TUNING.quarantine.watched_epochs,
+                };
             }
             Stage::Watched { until, .. } if until <= finished => {
                 self.stage = Stage::Closed;
@@ -139,7 +132,7 @@ impl Screening {
             return None;
         }
         if self.append_at <= cx.now.elapsed {
-            self.append_at = cx.now.elapsed + APPEND_TIMEOUT;
+            self.append_at = cx.now.elapsed + TUNING.quarantine.append_timeout;
             let record = ControlRecord::ScreenedBatch(self.screened.clone()).encode().into();
             // No round of cuts has this number, so a failure is ignored.
             cx.effects.push_back(Effect::Append {
@@ -179,7 +172,9 @@ impl Screening {
         let is_struck = |read: Request| strikes.of(&hash(cx, READS, &read)).is_some();
         if !(screens_all(cx, running_for) || strikes.len() > 0 && batch.requests().any(is_struck)) {
             cx.engine.read(&batch, |_| None);
-        } else if self.reads.iter().map(Batch::bytes).sum::<usize>() < MAX_READ_BYTES {
+        } else if self.reads.iter().map(Batch::bytes).sum::<usize>()
+            < TUNING.quarantine.max_read_bytes
+        {
             self.reads.push(batch);
         } else {
             cx.engine.shed_reads(&batch);
@@ -231,8 +226,9 @@ impl Screening {
         }
         let cool_down = log.decisions().cool_down(epoch, running_for);
         let samples = strikes.sheds() && cool_down.shed_functions.contains(&None);
-        let (mut new_room, mut listed_reads) = (MAX_GROUP, BTreeSet::new());
-        let mut struck_room = if matches!(self.stage, Stage::Closed) { MAX_GROUP } else { 0 };
+        let (mut new_room, mut listed_reads) = (TUNING.quarantine.max_group, BTreeSet::new());
+        let mut struck_room =
+            if matches!(self.stage, Stage::Closed) { TUNING.quarantine.max_group } else { 0 };
         let shards = share.input.iter().map(|(shard, batches)| (shard, &batches[..]));
         for (shard, batches) in shards.chain([(&READS, &share.reads[..])]) {
             for (index, request) in batches.iter().flat_map(Batch::requests).enumerate() {
@@ -248,7 +244,7 @@ impl Screening {
                         share.refusals.insert(place, Refusal::Quarantined);
                         continue;
                     }
-                    Some(struck) => (&mut struck_room, MAX_GROUP / struck.group),
+                    Some(struck) => (&mut struck_room, TUNING.quarantine.max_group / struck.group),
                     None if screens_all => (&mut new_room, 1),
                     None => continue,
                 };

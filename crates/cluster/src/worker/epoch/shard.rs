@@ -10,12 +10,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::input_reader::Logged;
 use crate::overload::{Flow, Selection, Shedder, Usage, Waiting};
+use crate::tuning::TUNING;
 use crate::worker::checkpoint::spill;
 use crate::worker::{Context, Effect, Observation, Wake};
 use crate::{InputRecord, Preview};
-
-/// How many previews may await their records, and how many records a preview may be late by.
-const MAX_PREVIEWS: usize = 64;
 
 pub(crate) struct Shard {
     pub(crate) number: u16,
@@ -84,7 +82,7 @@ impl Shard {
             return Err(format!("offset {offset} came in place of {}", self.next));
         }
         self.next += 1;
-        self.recent.truncate(MAX_PREVIEWS);
+        self.recent.truncate(TUNING.worker.max_previews);
         self.recent.push_front(fingerprint(&bytes));
         if spill::body(&bytes).is_some() {
             return Ok(());
@@ -124,7 +122,7 @@ impl Shard {
                 .take(read_since as usize)
                 .all(|read| *read != fingerprint(&bytes));
         if is_new
-            && self.previews.len() + self.awaited().count() < MAX_PREVIEWS
+            && self.previews.len() + self.awaited().count() < TUNING.worker.max_previews
             && let Ok(batch) = Batch::verify(bytes.clone())
         {
             self.previews.push(Record { bytes, part: Waiting::new(batch, read_at) });

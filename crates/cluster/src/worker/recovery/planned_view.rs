@@ -18,14 +18,10 @@ use std::time::Duration;
 
 use epochwright_engine::PartitionId;
 
+use crate::tuning::TUNING;
 use crate::worker::epoch::input_reader;
 use crate::worker::{Context, Effect};
 use crate::{Intent, View};
-
-/// Preloads are dear, so they outlast a coordinator's hesitation.
-const FORGOTTEN: Duration = Duration::from_secs(10);
-/// Each second of waiting for a young checkpoint makes one count as young for this much longer.
-const LENIENCE: f64 = 0.1;
 
 pub(crate) struct PlannedView {
     view: View,
@@ -66,12 +62,14 @@ impl PlannedView {
     }
 
     pub(crate) fn is_forgotten(&self, now: Duration) -> bool {
-        now - self.last_read >= FORGOTTEN
+        now - self.last_read >= TUNING.views.planned_view_ttl
     }
 
     /// For how long only a young checkpoint has been missing.
     pub(crate) fn ready_for(&self, now: Duration) -> Option<Duration> {
-        self.ready_since.filter(|_| now - self.last_read < Intent::LAPSE).map(|since| now - since)
+        self.ready_since
+            .filter(|_| now - self.last_read < TUNING.views.intent_ttl)
+            .map(|since| now - since)
     }
 
     /// The view to append with an announcement, given the time since the checkpoint before it was
@@ -79,13 +77,14 @@ impl PlannedView {
     pub(crate) fn due(cx: &Context, span: Duration) -> Option<Handover> {
         let planned_view = cx.planned_view.as_ref()?;
         let waited = planned_view.ready_for(cx.now.elapsed)?;
-        let is_young = span <= cx.settings.handover_span + waited.mul_f64(LENIENCE);
+        let is_young =
+            span <= cx.settings.handover_span + waited.mul_f64(TUNING.views.handover_relaxation);
         let is_growth = planned_view.view.adds_to(&cx.history.view()?.members);
         // Only the view that took a checkpoint has redo logs that lead on from it.
         let can_redo =
             cx.history.checkpoint().is_some_and(|it| it.view.number == cx.history.view_number());
         let handover = if can_redo && !is_young { Handover::Ahead } else { Handover::Behind };
-        (is_young || (is_growth && waited >= Intent::READY_TIMEOUT / 2))
+        (is_young || (is_growth && waited >= TUNING.views.ready_timeout / 2))
             .then(|| handover(planned_view.view.clone()))
     }
 }

@@ -9,11 +9,9 @@ use std::collections::BTreeSet;
 use epochwright_engine::{Epoch, Partition, PartitionId};
 
 use crate::Checkpoint;
+use crate::tuning::TUNING;
 use crate::worker::checkpoint::owned_partitions::OwnedPartitions;
 use crate::worker::{Context, Effect};
-
-/// Bounds the changes that are fetched at once.
-const CHECKPOINTS_AT_ONCE: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Preloads {
@@ -143,7 +141,7 @@ impl Preloads {
 impl Preload {
     fn catch_up(&mut self, cx: &mut Context, ticket: u64) {
         let Some(partitions) = self.partitions.take() else { return };
-        let count = self.behind.len().min(CHECKPOINTS_AT_ONCE);
+        let count = self.behind.len().min(TUNING.views.preload_checkpoints);
         let checkpoints = Vec::from_iter(self.behind.drain(..count));
         self.at = checkpoints[count - 1].clone();
         cx.effects.push_back(Effect::CatchUp { ticket, checkpoints, partitions });

@@ -4,11 +4,7 @@
 use std::time::Duration;
 
 use crate::Activity;
-
-/// For a coordinator to plan its release, or to repeat the plan.
-const TIMEOUT: Duration = Duration::from_secs(5);
-/// No such plan is made during a recovery.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::tuning::TUNING;
 
 pub(crate) struct Shutdown {
     requested_at: Duration,
@@ -28,6 +24,7 @@ impl Shutdown {
             Activity::Loading | Activity::Replaying => self.recovered = now,
             Activity::Running => {}
         }
-        (self.recovered + TIMEOUT).min(self.requested_at + RECOVERY_TIMEOUT)
+        (self.recovered + TUNING.views.shutdown_timeout)
+            .min(self.requested_at + TUNING.views.shutdown_recovery_timeout)
     }
 }

@@ -12,11 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use super::{Cell, Content, Found, Large, Meter};
-
-/// A value stays for this many epochs in any case, so that the call which asked for it finds it.
-const MIN_EPOCHS: u64 = 4;
-/// How many values are looked at in one go, so that no step waits long.
-const MAX_EXAMINED: usize = 512;
+use crate::tuning::TUNING;
 
 #[derive(Default)]
 pub(crate) struct ValueCache {
@@ -42,7 +38,7 @@ impl ValueCache {
 
     /// After a rollback, no call is about to read what it asked for.
     pub(crate) fn forget_readers(&mut self) {
-        self.now += MIN_EPOCHS;
+        self.now += TUNING.state.min_cached_epochs;
     }
 
     /// Takes a written value that an announced checkpoint has stored.
@@ -70,11 +66,13 @@ impl ValueCache {
         spares_used: bool,
         mut on_drop: impl FnMut(&Arc<[u8]>),
     ) -> bool {
-        for _ in 0..MAX_EXAMINED {
+        for _ in 0..TUNING.state.max_examined_values {
             let is_over = self.bytes() > keep;
             // With memory to spare the queue still turns, or overwritten entries would pile up.
             let is_due = is_over || self.queue.len() > 2 * self.meter.values();
-            let is_old = |(_, since): &mut (_, u64)| is_due && *since + MIN_EPOCHS <= self.now;
+            let is_old = |(_, since): &mut (_, u64)| {
+                is_due && *since + TUNING.state.min_cached_epochs <= self.now
+            };
             let Some((entry, _)) = self.queue.pop_front_if(is_old) else { return false };
             let Some(cell) = entry.upgrade() else { continue };
             if !is_over || (cell.is_used.swap(false, Relaxed) && spares_used) {
@@ -105,7 +103,7 @@ mod tests {
         cache.shrink(0, true, |_| ());
         assert_eq!((held(), cache.bytes()), ([true; 4], 1200));
 
-        (0..MIN_EPOCHS).for_each(|_| cache.count_epoch());
+        (0..TUNING.state.min_cached_epochs).for_each(|_| cache.count_epoch());
         values[0].read();
         cache.shrink(600, true, |_| ());
         assert_eq!((held(), cache.bytes()), ([true, false, false, true], 600));

@@ -10,7 +10,6 @@ use serde_bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::entries::{field_key, split_field_key};
-use super::WARMED_AT_ONCE;
 use super::entities::{self, Entities};
 use super::expiring::{self, ExpiringHash, ExpiringIds};
 use super::ids::{self, IdHash, Ids, shorten};
@@ -23,6 +22,7 @@ use crate::model::large::{Cell, Meter, ValueCache};
 use crate::model::prefetch::prefetch_end;
 use crate::model::row::{LargeFields, Row};
 use crate::state::admitted::Admitted;
+use crate::tuning::TUNING;
 use crate::{Changes, Epoch, PartitionId, RequestHash, Secret};
 
 /// The memory that a large value takes even while it is absent: its cell, its entity's slot and
@@ -279,7 +279,7 @@ impl Partition {
                 None => hashes.push(hash),
             }
         }
-        for some in hashes.rchunks(WARMED_AT_ONCE) {
+        for some in hashes.rchunks(TUNING.state.prefetch_batch) {
             ids::warm(some.iter().map(|hash| (&self.ids, shorten(*hash))));
             some.iter().rev().for_each(|hash| self.ids.remove(shorten(*hash)));
         }
@@ -295,7 +295,7 @@ impl Partition {
         }));
         // What the writes appended comes off first. Otherwise it would leave gaps to close.
         for is_restoring in [false, true] {
-            for batch in rows.rchunks(WARMED_AT_ONCE) {
+            for batch in rows.rchunks(TUNING.state.prefetch_batch) {
                 entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())), true);
                 for (key, small, large) in batch.iter().rev() {
                     if is_restoring {

@@ -13,8 +13,9 @@ use crate::model::key::EntityKey;
 use crate::model::kind::{DEFERRED, ENTITY, EXPIRING, FIELD, REPLY, VALUE_ID};
 use crate::model::large::Large;
 use crate::state::admitted::Admitted;
+use crate::state::entities;
 use crate::state::ids::{self, shorten};
-use crate::state::{WARMED_AT_ONCE, entities};
+use crate::tuning::TUNING;
 
 impl Partition {
     /// About what [`copy_recent_changes`](Self::copy_recent_changes) will add.
@@ -58,11 +59,11 @@ impl Partition {
         if let Some(calls) = deferred {
             self.deferred = postcard::from_bytes(calls).expect("bytes from an engine");
         }
-        for batch in rows.chunks(WARMED_AT_ONCE) {
+        for batch in rows.chunks(TUNING.state.prefetch_batch) {
             entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())), true);
             batch.iter().for_each(|(key, field, value)| self.rewrite(key, *field, *value));
         }
-        for batch in replies.chunks(WARMED_AT_ONCE) {
+        for batch in replies.chunks(TUNING.state.prefetch_batch) {
             ids::warm(batch.iter().map(|(hash, ..)| (&self.ids, shorten(*hash))));
             batch.iter().for_each(|(hash, id, reply)| self.record_reply(*hash, id, reply));
         }

@@ -22,8 +22,8 @@ impl Backoff {
 pub(crate) fn timeout(fault: Fault) -> Option<Backoff> {
     let (base, factor, max) = match fault {
         Fault::Dead => return None,
-        Fault::Silent => (ms(70), 1, TUNING.broken_link),
-        Fault::CutFromPeers => (TUNING.broken_link, 1, TUNING.broken_link),
+        Fault::Silent => (ms(70), 1, DETECTION.broken_link),
+        Fault::CutFromPeers => (DETECTION.broken_link, 1, DETECTION.broken_link),
         // Workers find a new leader of the log, or another gateway of the store, at different times.
         // Commits stop for the first of these, so its maximum is lower.
         Fault::CutFromLog => (ms(1500), 4, ms(6000)),
@@ -52,7 +52,7 @@ impl Service {
     }
 }
 
-pub struct Tuning {
+pub struct Detection {
     /// The mean time between a worker's pings, and between its heartbeats.
     pub(crate) interval: Duration,
     /// The same in a stall, and the resolution of all timing.
@@ -86,13 +86,25 @@ pub struct Tuning {
     pub cpu_probe: Duration,
     /// From a slow sprint to the next. It also bounds their length.
     pub cpu_probe_interval: Duration,
+    /// How many alarms are remembered: twice as many as take every timeout to its maximum, since
+    /// some may not apply.
+    pub(crate) max_alarms: usize,
+    /// How long a new coordinator remembers noise, and how much each stall adds. Processes that are
+    /// starting stall each other, so it is short.
+    pub(crate) min_noise_memory: Duration,
+    /// A spare pings all members of a view up to this size, and about this many of a larger one, so
+    /// that its pings stay few.
+    pub(crate) spare_sample: usize,
+    /// How many members on other machines ping each member, besides its neighbours. An eviction
+    /// needs two probers.
+    pub(crate) remote_probers: usize,
 }
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-pub const TUNING: Tuning = Tuning {
+pub(super) const DETECTION: Detection = Detection {
     interval: ms(100),
     tick: ms(10),
     stall: ms(30),
@@ -110,4 +122,8 @@ pub const TUNING: Tuning = Tuning {
     late_timer: ms(3),
     cpu_probe: ms(25),
     cpu_probe_interval: ms(250),
+    max_alarms: 8,
+    min_noise_memory: Duration::from_secs(2),
+    spare_sample: 24,
+    remote_probers: 2,
 };

@@ -1,0 +1,115 @@
+//! Containing requests that hang or kill workers.
+
+use std::time::Duration;
+
+use epochwright_engine::Epoch;
+
+use crate::ViewNumber;
+
+pub(crate) struct Quarantine {
+    /// How long a request stays a suspect after its last crash report. Few epochs pass while a call
+    /// blocks the cluster, so this need only outlast the epochs that a rollback undoes.
+    pub(crate) suspect_epochs: Epoch,
+    /// The cool-down after a crash. It is about as long as the outage that it follows.
+    pub(crate) cool_down: Duration,
+    /// The cool-down after a hang, which causes a longer outage.
+    pub(crate) cool_down_after_hang: Duration,
+    /// A cool-down ends early after this many epochs. Suspects that wait for an isolated retry get
+    /// as many more epochs, so that they do not expire meanwhile.
+    pub(crate) cool_down_epochs: Epoch,
+    /// This many incidents open the circuit breaker, since more bad calls are then probably
+    /// waiting. If they are in as many functions, it applies to every function.
+    pub(crate) breaker_incidents: usize,
+    /// The breaker closes after an isolated retry, or after this many epochs without a crash
+    /// report.
+    pub(crate) breaker_epochs: Epoch,
+    /// An open breaker at first admits one call in two to the power of this, which is practically
+    /// none.
+    pub(crate) max_shed_exponent: f64,
+    /// How many isolated retries must end in a killed worker before the call is set aside. One kill
+    /// may have another cause.
+    pub(crate) kills_to_set_aside: u8,
+    /// The most suspects: more than the lines of a batch, and few enough to fit in a cut.
+    pub(crate) max_suspects: usize,
+    /// How many requests are remembered as set aside. They too must fit in a cut.
+    pub(crate) max_set_aside: usize,
+    /// A view is short, and so hints at bad input, if its cuts span less time than this.
+    pub(crate) short_view: Duration,
+    /// A short view also has fewer cuts than this, since the cluster's time can stand still.
+    pub(crate) short_view_cuts: u32,
+    /// Input is screened after this many short views in a row. One machine's failure can take two
+    /// evictions, and so cause one short view.
+    pub(crate) short_views_to_screen: u8,
+    /// The breaker opens after this many. Strikes have not helped by then, so new bad input keeps
+    /// arriving, or it was admitted earlier.
+    pub(crate) short_views_to_shed: u8,
+    /// How long a struck request is refused. It outlasts a short view, so that screening ends.
+    pub(crate) min_strike_delay: Duration,
+    /// The limit of that backoff, so that a request is tried again within minutes of a fix.
+    pub(crate) max_strike_delay: Duration,
+    /// Strikes are forgotten after four times their delay plus this, so that they outlast a
+    /// client's retries.
+    pub(crate) strike_memory: Duration,
+    /// The most requests without a strike in one screened batch. It bounds that record's size.
+    pub(crate) max_group: usize,
+    /// Each strike splits a group into this many, so that harmless requests finish after few
+    /// strikes.
+    pub(crate) group_split: usize,
+    /// The least size of a group after one strike, and after two. The first strikes may well be
+    /// coincidences.
+    pub(crate) min_groups: [usize; 2],
+    /// The most struck requests that are remembered. They must fit in a cut.
+    pub(crate) max_struck: usize,
+    /// A screened batch stays open for this many epochs after its cut, while its replies are sent.
+    /// Epochs in which some worker has not yet read that cut are not counted.
+    pub(crate) watched_epochs: Epoch,
+    /// It also stays open while any calls are deferred, which may be its own, for up to this many
+    /// epochs.
+    pub(crate) max_deferred_epochs: Epoch,
+    /// It also stays open while any requests wait for the store, for up to this long.
+    pub(crate) store_timeout: Duration,
+    /// How long a worker waits for its screened batch to appear in the log before it appends it
+    /// again.
+    pub(crate) append_timeout: Duration,
+    /// For how many views a worker remembers when it began to run, in order to time strike delays.
+    pub(crate) remembered_views: ViewNumber,
+    /// Reads that wait to be screened are shed beyond this size, which bounds their memory.
+    pub(crate) max_read_bytes: usize,
+    /// After a replay this long, isolated retries and input wait for a checkpoint, since another
+    /// crash would repeat the replay.
+    pub(crate) long_replay: Duration,
+    /// After a replay this long, input waits for a checkpoint even if there is no suspect.
+    pub(crate) very_long_replay: Duration,
+}
+
+pub(super) const QUARANTINE: Quarantine = Quarantine {
+    suspect_epochs: 4096,
+    cool_down: Duration::from_millis(250),
+    cool_down_after_hang: Duration::from_secs(2),
+    cool_down_epochs: 1024,
+    breaker_incidents: 3,
+    breaker_epochs: 512,
+    max_shed_exponent: 20.0,
+    kills_to_set_aside: 3,
+    max_suspects: 16_384,
+    max_set_aside: 1024,
+    short_view: Duration::from_secs(2),
+    short_view_cuts: 4096,
+    short_views_to_screen: 2,
+    short_views_to_shed: 4,
+    min_strike_delay: Duration::from_millis(2500),
+    max_strike_delay: Duration::from_secs(160),
+    strike_memory: Duration::from_secs(60),
+    max_group: 4096,
+    group_split: 8,
+    min_groups: [32, 4],
+    max_struck: 32_768,
+    watched_epochs: 2,
+    max_deferred_epochs: 16,
+    store_timeout: Duration::from_secs(1),
+    append_timeout: Duration::from_millis(250),
+    remembered_views: 256,
+    max_read_bytes: 512 << 10,
+    long_replay: Duration::from_secs(1),
+    very_long_replay: Duration::from_secs(5),
+};

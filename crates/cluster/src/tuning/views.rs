@@ -1,0 +1,94 @@
+//! When coordinators change the view, and how planned changes proceed.
+
+use std::time::Duration;
+
+pub struct Views {
+    /// How often a coordinator examines the heartbeats. It is well below the shortest timeout.
+    pub(crate) poll_interval: Duration,
+    /// How long a coordinator waits for its proposal to appear in the log before it proposes again.
+    pub(crate) proposal_timeout: Duration,
+    /// The wait before an eviction, so that failures with one cause lead to one view.
+    pub(crate) eviction_delay: Duration,
+    /// The wait before the view of a fresh start, so that workers that started together are all in
+    /// it.
+    pub(crate) start_delay: Duration,
+    /// The wait before evicting a live majority, so that a coordinator on the larger side of a
+    /// network partition acts first.
+    pub(crate) minority_delay: Duration,
+    /// The wait before renewing the view for a member that needs a new one. That member has often
+    /// just lost a peer, whose eviction brings a new view anyway.
+    pub(crate) renewal_delay: Duration,
+    /// The wait before a resize, so that workers that were started or stopped together move
+    /// together.
+    pub(crate) resize_delay: Duration,
+    /// How long load must be uneven before partitions move, since even a prepared move causes a
+    /// pause.
+    pub(crate) rebalance_delay: Duration,
+    /// Placement returns to equal partition counts once those would have balanced the load for this
+    /// long. It is longer, since that move gains less.
+    pub(crate) equal_counts_delay: Duration,
+    /// The wait for further spares after the last one arrived, if their number is unknown or one of
+    /// them outlived the members.
+    pub(crate) bootstrap_delay: Duration,
+    /// How long a bootstrap waits for expected workers, or for a cut from members that may still be
+    /// alive.
+    pub(crate) bootstrap_timeout: Duration,
+    /// After this long without a cut, a member that only its peers can hear is assumed to be the
+    /// cause, and is evicted.
+    pub(crate) no_cut_timeout: Duration,
+    /// How often a coordinator repeats its intent, so that it does not expire.
+    pub(crate) intent_interval: Duration,
+    /// An intent expires after this long without a repeat, so that nobody has to withdraw it.
+    pub(crate) intent_ttl: Duration,
+    /// A view that adds workers is appended once it has been ready for this long, however old the
+    /// checkpoint is. Under overload no checkpoint is recent, and that is when more workers are
+    /// needed most.
+    pub(crate) ready_timeout: Duration,
+    /// After this long the view changes even if it is not prepared, since cleaning the store cannot
+    /// wait for ever.
+    pub(crate) intent_timeout: Duration,
+    /// How often an upgrade repeats its drain request, so that it does not expire.
+    pub drain_interval: Duration,
+    /// A drain request expires after this long without a repeat. It is the pause that a dead
+    /// upgrade command causes.
+    pub(crate) drain_ttl: Duration,
+    /// How long a worker keeps its preload after the last intent. Preloads are expensive, so they
+    /// outlast a coordinator's hesitation.
+    pub(crate) planned_view_ttl: Duration,
+    /// Each second of waiting for a recent checkpoint raises the acceptable age by this many
+    /// seconds, so that the wait ends.
+    pub(crate) handover_relaxation: f64,
+    /// How many checkpoints a preload applies at a time. It bounds the memory for their changes.
+    pub(crate) preload_checkpoints: usize,
+    /// How long a worker that should stop waits for a coordinator to plan its release, or to repeat
+    /// that plan.
+    pub(crate) shutdown_timeout: Duration,
+    /// The same limit during a recovery. It is longer, because coordinators plan no release then.
+    pub(crate) shutdown_recovery_timeout: Duration,
+}
+
+pub(super) const VIEWS: Views = Views {
+    poll_interval: Duration::from_millis(20),
+    proposal_timeout: Duration::from_millis(500),
+    eviction_delay: Duration::from_millis(8),
+    start_delay: Duration::from_millis(30),
+    minority_delay: Duration::from_millis(600),
+    renewal_delay: Duration::from_millis(150),
+    resize_delay: Duration::from_millis(400),
+    rebalance_delay: Duration::from_secs(10),
+    equal_counts_delay: Duration::from_secs(20),
+    bootstrap_delay: Duration::from_secs(1),
+    bootstrap_timeout: Duration::from_secs(3),
+    no_cut_timeout: Duration::from_secs(10),
+    intent_interval: Duration::from_secs(1),
+    intent_ttl: Duration::from_secs(3),
+    ready_timeout: Duration::from_secs(3),
+    intent_timeout: Duration::from_secs(120),
+    drain_interval: Duration::from_millis(200),
+    drain_ttl: Duration::from_secs(2),
+    planned_view_ttl: Duration::from_secs(10),
+    handover_relaxation: 0.1,
+    preload_checkpoints: 32,
+    shutdown_timeout: Duration::from_secs(5),
+    shutdown_recovery_timeout: Duration::from_secs(30),
+};

@@ -1,0 +1,75 @@
+//! The fixed limits of a worker. Those that an operator or a test may change are in
+//! [`Settings`](super::Settings).
+
+use std::time::Duration;
+
+use epochwright_engine::limits;
+
+pub(crate) struct Worker {
+    /// No input is taken while more transactions than this are deferred, since each adds to every
+    /// cut.
+    pub(crate) max_deferred: u64,
+    /// The most time that one epoch adds to the estimate of a replay. A longer epoch was waiting
+    /// for something, and its replay would not.
+    pub(crate) max_epoch_work: Duration,
+    /// How many previews may wait for their records, and by how many records a preview may be late.
+    /// Both lists are searched linearly.
+    pub(crate) max_previews: usize,
+    /// The window over which a worker measures its load. It spans many epochs.
+    pub(crate) load_window: Duration,
+    /// Reads are shed once their queue is larger than this, which bounds its memory.
+    pub(crate) read_queue_bytes: usize,
+    /// The time after each step in which reads may begin, so that too many reads cannot stop the
+    /// calls.
+    pub(crate) read_time_per_step: Duration,
+    /// A read is dropped after this long in the queue, since its gateway has given up on it.
+    pub(crate) max_read_wait: Duration,
+    /// A read sees the time of the last epoch. If that epoch began more than this long before the
+    /// read arrived, the read waits for the next.
+    pub(crate) max_read_clock_age: Duration,
+    /// The most requests for large values in flight, which bounds the load on the store.
+    pub(crate) max_fetches: usize,
+    /// A request gives up its place in the window after this long, so that others do not wait
+    /// behind it.
+    pub(crate) slow_fetch: Duration,
+    /// Slow requests give up at most this much of the window, since a stalled store may answer them
+    /// all at once.
+    pub(crate) max_slow_fetch_bytes: usize,
+    /// Large values get at least this fraction of the memory for state, however large the rows are,
+    /// so that calls can still read them.
+    pub(crate) min_value_divisor: usize,
+    /// A cluster that has run more epochs than this since its checkpoint is active even without
+    /// writes. An idle one runs fewer.
+    pub(crate) max_idle_epochs: u32,
+    /// A worker that is short of memory cuts its redo logs to this fraction of their limit, since a
+    /// replay needs no memory.
+    pub(crate) low_memory_redo_divisor: usize,
+    /// A redo log is spilled once its epochs took this fraction of [`Settings::unsaved_time`](super::Settings::unsaved_time). A
+    /// shorter one is cheap to replay.
+    pub(crate) spill_divisor: u32,
+    /// The size of a spilled record. With `spill_pause` it bounds a worker's rate, since calls
+    /// share the shard.
+    pub(crate) spill_bytes: usize,
+    /// The pause after each spilled record.
+    pub(crate) spill_pause: Duration,
+}
+
+pub(super) const WORKER: Worker = Worker {
+    max_deferred: 500_000,
+    max_epoch_work: Duration::from_secs(1),
+    max_previews: 64,
+    load_window: Duration::from_secs(1),
+    read_queue_bytes: 8 << 20,
+    read_time_per_step: Duration::from_millis(4),
+    max_read_wait: Duration::from_secs(5),
+    max_read_clock_age: Duration::from_secs(1),
+    max_fetches: 128,
+    slow_fetch: Duration::from_millis(50),
+    max_slow_fetch_bytes: limits::FIELD_BYTES,
+    min_value_divisor: 8,
+    max_idle_epochs: 200,
+    low_memory_redo_divisor: 8,
+    spill_divisor: 10,
+    spill_bytes: 512 << 10,
+    spill_pause: Duration::from_millis(10),
+};

@@ -1,0 +1,271 @@
+//! The engine's tuning values, each with its reason.
+//!
+//! They affect speed, memory and which calls are deferred or shed, but never the result of a call.
+//! [`TUNING`] is a constant, so reading a field costs nothing at run time.
+//!
+//! Limits that applications can observe are in [`limits`](crate::limits), and the memory budgets
+//! that a worker sets at run time are in [`Retention`](crate::Retention). Constants of a stored
+//! format stay beside that format.
+
+use std::time::Duration;
+
+use crate::Epoch;
+
+/// All of the engine's tuning values.
+pub(crate) struct Tuning {
+    pub(crate) commit: Commit,
+    pub(crate) budget: Budget,
+    pub(crate) run: Run,
+    pub(crate) reads: Reads,
+    pub(crate) replies: Replies,
+    pub(crate) state: State,
+    /// A transaction is shed after it has waited this many epochs for the store, which is a second
+    /// or more. A read gets as many waits of any kind.
+    pub(crate) max_store_waits: u32,
+}
+
+pub(crate) const TUNING: Tuning = Tuning {
+    commit: Commit {
+        max_passes: 4,
+        calm_epochs: 64,
+        max_strict_epochs: 512,
+        hot_visits: 64,
+        popular_readers: 2,
+        max_stalls: 2,
+        max_stalls_in_sublane: 4,
+        extra_round_epoch: 4,
+        extra_rounds: 1,
+        min_following_epochs: 48,
+        max_following_epochs: 3072,
+        staying_epochs: 8,
+        max_useless_peeks: 16,
+        isolated_retry_rounds: 32,
+        max_budget_waits: 128,
+        max_waiting_for_store: 1024,
+        max_deferred_bytes: 8 << 20,
+        max_slow_requests: 4096,
+        reach_for_hints: 16,
+        max_lent_bytes: 128 << 20,
+        lend_whole_bytes: 4 << 10,
+        usual_visits: 5,
+        usual_step_bytes: 128 << 10,
+    },
+    budget: Budget {
+        free_time: Duration::from_micros(30),
+        free_bytes: 2 << 10,
+        time_per_byte: Duration::from_nanos(1),
+        per_entity: Duration::from_millis(6),
+        per_function: Duration::from_millis(24),
+        max_backlog: Duration::from_millis(250),
+    },
+    run: Run {
+        max_accesses: 16,
+        max_blind_backoff: 4096,
+        guesses_per_call: 7,
+        cheap_result_bytes: 1 << 10,
+        max_result_bytes: 64 << 10,
+        call_count_decay: 1.0 / 64.0,
+    },
+    reads: Reads {
+        max_held_bytes: 2 * crate::limits::TRANSACTION_BYTES,
+        max_sent_bytes: 16 << 20,
+        max_unsent_replies: 1 << 20,
+        identity_period_micros: 3_600_000_000,
+        max_version_bytes: 64 << 20,
+    },
+    replies: Replies {
+        eviction_catch_up_bytes: 32 << 10,
+        max_lookups: 1 << 16,
+        max_waiters: 64,
+        frame_bytes: 1 << 20,
+        small_bytes: 256,
+        chunk_bytes: 16 << 10,
+        index_divisor: 8,
+        min_indexed: 64,
+    },
+    state: State {
+        prefetch_batch: 64,
+        page_bytes: 128 << 10,
+        max_page_bytes: 4 << 20,
+        dead_divisor: 8,
+        min_slots: 16,
+        min_cached_epochs: 4,
+        max_examined_values: 512,
+    },
+    max_store_waits: 512,
+};
+
+/// The commit rule: passes, deferral and the serial lane.
+pub(crate) struct Commit {
+    /// The most passes that may announce failures. With one step to dispatch, one to run and one
+    /// final pass, an epoch then has at most seven steps.
+    pub(crate) max_passes: u32,
+    /// A function that fails late again within this many epochs stays strict for twice as long as
+    /// before. At most about one epoch in this many therefore pays an extra step for it.
+    pub(crate) calm_epochs: Epoch,
+    /// The limit of that backoff, so that a function becomes optimistic again after its workload
+    /// changes.
+    pub(crate) max_strict_epochs: Epoch,
+    /// An entity with this many visits is hot. Every worker waits while it is checked, so it is
+    /// checked only once if possible.
+    pub(crate) hot_visits: u32,
+    /// A copy that this many transactions read in one epoch is requested again for the next, since
+    /// new calls will probably read it too.
+    pub(crate) popular_readers: u32,
+    /// A transaction moves to the serial lane after this many epochs without progress. It gets one
+    /// round there, and one more for each further stall. Otherwise a transaction whose keys change
+    /// in every epoch would never have them all.
+    pub(crate) max_stalls: u32,
+    /// After this many stalls the serial lane is not divided, because a round cannot fetch an
+    /// entity that another sublane writes.
+    pub(crate) max_stalls_in_sublane: u32,
+    /// A transaction gets extra rounds in this epoch of its life even without stalls, so that few
+    /// transactions need more epochs.
+    pub(crate) extra_round_epoch: u32,
+    /// How many rounds it gets then. Each adds two steps to the epoch.
+    pub(crate) extra_rounds: u32,
+    /// Calls follow their root to the serial lane, which keeps the root there. After this many
+    /// epochs they stop following for a while, in case the conflicts are over.
+    pub(crate) min_following_epochs: Epoch,
+    /// If the conflicts are not over, calls follow for four times as long, up to this limit.
+    pub(crate) max_following_epochs: Epoch,
+    /// For how long calls stop following. The serial lane must have time to release the root.
+    pub(crate) staying_epochs: Epoch,
+    /// After this many second dry runs in a row have found nothing, only one in this many new calls
+    /// of the function fetches copies for one.
+    pub(crate) max_useless_peeks: u64,
+    /// The rounds of an isolated retry. It may not guess results, so each round finds only one more
+    /// entity.
+    pub(crate) isolated_retry_rounds: u32,
+    /// A transaction is shed after it has waited this many epochs for a time budget, so that a
+    /// backlog ends.
+    pub(crate) max_budget_waits: u32,
+    /// A worker sheds the transactions beyond this number that wait for the store, youngest first.
+    /// Each runs again in every epoch, which would delay other calls.
+    pub(crate) max_waiting_for_store: u32,
+    /// A worker sheds what it would defer beyond this size, youngest first, since deferred calls
+    /// are sent again in every epoch.
+    pub(crate) max_deferred_bytes: usize,
+    /// How many requests a worker remembers as slow. It bounds the memory of that set.
+    pub(crate) max_slow_requests: usize,
+    /// The plan lists the entities of a transaction that touches more than this many, since a
+    /// replay would need many rounds to find them.
+    pub(crate) reach_for_hints: u32,
+    /// The bytes of large values that a worker lends in one step. Borrowers share it equally, so no
+    /// worker receives more either. A transaction that gets no copy ends up in the serial lane's
+    /// rounds, which are not limited.
+    pub(crate) max_lent_bytes: usize,
+    /// An entity whose large values total no more than this is lent whole, which may save an epoch.
+    pub(crate) lend_whole_bytes: usize,
+    /// How many entities a typical transaction touches. It only sizes allocations.
+    pub(crate) usual_visits: usize,
+    /// What a worker typically sends in one step. Each message batch starts with its share as
+    /// capacity, so that it is seldom reallocated.
+    pub(crate) usual_step_bytes: usize,
+}
+
+/// The time budgets that bound one step on one worker.
+pub(crate) struct Budget {
+    /// This much time of each run or check is not charged, because the size of an epoch already
+    /// bounds their number.
+    pub(crate) free_time: Duration,
+    /// This much output of each run or check is not charged, for the same reason.
+    pub(crate) free_bytes: usize,
+    /// Memory is charged as time, so that one budget bounds both.
+    pub(crate) time_per_byte: Duration,
+    /// The budget of one entity. It bounds how long a slow entity delays all other calls.
+    pub(crate) per_entity: Duration,
+    /// The budget of one function in one lane. It bounds a step however many keys are slow.
+    pub(crate) per_function: Duration,
+    /// Calls are shed once this much work waits for one account, which bounds their latency.
+    pub(crate) max_backlog: Duration,
+}
+
+/// Running application code.
+pub(crate) struct Run {
+    /// A visit with more field accesses is checked by running it, so that comparing accesses stays
+    /// cheap.
+    pub(crate) max_accesses: usize,
+    /// A function that cannot run blind is still tried once in this many calls. Stopping it is
+    /// slow, so tries must be rare.
+    pub(crate) max_blind_backoff: u32,
+    /// How many results a function may guess for each real call, until it has been seen to finish.
+    /// A loop over wrong guesses might never end.
+    pub(crate) guesses_per_call: u32,
+    /// A result of up to this length replaces the remembered one. Copying a longer one on every
+    /// call would cost too much.
+    pub(crate) cheap_result_bytes: usize,
+    /// The longest result that is remembered at all. It bounds the memory for each function.
+    pub(crate) max_result_bytes: usize,
+    /// Each shorter run moves a function's remembered number of calls this fraction of the way to
+    /// its own, so that one outlier is forgotten.
+    pub(crate) call_count_decay: f32,
+}
+
+/// Reads, which run beside the epochs.
+pub(crate) struct Reads {
+    /// The memory for one worker's unfinished reads: twice the largest possible read.
+    pub(crate) max_held_bytes: usize,
+    /// The bytes of copies that a worker sends in one step. The rest wait, so that reads cannot
+    /// make a step long.
+    pub(crate) max_sent_bytes: usize,
+    /// While no epoch finishes, at most this many reads are told that they were shed. It bounds the
+    /// memory for those replies.
+    pub(crate) max_unsent_replies: usize,
+    /// A read's identity changes this often, so that a read that was set aside gets another chance.
+    pub(crate) identity_period_micros: u64,
+    /// The memory for overwritten entities. Beyond it the oldest generation is dropped, and its
+    /// reads start again.
+    pub(crate) max_version_bytes: usize,
+}
+
+/// Replies, and the requests that wait for them.
+pub(crate) struct Replies {
+    /// While replies are over their budget, an epoch evicts this much more than it added. Evicting
+    /// a whole backlog at once would cause a pause.
+    pub(crate) eviction_catch_up_bytes: usize,
+    /// How many requests may wait for the store on one worker, and how many cleared IDs it keeps.
+    /// It bounds their memory while the store is down.
+    pub(crate) max_lookups: usize,
+    /// At most this many attempts with one ID wait beyond their epoch. The others' gateways ask
+    /// again.
+    pub(crate) max_waiters: usize,
+    /// A frame to a gateway ends with the reply that takes it past this size, so that no buffer
+    /// grows large.
+    pub(crate) frame_bytes: usize,
+    /// A reply of up to this size needs no reservation, since it takes little more memory than its
+    /// request did.
+    pub(crate) small_bytes: usize,
+    /// Replies are allocated and evicted in chunks of this size, which avoids an allocation for
+    /// each.
+    pub(crate) chunk_bytes: usize,
+    /// A new index is sized for this fraction of the replies, so that a search has few indexes to
+    /// try.
+    pub(crate) index_divisor: usize,
+    /// The least capacity of an index, so that a small partition does not make many.
+    pub(crate) min_indexed: usize,
+}
+
+/// The state in memory.
+pub(crate) struct State {
+    /// How many entities or IDs are prefetched before they are used. The CPU cache would hold far
+    /// more, but each lies on its own memory pages, and the TLB has only one or two thousand
+    /// entries.
+    pub(crate) prefetch_batch: usize,
+    /// The mean size of a packed page. It bounds the work of splitting or reindexing one, which a
+    /// single write may cause.
+    pub(crate) page_bytes: usize,
+    /// Entities overflow from a page of this size. Only keys that were chosen to collide can fill
+    /// one so far.
+    pub(crate) max_page_bytes: usize,
+    /// A page is compacted once its removed records exceed this fraction of the live ones. It
+    /// bounds wasted memory.
+    pub(crate) dead_divisor: usize,
+    /// The size of the smallest hash table, so that a small one is not resized often.
+    pub(crate) min_slots: usize,
+    /// A fetched large value stays for at least this many epochs, so that the call that asked for
+    /// it finds it.
+    pub(crate) min_cached_epochs: u64,
+    /// How many cached values are examined at a time, so that eviction does not delay a step.
+    pub(crate) max_examined_values: usize,
+}
