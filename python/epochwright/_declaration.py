@@ -22,7 +22,8 @@ from ._watch import watch
 
 to_json = msgspec.json.Encoder().encode
 _to_stored = msgspec.msgpack.Encoder().encode
-_TAKEN_NAMES = {name for name in vars(Entity) if not name.startswith("_")}
+#: A type may have its own `delete` and the like. The runtime's is then `Entity.delete(self)`.
+_TAKEN_NAMES = {"key", "now", "random"}
 _IMMUTABLE_KINDS = (
     kinds.NoneType,
     kinds.BoolType,

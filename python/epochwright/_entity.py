@@ -162,5 +162,13 @@ class Entity(metaclass=_EntityType):
         """The time in UTC. It stands still during a transaction, and is the same in a replay."""
         return START_OF_TIME + timedelta(microseconds=_native.now())
 
+    def delete(self) -> None:
+        """Deletes this entity. From here on its fields have their defaults, so read them first.
+
+        Assigning a field makes it exist again. A type that has a function of its own with this
+        name writes `Entity.delete(self)`.
+        """
+        _native.delete()
+
 
 _RANDOM = _ReplayedRandom()

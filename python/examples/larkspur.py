@@ -57,6 +57,12 @@ class Wallet(Entity):
             raise Abort("too_long", "a profile is at most 256 KiB")
         self.about = profile
 
+    def close(self) -> None:
+        """Deletes an empty wallet, with its profile."""
+        if self.balance != 0:
+            raise Abort("not_empty", "the wallet still has money in it")
+        self.delete()
+
     @read_only
     def profile(self) -> Profile:
         return Profile(self.about)

@@ -131,10 +131,11 @@ impl Field {
 
     fn load(this: &Bound<'_, Self>, scope: &mut dyn Scope) -> Result<Slot, Stop> {
         let (py, field) = (this.py(), this.get());
-        let slot = |value, stored, changes| Slot {
+        let slot = |value, stored, stored_as, changes| Slot {
             field: this.clone().unbind(),
             value,
             stored: Some(stored),
+            stored_as,
             set: false,
             changes,
         };
@@ -156,6 +157,7 @@ impl Field {
                         return Ok(slot(
                             shared.value.clone_ref(py),
                             shared.stored.clone_ref(py),
+                            Some(id),
                             None,
                         ));
                     }
@@ -168,12 +170,12 @@ impl Field {
                 let shared = Shared { value: value.clone_ref(py), stored: stored.clone_ref(py) };
                 scope.remember(id, Arc::new(shared));
             }
-            return Ok(slot(value, stored, None));
+            return Ok(slot(value, stored, Some(id), None));
         }
         let stored = field.default.clone_ref(py);
         let value = field.decode.call1(py, (&stored,)).map_err(unreadable)?;
         let (value, changes) = field.watch_default(py, value).map_err(unreadable)?;
-        Ok(slot(value, stored, changes))
+        Ok(slot(value, stored, None, changes))
     }
 
     fn watch_default(
@@ -205,6 +207,8 @@ struct Slot {
     value: Py<PyAny>,
     /// What the engine has, unless the field was assigned without being read.
     stored: Option<Py<PyBytes>>,
+    /// The ID under which the engine has it, unless it is the default.
+    stored_as: Option<FieldId>,
     /// It was assigned since the last save.
     set: bool,
     /// While the value is a watched default: an item for each change in place.
@@ -267,6 +271,7 @@ impl Fields {
                     field: field.clone().unbind(),
                     value,
                     stored: None,
+                    stored_as: None,
                     set: true,
                     changes: None,
                 });
@@ -292,7 +297,7 @@ impl Fields {
                 field.decode.call1(py, (&bytes,)).map_err(|error| field.unfit(py, &error))?;
                 check_limit()?;
                 scope.write(field.id, bytes.as_bytes(py));
-                (slot.stored, slot.changes) = (Some(bytes), None);
+                (slot.stored, slot.stored_as, slot.changes) = (Some(bytes), Some(field.id), None);
             }
             slot.set = false;
         }
@@ -304,8 +309,10 @@ impl Fields {
         for slot in std::mem::take(&mut self.current) {
             let field = slot.field.get();
             let is_current = match scope.read(field.id)? {
-                // It is still the default, or of an earlier type.
-                None => true,
+                // It is still the default or of an earlier type, unless the entity was deleted.
+                None => {
+                    slot.stored_as.map_or(Ok(true), |id| scope.read(id).map(|it| it.is_some()))?
+                }
                 Some(Stored::Small(now) | Stored::Large { bytes: now, .. }) => {
                     slot.stored.as_ref().is_some_and(|stored| stored.as_bytes(py) == now)
                 }

@@ -162,3 +162,12 @@ pub(crate) fn now() -> PyResult<u64> {
 pub(crate) fn random() -> PyResult<u64> {
     Frame::with(|frame| Ok(frame.scope.random()))
 }
+
+#[pyfunction]
+pub(crate) fn delete() -> PyResult<()> {
+    Frame::with(|frame| {
+        frame.fields = Fields::default();
+        frame.scope.delete();
+        Ok(())
+    })
+}

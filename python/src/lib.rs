@@ -67,7 +67,7 @@ mod _native {
         client::Connection,
         collisions::{collides, json_entries},
         field::Field,
-        frame::{Aborting, AuditHook, Pending, abort, is_running, key, now, random},
+        frame::{Aborting, AuditHook, Pending, abort, delete, is_running, key, now, random},
         function::Function,
         interpreter::set_class_attribute,
         kit::MemoryCluster,

@@ -86,6 +86,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     state: State {
         prefetch_batch: 64,
         page_bytes: 128 << 10,
+        sparse_page_factor: 4,
         max_page_bytes: 4 << 20,
         dead_divisor: 8,
         min_slots: 16,
@@ -255,6 +256,9 @@ pub(crate) struct State {
     /// The mean size of a packed page. It bounds the work of splitting or reindexing one, which a
     /// single write may cause.
     pub(crate) page_bytes: usize,
+    /// Two pages are merged once the mean page would still be this many times below that size. The
+    /// margin keeps a partition from splitting and merging the same page in turns.
+    pub(crate) sparse_page_factor: usize,
     /// Entities overflow from a page of this size. Only keys that were chosen to collide can fill
     /// one so far.
     pub(crate) max_page_bytes: usize,

@@ -20,6 +20,8 @@ const CROWDED: u64 = 10_000;
 const COUNTING: u64 = 20_000;
 /// From this one on, no call is on trial, so the serial lane is divided among the workers.
 const DIVIDED: u64 = 30_000;
+/// From this one on, functions also delete their entities.
+const DELETING: u64 = 90_000;
 
 /// A run of one random application, with everything that was logged and answered.
 struct History {
@@ -70,6 +72,7 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
 
 fn record(seed: u64, workers: u16) -> History {
     let (random, max_calls) = match seed {
+        DELETING.. => (Arc::new(RandomApplication::with_deletions(seed)), 150),
         ..CROWDED | DIVIDED.. => (Arc::new(RandomApplication::new(seed)), 60),
         CROWDED..COUNTING => (Arc::new(RandomApplication::with_hot_entities(seed)), 400),
         _ => (Arc::new(RandomApplication::with_counters(seed)), 200),
@@ -122,7 +125,7 @@ fn record(seed: u64, workers: u16) -> History {
 fn replies_are_those_of_a_serial_run_in_position_order() {
     let seeds =
         [0..1000, CROWDED..CROWDED + 400, COUNTING..COUNTING + 1000, DIVIDED..DIVIDED + 1000];
-    for seed in seeds.into_iter().flatten() {
+    for seed in seeds.into_iter().flatten().chain(DELETING..DELETING + 600) {
         let history = record(seed, 1 + seed as u16 % 8);
         let replies: BTreeMap<_, _> = (history.epochs.iter())
             .flat_map(|(_, outcome)| outcome.replies.values())
@@ -202,7 +205,8 @@ fn positioned(reply: &[u8]) -> Option<(Position, Answer<'_>)> {
 fn reads_see_the_state_at_their_position_and_change_no_epoch() {
     let mut checked = 0;
     // An erratic clock would run the calls differently, since reads look at it too.
-    for seed in (0..400).chain(CROWDED..CROWDED + 50).chain(COUNTING..COUNTING + 100) {
+    let seeds = (0..400).chain(CROWDED..CROWDED + 50).chain(COUNTING..COUNTING + 100);
+    for seed in seeds.chain(DELETING..DELETING + 100) {
         let (seed, workers) = (seed / 5 * 5 + 2 + seed % 3, 1 + seed as u16 % 8);
         let history = record(seed, workers);
         let reads = read_beside(&history, seed, workers);
@@ -270,7 +274,7 @@ fn checking_an_id_runs_nothing_and_finds_a_first_attempt_in_the_same_epoch() {
 #[test]
 fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
     let with_hot_entities = (CROWDED + 400..CROWDED + 500).chain(COUNTING + 1000..COUNTING + 1200);
-    for seed in (1000..1300).chain(with_hot_entities) {
+    for seed in (1000..1300).chain(with_hot_entities).chain(DELETING + 600..DELETING + 700) {
         let history = record(seed, [1, 3, 8][seed as usize % 3]);
         for workers in [1, 3, 8] {
             let mut cluster = cluster(&history.application, workers, seed + 1);
@@ -317,7 +321,7 @@ impl Store {
 
 #[test]
 fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
-    for seed in 2000..2100 {
+    for seed in (2000..2100).chain(DELETING + 700..DELETING + 800) {
         let history = record(seed, 3);
         let mut survivors = cluster(&history.application, 3, seed);
         let (mut announced, mut unannounced) = (Store::new(), Store::new());
@@ -347,7 +351,7 @@ fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
 fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
     const BASE: Epoch = 2;
     let mut absent = 0;
-    for seed in 3000..3200 {
+    for seed in (3000..3200).chain(DELETING + 800..DELETING + 900) {
         let history = record(seed, 3);
         let (before, after) = history.epochs.split_at(BASE as usize);
         let (mut authors, mut base) = (cluster(&history.application, 3, seed), Store::new());

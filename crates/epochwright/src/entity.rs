@@ -3,7 +3,7 @@
 use epochwright_engine::{FieldId, TypeSchema};
 
 use crate::application::Declaration;
-use crate::frame::Context;
+use crate::frame::{Context, Frame};
 use crate::route::{ResultDropped, ResultUsed};
 
 /// What every entity can do. Inside a `#[functions]` block it needs no import.
@@ -36,6 +36,15 @@ pub trait Entity: Sized + 'static {
     /// A random number that is the same in a replay. It is not fit for secrets.
     fn random(&self) -> u64 {
         self.context().random()
+    }
+
+    /// Deletes this entity. From here on its fields have their defaults, as if it had never been
+    /// written, so read what you need first. Assigning a field makes it exist again.
+    ///
+    /// A type that has a function of its own with this name writes `Entity::delete(self)`.
+    fn delete(&mut self) {
+        *self = Self::unread();
+        Frame::with(|frame| frame.scope.delete());
     }
 
     #[doc(hidden)]

@@ -206,6 +206,10 @@ impl Scope for Adder {
         true
     }
 
+    fn delete(&mut self) {
+        unreachable!()
+    }
+
     fn call(&mut self, _: Invocation<'_>) -> Result<Json, Stop> {
         unreachable!()
     }

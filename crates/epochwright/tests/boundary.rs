@@ -122,6 +122,10 @@ impl Scope for Notes {
         self.fields.insert(name, value.into());
     }
 
+    fn delete(&mut self) {
+        unreachable!()
+    }
+
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
         let verb = if invocation.result_used { "ask" } else { "tell" };
         self.lines.push(format!("{verb} {}", invocation.key));

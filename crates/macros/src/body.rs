@@ -6,9 +6,10 @@
 //! | `self.f = v` | `(*self.f.overwrite()) = v` | the old value is not loaded at all |
 //! | `self.f += n`, `-=` | first `Addition(&self.f, &n).add_unread()` | an integer is not loaded either |
 //! | `self.now()` | `self.__context.now()` | `self.log.push(self.now())` borrows two fields |
+//! | `self.delete()` | `Self::delete(self)` | the type's own method of that name always wins |
 //! | `self.entity(k).f()?;` | `self.entity_dropping_result(k).f()?;` | nobody waits for the result |
 //!
-//! The first two and the fourth work on tokens, not syntax, so that they reach inside `format!` and
+//! The first two, the fourth and the fifth work on tokens, not syntax, so that they reach inside `format!` and
 //! its like.
 
 use proc_macro2::{Delimiter, Group, Ident, Spacing, Span, TokenStream, TokenTree};
@@ -18,6 +19,10 @@ use syn::{BinOp, Block, Expr, ExprBinary, Member, Stmt};
 
 /// The methods of `Entity` that need none of the entity's fields.
 pub(crate) const CONTEXT_METHODS: [&str; 3] = ["key", "now", "random"];
+
+/// The methods of `Entity` that take `&mut self`, and whose names a type may use for its own. A
+/// method call would prefer them to an own method that takes `&self`.
+const SHADOWED_METHODS: [&str; 1] = ["delete"];
 
 pub(crate) fn rewrite(body: &mut Block) -> syn::Result<()> {
     DroppedResults.visit_block_mut(body);
@@ -78,6 +83,21 @@ fn rewrite_members(code: TokenStream) -> TokenStream {
     let mut at = 0;
     while at < tokens.len() {
         match &tokens[at..] {
+            [
+                TokenTree::Ident(this),
+                TokenTree::Punct(dot),
+                TokenTree::Ident(name),
+                TokenTree::Group(group),
+                ..,
+            ] if this == "self"
+                && dot.as_char() == '.'
+                && group.delimiter() == Delimiter::Parenthesis
+                && SHADOWED_METHODS.iter().any(|method| name == method) =>
+            {
+                let arguments = rewrite_members(group.stream());
+                rewritten.extend(quote_spanned!(name.span()=> Self::#name(#this, #arguments)));
+                at += 4;
+            }
             [TokenTree::Ident(this), TokenTree::Punct(dot), TokenTree::Ident(name), after @ ..]
                 if this == "self" && dot.as_char() == '.' =>
             {

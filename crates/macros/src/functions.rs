@@ -69,7 +69,7 @@ fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
     let describe = describer(signature);
     let fields = parameters.iter().map(Parameter::parsed_field);
     let passed = parameters.iter().map(Parameter::passed);
-    let call = quote!(entity.#ident(#(#passed),*));
+    let call = quote!(<#entity>::#ident(entity, #(#passed),*));
     let outcome = if *returns_result { call } else { quote!(::epochwright::Result::Ok(#call)) };
     let outcome = quote_spanned!(result.span()=> { #outcome });
     quote! {{

@@ -36,6 +36,10 @@ impl Scope for Fixture {
         }
     }
 
+    fn delete(&mut self) {
+        unreachable!()
+    }
+
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
         Ok(Json::from_slice(match (invocation.result_used, invocation.arguments) {
             (false, _) => b"",

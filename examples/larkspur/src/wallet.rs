@@ -44,6 +44,15 @@ impl Wallet {
         Ok(())
     }
 
+    /// Deletes an empty wallet, with its profile.
+    pub fn close(&mut self) -> Result<()> {
+        if self.balance != 0 {
+            return abort("not_empty", "the wallet still has money in it");
+        }
+        self.delete();
+        Ok(())
+    }
+
     #[read_only]
     pub fn profile(&self) -> Profile {
         Profile { profile: self.profile.clone() }

@@ -45,6 +45,24 @@ fn wallet() {
 }
 
 #[test]
+fn only_an_empty_wallet_can_be_closed() {
+    transcript(
+        r#"
+        wallet/ada/close => null
+        wallet/ada/deposit {"amount":5} => {"balance":5}
+        wallet/ada/set_profile {"profile":"12 Elm Street"} => null
+        wallet/ada/close => !not_empty
+        wallet/ada/transfer {"to":"bo","amount":5} => {"balance":0}
+        wallet/ada/get => {"balance":0,"profile_bytes":13}
+        wallet/ada/close => null
+        wallet/ada/profile => {"profile":""}
+        wallet/ada/deposit {"amount":1} => {"balance":1}
+        wallet/ada/get => {"balance":1,"profile_bytes":0}
+        "#,
+    );
+}
+
+#[test]
 fn a_profile_is_limited_in_bytes() {
     let longest = "é".repeat(128 * 1024);
     transcript(&format!(

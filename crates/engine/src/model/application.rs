@@ -91,13 +91,16 @@ pub trait Scope {
         false
     }
 
+    /// Deletes the running entity. It is then like one that was never written, and may be written again.
+    fn delete(&mut self);
+
     /// Calls another function, as part of the same transaction.
     ///
     /// A [`Stop`] is remembered, so a function that swallows one changes nothing: after an abort
     /// every later call fails too and the transaction aborts with the first error.
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop>;
 
-    /// Grows whenever a field is written. If a `call` changed it, the call came back to the
+    /// Grows whenever the entity is written or deleted. If a `call` changed it, the call came back to the
     /// running entity, and fields that were read before must be read again.
     fn revision(&self) -> u32;
 

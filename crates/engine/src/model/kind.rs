@@ -1,6 +1,6 @@
 //! The first byte of a key in a snapshot, which says what its entry is.
 
-/// Followed by an entity's key. The value is its small fields.
+/// Followed by an entity's key. The value is its small fields, if it has any.
 pub const ENTITY: u8 = b'e';
 /// Followed by an entity's key and a field's ID. The value is that large field.
 /// Each has a block of its own in the store, so that an index lists every key.

@@ -134,6 +134,10 @@ impl Scope for Blind<'_> {
         !self.accesses.is_unknown
     }
 
+    fn delete(&mut self) {
+        self.accesses.give_up();
+    }
+
     fn call(&mut self, _: Invocation<'_>) -> Result<Json, Stop> {
         self.accesses.give_up();
         Err(Stop::Pending)

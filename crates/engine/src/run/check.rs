@@ -154,6 +154,12 @@ impl Scope for Check<'_> {
         self.output += value.len();
     }
 
+    fn delete(&mut self) {
+        if self.verdict.is_none() {
+            self.copy.delete();
+        }
+    }
+
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
         self.expect(&Event::Call(invocation));
         self.until_answer().ok_or(Stop::Pending)

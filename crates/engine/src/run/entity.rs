@@ -68,6 +68,12 @@ impl WorkingCopy {
         Ok(())
     }
 
+    /// Counts as a write even if the entity does not exist, so a read may never do it.
+    pub(super) fn delete(&mut self) {
+        self.row = Row::default();
+        self.revision += 1;
+    }
+
     pub(super) fn draw(&mut self) -> u64 {
         self.draws += 1;
         self.draws.into()

@@ -373,6 +373,11 @@ impl Scope for Execution<'_, '_> {
         is_added
     }
 
+    fn delete(&mut self) {
+        self.run.touches[self.current].accesses.give_up();
+        self.copy().delete();
+    }
+
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
         match &self.stop {
             Some(Stop::Pending) if self.mode != RunMode::NoGuessing => {}

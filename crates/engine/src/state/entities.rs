@@ -3,7 +3,7 @@
 //! A small entity is a [record](super::records) on a [shelf](super::page), which its hash picks.
 //! That costs about eight bytes, and no allocation. Shelves are split one at a time, in turn, as the
 //! partition grows (linear hashing), so no write does more work than one shelf's, however big the
-//! partition is. They are never merged.
+//! partition is. When it shrinks, they are merged again in the reverse order.
 //!
 //! An entity that is too big for a record, or has large fields, is kept [loose](super::overflow).
 //! No entity is in both places.
@@ -81,14 +81,23 @@ impl Entities {
         self.packed_bytes += page.records().live_bytes();
         if self.packed_bytes > self.pages.len() * TUNING.state.page_bytes {
             self.split();
+        } else if self.packed_bytes * TUNING.state.sparse_page_factor
+            < (self.pages.len() - 1) * TUNING.state.page_bytes
+        {
+            self.merge();
         }
         first
     }
 
     /// Removes an entity if that leaves no gap, as it will not for the one that moved last.
+    /// It merges no pages, since that would change which one is last.
     pub(super) fn remove_if_last(&mut self, key: &EntityKey) {
-        if self.page(key.hash()).ends_with(key.hash(), key.bytes()) {
-            self.write(key, &Row::default(), 0);
+        let at = page_for(key.hash(), self.pages.len());
+        let page = &mut self.pages[at];
+        if page.ends_with(key.hash(), key.bytes()) {
+            self.packed_bytes -= page.records().live_bytes();
+            page.remove(&self.secret, key.hash(), key.bytes());
+            self.packed_bytes += page.records().live_bytes();
         }
     }
 
@@ -152,6 +161,21 @@ impl Entities {
         let [staying, moving] = halves.map(|(records, hashes)| PackedPage::new(records, hashes));
         self.pages[old] = staying;
         self.pages.push(moving);
+    }
+
+    /// Undoes the last split.
+    fn merge(&mut self) {
+        let last = self.pages.len() - 1;
+        let into = last - self.pages.len().next_power_of_two() / 2;
+        let (mut records, mut hashes) = (Records::default(), Vec::new());
+        for at in [into, last] {
+            std::mem::take(&mut self.pages[at]).into_records().drain(|record| {
+                records.push(record);
+                hashes.push(self.secret.hash(record.key));
+            });
+        }
+        self.pages[into] = PackedPage::new(records, hashes);
+        self.pages.pop();
     }
 }
 
@@ -247,6 +271,20 @@ mod tests {
         let kept = keys[..100].iter().map(|key| (key.bytes().to_vec(), Row::of_small(&[7; 30])));
         assert_holds(&entities, &kept.collect());
         assert!(entities.pages.iter().all(|page| page.records().dead_bytes() == 0));
+    }
+
+    #[test]
+    fn pages_are_merged_as_entities_are_deleted() {
+        let key = |n: u32| EntityKey::new(&Secret::PUBLIC, [1; 4], n.to_string());
+        let (mut entities, row) = (Entities::new(0, Secret::PUBLIC), Row::of_small(&[7; 100]));
+        (0..30_000).for_each(|n| _ = entities.write(&key(n), &row, 0));
+        assert!(entities.pages.len() > 20);
+        for n in (0..30_000).filter(|n| n % 100 != 0) {
+            entities.write(&key(n), &Row::default(), 0);
+        }
+        assert_eq!(entities.pages.len(), 1);
+        let kept = (0..300).map(|n| (key(n * 100).bytes().to_vec(), row.clone()));
+        assert_holds(&entities, &kept.collect());
     }
 
     #[test]

@@ -10,7 +10,8 @@ use crate::{
     Stored,
 };
 
-type Fields = BTreeMap<(Vec<u8>, FieldId), Vec<u8>>;
+/// A field of a deleted entity is `None`.
+type Fields = BTreeMap<(Vec<u8>, FieldId), Option<Vec<u8>>>;
 
 /// It shares with the engine only the naming of entities, random numbers and panics. It knows none
 /// of the engine's limits.
@@ -117,13 +118,22 @@ impl Scope for Serial<'_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
         let place = self.place(field);
         let value = self.written.get(&place).or(self.oracle.fields.get(&place));
-        Ok(value.map(|bytes| Stored::Small(bytes)))
+        Ok(value.and_then(Option::as_deref).map(Stored::Small))
     }
 
     fn remember(&mut self, _: FieldId, _: Arc<dyn Any + Send + Sync>) {}
 
     fn write(&mut self, field: FieldId, value: &[u8]) {
-        self.written.insert(self.place(field), value.to_vec());
+        self.written.insert(self.place(field), Some(value.to_vec()));
+        self.revision += 1;
+    }
+
+    fn delete(&mut self) {
+        let (first, last) = (self.place(FieldId(0)), self.place(FieldId(u32::MAX)));
+        let known =
+            self.written.range(&first..=&last).chain(self.oracle.fields.range(&first..=&last));
+        let places = Vec::from_iter(known.map(|(place, _)| place.clone()).chain([first.clone()]));
+        self.written.extend(places.into_iter().map(|place| (place, None)));
         self.revision += 1;
     }
 

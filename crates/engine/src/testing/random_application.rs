@@ -40,6 +40,8 @@ enum Statement {
     Mix(FieldId),
     /// Writes a field that is sometimes large.
     Fill(FieldId),
+    /// Deletes the entity, for one value in so many.
+    Delete(u64),
     /// Aborts, or now and then panics, for one value in so many.
     Refuse(u64),
     Draw,
@@ -99,6 +101,17 @@ impl RandomApplication {
     /// One that has hubs, and mostly adds to integers or reads them.
     pub fn with_counters(seed: u64) -> Self {
         Self { has_hot_entities: true, ..Self::of_statements(seed, counting_statement) }
+    }
+
+    /// One whose entities are often deleted. Every other seed gives one that also has counters.
+    pub fn with_deletions(seed: u64) -> Self {
+        let has_hot_entities = seed.is_multiple_of(2);
+        let statement: fn(&mut SeededRng) -> Statement = if has_hot_entities {
+            |rng| deletion(rng).unwrap_or_else(|| counting_statement(rng))
+        } else {
+            |rng| deletion(rng).unwrap_or_else(|| statement(rng))
+        };
+        Self { has_hot_entities, ..Self::of_statements(seed, statement) }
     }
 
     fn of_statements(seed: u64, statement: fn(&mut SeededRng) -> Statement) -> Self {
@@ -188,6 +201,10 @@ fn counting_statement(rng: &mut SeededRng) -> Statement {
     }
 }
 
+fn deletion(rng: &mut SeededRng) -> Option<Statement> {
+    (rng.below(6) == 0).then(|| Statement::Delete(1 + rng.below(4)))
+}
+
 fn write_integer(scope: &mut dyn Scope, field: FieldId, value: i128) {
     let mut bytes = Vec::new();
     match u64::try_from(value) {
@@ -272,6 +289,8 @@ impl Application for RandomApplication {
                 Statement::Fill(field) => {
                     scope.write(field, &vec![value as u8; value as usize / 2])
                 }
+                Statement::Delete(one_in) if value % one_in == 0 => scope.delete(),
+                Statement::Delete(_) => {}
                 Statement::Refuse(_) if value % 97 == 1 => {
                     std::panic::resume_unwind(Box::new(format!("at {value}")));
                 }

@@ -28,6 +28,7 @@ pub(crate) enum Call {
     GetSection { section: u32 },
     Order { fan: u32, seats: Span },
     Report { wallets: Span, promoters: Span },
+    Close { wallet: u32 },
 }
 
 /// A list of entities, evenly spaced. A step of 0 names the same one again and again.
@@ -142,4 +143,5 @@ pub(crate) enum Code {
     NotOwner,
     UnknownFloor,
     SoldOut,
+    NotEmpty,
 }

@@ -54,6 +54,13 @@ fn mixed_reaches_every_function_and_every_abort() {
 }
 
 #[test]
+fn closings_pass_on_an_honest_cluster() {
+    let stand_in = StandIn::start(None);
+    let report = finish(Workload::Closings, &Options { read_rate: 500, ..options(&stand_in) });
+    assert!(report.passed() && report.aborted.count > 0, "{report}");
+}
+
+#[test]
 fn single_calls_pass_over_both_versions_of_http() {
     let stand_in = StandIn::start(None);
     stand_in.cluster.lock().refuse_every = Some(10);
@@ -73,6 +80,7 @@ fn every_planted_bug_is_caught() {
         (Bug::LosesCredit, Sale, MoneyNotConserved),
         (Bug::LosesTicket, Sale, TicketMismatch),
         (Bug::CorruptsProfile, Sale, WrongReply),
+        (Bug::ClosesWithMoney, Workload::Closings, WrongReply),
         (Bug::KeepsAbortedWrites, Sale, WrongReply),
         (Bug::WrongAbortCode, Sale, WrongReply),
         (Bug::ExtraField, Sale, WrongReply),

@@ -85,7 +85,10 @@ impl Partition {
     /// Notes a write for the next checkpoint.
     pub(super) fn note_change(&mut self, key: &EntityKey, old: &Row, new: &Row) {
         if new.small != old.small {
-            self.changes.put_kind(ENTITY, key.bytes(), &new.small);
+            match &new.small[..] {
+                [] => self.changes.delete(&[&[ENTITY], key.bytes()].concat()),
+                small => self.changes.put_kind(ENTITY, key.bytes(), small),
+            }
         }
         for (field, large) in new.large_changes(old) {
             let value = large.map(|large| large.value().expect("it was just written"));

@@ -97,6 +97,11 @@ impl Model {
                 self.wallets.edit(wallet).profile = profile;
                 Answer::Null
             }
+            Call::Close { wallet } => {
+                require(self.wallets.get(wallet).balance == 0, Code::NotEmpty)?;
+                *self.wallets.edit(wallet) = Wallet::default();
+                Answer::Null
+            }
             Call::GetProfile { wallet } => {
                 let mut text = Vec::new();
                 self.wallets.get(wallet).profile.write(&mut text);

@@ -103,7 +103,8 @@ impl Wire {
             Call::Report { wallets, promoters } => {
                 &[("wallets", Keys(WALLET, wallets)), ("promoters", Keys(PROMOTER, promoters))]
             }
-            Call::GetProfile { .. }
+            Call::Close { .. }
+            | Call::GetProfile { .. }
             | Call::GetWallet { .. }
             | Call::GetPromoter { .. }
             | Call::GetTicket { .. }
@@ -160,6 +161,7 @@ fn route(call: Call) -> (&'static str, Key, &'static str) {
         Call::Deposit { wallet, .. } => ("wallet", Numbered(WALLET, wallet), "deposit"),
         Call::Transfer { wallet, .. } => ("wallet", Numbered(WALLET, wallet), "transfer"),
         Call::SetProfile { wallet, .. } => ("wallet", Numbered(WALLET, wallet), "set_profile"),
+        Call::Close { wallet } => ("wallet", Numbered(WALLET, wallet), "close"),
         Call::GetProfile { wallet } => ("wallet", Numbered(WALLET, wallet), "profile"),
         Call::GetWallet { wallet } => ("wallet", Numbered(WALLET, wallet), "get"),
         Call::Payout { promoter, .. } => ("promoter", Numbered(PROMOTER, promoter), "payout"),

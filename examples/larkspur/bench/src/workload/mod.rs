@@ -2,6 +2,7 @@
 //! thread on any machine can make its share, and the set-up can see in advance what is needed.
 
 mod best_available;
+mod closings;
 mod footprint;
 mod mixed;
 mod plain;
@@ -34,6 +35,7 @@ pub enum Workload {
     Reports,
     Mixed,
     Profiles,
+    Closings,
 }
 
 /// What sets one workload apart from the others.
@@ -95,6 +97,7 @@ impl Script {
             Workload::Transfer => Box::new(plain::Transfer::new(scale)),
             Workload::Reports => Box::new(plain::Reports { wallets: scale.report_wallets }),
             Workload::Profiles => Box::new(plain::Profiles::new(scale)),
+            Workload::Closings => Box::new(closings::Closings::new(scale)),
             Workload::Mixed => Box::new(mixed::Mixed::new(scale, calls)),
         };
         Self { traffic, scale: scale.clone(), seed, calls }
@@ -137,7 +140,7 @@ impl Script {
             Call::Deposit { wallet, .. } | Call::Transfer { wallet, .. } => {
                 Call::GetWallet { wallet }
             }
-            Call::SetProfile { wallet, .. } => Call::GetProfile { wallet },
+            Call::SetProfile { wallet, .. } | Call::Close { wallet } => Call::GetProfile { wallet },
             Call::Payout { promoter, .. } => Call::GetPromoter { promoter },
             Call::OpenFloor { floor, .. } | Call::PurchaseFloor { floor, .. } => {
                 Call::GetFloor { floor }

@@ -61,6 +61,11 @@ impl Larkspur {
                 }
                 self.set(this, "profile", profile.into())
             }
+            ("wallet", "close") => {
+                let is_empty = self.number(this, "balance") == 0;
+                check(is_empty || self.strikes(Bug::ClosesWithMoney), "not_empty")?;
+                self.set(this, "profile", Value::Null)
+            }
             ("wallet", "profile") => json!({"profile": text(&self.get(this, "profile"))}),
             ("wallet", "get") => json!({
                 "balance": self.number(this, "balance"),

@@ -21,6 +21,7 @@ pub(crate) enum Bug {
     LosesCredit,
     LosesTicket,
     CorruptsProfile,
+    ClosesWithMoney,
     KeepsAbortedWrites,
     WrongAbortCode,
     ExtraField,
