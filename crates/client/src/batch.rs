@@ -2,20 +2,14 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use reqwest::{Method, StatusCode};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
 
 use crate::gateways::{Attempt, AttemptError, Attempts, Gateways};
+use crate::tuning::TUNING;
 use crate::{Call, Error, Outcome, Reply};
-
-const BATCH_CALLS: usize = 2_000;
-const BATCH_BYTES: usize = 1 << 20;
-const BATCHES_IN_FLIGHT: usize = 64;
-/// How long a call waits for company, while an earlier batch is in flight.
-const LINGER: Duration = Duration::from_millis(1);
 
 type Answer = oneshot::Sender<Result<Reply, Error>>;
 
@@ -64,14 +58,14 @@ pub(crate) async fn dispatch(queue: mpsc::Receiver<PendingCall>, gateways: Arc<G
 }
 
 async fn make_batches(mut queue: mpsc::Receiver<PendingCall>, gateways: &Arc<Gateways>) {
-    let slots = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
+    let slots = Arc::new(Semaphore::new(TUNING.batches_in_flight));
     let mut left_over = None;
     loop {
         let backlogged = left_over.is_some();
         let first = if backlogged { left_over.take() } else { queue.recv().await };
         let Some(first) = first else { return };
-        if !backlogged && slots.available_permits() < BATCHES_IN_FLIGHT {
-            sleep(LINGER).await;
+        if !backlogged && slots.available_permits() < TUNING.batches_in_flight {
+            sleep(TUNING.linger).await;
         }
         let slot = slots.clone().acquire_owned().await.expect("the semaphore is never closed");
 
@@ -97,7 +91,7 @@ impl Batch {
     /// Adds the call, or returns it if it must go in another batch.
     fn add(&mut self, pending: PendingCall) -> Option<PendingCall> {
         self.bytes += pending.call.bytes();
-        let full = self.calls.len() == BATCH_CALLS || self.bytes > BATCH_BYTES;
+        let full = self.calls.len() == TUNING.batch_calls || self.bytes > TUNING.batch_bytes;
         if (full && !self.calls.is_empty()) || self.calls.contains_key(pending.call.id()) {
             return Some(pending);
         }

@@ -11,19 +11,8 @@ use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::tuning::TUNING;
 use crate::{Error, Liveness, Problem};
-
-/// How long a request may get nothing from a gateway that [`Liveness`] does not blame, such as one
-/// behind a load balancer. Sending twice is safe, so this is short at first. After that it outlasts
-/// the 5 s in which a live gateway answers every call.
-const FIRST_SILENCE: Duration = Duration::from_secs(2);
-const LATER_SILENCE: Duration = Duration::from_secs(7);
-/// How long a gateway that failed is passed over, while there are others.
-const SHUNNED: Duration = Duration::from_secs(5);
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const MAX_PAUSE: Duration = Duration::from_secs(1);
-/// Less than a gateway allows, so that it is never the one to close a connection we would reuse.
-const IDLE_CONNECTION: Duration = Duration::from_secs(30);
 
 pub(crate) struct Gateways {
     http: reqwest::Client,
@@ -63,7 +52,7 @@ impl Gateways {
             // Loading the system's certificates is slow, and a small container has none.
             http = http.tls_certs_only([]);
         }
-        let http = http.pool_idle_timeout(IDLE_CONNECTION).build();
+        let http = http.pool_idle_timeout(TUNING.idle_connection).build();
         Ok(Self {
             http: http.map_err(|error| Error::Usage(root_cause(&error)))?,
             turn: AtomicUsize::new(rand::random_range(0..all.len())),
@@ -125,10 +114,14 @@ impl<'a> Attempts<'a> {
     /// Returns the next attempt. Retries wait first, with exponential backoff.
     pub(crate) async fn next(&mut self) -> Attempt<'a> {
         if self.made > 0 {
-            let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.made - 1));
-            sleep(pause.min(MAX_PAUSE).mul_f64(rand::random_range(0.5..1.0))).await;
+            let pause = TUNING.first_backoff.saturating_mul(2u32.saturating_pow(self.made - 1));
+            sleep(pause.min(TUNING.max_backoff).mul_f64(rand::random_range(0.5..1.0))).await;
         }
-        let silence = if self.made == 0 { FIRST_SILENCE } else { LATER_SILENCE };
+        let silence = if self.made == 0 {
+            TUNING.first_response_timeout
+        } else {
+            TUNING.later_response_timeout
+        };
         let index = self.gateways.usable_from(self.next);
         (self.next, self.made) = (index + 1, self.made + 1);
         Attempt { gateways: self.gateways, gateway: &self.gateways.all[index], index, silence }
@@ -187,7 +180,7 @@ impl Attempt<'_> {
     }
 
     pub(crate) fn failed(&self, cause: &str) {
-        *self.gateway.avoid_until.lock() = Instant::now() + SHUNNED;
+        *self.gateway.avoid_until.lock() = Instant::now() + TUNING.avoid_for;
         self.note(cause);
     }
 

@@ -21,6 +21,7 @@ mod call;
 mod gateways;
 mod liveness;
 mod reply;
+mod tuning;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -39,9 +40,7 @@ pub use crate::call::Call;
 use crate::gateways::{Attempts, Gateways};
 pub use crate::liveness::Liveness;
 pub use crate::reply::{Error, Outcome, Problem, Reply};
-
-/// Beyond this many, a call waits for room in its caller's own task.
-const QUEUED_CALLS: usize = 10_000;
+use crate::tuning::TUNING;
 
 /// The options of a [`Client`].
 #[derive(Clone)]
@@ -85,7 +84,7 @@ impl Client {
         Options { token, ca, timeout, id_lifetime }: Options,
     ) -> Result<Self, Error> {
         let gateways = Arc::new(Gateways::new(gateways, token, ca.as_deref())?);
-        let (queue, queued) = mpsc::channel(QUEUED_CALLS);
+        let (queue, queued) = mpsc::channel(TUNING.queued_calls);
         tokio::spawn(batch::dispatch(queued, gateways.clone()));
         Ok(Self { gateways, queue, timeout, id_lifetime })
     }

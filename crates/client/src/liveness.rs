@@ -12,18 +12,12 @@
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use futures::future::{join_all, select_all};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-/// How long a request waits before its gateway is probed, and between probes.
-const PROBE_INTERVAL: Duration = Duration::from_millis(80);
-/// The suspect's head start over the other gateways.
-const HEAD_START: Duration = Duration::from_millis(140);
-/// The time that one probe may take, and the pause after one that failed.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::tuning::TUNING;
 
 /// Tracks which gateways are silent. [`Client`](crate::Client) uses one internally. It is public
 /// for programs that make their own HTTP requests.
@@ -56,10 +50,10 @@ impl Liveness {
     pub async fn unless_silent<T>(&self, index: usize, part: impl Future<Output = T>) -> Option<T> {
         let gateway = &self.0[index];
         let fall_silent = async {
-            sleep(PROBE_INTERVAL).await;
+            sleep(TUNING.probe_interval).await;
             let mut is_silent = gateway.is_silent.subscribe();
             gateway.has_late_request.notify_one();
-            while timeout(PROBE_INTERVAL, is_silent.wait_for(|it| *it)).await.is_err() {
+            while timeout(TUNING.probe_interval, is_silent.wait_for(|it| *it)).await.is_err() {
                 gateway.has_late_request.notify_one();
             }
         };
@@ -86,7 +80,7 @@ impl Liveness {
         let gateway = &self.0[index];
         let blame = async || loop {
             gateway.was_heard.store(false, Relaxed);
-            sleep(HEAD_START).await;
+            sleep(TUNING.probe_head_start).await;
             let others = (0..self.0.len()).filter(|other| *other != index);
             select_all(others.map(|other| Box::pin(self.answer(other, probe)))).await;
             if !gateway.was_heard.load(Relaxed) {
@@ -98,7 +92,7 @@ impl Liveness {
             gateway.has_late_request.notified().await;
             tokio::select! {
                 biased;
-                () = self.answer(index, probe) => sleep(PROBE_INTERVAL / 2).await,
+                () = self.answer(index, probe) => sleep(TUNING.probe_interval / 2).await,
                 () = blame() => {}
             }
         }
@@ -106,8 +100,8 @@ impl Liveness {
 
     /// Probes a gateway until it answers.
     async fn answer<F: Future<Output = bool>>(&self, index: usize, probe: &impl Fn(usize) -> F) {
-        while timeout(PROBE_TIMEOUT, probe(index)).await != Ok(true) {
-            sleep(PROBE_TIMEOUT).await;
+        while timeout(TUNING.probe_timeout, probe(index)).await != Ok(true) {
+            sleep(TUNING.probe_timeout).await;
         }
         self.0[index].is_silent.send_if_modified(std::mem::take);
     }
@@ -116,6 +110,8 @@ impl Liveness {
 #[cfg(test)]
 mod tests {
     use tokio::time::Instant;
+
+    use std::time::Duration;
 
     use super::*;
 

@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::limits;
 use crate::outcome::Refusal;
 use crate::throttle::Throttle;
+use crate::tuning::TUNING;
 
 /// A count of calls or bytes that are held for clients.
 #[derive(Default)]
@@ -99,16 +99,16 @@ impl Backpressure {
             return Err(Refusal::SHORT_OF_MEMORY);
         }
         let bound = match self.near_deadline.load(Relaxed) {
-            true => limits::HOPELESS_BACKLOG_CALLS,
-            false => limits::BACKLOG_CALLS,
+            true => TUNING.backlog.calls_near_deadline,
+            false => TUNING.backlog.calls,
         };
         if self.backlog_calls.used() < bound
-            && self.backlog_bytes.used() < limits::BACKLOG_BYTES
-            && self.unread_bytes.used() < limits::UNREAD_BYTES
+            && self.backlog_bytes.used() < TUNING.backlog.bytes
+            && self.unread_bytes.used() < TUNING.backlog.unread_bytes
         {
             return Ok(());
         }
-        let alive = self.answered_within(limits::SILENT_WORKER);
+        let alive = self.answered_within(TUNING.links.silence_timeout);
         Err(if alive { Refusal::OVERLOADED } else { Refusal::UNAVAILABLE })
     }
 

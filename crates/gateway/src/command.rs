@@ -15,12 +15,8 @@ use nix::unistd::close;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::sync::oneshot;
 
+use crate::tuning::TUNING;
 use crate::{Access, http, serve_on, threads};
-
-/// With more threads, each finds fewer calls when it wakes.
-const MAX_DEFAULT_THREADS: usize = 6;
-/// Room for a crowd of clients that connect at once, as they do when another gateway dies.
-const WAITING_CONNECTIONS: u32 = 4096;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -53,7 +49,7 @@ impl Args {
         let last_file = FcntlArg::F_DUPFD(http::max_connections() as i32);
         let _ = fcntl(std::io::stderr(), last_file).and_then(close);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads = self.threads.map_or(cores.min(MAX_DEFAULT_THREADS), usize::from);
+        let threads = self.threads.map_or(cores.min(TUNING.http.max_default_threads), usize::from);
         let threads = threads::start("connections", threads)?;
         let reads = threads::start("reads", 1)?.remove(0);
 
@@ -83,5 +79,5 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(WAITING_CONNECTIONS)
+    socket.listen(TUNING.http.listen_backlog)
 }

@@ -1,7 +1,6 @@
 //! Follows the control log, to learn the current workers and the newest epoch.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use epochwright_cluster::{ControlLog, ControlRecord, Member};
 use epochwright_engine::Epoch;
@@ -10,7 +9,7 @@ use futures::TryStreamExt;
 use serde::Serialize;
 use tokio::sync::watch;
 
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(250);
+use crate::tuning::TUNING;
 
 /// Keeps `control` up to date with the log. Never returns.
 pub async fn follow_control(log: Arc<dyn Log>, control: watch::Sender<ControlLog>) {
@@ -28,7 +27,7 @@ pub(crate) async fn follow(
             Ok(()) | Err(LogError::Trimmed { .. }) => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot read the control log; trying again");
-                tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+                tokio::time::sleep(TUNING.links.control_retry_pause).await;
             }
         }
     }

@@ -12,12 +12,12 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 
 use crate::in_flight::{InFlight, TimedReply};
-use crate::limits;
 use crate::links::LinkEvent;
 use crate::metrics::Metrics;
 use crate::outcome::Refusal;
 use crate::previews::Previews;
 use crate::submission::Submission;
+use crate::tuning::TUNING;
 
 pub(crate) struct Dispatcher {
     pub(crate) in_flight: InFlight,
@@ -69,7 +69,7 @@ impl Dispatcher {
                 () = &mut timer => in_flight.advance(control.borrow().last_cut(), Instant::now()),
                 // Handle replies before new calls, and all waiting replies together, so that they
                 // share one write.
-                1.. = links.recv_many(&mut events, limits::QUEUED_FRAMES) => {
+                1.. = links.recv_many(&mut events, TUNING.backlog.queued_frames) => {
                     let now = Instant::now();
                     for event in &events {
                         match event {
@@ -82,7 +82,7 @@ impl Dispatcher {
                     in_flight.timer.finish(&metrics.stages, Instant::now());
                     events.clear();
                 }
-                1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {
+                1.. = submissions.recv_many(&mut arrivals, TUNING.backlog.queued_submissions) => {
                     let now = Instant::now();
                     arrivals.drain(..).for_each(|submission| in_flight.submit(submission, now));
                 }

@@ -26,15 +26,15 @@ use epochwright_log::Offset;
 
 use crate::backpressure::Backpressure;
 use crate::latency::{CallTimer, SubmissionTimes};
-use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
 use crate::shards::{RecordLocation, RecordStatus, Shards};
 use crate::submission::{SharedLine, Submission};
 use crate::throttle::Rates;
+use crate::tuning::TUNING;
 
 /// A call's ticket is its submission's number times this, plus the call's index in the submission.
-pub(crate) const TICKETS_EACH: u64 = limits::SUBMISSION_CALLS as u64;
+pub(crate) const TICKETS_EACH: u64 = TUNING.append.submission_calls as u64;
 
 #[derive(Clone, Copy)]
 enum Stage {
@@ -181,7 +181,7 @@ impl InFlight {
     /// Returns a record to append now, and its shard. Pass the outcome to
     /// [`appended`](Self::appended).
     pub(crate) fn next_record(&mut self, now: Instant) -> Option<(u16, Vec<u8>)> {
-        let full = self.queue.bytes >= limits::RECORD_BYTES;
+        let full = self.queue.bytes >= TUNING.append.record_bytes;
         if self.queue.sizes.is_empty() || (!full && self.shards.spaced_until(now).is_some()) {
             return None;
         }
@@ -189,7 +189,7 @@ impl InFlight {
         let (mut record, mut numbers) = (BatchWriter::new(self.gateway), Vec::new());
         // Take up to twice the size of a full record, so that a full queue leaves no small
         // remainder.
-        while record.bytes() < 2 * limits::RECORD_BYTES
+        while record.bytes() < 2 * TUNING.append.record_bytes
             && let Some(number) = self.queue.pop()
         {
             let pending =
@@ -279,7 +279,7 @@ impl InFlight {
         now: Instant,
     ) -> bool {
         if *reply == Reply::OUT_OF_MEMORY {
-            self.out_of_memory_until = now + limits::OUT_OF_MEMORY;
+            self.out_of_memory_until = now + TUNING.backlog.out_of_memory_for;
         }
         let (number, index) = (reply.ticket / TICKETS_EACH, reply.ticket % TICKETS_EACH);
         let Some(pending) = self.pending.get_mut(&number) else { return false };
@@ -309,7 +309,7 @@ impl InFlight {
             // Small calls can ask for any amount of large replies, so limiting requests does not
             // bound them.
             if let Some(large) = large.filter(|_| !is_repeat) {
-                let fits = backpressure.unread_bytes.used() < limits::UNREAD_BYTES / 2;
+                let fits = backpressure.unread_bytes.used() < TUNING.backlog.unread_bytes / 2;
                 let line = || SharedLine::new(backpressure, |out| write_answer(id, answer, out));
                 *last = fits.then(|| (large, line()));
             }
@@ -350,11 +350,11 @@ impl InFlight {
         if self.sweep_at <= now {
             // Ignore time in which this process was stopped, because it says nothing about the
             // cluster.
-            let stopped = (now - self.sweep_at).saturating_sub(limits::LATE_SWEEP);
+            let stopped = (now - self.sweep_at).saturating_sub(TUNING.replies.late_sweep);
             if !stopped.is_zero() {
                 self.pending.values_mut().for_each(|it| it.entered = now.min(it.entered + stopped));
             }
-            self.sweep_at = now + limits::SWEEP;
+            self.sweep_at = now + TUNING.replies.sweep_interval;
             if let Some(cut) = cut {
                 self.shards.observe(cut, now);
             }
@@ -388,9 +388,9 @@ impl InFlight {
                     }
                 },
                 Stage::Executed(at) if pending.sent < self.last_break => {
-                    (now - at >= limits::REPLY_OVERDUE_AFTER_BREAK).then_some("link_changed")
+                    (now - at >= TUNING.replies.overdue_after_break).then_some("link_changed")
                 }
-                Stage::Executed(at) => (now - at >= limits::REPLY_OVERDUE).then_some("overdue"),
+                Stage::Executed(at) => (now - at >= TUNING.replies.overdue).then_some("overdue"),
             };
             if let Some(reason) = resend_reason {
                 self.metrics.resent(reason, pending.unanswered);
@@ -402,7 +402,7 @@ impl InFlight {
             if !matches!(pending.stage, Stage::Executed(_)) {
                 longest_wait = longest_wait.max(now - pending.entered);
             }
-            if !pending.abandoned && now - pending.arrived >= limits::DEADLINE {
+            if !pending.abandoned && now - pending.arrived >= TUNING.replies.deadline {
                 pending.submission.refuse(&Refusal::UNAVAILABLE, &self.metrics);
                 pending.abandoned = true;
             }
@@ -426,7 +426,7 @@ pub(crate) fn large_part(answer: Answer<'_>) -> Option<&[u8]> {
         }
         _ => return None,
     };
-    (part.len() > limits::SMALL_RESULT_BYTES).then_some(part)
+    (part.len() > TUNING.backlog.small_result_bytes).then_some(part)
 }
 
 #[cfg(test)]

@@ -47,6 +47,7 @@ mod shards;
 mod submission;
 mod threads;
 mod throttle;
+mod tuning;
 mod validate;
 
 use std::sync::Arc;
@@ -68,6 +69,7 @@ use crate::backpressure::Backpressure;
 use crate::dispatch::Dispatcher;
 use crate::in_flight::InFlight;
 use crate::metrics::Metrics;
+use crate::tuning::TUNING;
 
 /// Serves on the caller's runtime until it is dropped. Until `log` is ready, calls get `retry`.
 pub async fn serve(
@@ -93,8 +95,8 @@ async fn serve_on(
     let gateway = GatewayId(rand::random());
     let backpressure = Arc::new(Backpressure::new(std::time::Instant::now()));
     let metrics = Arc::new(Metrics::new());
-    let (submit, mut submissions) = mpsc::channel(limits::QUEUED_SUBMISSIONS);
-    let (submit_reads, reads) = mpsc::channel(limits::QUEUED_SUBMISSIONS);
+    let (submit, mut submissions) = mpsc::channel(TUNING.backlog.queued_submissions);
+    let (submit_reads, reads) = mpsc::channel(TUNING.backlog.queued_submissions);
     let (announce, view) = watch::channel(Vec::new());
     let (publish, control) = watch::channel(Default::default());
     let (access, console) = (Arc::new(access), Arc::new(console::Console::new(workers.clone())));
@@ -132,7 +134,7 @@ async fn serve_on(
     tasks.spawn_on(reader.run(reads, view.clone()), &read_thread);
     let log = dispatch::refuse_until(log, &mut submissions, &metrics).await;
 
-    let (report, links) = mpsc::channel(limits::QUEUED_FRAMES);
+    let (report, links) = mpsc::channel(TUNING.backlog.queued_frames);
     let now = std::time::Instant::now();
     let in_flight =
         InFlight::new(gateway, application, log.shards(), backpressure, metrics.clone(), now);

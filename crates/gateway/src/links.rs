@@ -21,11 +21,10 @@ use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 use crate::latency::WorkerClock;
-use crate::limits;
+use crate::tuning::TUNING;
 
 /// A worker's largest frame has one large reply, and a ticket for each request of an epoch.
 const FRAME_BYTES: usize = 64 << 20;
-const READ_BUFFER_BYTES: usize = 256 << 10;
 
 pub(crate) enum LinkEvent {
     Replies(Bytes, Option<EpochTimes<Instant>>),
@@ -84,7 +83,7 @@ impl WorkerLink {
                     () = self.reachable() => {}
                 }
             }
-            sleep(limits::REDIAL).await;
+            sleep(TUNING.links.redial_pause).await;
         }
     }
 
@@ -94,7 +93,10 @@ impl WorkerLink {
         dialling: impl Future<Output = io::Result<Frames>>,
     ) -> io::Error {
         let worker = &self.member.name;
-        match timeout(limits::DIALLING, dialling).await.unwrap_or_else(|late| Err(late.into())) {
+        match timeout(TUNING.links.dial_timeout, dialling)
+            .await
+            .unwrap_or_else(|late| Err(late.into()))
+        {
             Ok(link) => {
                 let _ = self.events.send(LinkEvent::Changed).await;
                 let reason = forward_frames(link, &self.events).await;
@@ -130,8 +132,8 @@ impl WorkerLink {
             dial(&self.workers, &Handshake::Probe, &self.member.address).await?.try_next().await
         };
         loop {
-            sleep(limits::DETOUR_REVIEW).await;
-            if let Ok(Ok(Some(_))) = timeout(limits::DIALLING, probe()).await {
+            sleep(TUNING.links.relay_recheck).await;
+            if let Ok(Ok(Some(_))) = timeout(TUNING.links.dial_timeout, probe()).await {
                 return;
             }
         }
@@ -147,7 +149,7 @@ pub(crate) async fn dial(
 ) -> io::Result<Frames> {
     let socket = workers.dial(address).await?;
     let codec = LengthDelimitedCodec::builder().max_frame_length(FRAME_BYTES).new_codec();
-    let mut link = Framed::with_capacity(socket, codec, READ_BUFFER_BYTES);
+    let mut link = Framed::with_capacity(socket, codec, TUNING.links.buffer_bytes);
     link.send(Bytes::from(handshake.encode())).await?;
     Ok(link)
 }
@@ -157,7 +159,7 @@ async fn forward_frames(mut link: Frames, events: &mpsc::Sender<LinkEvent>) -> i
     let (mut clock, mut times) = (WorkerClock::default(), None);
     loop {
         let received = link.read_buffer().len();
-        match timeout(limits::SILENT_WORKER, link.try_next()).await {
+        match timeout(TUNING.links.silence_timeout, link.try_next()).await {
             Ok(Ok(Some(frame))) if frame.is_empty() => {}
             Ok(Ok(Some(frame))) => {
                 let event = match TimingFrame::decode(&frame) {

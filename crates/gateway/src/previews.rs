@@ -11,8 +11,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::limits;
 use crate::links::dial;
+use crate::tuning::TUNING;
 
 /// A queue for each shard.
 pub(crate) struct Previews(Vec<mpsc::Sender<Preview>>);
@@ -58,7 +58,7 @@ async fn follow_reader(
             {
                 tracing::debug!(worker = reader.name, %error, "cannot send previews");
             }
-            sleep(limits::REDIAL).await;
+            sleep(TUNING.links.redial_pause).await;
         };
         tokio::select! {
             () = sending => {}
@@ -76,9 +76,11 @@ async fn send_to(
 ) -> io::Result<()> {
     previews.recv().await;
     let handshake = Handshake::Previews(reader.incarnation);
-    let mut link = timeout(limits::DIALLING, dial(workers, &handshake, &reader.address)).await??;
+    let mut link =
+        timeout(TUNING.links.dial_timeout, dial(workers, &handshake, &reader.address)).await??;
     while let Some(preview) = previews.recv().await {
-        timeout(limits::SILENT_WORKER, link.send(bytes::Bytes::from(preview.encode()))).await??;
+        timeout(TUNING.links.silence_timeout, link.send(bytes::Bytes::from(preview.encode())))
+            .await??;
     }
     Ok(())
 }

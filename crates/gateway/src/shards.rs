@@ -12,12 +12,7 @@ use epochwright_cluster::Cut;
 use epochwright_engine::Epoch;
 use epochwright_log::Offset;
 
-use crate::limits;
-
-/// An append has stalled when it has taken this many times as long as is usual.
-const STALL_FACTOR: u32 = 4;
-/// Cuts that were under way when a record was appended cannot be blamed for leaving it out.
-const EPOCHS_UNDER_WAY: Epoch = 3;
+use crate::tuning::TUNING;
 
 /// Where a record is in the log, and when it was appended.
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +58,7 @@ impl Shard {
     }
 
     fn is_healthy(&self, now: Instant) -> bool {
-        self.has_cooled_down(limits::SICK_SHARD, now)
+        self.has_cooled_down(TUNING.append.unhealthy_for, now)
             && !self.append.as_ref().is_some_and(|append| append.stalled)
     }
 }
@@ -93,7 +88,8 @@ impl Shards {
     /// The earliest time at which a record that is not full may be appended, if that is in the
     /// future.
     pub(crate) fn spaced_until(&self, now: Instant) -> Option<Instant> {
-        let spacing = (self.usual_latency / 2).clamp(limits::MIN_SPACING, limits::MAX_SPACING);
+        let spacing =
+            (self.usual_latency / 2).clamp(TUNING.append.min_spacing, TUNING.append.max_spacing);
         let until = self.last_append + spacing;
         (now < until && self.shards.iter().any(|shard| shard.append.is_some())).then_some(until)
     }
@@ -101,7 +97,7 @@ impl Shards {
     /// The next idle shard. An unhealthy shard is chosen only if all are unhealthy or stalled.
     pub(crate) fn choose(&self, now: Instant) -> Option<u16> {
         let any_healthy = self.shards.iter().any(|shard| shard.is_healthy(now));
-        let rest = if any_healthy { limits::SICK_SHARD } else { limits::MIN_STALL };
+        let rest = if any_healthy { TUNING.append.unhealthy_for } else { TUNING.append.min_stall };
         let mut in_turn = (self.turn..self.shards.len()).chain(0..self.turn);
         let ready = |shard: &Shard| shard.append.is_none() && shard.has_cooled_down(rest, now);
         in_turn.find(|index| ready(&self.shards[*index])).map(|index| index as u16)
@@ -146,7 +142,8 @@ impl Shards {
     }
 
     fn stall(&self) -> Duration {
-        (self.usual_latency * STALL_FACTOR).clamp(limits::MIN_STALL, limits::SICK_SHARD)
+        (self.usual_latency * TUNING.append.stall_factor)
+            .clamp(TUNING.append.min_stall, TUNING.append.unhealthy_for)
     }
 
     /// Returns the submissions of the appends that have stalled since the last call.
@@ -175,8 +172,8 @@ impl Shards {
     pub(crate) fn record_status(&mut self, place: RecordLocation, now: Instant) -> RecordStatus {
         let shard = &mut self.shards[usize::from(place.shard)];
         let long_ago = |moment: EpochInstant| {
-            now - moment.time >= limits::UNREAD_SHARD
-                && self.epoch > moment.epoch + EPOCHS_UNDER_WAY
+            now - moment.time >= TUNING.append.skipped_after
+                && self.epoch > moment.epoch + TUNING.append.epochs_under_way
         };
         if place.offset < shard.end {
             RecordStatus::Executed
@@ -203,12 +200,12 @@ mod tests {
         assert_eq!(shards.earliest_for_preview(0, now), Some(7));
 
         shards.begin(1, Vec::new(), now);
-        let stalled = now + limits::MIN_STALL;
+        let stalled = now + TUNING.append.min_stall;
         shards.newly_stalled(stalled);
         assert_eq!(shards.earliest_for_preview(0, stalled), None);
         shards.finish(1, None, stalled);
         assert_eq!(shards.earliest_for_preview(0, stalled), None);
-        let rested = stalled + limits::SICK_SHARD;
+        let rested = stalled + TUNING.append.unhealthy_for;
         assert_eq!([0, 1].map(|shard| shards.earliest_for_preview(shard, rested)), [Some(7), None]);
     }
 }

@@ -9,9 +9,9 @@ use futures::channel::mpsc;
 use hyper::StatusCode;
 
 use crate::backpressure::{Backpressure, Charge};
-use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::Refusal;
+use crate::tuning::TUNING;
 
 /// Identifies the client of a call, in a submission that holds the calls of many clients.
 pub(crate) type Tag = u32;
@@ -111,7 +111,8 @@ impl Calls {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.len() == limits::SUBMISSION_CALLS || self.text_bytes() >= limits::SUBMISSION_BYTES
+        self.len() == TUNING.append.submission_calls
+            || self.text_bytes() >= TUNING.append.submission_bytes
     }
 
     pub(crate) fn text_bytes(&self) -> usize {
@@ -306,7 +307,7 @@ impl ReplyWriter {
         let status = line(&mut self.text);
         self.lines.push(Line { tag, status, length: self.text.len() - start });
         metrics.replied(status, 1);
-        if self.text.len() >= limits::CHUNK_BYTES {
+        if self.text.len() >= TUNING.http.chunk_bytes {
             self.flush();
         }
     }

@@ -23,6 +23,7 @@ mod listen;
 mod polled;
 mod stream;
 mod tokens;
+mod tuning;
 
 pub use args::{Insecure, SecurityArgs};
 pub use credentials::{Credentials, trusting, write_secret};

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -16,12 +16,8 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::credentials::{NODE_NAME, provider, roots};
+use crate::tuning::TUNING;
 use crate::{Credentials, Link};
-
-/// How long a stranger may take over a handshake.
-const HANDSHAKE: Duration = Duration::from_secs(10);
-/// Nodes dial again many times a second, and strangers as often as they like.
-const COMPLAINT_GAP: Duration = Duration::from_secs(10);
 
 /// Dials other nodes and accepts their connections. The default is plain TCP.
 #[derive(Clone, Default)]
@@ -103,7 +99,7 @@ impl MutualTls {
     fn warn_of_tls_error(&self, other: &str, error: &io::Error) {
         let mut last = self.warned_at.lock();
         if error.kind() == ErrorKind::InvalidData
-            && last.is_none_or(|last| last.elapsed() > COMPLAINT_GAP)
+            && last.is_none_or(|last| last.elapsed() > TUNING.warning_interval)
         {
             *last = Some(Instant::now());
             tracing::warn!(other, %error, "TLS failed; every node needs the same --credentials");
@@ -128,6 +124,8 @@ impl Acceptor {
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Link> {
         socket.set_nodelay(true)?;
         let Some(tls) = &self.0 else { return Ok(Link::plain(socket)) };
-        Ok(Link::tls(Box::pin(timeout(HANDSHAKE, tls.accept(socket))).await??.into()))
+        Ok(Link::tls(
+            Box::pin(timeout(TUNING.handshake_timeout, tls.accept(socket))).await??.into(),
+        ))
     }
 }

@@ -4,26 +4,28 @@
 //! seconds. A supervisor may start the next process sooner.
 
 use std::io::{self, ErrorKind};
-use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-const TIMEOUT: Duration = Duration::from_secs(15);
-const RETRY_PAUSE: Duration = Duration::from_millis(10);
+use crate::tuning::TUNING;
 
 /// Repeats `bind` for as long as `address` is in use, up to a timeout.
 pub async fn when_port_is_free<T, F>(address: &str, bind: impl Fn() -> F) -> io::Result<T>
 where
     F: Future<Output = io::Result<T>>,
 {
-    let (deadline, mut has_warned) = (Instant::now() + TIMEOUT, false);
+    let (deadline, mut has_warned) = (Instant::now() + TUNING.bind_timeout, false);
     loop {
         match bind().await {
             Err(error) if error.kind() == ErrorKind::AddrInUse && Instant::now() < deadline => {
                 if !std::mem::replace(&mut has_warned, true) {
-                    tracing::warn!(address, "the port is in use; waiting up to {TIMEOUT:?} for it");
+                    tracing::warn!(
+                        address,
+                        "the port is in use; waiting up to {:?} for it",
+                        TUNING.bind_timeout
+                    );
                 }
-                sleep(RETRY_PAUSE).await;
+                sleep(TUNING.bind_retry_pause).await;
             }
             bound => return bound,
         }
@@ -44,7 +46,7 @@ mod tests {
         assert_eq!(listen().await.unwrap_err().kind(), ErrorKind::AddrInUse);
 
         let die = async {
-            sleep(TIMEOUT / 2).await;
+            sleep(TUNING.bind_timeout / 2).await;
             drop(predecessor);
         };
         tokio::join!(listen(), die).0.unwrap();

@@ -5,8 +5,7 @@ use std::net::TcpStream;
 
 use rustls::Connection;
 
-/// By itself, rustls would ask the kernel for 4 KiB at a time.
-const CIPHERTEXT_BYTES: usize = 64 << 10;
+use crate::tuning::TUNING;
 
 /// A link that behaves like a non-blocking socket under an edge-triggered poll: a read that does
 /// not fill its buffer has consumed all input. There are two differences. The link may start with
@@ -19,7 +18,7 @@ pub struct PolledLink {
 
 impl PolledLink {
     pub(crate) fn new(socket: TcpStream, session: Option<Connection>) -> Self {
-        let capacity = if session.is_some() { CIPHERTEXT_BYTES } else { 0 };
+        let capacity = if session.is_some() { TUNING.ciphertext_buffer_bytes } else { 0 };
         Self { socket: BufReader::with_capacity(capacity, socket), session: session.map(Box::new) }
     }
 

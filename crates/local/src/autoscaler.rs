@@ -11,16 +11,12 @@ use std::time::Duration;
 
 use anyhow::ensure;
 
+use crate::tuning::TUNING;
+
 pub(crate) const MAX_WORKERS: u16 = 900;
 
 // Shares of a worker's time. Workers wait for each other at every step and serve sockets too, so
 // they are saturated long before 1.
-const TOO_BUSY: f64 = 0.35;
-const TARGET: f64 = 0.25;
-const TOO_IDLE: f64 = 0.12;
-
-const GROW_AFTER: Duration = Duration::from_secs(5);
-const SHRINK_AFTER: Duration = Duration::from_secs(20);
 
 /// A number of workers, `N`, or a range, `MIN..MAX`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,16 +59,18 @@ impl Autoscaler {
 
     /// Takes a reading. Returns the new number of workers if it is time to change.
     pub(crate) fn read(&mut self, now: Duration, workers: u16, busy: f64) -> Option<u16> {
-        let is_comfortable = (TOO_IDLE..=TOO_BUSY).contains(&(busy / f64::from(workers)));
-        let needed = if is_comfortable { workers } else { (busy / TARGET).ceil() as u16 };
+        let is_comfortable = (TUNING.autoscaler.too_idle..=TUNING.autoscaler.too_busy)
+            .contains(&(busy / f64::from(workers)));
+        let needed =
+            if is_comfortable { workers } else { (busy / TUNING.autoscaler.target).ceil() as u16 };
         let needed = needed.clamp(self.size.min, self.size.max);
         let direction = needed.cmp(&workers);
 
         self.trend.take_if(|trend| trend.direction != direction);
         let trend = self.trend.get_or_insert(Trend { direction, since: now, workers: needed });
         let (modest, wait) = match direction {
-            Ordering::Greater => (trend.workers.min(needed), GROW_AFTER),
-            Ordering::Less => (trend.workers.max(needed), SHRINK_AFTER),
+            Ordering::Greater => (trend.workers.min(needed), TUNING.autoscaler.grow_after),
+            Ordering::Less => (trend.workers.max(needed), TUNING.autoscaler.shrink_after),
             Ordering::Equal => return None,
         };
         trend.workers = modest;

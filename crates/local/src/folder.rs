@@ -3,18 +3,15 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::readiness::wait_until;
+use crate::tuning::TUNING;
 
 const LAYOUT_FILE: &str = "shape.json";
-
-/// How long an `up` that was just killed may take to let go of the lock.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A cluster's folder, locked by this process.
 pub(crate) struct Folder {
@@ -45,7 +42,7 @@ impl Folder {
         ensure!(path.to_str().is_some(), "choose a --dir whose path is valid UTF-8");
         let lock = File::create(path.join("up.lock"))?;
         let held = || matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
-        if !wait_until(LOCK_TIMEOUT, || !held()) {
+        if !wait_until(TUNING.startup.lock_timeout, || !held()) {
             bail!(
                 "a cluster is already running in {}; stop it, or choose another --dir",
                 path.display()

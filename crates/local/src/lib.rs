@@ -32,6 +32,7 @@ pub mod scale;
 mod security;
 mod supervisor;
 mod topology;
+mod tuning;
 pub mod up;
 mod worker_manager;
 

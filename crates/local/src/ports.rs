@@ -4,17 +4,14 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
-use std::time::Duration;
 
 use anyhow::Context;
 
 use crate::readiness::wait_until;
+use crate::tuning::TUNING;
 
 /// A cluster uses at most this many ports, counted from its first.
 const SPAN: u16 = 1000;
-
-/// How long a process that was just killed may take to let go of its ports.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Allocates ports in ascending order, skipping those that other programs use.
 pub struct Ports {
@@ -34,7 +31,8 @@ impl Ports {
 
     /// Reserves one particular port. Returns false if it is in use.
     pub(crate) fn reserve(&mut self, port: u16) -> bool {
-        self.reserved.insert(port) && wait_until(RELEASE_TIMEOUT, || is_free(port))
+        self.reserved.insert(port)
+            && wait_until(TUNING.startup.port_release_timeout, || is_free(port))
     }
 
     /// Allocates `count` consecutive free ports, and returns the first.

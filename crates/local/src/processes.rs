@@ -15,9 +15,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::readiness::wait_until;
-
-/// How long a killed process may take to go. It can be waiting for a disk.
-const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::tuning::TUNING;
 
 /// Appends this process's standard output and error to `file` from now on.
 pub fn redirect_output(file: &Path) -> std::io::Result<()> {
@@ -70,7 +68,7 @@ pub(crate) fn terminate(logs: &Path, grace: Duration) -> anyhow::Result<()> {
 /// Kills the [`writers`] of `logs`, and waits until they are gone.
 pub fn kill_all(logs: &Path) -> anyhow::Result<()> {
     let mut killed = Vec::new();
-    let gone = wait_until(EXIT_TIMEOUT, || {
+    let gone = wait_until(TUNING.supervisor.exit_timeout, || {
         killed.extend(writers(logs).into_iter().inspect(|&pid| signal(pid, Signal::SIGKILL)));
         killed.retain(|&pid| has_threads(pid));
         killed.is_empty()

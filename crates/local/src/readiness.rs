@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use reqwest::blocking::{Client, ClientBuilder, RequestBuilder};
 use serde::Deserialize;
 
-const TIMEOUT: Duration = Duration::from_secs(1);
+use crate::tuning::TUNING;
 
 /// A condition that must hold before a cluster is announced as ready.
 pub(crate) struct Check {
@@ -39,7 +39,10 @@ pub(crate) struct StatusClient {
 
 impl StatusClient {
     pub(crate) fn new(ca: Option<&Path>, token: Option<&str>) -> anyhow::Result<Self> {
-        Ok(Self { http: client_trusting(ca, TIMEOUT)?, token: token.map(str::to_owned) })
+        Ok(Self {
+            http: client_trusting(ca, TUNING.startup.check_timeout)?,
+            token: token.map(str::to_owned),
+        })
     }
 
     pub(crate) fn status(&self, gateway: &str) -> Option<Status> {
@@ -65,7 +68,8 @@ impl Check {
 
     /// Passes if a GET of `url` succeeds without a token.
     pub(crate) fn answers(node: &str, url: String) -> Self {
-        let status_client = StatusClient { http: http_client(TIMEOUT), token: None };
+        let status_client =
+            StatusClient { http: http_client(TUNING.startup.check_timeout), token: None };
         Self::new(format!("{node} to be ready"), move || status_client.get(&url).is_some())
     }
 
@@ -107,7 +111,7 @@ pub fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool) -> boo
         if start.elapsed() >= timeout {
             return false;
         }
-        std::thread::sleep(Duration::from_millis(20));
+        std::thread::sleep(TUNING.startup.poll_interval);
     }
     true
 }

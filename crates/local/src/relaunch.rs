@@ -7,7 +7,6 @@
 //! other nodes run no application code, and change when they next start.
 
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::bail;
 use tracing::info;
@@ -15,9 +14,8 @@ use tracing::info;
 use crate::readiness::{Check, Status, StatusClient};
 use crate::requests::Request;
 use crate::supervisor::Supervisor;
+use crate::tuning::TUNING;
 use crate::{Interrupt, Program, Role, folder};
-
-const TICK: Duration = Duration::from_millis(10);
 
 /// Asks the `up` in `dir` to switch to this process's program, and waits until it has.
 pub fn request(dir: &Path) -> anyhow::Result<()> {
@@ -87,7 +85,7 @@ impl Relaunch<'_> {
                     folder::tail(&node.log_file)
                 )));
             }
-            if self.interrupt.comes_within(TICK) {
+            if self.interrupt.comes_within(TUNING.supervisor.upgrade_tick) {
                 bail!("the cluster is stopping");
             }
             self.supervisor.poll(true);

@@ -8,14 +8,12 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use serde::{Deserialize, Serialize};
 
 use crate::Program;
-
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+use crate::tuning::TUNING;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -54,7 +52,7 @@ impl Requests {
 
     pub(crate) fn take(&self) -> Option<(Request, Caller)> {
         let (socket, _) = self.0.accept().ok()?;
-        socket.set_read_timeout(Some(REQUEST_TIMEOUT)).ok()?;
+        socket.set_read_timeout(Some(TUNING.startup.request_timeout)).ok()?;
         Some((read_line(&socket)?, Caller(socket)))
     }
 }

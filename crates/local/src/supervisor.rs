@@ -2,29 +2,14 @@
 
 use std::path::PathBuf;
 use std::process::Child;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use nix::sys::signal::Signal;
 use tracing::{info, warn};
 
 use crate::manifest::{Process, Role};
+use crate::tuning::TUNING;
 use crate::{Program, folder, processes};
-
-const FIRST_DELAY: Duration = Duration::from_millis(100);
-const MAX_DELAY: Duration = Duration::from_secs(3);
-
-/// How often all of `/proc` is searched for a node that was left dead.
-const SEARCH_EVERY: Duration = Duration::from_millis(250);
-
-/// A node that ran this long before it died is not failing to start.
-const STEADY: Duration = Duration::from_secs(10);
-
-/// After this many early deaths in a row, a node is reported as failing.
-const FAILING: u32 = 5;
-
-/// Every node is safe to kill, so none is given long. Kafka, for one, would wait for a quorum
-/// that is stopping with it.
-const GRACE: Duration = Duration::from_secs(2);
 
 /// Runs nodes, and stops them all when dropped.
 pub(crate) struct Supervisor {
@@ -100,7 +85,10 @@ impl Supervisor {
 
     /// Describes a node that keeps dying, with the end of its log.
     pub(crate) fn failing(&self) -> Option<String> {
-        let node = self.nodes.iter().find(|node| node.early_deaths >= FAILING)?;
+        let node = self
+            .nodes
+            .iter()
+            .find(|node| node.early_deaths >= TUNING.supervisor.max_early_deaths)?;
         Some(format!("{} keeps dying; {}", node.process.name, folder::tail(&node.process.log_file)))
     }
 
@@ -156,7 +144,10 @@ impl Supervisor {
     /// The first of these nodes that could not be started or exited by itself. Being killed is not
     /// a failure.
     pub(crate) fn first_failed(&self, names: &[String]) -> Option<&Process> {
-        let failed = self.nodes.iter().filter(|node| node.gave_up || node.early_deaths >= FAILING);
+        let failed = self
+            .nodes
+            .iter()
+            .filter(|node| node.gave_up || node.early_deaths >= TUNING.supervisor.max_early_deaths);
         failed.map(|node| &node.process).find(|process| names.contains(&process.name))
     }
 
@@ -191,7 +182,7 @@ impl Drop for Supervisor {
         for node in self.nodes.iter_mut().filter(|node| node.process.role == Role::Worker) {
             node.signal(Signal::SIGKILL);
         }
-        if let Err(error) = processes::terminate(&self.logs, GRACE) {
+        if let Err(error) = processes::terminate(&self.logs, TUNING.supervisor.stop_grace) {
             warn!("{error:#}");
             return;
         }
@@ -263,7 +254,7 @@ impl Node {
             State::Child { child, since } => {
                 if let Ok(Some(status)) = child.try_wait() {
                     warn!("{name} died ({status}); its log is {}", log_file.display());
-                    let early = since.elapsed() < STEADY;
+                    let early = since.elapsed() < TUNING.supervisor.steady_after;
                     self.gave_up = status.code().is_some();
                     self.mark_dead(early);
                 }
@@ -282,15 +273,19 @@ impl Node {
                     (self.state, self.lifecycle) = (State::Adopted, Lifecycle::Serving);
                 }
                 None if restart => self.restart(),
-                None => *until = Instant::now() + SEARCH_EVERY,
+                None => *until = Instant::now() + TUNING.supervisor.search_interval,
             },
         }
     }
 
     fn mark_dead(&mut self, early: bool) {
         self.early_deaths = if early { self.early_deaths + 1 } else { 0 };
-        let delay = FIRST_DELAY.saturating_mul(2u32.saturating_pow(self.early_deaths));
-        self.state = State::Dead { until: Instant::now() + delay.min(MAX_DELAY) };
+        let delay = TUNING
+            .supervisor
+            .first_restart_delay
+            .saturating_mul(2u32.saturating_pow(self.early_deaths));
+        self.state =
+            State::Dead { until: Instant::now() + delay.min(TUNING.supervisor.max_restart_delay) };
     }
 
     fn restart(&mut self) {

@@ -19,14 +19,8 @@ use crate::readiness::Check;
 use crate::requests::Requests;
 use crate::supervisor::Supervisor;
 use crate::topology::{Host, Topology};
+use crate::tuning::TUNING;
 use crate::worker_manager::WorkerManager;
-
-const TICK: Duration = Duration::from_millis(50);
-const PROGRESS_EVERY: Duration = Duration::from_secs(5);
-
-/// How long a cluster that can commit waits for its last replicas before it is announced. Whoever
-/// is about to harm it needs them all, but one that waits for its peers must not keep clients out.
-const REPLICA_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct UpArgs {
@@ -99,7 +93,12 @@ pub fn run(args: &UpArgs, build: Build, drain: impl FnOnce(&Process)) -> anyhow:
     }
     // There is no deadline for commits, because a recovery may have much to replay.
     if await_ready(&mut supervisor, topology.checks, Duration::MAX, &interrupt)?
-        && await_ready(&mut supervisor, topology.replica_checks, REPLICA_TIMEOUT, &interrupt)?
+        && await_ready(
+            &mut supervisor,
+            topology.replica_checks,
+            TUNING.startup.replica_timeout,
+            &interrupt,
+        )?
     {
         let manifest = Manifest {
             gateways: topology.gateways,
@@ -142,7 +141,7 @@ fn await_ready(
             checks.next();
             continue;
         }
-        if interrupt.comes_within(TICK) {
+        if interrupt.comes_within(TUNING.supervisor.tick) {
             return Ok(false);
         }
         // Restart even with `--no-restart`: no pid has been published yet, so no death is
@@ -155,7 +154,7 @@ fn await_ready(
             warn!("not waiting any longer for {}; see the logs", pending.subject);
             break;
         }
-        if reported.elapsed() >= PROGRESS_EVERY {
+        if reported.elapsed() >= TUNING.startup.progress_interval {
             info!("waiting for {}", pending.subject);
             reported = Instant::now();
         }
@@ -172,7 +171,7 @@ fn keep_running(
     interrupt: &Interrupt,
 ) {
     let (mut was_failing, mut unpublished) = (false, false);
-    while !interrupt.comes_within(TICK) {
+    while !interrupt.comes_within(TUNING.supervisor.tick) {
         supervisor.poll(restart);
         let failing = supervisor.failing();
         if let Some(report) = failing.as_ref().filter(|_| !was_failing) {

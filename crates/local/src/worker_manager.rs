@@ -4,7 +4,7 @@
 //! Resizing only starts workers or sends them SIGTERM. The cluster moves the partitions by itself,
 //! and the gateways' status shows when it has finished. Changes are made one at a time.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::anyhow;
 use tracing::{info, warn};
@@ -16,9 +16,7 @@ use crate::relaunch::Relaunch;
 use crate::requests::{Caller, Request, Requests};
 use crate::supervisor::Supervisor;
 use crate::topology::WorkerFactory;
-
-const READING_GAP: Duration = Duration::from_secs(1);
-const TIMEOUT: Duration = Duration::from_secs(300);
+use crate::tuning::TUNING;
 
 pub(crate) struct WorkerManager<'a> {
     worker_factory: WorkerFactory<'a>,
@@ -70,7 +68,7 @@ impl<'a> WorkerManager<'a> {
         } else if let Some(mut resizing) = self.resizing.take() {
             if self.has_moved(&mut resizing, supervisor) {
                 resizing.end(&Ok(()));
-            } else if resizing.began.elapsed() > TIMEOUT {
+            } else if resizing.began.elapsed() > TUNING.autoscaler.resize_timeout {
                 let error = anyhow!("the partitions have not moved; see the coordinators' logs");
                 resizing.end(&Err(error));
             } else {
@@ -100,7 +98,7 @@ impl<'a> WorkerManager<'a> {
     }
 
     fn size_for_the_load(&mut self, supervisor: &Supervisor) -> Option<u16> {
-        let is_due = self.last_reading.elapsed() >= READING_GAP;
+        let is_due = self.last_reading.elapsed() >= TUNING.autoscaler.reading_interval;
         let autoscaler = self.autoscaler.as_mut().filter(|_| is_due)?;
         self.last_reading = Instant::now();
         let status =

@@ -4,10 +4,11 @@ use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use epochwright_link::Links;
 
+use crate::tuning::TUNING;
 use crate::{Log, embedded};
 
 const DEFAULT_PREFIX: &str = "epochwright";
@@ -113,13 +114,15 @@ pub async fn connect_over(
         match attempt {
             Ok(log) => return Ok(log),
             Err(AttemptError::Permanent(reason)) => return Err(ConnectError(reason)),
-            Err(AttemptError::Transient(reason)) if reported.elapsed() > Duration::from_secs(5) => {
+            Err(AttemptError::Transient(reason))
+                if reported.elapsed() > TUNING.connect_warning_interval =>
+            {
                 tracing::warn!(%address, reason, "waiting for the log");
                 reported = Instant::now();
             }
             Err(AttemptError::Transient(_)) => {}
         }
-        tokio::time::sleep(Duration::from_millis(100)).await;
+        tokio::time::sleep(TUNING.connect_pause).await;
     }
 }
 

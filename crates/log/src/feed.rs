@@ -5,12 +5,8 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use tokio::sync::mpsc;
 
+use crate::tuning::TUNING;
 use crate::{LogError, Offset, Record, Stream};
-
-/// A fetcher stops gathering a batch at this size.
-pub(crate) const BATCH_BYTES: usize = 1 << 20;
-
-const BATCHES_AHEAD: usize = 4;
 
 /// The fetcher's end of the channel.
 pub(crate) struct Feed {
@@ -26,7 +22,7 @@ impl Feed {
         stream: Stream,
         from: Offset,
     ) -> (Feed, BoxStream<'static, Result<Record, LogError>>) {
-        let (reader, mut batches) = mpsc::channel(BATCHES_AHEAD);
+        let (reader, mut batches) = mpsc::channel(TUNING.read_batches_ahead);
         let records = stream::poll_fn(move |context| batches.poll_recv(context));
         (
             Feed { stream, from, next: from, last: None, reader },

@@ -8,10 +8,10 @@ pub mod embedded;
 mod feed;
 #[cfg(feature = "kafka")]
 mod kafka;
+mod tuning;
 
 use std::fmt;
 use std::ops::Range;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -28,12 +28,6 @@ pub const MAX_RECORD_BYTES: usize = 8 << 20;
 
 /// How many shards the input of a new log gets.
 const DEFAULT_SHARDS: u16 = 8;
-
-/// How long an append, a trim or a question about bounds may wait for the log.
-const TIMEOUT: Duration = Duration::from_secs(5);
-
-/// How many bytes of one client's appends to one stream may await their outcome.
-const MAX_PENDING_BYTES: usize = 64 << 20;
 
 /// One ordered sequence of records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use epochwright_local::launcher::{self, Build};
 use tracing_subscriber::EnvFilter;
 
 use crate::Subcommands;
+use crate::tuning::TUNING;
 
 #[derive(Parser)]
 #[command(about = "An Epochwright application, with its runtime")]
@@ -108,7 +109,7 @@ fn run<S: Subcommands>(
     match &command {
         Command::Worker(args) => args.memory_limit().into_iter().for_each(crate::heap::set_limit),
         // A gateway's only state is the calls in flight.
-        Command::Gateway(_) => crate::heap::set_expected_bytes(crate::heap::SLACK_BYTES),
+        Command::Gateway(_) => crate::heap::set_expected_bytes(TUNING.heap.slack_bytes),
         _ => {}
     }
     if matches!(command, Command::Worker(_) | Command::Gateway(_))

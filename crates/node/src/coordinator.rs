@@ -1,7 +1,6 @@
 //! The coordinator process: it receives heartbeats, follows the control log, and proposes views.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
@@ -18,9 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use tracing::{info, warn};
 
-const RETRY: Duration = Duration::from_millis(200);
-/// A worker that is alive connects again long before this.
-const ABANDONED: Duration = Duration::from_secs(30);
+use crate::tuning::TUNING;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -86,7 +83,7 @@ async fn follow(shared: &Shared, log: &dyn Log, partitions: u32) -> anyhow::Resu
     let mut announced = 0;
     loop {
         let Ok(bounds) = log.bounds(Stream::Control).await else {
-            sleep(RETRY).await;
+            sleep(TUNING.network.coordinator_retry_pause).await;
             continue;
         };
         shared.coordinator.lock().open(bounds.clone());
@@ -122,7 +119,7 @@ async fn accept(shared: &Arc<Shared>, listener: TcpListener) {
             Ok((socket, _)) => drop(tokio::spawn(listen_to_worker(Arc::clone(shared), socket))),
             Err(error) => {
                 warn!(%error, "cannot accept a connection");
-                sleep(RETRY).await;
+                sleep(TUNING.network.coordinator_retry_pause).await;
             }
         }
     }
@@ -133,7 +130,9 @@ async fn listen_to_worker(shared: Arc<Shared>, socket: TcpStream) {
     let Ok(link) = shared.links.accept(socket).await else { return };
     let mut frames = Framed::new(link, LengthDelimitedCodec::new());
     let mut last = None;
-    while let Ok(Some(Ok(frame))) = timeout(ABANDONED, frames.next()).await {
+    while let Ok(Some(Ok(frame))) =
+        timeout(TUNING.network.heartbeat_idle_timeout, frames.next()).await
+    {
         let Ok(heartbeat) = Heartbeat::decode(&frame) else { break };
         last = Some((heartbeat.member.incarnation, heartbeat.beat));
         let tells_of_death = heartbeat.peers.iter().any(|peer| peer.refused);

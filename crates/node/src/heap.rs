@@ -19,29 +19,16 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{fs, io, thread};
 
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc, mi_option_set_default, mi_option_t};
 use mimalloc::MiMalloc;
 use nix::libc::{MADV_DONTNEED, MADV_POPULATE_WRITE, PR_SET_THP_DISABLE, c_ulong, madvise, prctl};
 
-const PAGE_BYTES: usize = 4 << 10;
-/// Nearly one of the chunks that mimalloc gives over to blocks of one size, so only a chunk that is
-/// wholly free has room for it.
-const PROBE_BYTES: usize = 31 << 20;
-/// The reserve is at most this share of the process's limit.
-const RESERVE_DIVISOR: u64 = 32;
-const TICK: Duration = Duration::from_millis(100);
-/// Near the limit, freed memory must not count against the process for that long.
-const CLOSE_TICK: Duration = Duration::from_millis(10);
+use crate::tuning::TUNING;
 
-/// More than a busy worker needs beside its state, for buffers, compaction and the reserve.
-pub(crate) const SLACK_BYTES: usize = 512 << 20;
-/// What is given back may have to be faulted in again, so that is done seldom.
-const TRIM_GAP: Duration = Duration::from_secs(30);
-/// Trimming the C library's heap holds up the threads that use it.
-const C_TRIM_GAP: Duration = Duration::from_secs(1);
+const PAGE_BYTES: usize = 4 << 10;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
@@ -136,7 +123,7 @@ pub(crate) fn release_own_pages() {
     if IS_TIGHT.load(Relaxed) && MAY_RELEASE_AT.get().is_none_or(|at| at <= Instant::now()) {
         // SAFETY: Any thread may call it at any time.
         unsafe { mi_collect(false) };
-        MAY_RELEASE_AT.set(Some(Instant::now() + TICK));
+        MAY_RELEASE_AT.set(Some(Instant::now() + TUNING.heap.tick));
     }
 }
 
@@ -148,22 +135,26 @@ pub(crate) fn start_maintenance(reserve_bytes: u64) -> io::Result<()> {
         let (mut may_trim_at, mut may_trim_c_at) = (Instant::now(), Instant::now());
         loop {
             let limit = LIMIT.load(Relaxed);
-            thread::sleep(if resident_bytes() as u64 > limit / 2 { CLOSE_TICK } else { TICK });
+            thread::sleep(if resident_bytes() as u64 > limit / 2 {
+                TUNING.heap.tick_near_limit
+            } else {
+                TUNING.heap.tick
+            });
             let used = resident_bytes();
-            let is_bloated = used.saturating_sub(EXPECTED.load(Relaxed)) > SLACK_BYTES;
+            let is_bloated = used.saturating_sub(EXPECTED.load(Relaxed)) > TUNING.heap.slack_bytes;
             let is_tight = used as u64 > limit / 3 * 2;
             if !IS_TIGHT.swap(is_tight, Relaxed) && is_tight {
                 forgo_huge_pages();
             }
             if is_tight && may_trim_c_at <= Instant::now() {
                 give_back_c_heap();
-                may_trim_c_at = Instant::now() + C_TRIM_GAP;
+                may_trim_c_at = Instant::now() + TUNING.heap.c_trim_interval;
             }
             if is_tight || is_bloated && may_trim_at <= Instant::now() {
                 give_back();
-                may_trim_at = Instant::now() + TRIM_GAP;
+                may_trim_at = Instant::now() + TUNING.heap.trim_interval;
             } else if used as u64 <= limit / 2 {
-                touch_ahead(reserve_bytes.min(limit / RESERVE_DIVISOR) as usize);
+                touch_ahead(reserve_bytes.min(limit / TUNING.heap.reserve_divisor) as usize);
             }
         }
     };
@@ -173,16 +164,18 @@ pub(crate) fn start_maintenance(reserve_bytes: u64) -> io::Result<()> {
 /// Touches the memory that will be allocated next. It finds that memory by allocating it, and frees
 /// it before touching it, so that other threads do not allocate beyond it meanwhile.
 fn touch_ahead(bytes: usize) {
-    let count = bytes / PROBE_BYTES;
+    let count = bytes / TUNING.heap.probe_bytes;
     // SAFETY: Each block is freed once, and never read or written. Populating a range changes
     // none of its contents, whoever owns it by then, and fails harmlessly if it is not mapped.
     unsafe {
-        let probes = Vec::from_iter((0..count).map(|_| mi_malloc(PROBE_BYTES)));
+        let probes = Vec::from_iter((0..count).map(|_| mi_malloc(TUNING.heap.probe_bytes)));
         probes.iter().for_each(|&probe| mi_free(probe));
         for probe in probes {
             let page = probe.map_addr(|address| address - address % PAGE_BYTES);
             // Populate in pieces, because the kernel blocks changes to the address space meanwhile.
-            for offset in (0..PROBE_BYTES).step_by(2 << 20).take_while(|_| !IS_PAUSED.load(Relaxed))
+            for offset in (0..TUNING.heap.probe_bytes)
+                .step_by(2 << 20)
+                .take_while(|_| !IS_PAUSED.load(Relaxed))
             {
                 madvise(page.wrapping_byte_add(offset), 2 << 20, MADV_POPULATE_WRITE);
             }

@@ -8,6 +8,7 @@ mod coordinator;
 mod extension;
 mod health;
 mod heap;
+mod tuning;
 mod upgrade;
 mod worker;
 

@@ -12,10 +12,10 @@
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, bail};
-use epochwright_cluster::TUNING;
+use epochwright_cluster::TUNING as CLUSTER_TUNING;
 use epochwright_cluster::{ControlLog, ControlRecord, Cut, Drain, version_hash};
 use epochwright_engine::{Application, Partition, check_schema};
 use epochwright_link::{Credentials, Links};
@@ -27,15 +27,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-/// For a first checkpoint, and for the workers to come to rest. Calls wait during the second.
-const TIMEOUT: Duration = Duration::from_secs(15);
-/// The same when `up` is stopping, which must not hang on a cluster in trouble.
-const STOP_TIMEOUT: Duration = Duration::from_secs(3);
-/// For the latest calls to reach a checkpoint. An idle cluster has them there, and takes no other.
-const FRESHNESS: Duration = Duration::from_secs(1);
-/// Each part is read from the newest checkpoint, so that clean-up does not overtake it.
-const PARTITIONS_IN_A_PART: usize = 32;
-const ATTEMPTS: u32 = 5;
+use crate::tuning::TUNING;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -75,7 +67,7 @@ pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<(
     };
     let runtime = Runtime::new()?;
     let outcome = runtime.block_on(async {
-        let cluster = timeout(TIMEOUT, Cluster::watch(&links, &log)).await;
+        let cluster = timeout(TUNING.upgrade.timeout, Cluster::watch(&links, &log)).await;
         let cluster = cluster.context("the log does not answer, or has no checkpoint yet")??;
         cluster.check_schema(&store, application).await.context("nothing was changed")?;
         println!("Version {} can read the stored state.", application.version());
@@ -94,7 +86,8 @@ pub(crate) fn drain_for_shutdown(worker: &Process) {
         anyhow::Ok(())
     };
     let drained = Runtime::new().is_ok_and(|runtime| {
-        let outcome = runtime.block_on(async { timeout(STOP_TIMEOUT, draining).await });
+        let outcome =
+            runtime.block_on(async { timeout(TUNING.upgrade.stop_timeout, draining).await });
         runtime.shutdown_background();
         matches!(outcome, Ok(Ok(())))
     });
@@ -132,13 +125,13 @@ impl Cluster {
         let mut control = self.control.clone();
         let latest = control.borrow().last_cut().map(|cut| cut.epoch);
         let is_fresh = |control: &ControlLog| control.checkpoint().map(|it| it.epoch) >= latest;
-        drop(timeout(FRESHNESS, control.wait_for(is_fresh)).await);
+        drop(timeout(TUNING.upgrade.checkpoint_wait, control.wait_for(is_fresh)).await);
 
         let newest = || self.control.borrow().checkpoint().cloned().context("the log was replaced");
         let ids = Vec::from_iter(0..newest()?.view.placement.owners.len() as u32);
-        for part in ids.chunks(PARTITIONS_IN_A_PART) {
+        for part in ids.chunks(TUNING.upgrade.part_partitions) {
             let mut loaded = snapshots.load::<Partition>(&newest()?, part).await;
-            for _ in 1..ATTEMPTS {
+            for _ in 1..TUNING.upgrade.attempts {
                 if loaded.is_err() {
                     loaded = snapshots.load(&newest()?, part).await;
                 }
@@ -159,7 +152,7 @@ impl Cluster {
             return Ok(());
         }
         let replacing = async {
-            if timeout(TIMEOUT, self.await_quiesced()).await.is_err() {
+            if timeout(TUNING.upgrade.timeout, self.await_quiesced()).await.is_err() {
                 bail!(
                     "the workers did not reach a checkpoint, and will continue with the old \
                      version; see their logs"
@@ -197,7 +190,7 @@ impl Cluster {
         loop {
             // If this append fails, the next one replaces it.
             drop(self.log.append(Stream::Control, ControlRecord::Drain(drain).encode().into()));
-            sleep(TUNING.views.drain_interval).await;
+            sleep(CLUSTER_TUNING.views.drain_interval).await;
         }
     }
 

@@ -18,7 +18,6 @@ use std::collections::BTreeSet;
 use epochwright_cluster::Checkpoint;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::fetch::PARALLEL_REQUESTS;
 use crate::name::{ObjectName, Origin};
 use crate::{Error, Snapshots};
 
@@ -57,7 +56,7 @@ impl Snapshots {
         };
         let deletes =
             stream::iter(dead).map(|object| async move { self.store.delete(&object.name).await });
-        deletes.buffer_unordered(PARALLEL_REQUESTS).try_collect::<()>().await?;
+        deletes.buffer_unordered(self.tuning.parallel_requests).try_collect::<()>().await?;
         Ok(cleaned)
     }
 }

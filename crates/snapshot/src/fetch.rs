@@ -6,9 +6,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::name::ObjectName;
 use crate::{Error, Part, Snapshots};
 
-/// How many requests one operation has in flight.
-pub(crate) const PARALLEL_REQUESTS: usize = 32;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Extent {
     pub object: ObjectName,
@@ -41,7 +38,8 @@ impl Snapshots {
     ) -> Result<Vec<Bytes>, Error> {
         let spans = cover(extents, widest_gap, self.tuning.slice_bytes / 4);
         let requests = stream::iter(spans.clone()).map(|span| self.get(span));
-        let bodies: Vec<Bytes> = requests.buffered(PARALLEL_REQUESTS).try_collect().await?;
+        let bodies: Vec<Bytes> =
+            requests.buffered(self.tuning.parallel_requests).try_collect().await?;
         let cut = |extent: &Extent| {
             let place = (extent.object, extent.offset);
             let span = spans.partition_point(|span| (span.object, span.offset) <= place) - 1;

@@ -17,9 +17,6 @@ use crate::segment::{Segment, block_bytes};
 use crate::slice::{Slice, pack};
 use crate::{Error, Snapshots};
 
-/// This bounds a load's buffers, to about four slices for each of its parallel groups.
-const BATCHES_AHEAD: usize = 3;
-
 /// What a partition is loaded into.
 pub trait Sink: Send + 'static {
     /// Whether the sink takes whole replies instead of their hashes, for example to check or copy a
@@ -143,7 +140,8 @@ impl Snapshots {
             partition_of.resize(stacks.len(), *id);
         }
         let batches = stream::iter(self.batches(stacks, self.tuning.slice_bytes).await?);
-        let mut batches = pin!(batches.map(|batch| self.fill(batch)).buffered(BATCHES_AHEAD));
+        let mut batches =
+            pin!(batches.map(|batch| self.fill(batch)).buffered(self.tuning.batches_ahead));
 
         let mut sinks: BTreeMap<_, _> =
             group.iter().map(|(id, _)| (*id, S::empty(*id, secret))).collect();

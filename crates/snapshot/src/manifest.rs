@@ -15,7 +15,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Framing;
-use crate::fetch::PARALLEL_REQUESTS;
 use crate::name::{JobNumber, ObjectName};
 use crate::segment::Segment;
 use crate::{Error, Part, Snapshots};
@@ -30,9 +29,6 @@ const NO_OFFSET: u64 = u64::MAX;
 
 /// Far larger than any real object, but small enough that no sum of sizes overflows.
 const MAX_OBJECT_BYTES: u64 = 1 << 40;
-
-/// A generous guess, so that one request usually gets the whole manifest.
-const BYTES_PER_PARTITION: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StackId {
@@ -131,7 +127,7 @@ impl Snapshots {
         workers: BTreeSet<WorkerIndex>,
     ) -> Result<BTreeMap<WorkerIndex, Manifest>, Error> {
         let read = |worker| async move { Ok((worker, self.manifest(checkpoint, worker).await?)) };
-        stream::iter(workers).map(read).buffered(PARALLEL_REQUESTS).try_collect().await
+        stream::iter(workers).map(read).buffered(self.tuning.parallel_requests).try_collect().await
     }
 
     async fn manifest(
@@ -141,7 +137,7 @@ impl Snapshots {
     ) -> Result<Manifest, Error> {
         let name = ObjectName::of(checkpoint, worker);
         let owned: Vec<_> = checkpoint.view.placement.owned_by(worker).collect();
-        let guess = (owned.len() as u64 + 4) * BYTES_PER_PARTITION;
+        let guess = (owned.len() as u64 + 4) * self.tuning.manifest_bytes_per_partition;
 
         let mut tail = self.store.get(&name.to_string(), Part::Last(guess)).await?;
         let needed = block_length(name, &tail)? + FOOTER_BYTES;

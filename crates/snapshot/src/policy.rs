@@ -20,18 +20,6 @@ use crate::manifest::{Manifest, StackId};
 use crate::name::{ObjectName, Origin};
 use crate::segment::{Segment, block_bytes};
 
-/// Small rows are all merged once the newer runs reach this share of the oldest.
-const ROWS_GROWTH_PERCENT: u64 = 50;
-
-/// Large fields are all merged once dead ones add this much to the live ones.
-const FIELDS_GARBAGE_PERCENT: u64 = 15;
-
-/// Deleting a large field makes much garbage with few bytes, so any change is surveyed this soon.
-const SURVEY_CHECKPOINTS: u64 = 64;
-
-/// Objects are emptied while the dead segments in them add more than this to the live ones.
-const PINNED_PERCENT: u64 = 25;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum CompactionKind {
     Minor,
@@ -135,7 +123,7 @@ impl Policy {
 
     /// Records the live bytes in a task's inputs, and returns whether to merge them.
     pub(crate) fn record_garbage(&mut self, task: &Task, live: u64) -> bool {
-        let merge = exceeds(task.bytes(), live, FIELDS_GARBAGE_PERCENT);
+        let merge = exceeds(task.bytes(), live, self.tuning.fields_garbage_percent);
         let bytes = if merge { live } else { task.bytes() };
         self.garbage_counts.insert(
             task.stack.partition,
@@ -201,7 +189,9 @@ impl Policy {
             }
             // A run this big already reads at nearly the store's full speed.
             kind::FIELD => biggest_tier = self.tuning.merged_bytes() / 4,
-            _ if exceeds(bytes, block_bytes(oldest), ROWS_GROWTH_PERCENT) => return Some(all()),
+            _ if exceeds(bytes, block_bytes(oldest), self.tuning.rows_growth_percent) => {
+                return Some(all());
+            }
             _ => {}
         }
 
@@ -226,8 +216,9 @@ impl Policy {
 
     fn garbage_count_due(&self, id: StackId, bytes: u64) -> bool {
         let last = self.garbage_counts.get(&id.partition).copied().unwrap_or_default();
-        exceeds(bytes, last.live, FIELDS_GARBAGE_PERCENT)
-            || (bytes != last.bytes && self.checkpoints >= last.checkpoint + SURVEY_CHECKPOINTS)
+        exceeds(bytes, last.live, self.tuning.fields_garbage_percent)
+            || (bytes != last.bytes
+                && self.checkpoints >= last.checkpoint + self.tuning.garbage_count_checkpoints)
     }
 
     /// Rewrites the live segments of objects that are mostly garbage. Another worker's segments
@@ -246,7 +237,7 @@ impl Policy {
         emptiest_first.sort_by_key(|(object, live)| live * 1000 / manifest.objects[object]);
         let mut sparse = BTreeSet::new();
         for (object, live) in emptiest_first {
-            if !exceeds(pinned, all_live, PINNED_PERCENT) {
+            if !exceeds(pinned, all_live, self.tuning.pinned_percent) {
                 break;
             }
             pinned -= manifest.objects[&object] - live;

@@ -19,9 +19,6 @@ use crate::policy::runs;
 use crate::segment::{Blocks, Segment, block_bytes};
 use crate::{Error, Writer};
 
-/// About how many blocks the first round reads, unless there are more IDs.
-const FIRST_ROUND_BLOCKS: usize = 64;
-
 /// The runs of each stack of replies, biggest first.
 type Runs = BTreeMap<StackId, Vec<Vec<Segment>>>;
 
@@ -89,7 +86,8 @@ impl Writer {
     }
 
     async fn search(&self, runs: &Runs, lookups: &mut [ReplyLookup]) -> Result<(), Error> {
-        let (mut searched, mut width) = (0, FIRST_ROUND_BLOCKS.div_ceil(lookups.len().max(1)));
+        let (mut searched, mut width) =
+            (0, self.snapshots.tuning.first_round_blocks.div_ceil(lookups.len().max(1)));
         let is_open = |(_, it): &(usize, &ReplyLookup)| it.reply.is_none() && !it.is_deferred;
         while runs.values().any(|runs| runs.len() > searched) {
             let mut seekers: BTreeMap<Segment, Vec<usize>> = BTreeMap::new();

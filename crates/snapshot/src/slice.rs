@@ -10,9 +10,6 @@ use crate::fetch::Extent;
 use crate::segment::{IndexedBlock, Segment, block_bytes};
 use crate::{Error, Snapshots};
 
-/// The small segments that are held while a stack is merged take at most as much as so many slices.
-const HELD_SLICES: u64 = 8;
-
 #[derive(Clone)]
 pub(crate) struct Slice {
     /// The index of its stack, among those given to [`Snapshots::batches`].
@@ -99,7 +96,7 @@ impl Snapshots {
         // A small segment is read once, along with its index, instead of in a tiny piece for each
         // slice. But if compaction has fallen behind, a stack can have more small segments than fit
         // in memory.
-        let mut room = HELD_SLICES * limit;
+        let mut room = self.tuning.held_slices * limit;
         let extent = |s: &Segment| {
             let is_held = s.bytes() < (limit / 8).min(room);
             room -= if is_held { s.bytes() } else { 0 };

@@ -4,7 +4,7 @@
 //! nothing.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use epochwright_cluster::{ControlLog, Handshake, Member, WorkerStats};
@@ -17,11 +17,7 @@ use tokio::time::timeout;
 
 use crate::control::Status;
 use crate::links;
-
-/// A worker that takes longer is shown as not answering.
-const TIMEOUT: Duration = Duration::from_millis(400);
-/// However many consoles are open, workers are asked no more often.
-const FRESH: Duration = Duration::from_millis(200);
+use crate::tuning::TUNING;
 
 /// The content security policy: the page loads nothing from other sites and cannot be framed.
 pub(crate) const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
@@ -68,7 +64,9 @@ impl Console {
     /// Returns the overview as JSON.
     pub(crate) async fn overview(&self, control: &watch::Receiver<ControlLog>) -> Bytes {
         let mut latest = self.latest.lock().await;
-        if let Some((_, text)) = latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
+        if let Some((_, text)) =
+            latest.as_ref().filter(|(at, _)| at.elapsed() < TUNING.http.console_cache)
+        {
             return text.clone();
         }
         let (status, members) = {
@@ -77,10 +75,11 @@ impl Console {
         };
         let members =
             join_all(members.into_iter().flatten().map(|Member { name, address, .. }| async {
-                let worker_stats = timeout(TIMEOUT, fetch_status(&self.workers, &address))
-                    .await
-                    .ok()
-                    .and_then(Result::ok);
+                let worker_stats =
+                    timeout(TUNING.http.console_timeout, fetch_status(&self.workers, &address))
+                        .await
+                        .ok()
+                        .and_then(Result::ok);
                 MemberStatus { name, address, worker_stats }
             }));
         let overview = Overview { status, members: members.await };

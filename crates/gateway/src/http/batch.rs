@@ -18,6 +18,7 @@ use crate::backpressure::{Backpressure, Charge};
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Chunk, Chunks, ReplyWriter, Submission};
+use crate::tuning::TUNING;
 use crate::validate::{Validator, salvage_id};
 
 impl Frontend {
@@ -66,11 +67,11 @@ impl Frontend {
         validator: &mut Validator<'_>,
         client: &mut ReplyWriter,
     ) -> (Calls, Calls) {
-        let most = lines.len().min(limits::SUBMISSION_CALLS);
+        let most = lines.len().min(TUNING.append.submission_calls);
         let bytes: usize = lines[..most].iter().map(|line| line.len()).sum();
-        let mut calls = Calls::with_capacity(most, bytes.min(limits::SUBMISSION_BYTES));
+        let mut calls = Calls::with_capacity(most, bytes.min(TUNING.append.submission_bytes));
         let (mut reads, mut read) = (Calls::default(), 0);
-        while read < limits::SUBMISSION_BYTES
+        while read < TUNING.append.submission_bytes
             && !calls.is_full()
             && !reads.is_full()
             && let Some(line) = lines.split_off_first()
@@ -97,8 +98,8 @@ impl Frontend {
             return;
         }
         let Backpressure { backlog_reads, backlog_bytes, .. } = &*self.backpressure;
-        let fits = backlog_bytes.used() < limits::BACKLOG_BYTES
-            && !(are_reads && backlog_reads.used() >= limits::BACKLOG_READS);
+        let fits = backlog_bytes.used() < TUNING.backlog.bytes
+            && !(are_reads && backlog_reads.used() >= TUNING.backlog.reads);
         let mut submission = Submission::new(calls, client, admitted, &self.backpressure);
         submission.received = received;
         if fits {
@@ -129,7 +130,7 @@ fn relay(first: Chunk, mut chunks: Chunks, count: usize) -> Frames {
     tokio::spawn(async move {
         let mut next = Some(first);
         while let Some(chunk) = next
-            && let Ok(Ok(())) = timeout(limits::READING_A_CHUNK, sender.send(chunk)).await
+            && let Ok(Ok(())) = timeout(TUNING.http.chunk_timeout, sender.send(chunk)).await
         {
             next = tokio::select! {
                 chunk = chunks.next() => chunk,

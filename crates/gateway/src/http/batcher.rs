@@ -18,10 +18,9 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::backpressure::Backpressure;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Chunk, Chunks, ReplyWriter, Submission};
+use crate::tuning::TUNING;
 
-/// Room for a turn's worth of ordinary calls.
-const USUAL_CALLS: usize = 16;
-const USUAL_BYTES: usize = USUAL_CALLS * 64;
+const USUAL_BYTES: usize = TUNING.http.usual_calls * 64;
 
 pub(super) type Reply = (StatusCode, Bytes);
 
@@ -68,7 +67,7 @@ impl Batcher {
         self.backpressure.check()?;
         let OpenCalls { unsent, callers } = &mut *self.open.lock();
         if unsent.last().is_none_or(|last| last.calls.is_full()) {
-            let calls = Calls::with_capacity(USUAL_CALLS, USUAL_BYTES);
+            let calls = Calls::with_capacity(TUNING.http.usual_calls, USUAL_BYTES);
             let client = ReplyWriter::new(self.replies.clone(), &self.backpressure);
             let mut none = self.backpressure.backlog_calls.charge(0);
             unsent.push(Submission::new(calls, client, &mut none, &self.backpressure));

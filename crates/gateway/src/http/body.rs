@@ -1,20 +1,13 @@
 //! Reads request bodies, with limits on their size, their time and their total memory.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
 use crate::backpressure::{Backpressure, Charge};
-use crate::limits;
 use crate::outcome::Refusal;
-
-/// How long a refusal waits for the body that it refuses.
-const COURTESY: Duration = Duration::from_millis(250);
-/// Room is made for at most this many times what a client has really sent.
-const TRUST: usize = 32;
+use crate::tuning::TUNING;
 
 pub(super) struct Received {
     pub(super) bytes: Bytes,
@@ -46,19 +39,19 @@ pub(super) async fn receive(
             if pieces.is_empty() && body.is_end_stream() {
                 return Ok(Received { bytes: piece, _memory: None });
             }
-            if backpressure.arriving_bytes.used() >= limits::ARRIVING_BYTES {
+            if backpressure.arriving_bytes.used() >= TUNING.backlog.arriving_bytes {
                 return Err(Refusal::OVERLOADED);
             }
             if pieces.is_empty() {
                 let promised = piece.len() + body.size_hint().lower() as usize;
-                pieces.reserve(promised.min(piece.len() * TRUST));
+                pieces.reserve(promised.min(piece.len() * TUNING.http.body_reserve_factor));
             }
             pieces.extend_from_slice(&piece);
             memory.get_or_insert_with(|| backpressure.arriving_bytes.charge(0)).set(length);
         }
         Ok(Received { bytes: pieces.into(), _memory: memory })
     };
-    timeout(limits::SENDING_A_BODY, read).await.unwrap_or(Err(Refusal::BODY_INCOMPLETE))
+    timeout(TUNING.http.body_timeout, read).await.unwrap_or(Err(Refusal::BODY_INCOMPLETE))
 }
 
 /// Reads and discards the rest of a body. Many clients send the whole body before they read
@@ -67,7 +60,7 @@ pub(super) async fn discard(mut body: Incoming) {
     async fn drain(body: &mut Incoming) {
         while let Some(Ok(_)) = body.frame().await {}
     }
-    if !body.is_end_stream() && timeout(COURTESY, drain(&mut body)).await.is_err() {
-        tokio::spawn(async move { timeout(limits::SENDING_A_BODY, drain(&mut body)).await });
+    if !body.is_end_stream() && timeout(TUNING.http.discard_wait, drain(&mut body)).await.is_err() {
+        tokio::spawn(async move { timeout(TUNING.http.body_timeout, drain(&mut body)).await });
     }
 }

@@ -35,9 +35,9 @@ pub use metrics_port::serve_metrics;
 use self::response::Response;
 use crate::backpressure::Backpressure;
 use crate::console::Console;
-use crate::limits;
 use crate::metrics::Metrics;
 use crate::submission::Submission;
+use crate::tuning::TUNING;
 use crate::validate::Catalog;
 
 /// The state that the connections of one thread share.
@@ -66,7 +66,7 @@ pub(crate) trait Handler: Send + Sync + 'static {
 /// workers.
 pub(crate) fn max_connections() -> usize {
     let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(now, _)| now as usize);
-    limits::CONNECTIONS.min(files - limits::OWN_FILES.min(files / 2))
+    TUNING.http.max_connections.min(files - TUNING.http.reserved_files.min(files / 2))
 }
 
 /// Accepts connections and assigns them to the threads in turn.
@@ -85,7 +85,7 @@ pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl H
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection; see `ulimit -n`");
-                        sleep(limits::REDIAL).await;
+                        sleep(TUNING.links.redial_pause).await;
                     }
                 }
             }
@@ -107,12 +107,12 @@ async fn serve_connection(socket: std::net::TcpStream, frontend: Arc<impl Handle
     let mut builder = Builder::new(TokioExecutor::new());
     // A client may shut down its sending side as soon as it has sent its request.
     builder.http1().half_close(true);
-    builder.http2().max_concurrent_streams(limits::STREAMS_PER_CONNECTION);
+    builder.http2().max_concurrent_streams(TUNING.http.streams_per_connection);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
-    while timeout(limits::IDLE_CONNECTION, &mut connection).await.is_err() {
+    while timeout(TUNING.http.idle_timeout, &mut connection).await.is_err() {
         if !active.swap(false, Relaxed) {
             connection.as_mut().graceful_shutdown();
-            let _ = timeout(limits::DEADLINE, connection).await;
+            let _ = timeout(TUNING.replies.deadline, connection).await;
             return;
         }
     }

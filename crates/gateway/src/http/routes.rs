@@ -15,6 +15,7 @@ use super::response::{JSON, Response, whole};
 use super::{Frontend, Handler, body};
 use crate::control::Status;
 use crate::outcome::Refusal;
+use crate::tuning::TUNING;
 use crate::validate::{Unchecked, Validator, check_id, make_id, utf8};
 use crate::{console, limits, metrics};
 
@@ -202,10 +203,10 @@ impl Frontend {
     /// A lookup takes the same path as a call, so an answered lookup shows that a call could
     /// commit.
     async fn is_ready(&self) -> bool {
-        if !self.backpressure.answered_within(limits::RECENT_REPLY) {
-            let _ = timeout(limits::PROBE, self.lookup(&make_id())).await;
+        if !self.backpressure.answered_within(TUNING.http.ready_after_reply) {
+            let _ = timeout(TUNING.http.ready_probe_timeout, self.lookup(&make_id())).await;
         }
-        self.backpressure.answered_within(limits::RECENT_REPLY)
+        self.backpressure.answered_within(TUNING.http.ready_after_reply)
     }
 }
 

@@ -12,9 +12,9 @@ use epochwright_cluster::overload::{Flow, Flows, Tuning};
 use epochwright_engine::{Answer, Reply};
 
 use super::{InFlight, TICKETS_EACH};
-use crate::limits;
+use crate::tuning::TUNING;
 
-const TUNING: Tuning = Tuning::DEFAULT;
+const OVERLOAD: Tuning = Tuning::DEFAULT;
 /// The calls that are counted to find the largest flow.
 const SAMPLES: usize = 4096;
 
@@ -30,13 +30,14 @@ impl InFlight {
         let queued = self.queue.sizes.keys().map(|number| (*number, &self.pending[number]));
         let waited = queued.clone().next().map(|(_, oldest)| now - oldest.entered);
         let QueueGrowth { last_append, bytes } = &mut self.growth;
-        let is_working = last_append.is_some_and(|at| now - at < TUNING.overload_wait);
+        let is_working = last_append.is_some_and(|at| now - at < OVERLOAD.overload_wait);
         let Some(waited) = waited.filter(|_| is_working) else { return bytes.clear() };
         bytes.push(self.queue.bytes);
-        let sweeps = (waited.div_duration_f64(limits::SWEEP) * 2.0 / 3.0) as usize;
+        let sweeps = (waited.div_duration_f64(TUNING.replies.sweep_interval) * 2.0 / 3.0) as usize;
         bytes.drain(..bytes.len().saturating_sub(sweeps + 1));
         // If a flow is already throttled, it is the likely cause of the wait, so allow more time.
-        let timeout = if self.rates.is_empty() { 2 * TUNING.overload_wait } else { TUNING.hold };
+        let timeout =
+            if self.rates.is_empty() { 2 * OVERLOAD.overload_wait } else { OVERLOAD.hold };
         if waited > timeout && bytes.len() > sweeps && self.queue.bytes > bytes[sweeps / 2] * 5 / 4
         {
             let calls = queued.clone().flat_map(|(_, it)| it.submission.calls.flows());
@@ -48,7 +49,7 @@ impl InFlight {
         if self.rates.is_empty() {
             return;
         }
-        let late = queued.take_while(|(_, it)| now - it.entered > TUNING.queue_wait);
+        let late = queued.take_while(|(_, it)| now - it.entered > OVERLOAD.queue_wait);
         let replies = Vec::from_iter(late.flat_map(|(number, it)| {
             let rates = &self.rates;
             it.submission.calls.flows().filter_map(move |(index, flows)| {
@@ -69,7 +70,7 @@ fn largest(calls: impl Iterator<Item = Flows>) -> Option<Flow> {
         *entities.entry(flows.entity).or_default() += 1.0;
         *functions.entry(flows.function).or_default() += 1.0;
     }
-    let hot = functions.values().sum::<f64>() * TUNING.hot_share;
+    let hot = functions.values().sum::<f64>() * OVERLOAD.hot_share;
     entities.retain(|_, calls| *calls > hot);
     let flows = if entities.is_empty() { functions } else { entities };
     flows.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map(|(flow, _)| flow)

@@ -22,7 +22,7 @@ use epochwright_cluster::{EpochTimes, Timing, TimingFrame};
 use epochwright_engine::Epoch;
 
 pub(crate) use self::histograms::Histograms;
-use crate::limits;
+use crate::tuning::TUNING;
 
 const STAGES: [&str; 18] = [
     "gateway",
@@ -46,8 +46,6 @@ const STAGES: [&str; 18] = [
 ];
 /// The number of steps that have a stage of their own. The last stage includes all later steps.
 const STEPS: usize = 8;
-/// Two clocks are assumed to drift apart by at most one part in this many.
-const MAX_DRIFT: u32 = 5000;
 
 /// When each stage began.
 type StageStarts = [Instant; STAGES.len()];
@@ -64,7 +62,8 @@ pub(crate) struct WorkerClock {
 impl WorkerClock {
     pub(crate) fn convert(&mut self, frame: TimingFrame, now: Instant) -> Option<Timing<Instant>> {
         let latest = now.checked_sub(frame.sent)?;
-        let drifted = |(origin, at): (Instant, Instant)| origin + (now - at) / MAX_DRIFT;
+        let drifted =
+            |(origin, at): (Instant, Instant)| origin + (now - at) / TUNING.replies.max_clock_drift;
         let origin = self.origin.map_or(latest, |known| drifted(known).min(latest));
         self.origin = Some((origin, now));
         Some(frame.timing.map(|time| origin + time.min(frame.sent)))
@@ -204,7 +203,7 @@ impl CallTimer {
 /// Drops the first entries while they are older than the deadline of a call.
 fn forget<T>(map: &mut BTreeMap<u64, T>, age: impl Fn(&T) -> Duration) {
     while let Some(first) = map.first_entry()
-        && age(first.get()) > limits::DEADLINE
+        && age(first.get()) > TUNING.replies.deadline
     {
         first.remove();
     }

@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::codec::{FramedRead, FramedWrite};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits;
 use crate::links::dial;
+use crate::tuning::TUNING;
 
 pub(super) enum LinkEvent {
     Replies(Bytes),
@@ -87,13 +87,13 @@ impl Connector {
             if !was_down {
                 let _ = self.events.send(LinkEvent::Broken).await;
             }
-            sleep(limits::REDIAL).await;
+            sleep(TUNING.links.redial_pause).await;
         }
     }
 
     async fn connect(&mut self) -> io::Result<Infallible> {
         let dialling = dial(&self.workers, &self.handshake, &self.member.address);
-        let link = timeout(limits::DIALLING, dialling).await??.into_parts();
+        let link = timeout(TUNING.links.dial_timeout, dialling).await??.into_parts();
         let (incoming, outgoing) = tokio::io::split(link.io);
         let mut outgoing = FramedWrite::new(outgoing, link.codec.clone());
         let mut incoming =
@@ -101,13 +101,13 @@ impl Connector {
         let sending = async {
             loop {
                 let frame = self.queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
-                timeout(limits::DEADLINE, outgoing.send(frame)).await??;
+                timeout(TUNING.replies.deadline, outgoing.send(frame)).await??;
             }
         };
         let receiving = async {
             loop {
                 let received = incoming.read_buffer().len();
-                let frame = match timeout(limits::SILENT_WORKER, incoming.try_next()).await {
+                let frame = match timeout(TUNING.links.silence_timeout, incoming.try_next()).await {
                     // Part of a long frame has arrived, so the worker is not silent.
                     Err(_) if incoming.read_buffer().len() > received => continue,
                     frame => frame??.ok_or(io::ErrorKind::UnexpectedEof)?,

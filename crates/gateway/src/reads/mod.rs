@@ -22,10 +22,10 @@ use tokio::time::{MissedTickBehavior, interval};
 use self::link::{LinkEvent, WorkerLink};
 use crate::backpressure::Backpressure;
 use crate::in_flight::{TICKETS_EACH, large_part};
-use crate::limits;
 use crate::metrics::Metrics;
 use crate::outcome::{Refusal, write_answer};
 use crate::submission::Submission;
+use crate::tuning::TUNING;
 
 pub(crate) struct Reads {
     pub(crate) application: Arc<dyn Application>,
@@ -64,8 +64,8 @@ impl Reads {
         mut view: watch::Receiver<Vec<Member>>,
     ) {
         let mut arrivals = Vec::new();
-        submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS).await;
-        let (sender, mut receiver) = mpsc::channel(limits::QUEUED_FRAMES);
+        submissions.recv_many(&mut arrivals, TUNING.backlog.queued_submissions).await;
+        let (sender, mut receiver) = mpsc::channel(TUNING.backlog.queued_frames);
         let mut in_flight = InFlightReads {
             reads: self,
             gateway: GatewayId(rand::random()),
@@ -77,7 +77,7 @@ impl Reads {
             unflushed: Vec::new(),
         };
         in_flight.follow_view();
-        let (mut events, mut sweeps) = (Vec::new(), interval(limits::SWEEP));
+        let (mut events, mut sweeps) = (Vec::new(), interval(TUNING.replies.sweep_interval));
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             in_flight.submit(arrivals.drain(..));
@@ -85,10 +85,10 @@ impl Reads {
                 biased;
                 Ok(()) = view.changed() => in_flight.follow_view(),
                 _ = sweeps.tick(), if !in_flight.pending.is_empty() => in_flight.sweep(),
-                1.. = receiver.recv_many(&mut events, limits::QUEUED_FRAMES) => {
+                1.. = receiver.recv_many(&mut events, TUNING.backlog.queued_frames) => {
                     in_flight.handle_link_events(events.drain(..));
                 }
-                1.. = submissions.recv_many(&mut arrivals, limits::QUEUED_SUBMISSIONS) => {}
+                1.. = submissions.recv_many(&mut arrivals, TUNING.backlog.queued_submissions) => {}
             }
         }
     }
@@ -150,7 +150,8 @@ impl InFlightReads {
                 // The read's ID is only a label for the client, so it is not sent.
                 request.id = "";
                 records[to].get_or_insert_with(|| BatchWriter::new(self.gateway)).push(&request);
-                if let Some(full) = records[to].take_if(|it| it.bytes() >= limits::READ_BATCH_BYTES)
+                if let Some(full) =
+                    records[to].take_if(|it| it.bytes() >= TUNING.links.read_batch_bytes)
                 {
                     send(to, full);
                 }
@@ -196,7 +197,7 @@ impl InFlightReads {
         // Small reads can ask for any amount of large replies, so limiting requests does not bound
         // them.
         let fits = large_part(answer).is_none()
-            || backpressure.unread_bytes.used() < limits::UNREAD_BYTES / 2;
+            || backpressure.unread_bytes.used() < TUNING.backlog.unread_bytes / 2;
         client.write(tag, metrics, |out| match fits {
             true => write_answer(label, answer, out),
             false => Refusal::OVERLOADED.write(Some(label), out),
@@ -211,7 +212,7 @@ impl InFlightReads {
     fn sweep(&mut self) {
         let now = Instant::now();
         self.pending.retain(|_, Pending { submission, arrived, .. }| {
-            let is_late = now - *arrived >= limits::DEADLINE;
+            let is_late = now - *arrived >= TUNING.replies.deadline;
             if is_late {
                 submission.refuse(&Refusal::UNAVAILABLE, &self.reads.metrics);
             }

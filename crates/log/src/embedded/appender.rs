@@ -12,12 +12,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::wire::{self, Incoming, Outgoing, RECONNECT_PAUSE, Remote, Request};
-use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, TIMEOUT};
-
-/// Charged for each append on top of its bytes, so that the limit on bytes also bounds their
-/// number.
-const OVERHEAD_BYTES: usize = 256;
+use super::wire::{self, Incoming, Outgoing, Remote, Request};
+use crate::tuning::TUNING;
+use crate::{LogError, MAX_RECORD_BYTES, Offset};
 
 struct Waiter {
     deadline: Instant,
@@ -38,16 +35,20 @@ impl Appender {
     pub(super) fn start(runtime: &Handle, server: Remote, request: Request) -> Appender {
         let (queue, appends) = mpsc::unbounded_channel();
         runtime.spawn(async move { run(&server, &request, appends).await });
-        Appender { queue, permits: Arc::new(Semaphore::new(MAX_PENDING_BYTES)) }
+        Appender { queue, permits: Arc::new(Semaphore::new(TUNING.max_pending_bytes)) }
     }
 
     pub(super) fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Offset, LogError>> {
         assert!(record.len() <= MAX_RECORD_BYTES, "a record of {} bytes", record.len());
         let (outcome, receiver) = oneshot::channel();
-        match self.permits.clone().try_acquire_many_owned((record.len() + OVERHEAD_BYTES) as u32) {
+        match self
+            .permits
+            .clone()
+            .try_acquire_many_owned((record.len() + TUNING.embedded.append_overhead_bytes) as u32)
+        {
             Ok(permits) => {
                 let waiter =
-                    Waiter { deadline: Instant::now() + TIMEOUT, outcome, _permit: permits };
+                    Waiter { deadline: Instant::now() + TUNING.timeout, outcome, _permit: permits };
                 let _ = self.queue.send((record, waiter));
             }
             Err(_) => {
@@ -69,7 +70,7 @@ async fn run(server: &Remote, request: &Request, mut queue: Queue) {
                 Ok(connection) => break Ok(connection),
                 Err(error) => cause = error,
             }
-            sleep(RECONNECT_PAUSE).await;
+            sleep(TUNING.embedded.reconnect_pause).await;
         };
         match connection {
             Ok(connection) => pipeline(connection, (record, waiter), &mut queue).await,

@@ -18,10 +18,11 @@ use super::appender::Appender;
 use super::folder::Identity;
 use super::frame;
 use super::stale_copy::SeenOffsets;
-use super::wire::{self, Action, HEARTBEAT, RECONNECT_PAUSE, Remote, Request};
+use super::wire::{self, Action, Remote, Request};
 use crate::address::AttemptError;
 use crate::feed::Feed;
-use crate::{Log, LogError, Offset, Record, Stream, TIMEOUT};
+use crate::tuning::TUNING;
+use crate::{Log, LogError, Offset, Record, Stream};
 
 struct Client {
     server: Remote,
@@ -68,7 +69,9 @@ impl Log for Client {
         self.runtime.spawn(async move {
             while !feed.is_abandoned() {
                 match follow(&server, identity, &mut feed).await {
-                    Ok(()) | Err(LogError::Unavailable(_)) => sleep(RECONNECT_PAUSE).await,
+                    Ok(()) | Err(LogError::Unavailable(_)) => {
+                        sleep(TUNING.embedded.reconnect_pause).await
+                    }
                     Err(error) => return feed.fail(error).await,
                 }
             }
@@ -90,7 +93,7 @@ async fn ask<T: DeserializeOwned>(server: &Remote, request: &Request) -> Result<
         let (mut incoming, _outgoing) = wire::dial(server, request).await?;
         incoming.answer().await
     };
-    timeout(TIMEOUT, exchange).await.map_err(LogError::unavailable)?
+    timeout(TUNING.timeout, exchange).await.map_err(LogError::unavailable)?
 }
 
 /// Feeds a reader from one connection, until the reader is dropped or the connection fails.
@@ -98,7 +101,7 @@ async fn follow(server: &Remote, identity: Identity, feed: &mut Feed) -> Result<
     let request = Request::Use(identity, feed.stream(), Action::Read { from: feed.next() });
     let (mut incoming, _outgoing) = wire::dial(server, &request).await?;
     while !feed.is_abandoned() {
-        let answer = timeout(3 * HEARTBEAT, incoming.answer::<Bytes>()).await;
+        let answer = timeout(3 * TUNING.embedded.heartbeat, incoming.answer::<Bytes>()).await;
         let mut frames = answer.map_err(LogError::unavailable)??;
         let records: Vec<_> = std::iter::from_fn(|| frame::decode(&mut frames)).collect();
         if let Some(last) = records.last() {

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use super::folder::{damage, sync_parent};
 use super::frame;
 use crate::Offset;
-use crate::feed::BATCH_BYTES;
+use crate::tuning::TUNING;
 
 pub(super) struct Segment {
     pub(super) file: Arc<File>,
@@ -93,7 +93,7 @@ impl Segment {
     /// The byte range of a batch of records that starts at `from`, and the offset after that batch.
     pub(super) fn batch(&self, from: Offset) -> (Range<u64>, Offset) {
         let positions = &self.positions[(from - self.base) as usize..];
-        let limit = positions[0] + BATCH_BYTES as u64;
+        let limit = positions[0] + TUNING.read_batch_bytes as u64;
         let count = positions.partition_point(|&start| start < limit).min(positions.len() - 1);
         (positions[0]..positions[count], from + count as u64)
     }

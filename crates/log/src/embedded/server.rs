@@ -16,12 +16,10 @@ use tokio::time::timeout;
 
 use super::folder::{Folder, Identity};
 use super::stale_copy::{Ends, StaleCopyAlarm};
-use super::wire::{self, Action, HEARTBEAT, Incoming, Outgoing, RECONNECT_PAUSE, Request};
+use super::wire::{self, Action, Incoming, Outgoing, Request};
 use super::writer::Writer;
-use crate::{DEFAULT_SHARDS, LogAddress, LogError, Offset, Stream, TIMEOUT};
-
-/// How many appends of one connection may await their acknowledgement.
-const MAX_UNANSWERED: usize = 4096;
+use crate::tuning::TUNING;
+use crate::{DEFAULT_SHARDS, LogAddress, LogError, Offset, Stream};
 
 #[derive(clap::Args)]
 pub struct ServerArgs {
@@ -144,7 +142,7 @@ async fn accept(listener: TcpListener, links: Links, streams: Arc<Streams>) {
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(RECONNECT_PAUSE).await;
+                tokio::time::sleep(TUNING.embedded.reconnect_pause).await;
             }
         }
         while connections.try_join_next().is_some() {}
@@ -160,7 +158,7 @@ async fn serve_connection(
     let link = links.accept(socket).await.map_err(LogError::unavailable)?;
     let (mut incoming, mut outgoing) = wire::split(link);
     let (request, seen) =
-        timeout(TIMEOUT, incoming.receive()).await.map_err(LogError::unavailable)??;
+        timeout(TUNING.timeout, incoming.receive()).await.map_err(LogError::unavailable)??;
     let Request::Use(identity, stream, action) = request else {
         return outgoing.answer(Ok(streams.identity)).await;
     };
@@ -197,7 +195,7 @@ async fn take_appends(
     mut incoming: Incoming,
     mut outgoing: Outgoing,
 ) -> Result<(), LogError> {
-    let (unanswered, mut outcomes) = mpsc::channel(MAX_UNANSWERED);
+    let (unanswered, mut outcomes) = mpsc::channel(TUNING.embedded.max_group);
     let receive = async {
         while unanswered.send(writer.enqueue(incoming.receive().await?).await).await.is_ok() {}
         Ok(())
@@ -219,7 +217,7 @@ async fn send_records(
     let mut confirmed = writer.confirmed.clone();
     loop {
         let news = confirmed.wait_for(|confirmed| confirmed.bounds().end > next);
-        let read = match timeout(HEARTBEAT, news).await {
+        let read = match timeout(TUNING.embedded.heartbeat, news).await {
             Ok(confirmed) => Some(confirmed.map_err(LogError::unavailable)?.plan_read(next)?),
             Err(_) => None,
         };

@@ -14,9 +14,8 @@ use tokio::sync::watch;
 use super::folder::{self, damage};
 use super::frame;
 use super::segment::{self, Segment};
+use crate::tuning::TUNING;
 use crate::{LogError, Offset};
-
-const SEGMENT_BYTES: u64 = 32 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct StreamMetadata {
@@ -122,7 +121,7 @@ impl StreamFiles {
     /// Appends `records` with one sync, and returns the first one's offset.
     pub(super) fn append(&mut self, records: &[Bytes]) -> io::Result<Offset> {
         self.truncate_partial_write()?;
-        if self.confirmed.borrow().newest().size() >= SEGMENT_BYTES {
+        if self.confirmed.borrow().newest().size() >= TUNING.embedded.segment_bytes {
             self.roll()?;
         }
         let (file, position, start) = {

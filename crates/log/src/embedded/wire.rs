@@ -3,7 +3,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_link::{Link, Links};
@@ -15,13 +14,8 @@ use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
+use crate::tuning::TUNING;
 use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
-
-/// A reader with nothing to read gets an empty batch this often, to tell silence from a cut.
-pub(super) const HEARTBEAT: Duration = Duration::from_secs(1);
-
-/// The pause between a client's attempts to reach the server.
-pub(super) const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
@@ -68,7 +62,7 @@ pub(super) async fn dial(
     Remote { links, address: server, seen }: &Remote,
     request: &Request,
 ) -> Result<(Incoming, Outgoing), LogError> {
-    let link = tokio::time::timeout(HEARTBEAT, links.dial(server))
+    let link = tokio::time::timeout(TUNING.embedded.heartbeat, links.dial(server))
         .await
         .map_err(|_| LogError::unavailable(format!("{server} does not answer")))?
         .map_err(|error| LogError::unavailable(format!("{server}: {error}")))?;

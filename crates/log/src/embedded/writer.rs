@@ -10,9 +10,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use super::folder::Folder;
 use super::stream_files::{Confirmed, StreamFiles};
-use crate::{LogError, MAX_PENDING_BYTES, Offset, Stream};
-
-const MAX_GROUP: usize = 4096;
+use crate::tuning::TUNING;
+use crate::{LogError, Offset, Stream};
 
 type Outcome<T> = oneshot::Sender<Result<T, LogError>>;
 
@@ -35,14 +34,14 @@ impl Writer {
         files: StreamFiles,
     ) -> io::Result<(Writer, thread::JoinHandle<()>)> {
         let confirmed = files.subscribe();
-        let (jobs, queue) = mpsc::channel(MAX_GROUP);
+        let (jobs, queue) = mpsc::channel(TUNING.embedded.max_group);
         let thread = thread::Builder::new().name(format!("log-{stream}")).spawn(move || {
             work(stream, files, queue);
             // The folder stays locked until the last write has finished.
             drop(folder);
         })?;
         Ok((
-            Writer { jobs, permits: Arc::new(Semaphore::new(MAX_PENDING_BYTES)), confirmed },
+            Writer { jobs, permits: Arc::new(Semaphore::new(TUNING.max_pending_bytes)), confirmed },
             thread,
         ))
     }
@@ -73,7 +72,7 @@ impl Writer {
 fn work(stream: Stream, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) {
     let mut jobs = Vec::new();
     let mut failing = false;
-    while queue.blocking_recv_many(&mut jobs, MAX_GROUP) > 0 {
+    while queue.blocking_recv_many(&mut jobs, TUNING.embedded.max_group) > 0 {
         let (mut records, mut waiters) = (Vec::new(), Vec::new());
         for job in jobs.drain(..) {
             match job {

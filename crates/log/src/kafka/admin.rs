@@ -14,7 +14,8 @@ use super::TopicPartition;
 use super::background_drop::BackgroundDrop;
 use super::brokers::{self, Brokers};
 use super::settings::{self, LoggingContext};
-use crate::{LogError, Offset, TIMEOUT};
+use crate::tuning::TUNING;
+use crate::{LogError, Offset};
 
 pub(super) type Client = BackgroundDrop<AdminClient<LoggingContext>>;
 
@@ -73,16 +74,17 @@ impl Admin {
             .map_err(LogError::unavailable)?;
         let client = self.client()?;
         let request = client.delete_records(&cut, &settings::admin_options());
-        let outcome = self.note(tokio::time::timeout(TIMEOUT, request).await.map_or_else(
-            |late| Err(late.to_string()),
-            |outcome| outcome.map_err(|error| error.to_string()),
-        ))?;
+        let outcome =
+            self.note(tokio::time::timeout(TUNING.timeout, request).await.map_or_else(
+                |late| Err(late.to_string()),
+                |outcome| outcome.map_err(|error| error.to_string()),
+            ))?;
         outcome.elements().iter().try_for_each(|cut| cut.error()).map_err(LogError::unavailable)
     }
 
     fn client(&self) -> Result<Arc<Client>, LogError> {
         let state = &mut *self.state.lock();
-        if state.failing_since.take_if(|since| since.elapsed() > TIMEOUT).is_some() {
+        if state.failing_since.take_if(|since| since.elapsed() > TUNING.timeout).is_some() {
             state.client = None;
         }
         let client = match &mut state.client {

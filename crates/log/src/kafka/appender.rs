@@ -24,9 +24,10 @@ use rdkafka::producer::{BaseProducer, BaseRecord, DeliveryResult, Producer, Prod
 use rdkafka::{ClientContext, Message};
 
 use super::TopicPartition;
-use super::leader_search::{self, LeaderSearch};
+use super::leader_search::LeaderSearch;
 use super::settings::{self, LoggingContext};
-use crate::{LogError, MAX_PENDING_BYTES, MAX_RECORD_BYTES, Offset, TIMEOUT};
+use crate::tuning::TUNING;
+use crate::{LogError, MAX_RECORD_BYTES, Offset};
 
 type Outcome = Result<Offset, LogError>;
 type Slot = Mutex<Option<Arc<BaseProducer<DeliveryContext>>>>;
@@ -64,7 +65,7 @@ impl Appender {
             None => slot.insert(self.start_producer().map_err(LogError::unavailable)?),
         };
         let mut queue = producer.context().queue.lock();
-        if queue.held_bytes + record.len() > MAX_PENDING_BYTES {
+        if queue.held_bytes + record.len() > TUNING.max_pending_bytes {
             return Err(LogError::unavailable("too many appends are waiting for Kafka"));
         }
         let (outcome, receiver) = oneshot::channel();
@@ -97,13 +98,13 @@ impl Appender {
 fn poll_producer(producer: &BaseProducer<DeliveryContext>, slot: &Weak<Slot>) {
     let reason = loop {
         // Outcomes are passed on as soon as they arrive.
-        producer.poll(leader_search::INTERVAL);
+        producer.poll(TUNING.kafka.search_interval);
         let DeliveryContext { place, queue, leader_search, .. } = &**producer.context();
         let waited = queue.lock().sent.first_key_value().map(|(_, oldest)| oldest.since.elapsed());
-        let is_late = waited > Some(leader_search::LATE);
+        let is_late = waited > Some(TUNING.kafka.late);
         if is_late {
             place.leaders.want(place);
-        } else if waited > Some(leader_search::INTERVAL) {
+        } else if waited > Some(TUNING.kafka.search_interval) {
             leader_search.refresh_metadata(producer.client(), place);
         }
         // Replace an idle producer too, or its next record would go to the old leader and be late.
@@ -114,7 +115,7 @@ fn poll_producer(producer: &BaseProducer<DeliveryContext>, slot: &Weak<Slot>) {
             break reason;
         }
         let abandoned = slot.strong_count() == 0;
-        if waited > Some(TIMEOUT) {
+        if waited > Some(TUNING.timeout) {
             break "an append is overdue".into();
         } else if abandoned && queue.lock().sent.is_empty() {
             return;

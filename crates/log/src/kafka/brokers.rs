@@ -12,7 +12,7 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::producer::{BaseProducer, DeliveryResult, Producer, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext};
 
-use super::settings::REQUEST_TIMEOUT;
+use crate::tuning::TUNING;
 
 #[derive(Clone)]
 pub(super) struct Brokers(Arc<ClientConfig>);
@@ -40,7 +40,7 @@ impl Brokers {
         let probe: BaseProducer<AuthProbe> =
             self.0.create_with_context(AuthProbe::default()).ok()?;
         let listen = move || {
-            probe.poll(REQUEST_TIMEOUT);
+            probe.poll(TUNING.kafka.request_timeout);
             probe.context().0.lock().take()
         };
         tokio::task::spawn_blocking(listen).await.ok()?

@@ -18,16 +18,7 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 
 use super::brokers::Brokers;
 use super::{TopicPartition, admin};
-
-pub(super) const INTERVAL: Duration = Duration::from_millis(25);
-/// An append that has taken this long is late, and so is the next record of a busy stream.
-pub(super) const LATE: Duration = Duration::from_millis(200);
-/// For how long to ask, where nothing shows that the search is over.
-pub(super) const LENGTH: Duration = Duration::from_secs(3);
-const QUESTION_TIMEOUT: Duration = Duration::from_millis(100);
-/// The questions that may fail in a row before the client that asks them is replaced.
-const MAX_FAILURES_AT_START: u32 = 10;
-const MAX_FAILURES: u32 = 2;
+use crate::tuning::TUNING;
 
 /// The leading broker's ID for each partition of a topic.
 type Leaders = BTreeMap<i32, i32>;
@@ -62,7 +53,7 @@ impl LeaderSearch {
         client: &Client<impl ClientContext>,
         place: &TopicPartition,
     ) {
-        if self.0.lock().leader.is_some_and(|(_, since)| since.elapsed() < LATE) {
+        if self.0.lock().leader.is_some_and(|(_, since)| since.elapsed() < TUNING.kafka.late) {
             let _ = client.fetch_metadata(Some(&place.topic), Duration::from_millis(1));
         }
     }
@@ -75,7 +66,7 @@ impl LeaderSearch {
 
     pub(super) fn has_lost_a_broker(&self) -> bool {
         let lost_at = &mut self.0.lock().lost_at;
-        lost_at.take_if(|at| at.elapsed() >= LENGTH);
+        lost_at.take_if(|at| at.elapsed() >= TUNING.kafka.search_duration);
         lost_at.is_some()
     }
 
@@ -116,29 +107,34 @@ impl LeaderCache {
     fn refresh(&self, brokers: &Brokers, topic: &str) {
         let (mut client, mut failures_left) = (None, 0);
         while let Some(unwanted) = self.unwanted_for() {
-            if unwanted < QUESTION_TIMEOUT {
+            if unwanted < TUNING.kafka.metadata_timeout {
                 if failures_left == 0 {
-                    (client, failures_left) = (admin::create(brokers).ok(), MAX_FAILURES_AT_START);
+                    (client, failures_left) =
+                        (admin::create(brokers).ok(), TUNING.kafka.max_search_failures_at_start);
                 }
                 let asked_at = Instant::now();
                 let leaders = client.as_ref().and_then(|client| ask(client.inner(), topic));
-                failures_left = if leaders.is_some() { MAX_FAILURES } else { failures_left - 1 };
+                failures_left = if leaders.is_some() {
+                    TUNING.kafka.max_search_failures
+                } else {
+                    failures_left - 1
+                };
                 self.0.lock().leaders = leaders.map(|leaders| (leaders, asked_at));
             }
-            thread::sleep(INTERVAL);
+            thread::sleep(TUNING.kafka.search_interval);
         }
     }
 
     /// How long no client has needed the leaders. `None` ends the thread.
     fn unwanted_for(&self) -> Option<Duration> {
         let wanted_at = &mut self.0.lock().wanted_at;
-        wanted_at.take_if(|at| at.elapsed() > LENGTH);
+        wanted_at.take_if(|at| at.elapsed() > TUNING.kafka.search_duration);
         wanted_at.map(|at| at.elapsed())
     }
 }
 
 fn ask(client: &Client<impl ClientContext>, topic: &str) -> Option<Leaders> {
-    let metadata = client.fetch_metadata(Some(topic), QUESTION_TIMEOUT).ok()?;
+    let metadata = client.fetch_metadata(Some(topic), TUNING.kafka.metadata_timeout).ok()?;
     let led = metadata.topics().first()?.partitions().iter().filter(|it| it.leader() >= 0);
     Some(led.map(|partition| (partition.id(), partition.leader())).collect())
 }

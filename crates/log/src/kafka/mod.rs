@@ -35,12 +35,12 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 
 use crate::address::AttemptError;
-use crate::{Log, LogError, Offset, Record, Stream, TIMEOUT};
+use crate::tuning::TUNING;
+use crate::{Log, LogError, Offset, Record, Stream};
 use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
 use leader_search::LeaderCache;
-use settings::{REQUEST_TIMEOUT, RETRY_PAUSE};
 
 /// The Kafka partition that holds a stream.
 #[derive(Clone)]
@@ -126,13 +126,13 @@ impl Log for KafkaLog {
 
     async fn bounds(&self, stream: Stream) -> Result<Range<Offset>, LogError> {
         let (admin, place) = (self.admin.clone(), self.streams[&stream].0.clone());
-        ask_until_answered(move || admin.bounds(&place, REQUEST_TIMEOUT)).await
+        ask_until_answered(move || admin.bounds(&place, TUNING.kafka.request_timeout)).await
     }
 
     async fn probe(&self) -> Result<(), LogError> {
         let places = Vec::from_iter(self.streams.values().map(|(place, _)| place.clone()));
         let admin = self.admin.clone();
-        ask_until_answered(move || admin.probe(&places, REQUEST_TIMEOUT)).await
+        ask_until_answered(move || admin.probe(&places, TUNING.kafka.request_timeout)).await
     }
 
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
@@ -145,10 +145,10 @@ async fn ask_until_answered<T: Send + 'static>(
     question: impl Fn() -> Result<T, LogError> + Send + 'static,
 ) -> Result<T, LogError> {
     let ask = move || {
-        let deadline = Instant::now() + TIMEOUT - REQUEST_TIMEOUT;
+        let deadline = Instant::now() + TUNING.timeout - TUNING.kafka.request_timeout;
         loop {
             match question() {
-                Err(_) if Instant::now() < deadline => std::thread::sleep(RETRY_PAUSE),
+                Err(_) if Instant::now() < deadline => std::thread::sleep(TUNING.kafka.retry_pause),
                 outcome => return outcome,
             }
         }

@@ -16,24 +16,11 @@ use rdkafka::{ClientConfig, Message, TopicPartitionList};
 use super::TopicPartition;
 use super::admin::Admin;
 use super::background_drop::BackgroundDrop;
-use super::leader_search::{self, LeaderSearch};
-use super::settings::{LoggingContext, REQUEST_TIMEOUT, RETRY_PAUSE};
-use crate::feed::{BATCH_BYTES, Feed};
+use super::leader_search::LeaderSearch;
+use super::settings::LoggingContext;
+use crate::feed::Feed;
+use crate::tuning::TUNING;
 use crate::{LogError, Offset, Record, Stream};
-
-/// How long an idle thread takes to notice that its reader was dropped.
-const IDLE_WAIT: Duration = Duration::from_millis(500);
-
-/// After an outage, a consumer can go on waiting for records that have long been there. So one
-/// that is silent for this long has another client ask where the stream ends.
-const SUSPICIOUS_SILENCE: Duration = Duration::from_secs(2);
-/// Short, since records that arrive meanwhile have to wait.
-const QUESTION_TIMEOUT: Duration = Duration::from_millis(200);
-
-const MAX_BATCH_RECORDS: usize = 1024;
-
-/// With room for more replicas than three, and for one that was about to confirm a record.
-const MAX_DEPOSED_LEADERS: usize = 8;
 
 pub(super) fn start(
     place: TopicPartition,
@@ -49,7 +36,7 @@ pub(super) fn start(
                 Ok(()) => {}
                 Err(LogError::Unavailable(reason)) => {
                     tracing::warn!(%stream, reason, "replacing a failed consumer");
-                    thread::sleep(REQUEST_TIMEOUT);
+                    thread::sleep(TUNING.kafka.request_timeout);
                 }
                 Err(error) => return block_on(feed.fail(error)),
             }
@@ -74,13 +61,14 @@ fn follow(
     while !feed.is_abandoned() {
         let silent = silence.since.elapsed();
         let suspects_leader = leader_search.has_lost_a_broker() || silence.is_unusual();
-        if suspects_leader && silent > leader_search::LATE {
+        if suspects_leader && silent > TUNING.kafka.late {
             place.leaders.want(place);
             if leader_search.has_successor(place) {
                 break;
             }
         }
-        let wait = if suspects_leader { leader_search::INTERVAL } else { IDLE_WAIT };
+        let wait =
+            if suspects_leader { TUNING.kafka.search_interval } else { TUNING.kafka.idle_poll };
         let (records, error) = gather(&consumer, feed, wait)?;
         if records.is_empty() {
             silence.check(place, admin, feed.next())?;
@@ -121,18 +109,18 @@ struct IdlePeriod {
 impl IdlePeriod {
     fn begin(busy_at: Option<Instant>) -> Self {
         let since = Instant::now();
-        Self { since, busy_at, ask_at: since + SUSPICIOUS_SILENCE, is_behind: false }
+        Self { since, busy_at, ask_at: since + TUNING.kafka.idle_check_after, is_behind: false }
     }
 
     /// Returns `busy_at` for the next idle period.
     fn end(&self) -> Option<Instant> {
-        (self.since.elapsed() < leader_search::LATE).then(Instant::now).or(self.busy_at)
+        (self.since.elapsed() < TUNING.kafka.late).then(Instant::now).or(self.busy_at)
     }
 
     /// Whether the stream was busy a moment ago. If so, its leader may be frozen, or slow and
     /// already replaced.
     fn is_unusual(&self) -> bool {
-        self.busy_at.is_some_and(|at| at.elapsed() < leader_search::LENGTH)
+        self.busy_at.is_some_and(|at| at.elapsed() < TUNING.kafka.search_duration)
     }
 
     /// Fails if record `next` already existed at the last check, and has still not been fetched.
@@ -150,9 +138,10 @@ impl IdlePeriod {
                 "the consumer does not fetch record {next}"
             )));
         }
-        self.is_behind =
-            admin.bounds(place, QUESTION_TIMEOUT).is_ok_and(|bounds| bounds.end > next);
-        self.ask_at = Instant::now() + SUSPICIOUS_SILENCE;
+        self.is_behind = admin
+            .bounds(place, TUNING.kafka.idle_check_timeout)
+            .is_ok_and(|bounds| bounds.end > next);
+        self.ask_at = Instant::now() + TUNING.kafka.idle_check_after;
         Ok(())
     }
 }
@@ -164,7 +153,7 @@ fn gather(
     wait: Duration,
 ) -> Result<(Vec<Record>, Option<KafkaError>), LogError> {
     let (mut records, mut size) = (Vec::new(), 0);
-    while size < BATCH_BYTES && records.len() < MAX_BATCH_RECORDS {
+    while size < TUNING.read_batch_bytes && records.len() < TUNING.kafka.max_batch_records {
         match consumer.poll(if records.is_empty() { wait } else { Duration::ZERO }) {
             Some(Ok(message)) if (message.offset() as Offset) < feed.next() => {
                 feed.check_refetched(
@@ -200,7 +189,10 @@ fn reposition(
 ) -> Result<(), LogError> {
     let (wanted, mut short_ends) = (feed.next(), BTreeSet::new());
     while !feed.is_abandoned() {
-        match admin.bounds(place, REQUEST_TIMEOUT).map(|bounds| (bounds.start, bounds.end)) {
+        match admin
+            .bounds(place, TUNING.kafka.request_timeout)
+            .map(|bounds| (bounds.start, bounds.end))
+        {
             Ok((first, _)) if wanted < first => {
                 return Err(LogError::Trimmed { wanted, first });
             }
@@ -209,16 +201,16 @@ fn reposition(
                 if short_ends.insert(end) {
                     tracing::warn!("{news}; waiting for a broker that has the rest");
                 }
-                if short_ends.len() > MAX_DEPOSED_LEADERS {
+                if short_ends.len() > TUNING.kafka.max_deposed_leaders {
                     return Err(LogError::Corrupt(format!("Kafka lost records: {news}")));
                 }
-                thread::sleep(RETRY_PAUSE);
+                thread::sleep(TUNING.kafka.retry_pause);
             }
             Ok((first, _)) if feed.has_passed(first) => {
                 return assign(consumer, place, wanted - 1);
             }
             Ok((_, end)) => return assign(consumer, place, wanted.min(end)),
-            Err(_) => thread::sleep(RETRY_PAUSE),
+            Err(_) => thread::sleep(TUNING.kafka.retry_pause),
         }
     }
     Ok(())
@@ -245,7 +237,7 @@ mod tests {
     #[test]
     fn a_late_record_does_not_make_a_busy_stream_seem_idle() {
         let late = |busy_at| IdlePeriod {
-            since: Instant::now() - leader_search::LATE,
+            since: Instant::now() - TUNING.kafka.late,
             ..IdlePeriod::begin(busy_at)
         };
         assert!(IdlePeriod::begin(late(Some(Instant::now())).end()).is_unusual());

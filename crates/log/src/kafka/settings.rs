@@ -8,12 +8,8 @@ use rdkafka::error::KafkaError;
 use rdkafka::{ClientConfig, ClientContext};
 
 use super::brokers::Brokers;
-use crate::{MAX_PENDING_BYTES, MAX_RECORD_BYTES, TIMEOUT};
-
-/// A broker that takes longer than this over a request is treated as gone.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
+use crate::MAX_RECORD_BYTES;
+use crate::tuning::TUNING;
 
 /// The largest record, plus Kafka's framing.
 pub(super) const MAX_MESSAGE_BYTES: usize = MAX_RECORD_BYTES + (64 << 10);
@@ -35,14 +31,14 @@ pub(super) fn client(brokers: &Brokers) -> ClientConfig {
         // Restarting from the bootstrap addresses, when all brokers seem down, can hang a client.
         .set("metadata.recovery.strategy", "none")
         // A frozen broker closes no connection, so only these timeouts can detect it.
-        .set("socket.timeout.ms", millis(REQUEST_TIMEOUT))
-        .set("socket.connection.setup.timeout.ms", millis(REQUEST_TIMEOUT))
-        .set("api.version.request.timeout.ms", millis(REQUEST_TIMEOUT))
+        .set("socket.timeout.ms", millis(TUNING.kafka.request_timeout))
+        .set("socket.connection.setup.timeout.ms", millis(TUNING.kafka.request_timeout))
+        .set("api.version.request.timeout.ms", millis(TUNING.kafka.request_timeout))
         .set("topic.metadata.refresh.interval.ms", "500")
-        .set("topic.metadata.refresh.fast.interval.ms", millis(RETRY_PAUSE))
-        .set("retry.backoff.ms", millis(RETRY_PAUSE))
+        .set("topic.metadata.refresh.fast.interval.ms", millis(TUNING.kafka.retry_pause))
+        .set("retry.backoff.ms", millis(TUNING.kafka.retry_pause))
         .set("retry.backoff.max.ms", "100")
-        .set("reconnect.backoff.ms", millis(RETRY_PAUSE))
+        .set("reconnect.backoff.ms", millis(TUNING.kafka.retry_pause))
         .set("reconnect.backoff.max.ms", "200");
     config
 }
@@ -57,11 +53,11 @@ pub(super) fn producer(brokers: &Brokers) -> ClientConfig {
         .set("batch.size", MAX_RECORD_BYTES.to_string())
         // A broker serves a connection's requests one at a time, so a second one would only queue.
         .set("max.in.flight.requests.per.connection", "1")
-        .set("request.timeout.ms", millis(REQUEST_TIMEOUT))
+        .set("request.timeout.ms", millis(TUNING.kafka.request_timeout))
         // The appender gives up on a whole producer instead of on single records.
         .set("message.timeout.ms", "0")
         .set("enable.gapless.guarantee", "true")
-        .set("queue.buffering.max.kbytes", (MAX_PENDING_BYTES >> 10).to_string());
+        .set("queue.buffering.max.kbytes", (TUNING.max_pending_bytes >> 10).to_string());
     config
 }
 
@@ -77,7 +73,7 @@ pub(super) fn consumer(brokers: &Brokers) -> ClientConfig {
         .set("check.crcs", "true")
         // The broker answers as soon as there is a record; this only paces an idle reader.
         .set("fetch.wait.max.ms", "500")
-        .set("fetch.error.backoff.ms", millis(RETRY_PAUSE))
+        .set("fetch.error.backoff.ms", millis(TUNING.kafka.retry_pause))
         .set("fetch.queue.backoff.ms", "10")
         // A reader that is behind holds a full queue and one fetch, whose size is measured
         // compressed. A larger record is still delivered, alone.
@@ -94,7 +90,9 @@ pub(super) fn slow_consumer(brokers: &Brokers) -> ClientConfig {
 }
 
 pub(super) fn admin_options() -> AdminOptions {
-    AdminOptions::new().request_timeout(Some(TIMEOUT / 2)).operation_timeout(Some(REQUEST_TIMEOUT))
+    AdminOptions::new()
+        .request_timeout(Some(TUNING.timeout / 2))
+        .operation_timeout(Some(TUNING.kafka.request_timeout))
 }
 
 /// Logs librdkafka's messages at debug level. It reports every retry of every client as an error,

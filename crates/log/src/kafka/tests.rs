@@ -9,7 +9,8 @@ use tokio::time::{sleep, timeout};
 
 use super::background_drop::BackgroundDrop;
 use super::{Admin, Appender, Brokers, TopicPartition, reader};
-use crate::{Stream, TIMEOUT};
+use crate::Stream;
+use crate::tuning::TUNING;
 
 /// A client forgets the brokers that the cluster no longer lists. If the rest then go down, and only
 /// a forgotten one returns, the client waits for ever.
@@ -35,7 +36,7 @@ async fn clients_that_are_stuck_after_all_brokers_were_down_are_replaced() {
     };
 
     pass("before").await;
-    admin.bounds(&place, TIMEOUT).unwrap();
+    admin.bounds(&place, TUNING.timeout).unwrap();
     cluster.broker_down(2).unwrap();
     sleep(Duration::from_secs(2)).await;
     cluster.broker_down(1).unwrap();
@@ -94,8 +95,8 @@ fn a_probe_fails_while_the_leader_of_any_stream_does_not_answer() {
         TopicPartition { brokers, topic: topic.into(), partition: 0, leaders }
     });
     let admin = Admin::new(brokers, None);
-    admin.probe(&places, TIMEOUT).unwrap();
+    admin.probe(&places, TUNING.timeout).unwrap();
     cluster.broker_down(2).unwrap();
     admin.probe(&places, Duration::from_millis(300)).unwrap_err();
-    admin.probe(&places[..1], TIMEOUT).unwrap();
+    admin.probe(&places[..1], TUNING.timeout).unwrap();
 }

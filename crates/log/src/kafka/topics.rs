@@ -7,9 +7,10 @@ use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::types::RDKafkaRespErr::RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART;
 
 use super::admin::Client;
-use super::settings::{self, MAX_MESSAGE_BYTES, REQUEST_TIMEOUT};
+use super::settings::{self, MAX_MESSAGE_BYTES};
 use crate::DEFAULT_SHARDS;
 use crate::address::AttemptError;
+use crate::tuning::TUNING;
 
 const REPLICAS: usize = 3;
 
@@ -115,7 +116,7 @@ async fn count_replicas(
     topic: &str,
 ) -> Result<Option<Vec<usize>>, AttemptError> {
     let (admin, name) = (admin.clone(), topic.to_owned());
-    let fetch = move || admin.inner().fetch_metadata(Some(&name), 2 * REQUEST_TIMEOUT);
+    let fetch = move || admin.inner().fetch_metadata(Some(&name), 2 * TUNING.kafka.request_timeout);
     let metadata =
         tokio::task::spawn_blocking(fetch).await.map_err(transient)?.map_err(transient)?;
     let found = metadata.topics().first().ok_or_else(|| transient("Kafka described no topic"))?;

@@ -5,12 +5,14 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use epochwright_cluster::TUNING;
+use epochwright_cluster::TUNING as CLUSTER_TUNING;
 use epochwright_link::{Link, Links};
 use futures::future::{Either, select};
 use futures::{SinkExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
+
+use crate::tuning::TUNING;
 
 type Frames = Framed<Link, LengthDelimitedCodec>;
 
@@ -49,13 +51,14 @@ impl Connection {
         if let Either::Left(_) = select(frames.next(), pin!(until)).await {
             self.frames = None;
             // A dying process closes its sockets one by one, and its listener may be the last.
-            sleep(Duration::from_millis(5)).await;
+            sleep(TUNING.network.close_grace).await;
         }
     }
 
     async fn connect(&self) -> io::Result<Frames> {
-        let mut frames =
-            framed(timeout(TUNING.detection.reconnect, self.links.dial(&self.address)).await??);
+        let mut frames = framed(
+            timeout(CLUSTER_TUNING.detection.reconnect, self.links.dial(&self.address)).await??,
+        );
         if let Some(handshake) = &self.handshake {
             exchange(&mut frames, handshake.clone()).await?;
         }
@@ -68,5 +71,5 @@ async fn exchange(frames: &mut Frames, question: Bytes) -> io::Result<BytesMut> 
         frames.send(question).await?;
         frames.next().await.ok_or(io::ErrorKind::UnexpectedEof)?
     };
-    timeout(TUNING.detection.reconnect, round_trip).await?
+    timeout(CLUSTER_TUNING.detection.reconnect, round_trip).await?
 }

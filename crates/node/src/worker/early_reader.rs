@@ -1,8 +1,6 @@
 //! A shard reader that is opened before a planned view, because connecting would take most of the
 //! pause.
 
-use std::time::Duration;
-
 use epochwright_log::{LogError, Offset, Record};
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
@@ -10,8 +8,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-/// A view that is still expected by then has been announced again.
-const LAPSE: Duration = Duration::from_secs(2);
+use crate::tuning::TUNING;
 
 type Records = BoxStream<'static, Result<Record, LogError>>;
 
@@ -23,7 +20,9 @@ pub(super) struct EarlyReader {
 impl EarlyReader {
     pub(super) fn keep(records: Records) -> Self {
         let (claim, claimed) = oneshot::channel();
-        let keeping = async { timeout(LAPSE, claimed).await.is_ok().then_some(records) };
+        let keeping = async {
+            timeout(TUNING.network.early_reader_lifetime, claimed).await.is_ok().then_some(records)
+        };
         Self { claim, keeping: AbortOnDropHandle::new(tokio::spawn(keeping)) }
     }
 
@@ -58,7 +57,7 @@ mod tests {
             assert_eq!(records.boxed().next().await.map(|record| record.unwrap().offset), first);
         }
         let lapsed = reading_5_to_7();
-        tokio::time::sleep(2 * LAPSE).await;
+        tokio::time::sleep(2 * TUNING.network.early_reader_lifetime).await;
         assert!(lapsed.skip_to(5).await.is_none());
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use epochwright_cluster::Handshake;
@@ -17,14 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::inbox::Task;
-
-/// While all gateways together are further behind than this, the one that is furthest behind loses
-/// its replies and its connection.
-const QUEUE_BYTES: usize = 256 << 20;
-/// So does one that leaves them for this long, or has not connected by then.
-const TIMEOUT: Duration = Duration::from_secs(3);
-const WRITE_BYTES: usize = 64 << 10;
-const SWEEP: Duration = Duration::from_secs(1);
+use crate::tuning::TUNING;
 
 #[derive(Clone, Default)]
 pub(super) struct Gateways(Arc<Mutex<HashMap<GatewayId, ReplyQueue>>>);
@@ -64,7 +57,9 @@ impl Gateways {
                 more.notify_one();
             }
         }
-        while reply_queues.values().map(ReplyQueue::backlog).sum::<usize>() > QUEUE_BYTES {
+        while reply_queues.values().map(ReplyQueue::backlog).sum::<usize>()
+            > TUNING.network.reply_queue_bytes
+        {
             let last = reply_queues.iter().max_by_key(|(_, reply_queue)| reply_queue.backlog());
             let gateway = *last.expect("some queue has a backlog").0;
             reply_queues.remove(&gateway);
@@ -97,14 +92,16 @@ impl Gateways {
         socket: impl AsyncWrite + Unpin,
         more: Arc<Notify>,
     ) -> io::Result<std::convert::Infallible> {
-        let mut socket = BufWriter::with_capacity(WRITE_BYTES, socket);
+        let mut socket = BufWriter::with_capacity(TUNING.network.gateway_buffer_bytes, socket);
         loop {
             for frame in self.take(gateway) {
                 let length = u32::try_from(frame.len()).map_err(io::Error::other)?.to_be_bytes();
                 // Write in parts with a timeout each, because the frame uses memory that other
                 // gateways' replies need.
-                for part in std::iter::once(&length[..]).chain(frame.chunks(WRITE_BYTES)) {
-                    timeout(TIMEOUT, socket.write_all(part)).await??;
+                for part in std::iter::once(&length[..])
+                    .chain(frame.chunks(TUNING.network.gateway_buffer_bytes))
+                {
+                    timeout(TUNING.network.reply_timeout, socket.write_all(part)).await??;
                 }
             }
             socket.flush().await?;
@@ -124,9 +121,9 @@ impl Gateways {
 
     async fn sweep(self) {
         loop {
-            sleep(SWEEP).await;
+            sleep(TUNING.network.reply_sweep_interval).await;
             let is_over = |reply_queue: &ReplyQueue| match reply_queue.since {
-                Some(since) => since.elapsed() > TIMEOUT,
+                Some(since) => since.elapsed() > TUNING.network.reply_timeout,
                 None => reply_queue.writer.as_ref().is_none_or(|(task, _)| task.is_finished()),
             };
             // Free the queues after releasing the lock, because the engine thread takes it too.
@@ -161,10 +158,11 @@ mod tests {
 
     #[tokio::test]
     async fn many_gateways_share_one_limit_and_the_furthest_behind_is_dropped() {
-        let (gateways, frame) = (Gateways::start(), Bytes::from(vec![0; QUEUE_BYTES / 4]));
+        let (gateways, frame) =
+            (Gateways::start(), Bytes::from(vec![0; TUNING.network.reply_queue_bytes / 4]));
         gateways.send([(GATEWAY, Bytes::from("short"))]);
         gateways.send((100..120).map(|other| (GatewayId(other), frame.clone())));
-        assert!(backlog(&gateways) <= QUEUE_BYTES);
+        assert!(backlog(&gateways) <= TUNING.network.reply_queue_bytes);
         assert_eq!(gateways.0.lock()[&GATEWAY].queue, ["short"]);
     }
 
@@ -175,7 +173,7 @@ mod tests {
         gateways.send([(GATEWAY, frame.clone())]);
         tokio::task::yield_now().await;
         tokio::time::pause();
-        sleep(3 * TIMEOUT).await;
+        sleep(3 * TUNING.network.reply_timeout).await;
         assert!(frame.is_unique());
     }
 
@@ -193,12 +191,12 @@ mod tests {
         let gateways = Gateways::start();
         let mut socket = connect(&gateways).await;
         let frame = Bytes::from(vec![0; 1 << 20]);
-        for _ in 0..2 * QUEUE_BYTES / frame.len() {
+        for _ in 0..2 * TUNING.network.reply_queue_bytes / frame.len() {
             gateways.send([(GATEWAY, frame.clone())]);
-            assert!(backlog(&gateways) <= QUEUE_BYTES);
+            assert!(backlog(&gateways) <= TUNING.network.reply_queue_bytes);
             tokio::task::yield_now().await;
         }
         let received = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.unwrap();
-        assert!(received < QUEUE_BYTES as u64);
+        assert!(received < TUNING.network.reply_queue_bytes as u64);
     }
 }

@@ -14,11 +14,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::tuning::TUNING;
+
 /// The poll token that signals a message in the inbox. Every other token is a link.
 pub(super) const WAKER: Token = Token(usize::MAX);
-pub(super) const CAPACITY: usize = 256;
-/// The worker pauses a reader only once it has seen the records, so this bounds what it has not seen.
-const MAX_RECORDS_BYTES: usize = 8 << 20;
 
 #[allow(clippy::large_enum_variant, reason = "nearly every message is an event")]
 pub(super) enum InboxMessage {
@@ -44,9 +43,9 @@ pub(super) struct Inbox {
 }
 
 pub(super) fn open(registry: &Registry) -> io::Result<(Inbox, mpsc::Receiver<InboxMessage>)> {
-    let (sender, receiver) = mpsc::channel(CAPACITY);
+    let (sender, receiver) = mpsc::channel(TUNING.network.inbox_capacity);
     let waker = Arc::new(Waker::new(registry, WAKER)?);
-    let record_bytes = Arc::new(Semaphore::new(MAX_RECORDS_BYTES));
+    let record_bytes = Arc::new(Semaphore::new(TUNING.network.inbox_record_bytes));
     Ok((Inbox { sender, waker, record_bytes, runtime: Handle::current() }, receiver))
 }
 
@@ -68,7 +67,8 @@ impl Inbox {
     /// memory limit.
     pub(super) async fn tell_record(&self, bytes: usize, event: Event) {
         let permits = Arc::clone(&self.record_bytes);
-        let permits = permits.acquire_many_owned(bytes.min(MAX_RECORDS_BYTES) as u32).await;
+        let permits =
+            permits.acquire_many_owned(bytes.min(TUNING.network.inbox_record_bytes) as u32).await;
         self.send(InboxMessage::Record(event, permits.expect("the semaphore is never closed")))
             .await;
     }

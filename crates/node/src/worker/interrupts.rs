@@ -4,19 +4,12 @@
 //! at a third of its speed. Unless the kernel was built to account for interrupt time, its
 //! scheduler does not notice and leaves the thread there. One slow engine delays all the others.
 
-use std::time::Duration;
 use std::{fs, io, thread};
 
 use nix::sched::{sched_getaffinity, sched_setaffinity};
 use nix::unistd::{Pid, getpid, gettid};
 
-const REVIEW: Duration = Duration::from_secs(1);
-/// What is left of a processor's ticks at the next review.
-const FADING: f64 = 0.9;
-/// A swamped one has so many times the ticks of the median one, and some more.
-const SWAMPED: (f64, f64) = (4.0, 10.0);
-/// At most one in so many is avoided. A small machine has none to spare.
-const ONE_IN: usize = 16;
+use crate::tuning::TUNING;
 
 /// A CPU's number, and the clock ticks that it has spent on interrupts.
 type Ticks = (usize, f64);
@@ -33,12 +26,13 @@ fn steer(engine: Pid) -> io::Result<()> {
     let read = || fs::read_to_string("/proc/stat").map(|stat| parse(&stat));
     let (mut before, mut recent, mut avoided) = (read()?, Vec::new(), Vec::new());
     loop {
-        thread::sleep(REVIEW);
+        thread::sleep(TUNING.interrupts.interval);
         let mut allowed = sched_getaffinity(getpid())?;
         let totals = read()?;
         let of = |all: &[Ticks], one| all.iter().find(|it| it.0 == one).map_or(0.0, |it| it.1);
-        let fade =
-            |&(one, total): &Ticks| (one, of(&recent, one) * FADING + total - of(&before, one));
+        let fade = |&(one, total): &Ticks| {
+            (one, of(&recent, one) * TUNING.interrupts.decay + total - of(&before, one))
+        };
         recent = totals.iter().map(fade).collect();
         before = totals;
 
@@ -64,8 +58,13 @@ fn parse(stat: &str) -> Vec<Ticks> {
 fn overloaded(mut ticks: Vec<Ticks>) -> Vec<usize> {
     ticks.sort_by(|a, b| b.1.total_cmp(&a.1));
     let median = ticks.get(ticks.len() / 2).map_or(0.0, |(_, ticks)| *ticks);
-    let worst = ticks.iter().take(ticks.len() / ONE_IN);
-    worst.filter(|(_, ticks)| *ticks > median * SWAMPED.0 + SWAMPED.1).map(|it| it.0).collect()
+    let worst = ticks.iter().take(ticks.len() / TUNING.interrupts.avoid_one_in);
+    worst
+        .filter(|(_, ticks)| {
+            *ticks > median * TUNING.interrupts.threshold.0 + TUNING.interrupts.threshold.1
+        })
+        .map(|it| it.0)
+        .collect()
 }
 
 #[cfg(test)]

@@ -1,7 +1,6 @@
 //! Accepts connections, and hands each to the part of the worker that its handshake names.
 
 use std::io;
-use std::time::Duration;
 
 use epochwright_cluster::Handshake;
 use epochwright_link::Links;
@@ -15,10 +14,7 @@ use super::status::StatusRecorder;
 use super::storage::SpanCache;
 use super::{frames, previews, reads, reply_relay};
 use crate::health::HealthReporter;
-
-const HANDSHAKE_WAIT: Duration = Duration::from_secs(5);
-/// The connections that may be waiting to greet, or carry detours, previews or shared reads.
-const MAX_UNROUTED: usize = 1024;
+use crate::tuning::TUNING;
 
 /// The parts of a worker that take connections.
 #[derive(Clone)]
@@ -36,7 +32,7 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
     let mut unrouted = JoinSet::new();
     loop {
         while unrouted.try_join_next().is_some() {}
-        if unrouted.len() >= MAX_UNROUTED {
+        if unrouted.len() >= TUNING.network.max_open_connections {
             unrouted.join_next().await;
         }
         match listener.accept().await {
@@ -50,7 +46,7 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                sleep(Duration::from_millis(100)).await;
+                sleep(TUNING.network.accept_retry_pause).await;
             }
         }
     }
@@ -59,7 +55,7 @@ pub(super) async fn accept(listener: TcpListener, handlers: Handlers) {
 async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
     let Handlers { incarnation, links, inbox, gateways, health, status_recorder, spans } = handlers;
     let mut socket = links.accept(socket).await?;
-    match timeout(HANDSHAKE_WAIT, frames::read_handshake(&mut socket)).await?? {
+    match timeout(TUNING.network.handshake_timeout, frames::read_handshake(&mut socket)).await?? {
         Handshake::Peer(peer) => inbox.send(InboxMessage::Link(peer, socket.into_polled()?)).await,
         Handshake::Gateway(gateway) => gateways.attach(gateway, socket),
         Handshake::ReplyRelay(gateway, incarnation) => {
@@ -78,7 +74,8 @@ async fn route(socket: TcpStream, handlers: Handlers) -> io::Result<()> {
         Handshake::Probe => health.answer_probes(socket),
         Handshake::WorkerStats => {
             let worker_stats = status_recorder.read().encode();
-            timeout(HANDSHAKE_WAIT, frames::write(&mut socket, &worker_stats)).await??;
+            timeout(TUNING.network.handshake_timeout, frames::write(&mut socket, &worker_stats))
+                .await??;
         }
     }
     Ok(())

@@ -20,10 +20,7 @@ use super::early_reader::EarlyReader;
 use super::gateways::Gateways;
 use super::inbox::{Inbox, Task};
 use super::timing::{self, ORIGIN};
-
-/// Streams are trimmed one by one over this time. They fill at the same rate, and a disk that is
-/// told to discard a segment of each at once holds up every append.
-const TRIM_SPREAD: Duration = Duration::from_millis(1800);
+use crate::tuning::TUNING;
 
 pub(super) struct Logs {
     log: Arc<dyn Log>,
@@ -173,7 +170,7 @@ impl Logs {
             return;
         }
         let log = Arc::clone(&self.log);
-        let pause = TRIM_SPREAD / (shards.len() as u32 + 1);
+        let pause = TUNING.network.trim_spread / (shards.len() as u32 + 1);
         let firsts = (0..).map(Stream::Shard).zip(shards).chain([(Stream::Control, control)]);
         self.trim = Some(self.inbox.spawn(|_| async move {
             for (stream, first) in firsts {

@@ -15,27 +15,7 @@ use super::gateways::Gateways;
 use super::inbox::Inbox;
 use super::metrics::Metrics;
 use crate::health::HealthReporter;
-
-/// A load can take this many bytes a second. The process is measured before that could reach its limit.
-const MAX_GROWTH: f64 = 32e9;
-const MIN_PERIOD: Duration = Duration::from_millis(4);
-const MAX_PERIOD: Duration = Duration::from_millis(50);
-const NOTICE_PERIOD: Duration = Duration::from_millis(200);
-/// What a busy worker takes with no state: buffers, threads, decoded values, and the allocator's holes.
-const BASE_BYTES: usize = 384 << 20;
-/// With less, what is under way can leave a worker short of memory whatever its state.
-const ADVISED_LIMIT_BYTES: u64 = 512 << 20;
-const HIGH_PERCENT: u64 = 75;
-/// The rest of the limit is for what is under way, and for checkpoints and compaction.
-const SHORT_PERCENT: u64 = 85;
-const RELIEVED_PERCENT: u64 = 80;
-const FULL_PERCENT: u64 = 92;
-/// A load goes on for a moment after it is given up.
-const OVERSHOOT_BYTES: u64 = 64 << 20;
-/// A worker can need this much with hardly any state, so giving up a load would not help.
-const MIN_FULL_BYTES: u64 = 256 << 20;
-/// Well within the 30 seconds in which commits must resume.
-const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::tuning::TUNING;
 
 #[derive(clap::Args)]
 pub(super) struct MemoryArgs {
@@ -54,8 +34,9 @@ impl MemoryArgs {
     /// unsaved writes, each of which is also in two redo logs and in a checkpoint on its way to the
     /// store.
     pub(super) fn divide(&self, settings: &mut Settings) {
-        let limit = self.limit().map_or(usize::MAX, |limit| limit as usize).max(BASE_BYTES);
-        settings.state_bytes = (limit - BASE_BYTES) / 2;
+        let limit =
+            self.limit().map_or(usize::MAX, |limit| limit as usize).max(TUNING.memory.base_bytes);
+        settings.state_bytes = (limit - TUNING.memory.base_bytes) / 2;
         settings.retention.reply_bytes = ((self.reply_memory as usize) << 20).min(limit / 16);
         settings.retention.repeat_bytes = settings.retention.repeat_bytes.min(limit / 32);
         settings.retention.decoded_bytes = settings.retention.decoded_bytes.min(limit / 16);
@@ -77,7 +58,7 @@ impl MemoryArgs {
 
 /// Needs its own thread, because the store threads are busiest when memory grows fastest.
 pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
-    if limit.is_some_and(|limit| limit < ADVISED_LIMIT_BYTES) {
+    if limit.is_some_and(|limit| limit < TUNING.memory.advised_limit_bytes) {
         tracing::warn!(
             "a worker with under 512 MiB of memory may refuse calls, or fail to recover"
         );
@@ -101,21 +82,27 @@ pub(super) fn watch(limit: Option<u64>, inbox: Inbox, metrics: Metrics) {
             }
             block_on(inbox.tell(Event::Memory(pressure)));
         }
-        let safe_for = Duration::from_secs_f64(limit.saturating_sub(used) as f64 / MAX_GROWTH);
-        thread::sleep(safe_for.clamp(MIN_PERIOD, MAX_PERIOD));
+        let safe_for =
+            Duration::from_secs_f64(limit.saturating_sub(used) as f64 / TUNING.memory.max_growth);
+        thread::sleep(safe_for.clamp(TUNING.memory.min_period, TUNING.memory.max_period));
     }
     tracing::warn!("cannot read this process's memory use, so the memory limit is not enforced");
 }
 
 fn pressure_level(used: u64, limit: u64, before: Pressure) -> Pressure {
-    let short_percent = if before < Pressure::Short { SHORT_PERCENT } else { RELIEVED_PERCENT };
+    let short_percent = if before < Pressure::Short {
+        TUNING.memory.short_percent
+    } else {
+        TUNING.memory.relieved_percent
+    };
     // A small limit lowers all the thresholds together, so that they stay in order and apart.
-    let percent = (limit / 100).min(limit.saturating_sub(OVERSHOOT_BYTES) / FULL_PERCENT);
-    if used > (percent * FULL_PERCENT).max(MIN_FULL_BYTES) {
+    let percent = (limit / 100)
+        .min(limit.saturating_sub(TUNING.memory.overshoot_bytes) / TUNING.memory.full_percent);
+    if used > (percent * TUNING.memory.full_percent).max(TUNING.memory.min_full_bytes) {
         Pressure::Full
     } else if used > percent * short_percent {
         Pressure::Short
-    } else if used > percent * HIGH_PERCENT {
+    } else if used > percent * TUNING.memory.high_percent {
         Pressure::High
     } else {
         Pressure::Low
@@ -151,7 +138,7 @@ impl MemoryShortage {
     /// Call this at each announced checkpoint, when a restart has the least to replay.
     pub(super) fn needs_restart(&mut self, state_bytes: usize, now: Duration) -> bool {
         self.is_short
-            && now - *self.since.get_or_insert(now) >= SHORTAGE_TIMEOUT
+            && now - *self.since.get_or_insert(now) >= TUNING.memory.shortage_timeout
             && (state_bytes as u64) < self.fitting_bytes
     }
 }
@@ -165,7 +152,7 @@ pub(super) async fn tell_gateways(health: HealthReporter, gateways: Gateways) {
             Reply::OUT_OF_MEMORY.write(&mut frame);
             gateways.broadcast(frame.into());
         }
-        sleep(NOTICE_PERIOD).await;
+        sleep(TUNING.memory.notice_period).await;
     }
 }
 

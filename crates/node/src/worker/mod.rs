@@ -28,7 +28,6 @@ mod storage;
 mod timing;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use epochwright_cluster::worker::{Event, Identity, Worker};
@@ -55,21 +54,16 @@ use self::storage::{SpanCache, Storage};
 use self::timing::{EpochTimer, StepStragglers};
 use crate::health::HealthReporter;
 use crate::heap::release_own_pages;
-
-const STORE_THREADS: usize = 2;
-/// For merging, and for a folder's files. Each costs megabytes of memory.
-const BLOCKING_STORE_THREADS: usize = 24;
-/// An idle thread keeps its allocator's pages from the others, until it ends.
-const IDLE_THREAD_LIFE: Duration = Duration::from_millis(100);
+use crate::tuning::TUNING;
 
 /// Returns if the worker has to stop, or has handed its partitions over after a SIGTERM.
 pub(crate) fn run(args: WorkerArgs, application: Arc<dyn Application>) -> anyhow::Result<()> {
     let quick =
         Builder::new_current_thread().on_thread_park(release_own_pages).enable_all().build()?;
     let store = Builder::new_multi_thread()
-        .worker_threads(STORE_THREADS)
-        .max_blocking_threads(BLOCKING_STORE_THREADS)
-        .thread_keep_alive(IDLE_THREAD_LIFE)
+        .worker_threads(TUNING.store.threads)
+        .max_blocking_threads(TUNING.store.blocking_threads)
+        .thread_keep_alive(TUNING.store.idle_thread_lifetime)
         .on_thread_park(release_own_pages)
         .thread_name("store")
         .enable_all()

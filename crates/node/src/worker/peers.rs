@@ -21,14 +21,8 @@ use tokio::time::{sleep, timeout};
 
 use super::frames;
 use super::inbox::{Inbox, InboxMessage, Task};
+use crate::tuning::TUNING;
 
-const REDIAL_PAUSE: Duration = Duration::from_millis(20);
-const DIAL_WAIT: Duration = Duration::from_secs(1);
-/// A link that delivers nothing for this long is replaced. Left to itself, TCP would back off for
-/// minutes after a network cut, or never notice that the other end had given up.
-const DEAD_AFTER: Duration = Duration::from_secs(3);
-const PROBE_GAP: Duration = Duration::from_secs(1);
-const READ_BYTES: usize = 256 << 10;
 /// A hub's frame holds the message batches of many workers, so its length may not fit in 32 bits.
 const LENGTH_BYTES: usize = size_of::<u64>();
 /// The byte after the length gives the kind of message.
@@ -76,7 +70,7 @@ impl Outbound {
         self.tail.extend_from_slice(&(length as u64).to_be_bytes());
         self.tail.extend_from_slice(&self.head);
         for message_batch in message_batches() {
-            if self.tail.len() + message_batch.len() <= READ_BYTES {
+            if self.tail.len() + message_batch.len() <= TUNING.network.buffer_bytes {
                 self.tail.extend_from_slice(message_batch);
             } else {
                 self.pieces.extend([self.tail.split().freeze(), message_batch.clone()]);
@@ -116,7 +110,7 @@ fn token(peer: &Member) -> Token {
 
 impl Peers {
     pub(super) fn new(me: Member, network: Links, registry: Registry, inbox: Inbox) -> Self {
-        let scratch = vec![0; READ_BYTES].into();
+        let scratch = vec![0; TUNING.network.buffer_bytes].into();
         let (wanted, links, dialing) = Default::default();
         Self { me, network, registry, inbox, wanted, links, dialing, scratch }
     }
@@ -133,9 +127,11 @@ impl Peers {
     pub(super) fn adopt(&mut self, peer: &Member, socket: PolledLink) -> io::Result<()> {
         let options = SockRef::from(socket.socket());
         options.set_tcp_keepalive(
-            &TcpKeepalive::new().with_time(PROBE_GAP).with_interval(PROBE_GAP),
+            &TcpKeepalive::new()
+                .with_time(TUNING.network.keepalive_interval)
+                .with_interval(TUNING.network.keepalive_interval),
         )?;
-        options.set_tcp_user_timeout(Some(DEAD_AFTER))?;
+        options.set_tcp_user_timeout(Some(TUNING.network.link_timeout))?;
         // The first writable event also triggers a read of any bytes that arrived after the
         // handshake.
         self.registry.register(
@@ -181,7 +177,7 @@ impl Peers {
             tracing::debug!(peer = peer.name, %error, "lost a link");
         }
         self.links.remove(&link);
-        self.dial_missing(REDIAL_PAUSE);
+        self.dial_missing(TUNING.network.redial_pause);
     }
 
     fn dial_missing(&mut self, after: Duration) {
@@ -204,11 +200,11 @@ async fn dial(network: Links, me: Member, peer: Member, after: Duration, inbox: 
     };
     sleep(after).await;
     loop {
-        match timeout(DIAL_WAIT, attempt()).await {
+        match timeout(TUNING.network.dial_timeout, attempt()).await {
             Ok(Ok(socket)) => return inbox.send(InboxMessage::Link(peer.clone(), socket)).await,
             failure => tracing::debug!(peer = peer.name, ?failure, "cannot reach a peer"),
         }
-        sleep(REDIAL_PAUSE).await;
+        sleep(TUNING.network.redial_pause).await;
     }
 }
 
@@ -240,7 +236,7 @@ impl Link {
             {
                 self.inbound.advance(LENGTH_BYTES);
                 let frame = self.inbound.split_to(length).freeze();
-                if length > 4 * READ_BYTES {
+                if length > 4 * TUNING.network.buffer_bytes {
                     // Reallocate the buffer, or the link would keep the memory of its largest
                     // frame.
                     self.inbound = self.inbound[..].into();
@@ -274,7 +270,13 @@ mod tests {
 
     #[test]
     fn copied_and_shared_message_batches_keep_their_order() {
-        let lengths = [3, READ_BYTES + 1, READ_BYTES / 2, READ_BYTES / 2, 5];
+        let lengths = [
+            3,
+            TUNING.network.buffer_bytes + 1,
+            TUNING.network.buffer_bytes / 2,
+            TUNING.network.buffer_bytes / 2,
+            5,
+        ];
         let frame = frame_of((0..).zip(lengths).map(|(byte, length)| vec![byte; length].into()));
         let (mut outbound, mut wire) = (Outbound::default(), Vec::new());
         outbound.push(&frame);

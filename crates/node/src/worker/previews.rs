@@ -1,7 +1,6 @@
 //! Receives a gateway's previews of the records that it is appending.
 
 use std::io;
-use std::time::Duration;
 
 use epochwright_cluster::Preview;
 use epochwright_cluster::worker::Event;
@@ -11,14 +10,12 @@ use tokio::time::timeout;
 
 use super::inbox::Inbox;
 use super::timing::ORIGIN;
-
-/// The gateway may have died. If it has not, it dials again.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::tuning::TUNING;
 
 pub(super) async fn receive(socket: Link, inbox: &Inbox) -> io::Result<()> {
     let mut socket = BufReader::new(socket);
     loop {
-        let preview = timeout(IDLE_TIMEOUT, read(&mut socket)).await??;
+        let preview = timeout(TUNING.network.preview_idle_timeout, read(&mut socket)).await??;
         inbox.tell(Event::Preview { preview, read_at: ORIGIN.elapsed() }).await;
     }
 }

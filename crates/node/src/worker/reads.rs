@@ -10,8 +10,7 @@ use tokio::io::{AsyncReadExt, BufReader};
 
 use super::gateways::Gateways;
 use super::inbox::Inbox;
-
-const BUFFER_BYTES: usize = 64 << 10;
+use crate::tuning::TUNING;
 
 /// This needs no timeout, because keepalives break the connection to a gateway that has vanished.
 pub(super) async fn serve(
@@ -22,7 +21,7 @@ pub(super) async fn serve(
 ) -> io::Result<()> {
     let (incoming, outgoing) = tokio::io::split(socket);
     gateways.attach(gateway, outgoing);
-    let mut incoming = BufReader::with_capacity(BUFFER_BYTES, incoming);
+    let mut incoming = BufReader::with_capacity(TUNING.network.gateway_buffer_bytes, incoming);
     loop {
         let length = incoming.read_u32().await? as usize;
         if length > ReadBatch::MAX_ENCODED_BYTES {

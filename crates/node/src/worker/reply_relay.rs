@@ -1,7 +1,6 @@
 //! Relays another member's replies to a gateway that cannot reach that member.
 
 use std::io;
-use std::time::Duration;
 
 use epochwright_cluster::{Handshake, Member};
 use epochwright_engine::GatewayId;
@@ -10,10 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::frames;
-
-/// For either end. The gateway has given up long before.
-const TIMEOUT: Duration = Duration::from_secs(5);
-const BUFFER_BYTES: usize = 256 << 10;
+use crate::tuning::TUNING;
 
 /// Relays until either connection fails.
 pub(super) async fn relay(
@@ -23,13 +19,13 @@ pub(super) async fn relay(
     mut to: Link,
 ) -> io::Result<()> {
     let handshake = Handshake::Gateway(gateway).encode();
-    let mut from = timeout(TIMEOUT, links.dial(&member.address)).await??;
-    timeout(TIMEOUT, frames::write(&mut from, &handshake)).await??;
-    timeout(TIMEOUT, frames::write(&mut to, &[])).await??;
-    let mut buffer = vec![0; BUFFER_BYTES];
-    while let length @ 1.. = timeout(TIMEOUT, from.read(&mut buffer)).await?? {
-        timeout(TIMEOUT, to.write_all(&buffer[..length])).await??;
-        timeout(TIMEOUT, to.flush()).await??;
+    let mut from = timeout(TUNING.network.relay_timeout, links.dial(&member.address)).await??;
+    timeout(TUNING.network.relay_timeout, frames::write(&mut from, &handshake)).await??;
+    timeout(TUNING.network.relay_timeout, frames::write(&mut to, &[])).await??;
+    let mut buffer = vec![0; TUNING.network.buffer_bytes];
+    while let length @ 1.. = timeout(TUNING.network.relay_timeout, from.read(&mut buffer)).await?? {
+        timeout(TUNING.network.relay_timeout, to.write_all(&buffer[..length])).await??;
+        timeout(TUNING.network.relay_timeout, to.flush()).await??;
     }
     Ok(())
 }

@@ -10,12 +10,7 @@ use epochwright_engine::{Application, Sample};
 use parking_lot::Mutex;
 
 use super::timing::Straggler;
-
-const WINDOW: Duration = Duration::from_secs(2);
-/// A window stops taking samples at this many, and is then as long as that took.
-const WINDOW_SAMPLES: usize = 4096;
-const HOTTEST: usize = 8;
-const RECOVERIES: usize = 8;
+use crate::tuning::TUNING;
 
 #[derive(Clone)]
 pub(super) struct StatusRecorder(Arc<Mutex<RecorderState>>);
@@ -106,11 +101,11 @@ impl StatusRecorder {
                     *all += new;
                 }
                 let [whole, filling] = windows;
-                if filling.samples.len() < WINDOW_SAMPLES {
+                if filling.samples.len() < TUNING.stats.window_samples {
                     filling.samples.extend_from_slice(&stats.samples);
                     filling.length = filling.began.elapsed();
                 }
-                if filling.began.elapsed() > WINDOW {
+                if filling.began.elapsed() > TUNING.stats.window {
                     *whole = std::mem::replace(filling, Window::open());
                 }
             }
@@ -133,7 +128,7 @@ impl StatusRecorder {
                 });
                 worker_stats
                     .recoveries
-                    .drain(..worker_stats.recoveries.len().saturating_sub(RECOVERIES));
+                    .drain(..worker_stats.recoveries.len().saturating_sub(TUNING.stats.recoveries));
                 ran.clone_from(newest);
             }
             _ => {}
@@ -156,7 +151,7 @@ impl StatusRecorder {
         }
         let mut counts = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count > 2));
         counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
-        worker_stats.hottest.extend(counts.into_iter().take(HOTTEST).map(
+        worker_stats.hottest.extend(counts.into_iter().take(TUNING.stats.hot_entities).map(
             |((entity, key), count)| HotEntity {
                 entity: entity.into(),
                 key: key.into(),

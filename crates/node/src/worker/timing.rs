@@ -12,11 +12,7 @@ use epochwright_cluster::{EpochTimes, Hop, Member, StepId, Timing, TimingFrame};
 use epochwright_engine::{Epoch, GatewayId, WorkerIndex};
 
 use super::gateways::Gateways;
-
-/// More than may be unconfirmed.
-const MAX_EPOCHS: usize = 256;
-/// Peers are at most a step ahead, but a spare that is sent frames finishes no step.
-const MAX_OPEN_STEPS: usize = 8;
+use crate::tuning::TUNING;
 
 /// The zero point of the monotonic clock that all of a worker's threads share.
 pub(super) static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -44,7 +40,7 @@ impl EpochTimer {
                 gateways.send(
                     taken.map(|(to, records)| (to, frame(Timing::Taken { epoch, at, records }))),
                 );
-                self.epochs.drain(..self.epochs.len().saturating_sub(MAX_EPOCHS));
+                self.epochs.drain(..self.epochs.len().saturating_sub(TUNING.stats.timed_epochs));
                 let steps = Vec::new();
                 let times = EpochTimes { epoch, began: at, steps, applied: at, confirmed: at };
                 self.epochs.push_back(times);
@@ -105,7 +101,7 @@ impl StepStragglers {
     fn note(&mut self, step: StepId, from: Option<WorkerIndex>, at: Duration) {
         let margin = self.open.get(&step).map_or(Duration::ZERO, |last| at.saturating_sub(last.at));
         self.open.insert(step, LastFrame { from, at, margin });
-        if self.open.len() > MAX_OPEN_STEPS {
+        if self.open.len() > TUNING.stats.open_steps {
             self.open.pop_first();
         }
     }

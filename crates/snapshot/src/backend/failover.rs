@@ -20,22 +20,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
+use crate::tuning::BACKEND;
 use crate::{Error, Listed, ObjectStore, Part};
-
-/// A request is late after this, plus the time for its bytes at the rate below.
-const TIMEOUT: Duration = Duration::from_millis(250);
-const SLOWEST_BYTES_PER_SECOND: f64 = 16e6;
-
-/// With every gateway asked, a request fails after this many times its patience.
-const FINAL_TIMEOUT_FACTOR: u32 = 40;
-
-/// How much of a slow answer is remembered after each quicker one.
-const MEMORY: f64 = 0.9;
-
-const SHUNNED_FOR: Duration = Duration::from_secs(10);
-
-/// More would only queue in the store, and look late there.
-const PARALLEL_READS: usize = 48;
 
 pub(super) struct Failover {
     gateways: Vec<Gateway>,
@@ -53,7 +39,7 @@ struct Gateway {
 
 impl Gateway {
     fn avoid(&self) {
-        *self.avoid_until.lock() = Instant::now() + SHUNNED_FOR;
+        *self.avoid_until.lock() = Instant::now() + BACKEND.avoid_for;
     }
 }
 
@@ -63,7 +49,7 @@ impl Failover {
         Self {
             gateways: stores.into_iter().map(gateway).collect(),
             turn: AtomicUsize::new(0),
-            reads: Semaphore::new(PARALLEL_READS),
+            reads: Semaphore::new(BACKEND.parallel_reads),
             slowness: Mutex::new(1.0),
         }
     }
@@ -81,8 +67,9 @@ impl Failover {
     /// Records an answer that took `lateness` times its base hedge delay.
     fn answered(&self, lateness: f64) {
         let mut slowness = self.slowness.lock();
-        *slowness =
-            (*slowness * MEMORY).max(2.0 * lateness).clamp(1.0, FINAL_TIMEOUT_FACTOR.into());
+        *slowness = (*slowness * BACKEND.slowness_decay)
+            .max(2.0 * lateness)
+            .clamp(1.0, BACKEND.timeout_factor.into());
     }
 
     async fn hedged_request<'a, T>(
@@ -91,7 +78,7 @@ impl Failover {
         request: impl Fn(&'a dyn ObjectStore) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
         let hedge_delay =
-            TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
+            BACKEND.hedge_delay + Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
         let gateway_order = self.gateway_order();
         let mut attempts = FuturesUnordered::new();
         let mut asked = 0;
@@ -103,7 +90,7 @@ impl Failover {
             }
             let all_asked = asked == gateway_order.len();
             let factor =
-                if all_asked { FINAL_TIMEOUT_FACTOR.into() } else { *self.slowness.lock() };
+                if all_asked { BACKEND.timeout_factor.into() } else { *self.slowness.lock() };
             let wait = hedge_delay.mul_f64(factor);
             match timeout(wait, attempts.next()).await {
                 Ok(Some((place, _, Err(error)))) if error.is_transient() => {
@@ -201,12 +188,12 @@ mod tests {
         for _ in 0..10 {
             store.put("a", Bytes::new()).await.unwrap();
         }
-        assert_eq!(start.elapsed(), TIMEOUT);
+        assert_eq!(start.elapsed(), BACKEND.hedge_delay);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_answer_is_still_taken() {
-        let slow = TIMEOUT * 10;
+        let slow = BACKEND.hedge_delay * 10;
         let store = failover(&[Some(slow), DEAD, FROZEN]);
         let start = Instant::now();
         let missing = Error::Missing { object: "a".to_owned() };
@@ -216,7 +203,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_store_that_is_slow_all_over_is_soon_asked_only_once() {
-        let store = failover(&[Some(TIMEOUT * 10); 3]);
+        let store = failover(&[Some(BACKEND.hedge_delay * 10); 3]);
         let asked = AtomicUsize::new(0);
         for _ in 0..10 {
             let request = store.hedged_request(0, |store| {

@@ -4,16 +4,13 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use object_store::local::LocalFileSystem;
 
 use super::adapter::Adapter;
 use crate::ObjectStore;
 use crate::name::ObjectName;
-
-/// Other processes share the folder, so a younger file may still be on its way.
-const ABANDONED_AFTER: Duration = Duration::from_secs(600);
+use crate::tuning::BACKEND;
 
 pub(super) fn open(path: &Path) -> io::Result<Arc<dyn ObjectStore>> {
     create_durably(path)?;
@@ -35,7 +32,7 @@ fn remove_abandoned_puts(path: &Path) -> io::Result<()> {
         let file_name = entry.file_name();
         let staged = file_name.to_str().and_then(|name| ObjectName::parse(name.split_once('#')?.0));
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-        if staged.is_some() && age() > Some(ABANDONED_AFTER) {
+        if staged.is_some() && age() > Some(BACKEND.abandoned_put_age) {
             // Another process may have deleted it first.
             fs::remove_file(entry.path()).ok();
         }

@@ -18,9 +18,9 @@ use model::{Cluster, Run};
 
 use super::InFlight;
 use crate::backpressure::Backpressure;
-use crate::limits;
 use crate::metrics::Metrics;
 use crate::submission::{Calls, Chunk, ReplyWriter, Submission};
+use crate::tuning::TUNING;
 
 const SHARDS: u16 = 8;
 
@@ -196,13 +196,14 @@ fn a_lone_call_leaves_at_once_and_those_behind_it_leave_together() {
         submit(&mut in_flight, 1, &client, now);
         assert!(in_flight.next_record(now).is_none());
     }
-    assert_eq!(in_flight.wake_at(now), now + limits::MIN_SPACING);
+    assert_eq!(in_flight.wake_at(now), now + TUNING.append.min_spacing);
     assert_eq!(tickets(in_flight.next_record(in_flight.wake_at(now)).unwrap().1).len(), 3);
 }
 
 #[test]
 fn only_unanswered_calls_are_sent_again_and_sooner_after_a_break() {
-    for (broke, wait) in [(false, limits::REPLY_OVERDUE), (true, limits::REPLY_OVERDUE_AFTER_BREAK)]
+    for (broke, wait) in
+        [(false, TUNING.replies.overdue), (true, TUNING.replies.overdue_after_break)]
     {
         let (now, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
         let (mut in_flight, executed) = (in_flight(now), cut([1; SHARDS as usize]));
@@ -213,11 +214,11 @@ fn only_unanswered_calls_are_sent_again_and_sooner_after_a_break() {
         in_flight.replied([Reply { ticket: sent[1], answer: Answer::IdReused }].into_iter(), now);
         in_flight.advance(Some(&executed), now);
         if broke {
-            in_flight.links_changed(now + limits::SWEEP);
+            in_flight.links_changed(now + TUNING.replies.sweep_interval);
         }
 
-        in_flight.advance(Some(&executed), now + wait - limits::SWEEP);
-        assert!(in_flight.next_record(now + wait - limits::SWEEP).is_none());
+        in_flight.advance(Some(&executed), now + wait - TUNING.replies.sweep_interval);
+        assert!(in_flight.next_record(now + wait - TUNING.replies.sweep_interval).is_none());
         in_flight.advance(Some(&executed), now + wait);
         assert_eq!(tickets(in_flight.next_record(now + wait).unwrap().1), [sent[0], sent[2]]);
     }
@@ -228,7 +229,7 @@ fn a_call_that_waits_for_the_store_causes_no_refusals() {
     let (start, (client, _chunks)) = (Instant::now(), mpsc::unbounded());
     let (mut in_flight, mut ends) = (in_flight(start), [0; SHARDS as usize]);
     submit(&mut in_flight, 1, &client, start);
-    for now in (0..400).map(|sweeps| start + limits::SWEEP * sweeps) {
+    for now in (0..400).map(|sweeps| start + TUNING.replies.sweep_interval * sweeps) {
         if let Some((shard, _)) = in_flight.next_record(now) {
             in_flight.appended(shard, Some(ends[usize::from(shard)]), now);
             ends[usize::from(shard)] += 1;
@@ -236,7 +237,7 @@ fn a_call_that_waits_for_the_store_causes_no_refusals() {
         in_flight.advance(Some(&cut(ends)), now);
     }
     assert!(ends.iter().sum::<u64>() > 2, "it is sent again and again");
-    let now = start + limits::SWEEP * 400;
+    let now = start + TUNING.replies.sweep_interval * 400;
     assert!((0..5).all(|_| submit(&mut in_flight, 1000, &client, now)));
 }
 
@@ -269,12 +270,12 @@ fn however_often_workers_ask_for_a_submission_again_one_copy_is_in_the_log() {
         copies
     };
     for expected in [1, 2, 2, 2] {
-        now += limits::SWEEP;
+        now += TUNING.replies.sweep_interval;
         in_flight.advance(None, now);
         assert_eq!(ask_again(&mut in_flight, &mut ends, now), expected);
     }
-    in_flight.advance(Some(&cut(ends)), now + limits::SWEEP);
-    assert_eq!(ask_again(&mut in_flight, &mut ends, now + limits::SWEEP), 3);
+    in_flight.advance(Some(&cut(ends)), now + TUNING.replies.sweep_interval);
+    assert_eq!(ask_again(&mut in_flight, &mut ends, now + TUNING.replies.sweep_interval), 3);
 }
 
 /// Answers a thousand calls that nobody reads, and returns the statuses and the memory held.
@@ -301,7 +302,7 @@ fn large_errors_are_replaced_by_retry_as_large_results_are() {
     let (now, (client, mut chunks)) = (Instant::now(), mpsc::unbounded());
     let mut in_flight = in_flight(now);
     submit(&mut in_flight, 1, &client, now);
-    let _others = in_flight.backpressure.unread_bytes.charge(limits::UNREAD_BYTES / 2);
+    let _others = in_flight.backpressure.unread_bytes.charge(TUNING.backlog.unread_bytes / 2);
     let (position, message) = (Position { epoch: 1, rank: 0 }, &"!".repeat(4096));
     let answer = Answer::Aborted { position, code: "long", message };
     in_flight.replied([Reply { ticket: 0, answer }].into_iter(), now);

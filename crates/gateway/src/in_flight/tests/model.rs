@@ -11,6 +11,7 @@ use futures::stream::FusedStream;
 
 use super::*;
 use crate::submission::Chunks;
+use crate::tuning::TUNING;
 
 /// The work of shedding a call.
 const SHED_WORK: Duration = Duration::from_nanos(300);
@@ -242,7 +243,7 @@ impl Run {
                 let (gateway, sent, latency) = (*gateway, *sent, time - *sent);
                 while let Ok(chunk) = chunks.try_recv() {
                     let calls = chunk.lines.iter().filter(|line| line.status.is_success()).count();
-                    let is_late = millis(latency) >= limits::DEADLINE;
+                    let is_late = millis(latency) >= TUNING.replies.deadline;
                     *(if is_late { &mut seen.timed_out } else { &mut seen.refused_at[gateway] }) +=
                         chunk.lines.len() - calls;
                     (seen.committed, seen.latency) =

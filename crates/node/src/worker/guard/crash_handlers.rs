@@ -13,14 +13,12 @@ use nix::libc;
 use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
 
 use super::monitor::IN_APPLICATION;
+use crate::tuning::TUNING;
 
 const FATAL: [Signal; 6] = {
     use Signal::*;
     [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGABRT]
 };
-const HANDLER_STACK_BYTES: usize = 128 << 10;
-/// The wreck may have taken the watchdog with it. Then the process ends as it would have.
-const HOLD_SECONDS: u32 = 10;
 
 static CRASHED: AtomicBool = AtomicBool::new(false);
 
@@ -31,7 +29,7 @@ pub(super) fn has_crashed() -> bool {
 /// Must be called on the engine thread. Its handlers get their own stack, in case its stack has
 /// overflowed.
 pub(super) fn set() -> nix::Result<()> {
-    let memory = vec![0u8; HANDLER_STACK_BYTES].leak();
+    let memory = vec![0u8; TUNING.guard.handler_stack_bytes].leak();
     let stack =
         libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_flags: 0, ss_size: memory.len() };
     let action =
@@ -62,6 +60,6 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
 extern "C" fn hold() {
     if IN_APPLICATION.get() {
         CRASHED.store(true, Ordering::Release);
-        nix::unistd::sleep(HOLD_SECONDS);
+        nix::unistd::sleep(TUNING.guard.suspend_seconds);
     }
 }

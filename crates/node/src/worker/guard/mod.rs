@@ -18,7 +18,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::Duration;
 
 use epochwright_cluster::worker::Observation;
 use epochwright_cluster::{ControlRecord, CrashKind, CrashReport};
@@ -30,11 +29,7 @@ pub(super) use watchdog::replace_process;
 use self::crash_marker::CrashMarker;
 use self::monitor::CallMonitor;
 use super::metrics::Metrics;
-
-/// A call that kills its worker does so again just after the recovery. So breadcrumbs are left only
-/// for this many epochs of each view, and a steady worker never touches its disk.
-const WARY_EPOCHS: u32 = 256;
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
+use crate::tuning::TUNING;
 
 #[derive(Clone, Copy, clap::Args)]
 pub(super) struct Limits {
@@ -144,7 +139,7 @@ impl CallGuard {
             Observation::View(view) => {
                 self.slot.view.store(view.number, Relaxed);
                 self.crash_marker.view.store(view.number, Relaxed);
-                self.crash_marker_epochs.store(WARY_EPOCHS, Relaxed);
+                self.crash_marker_epochs.store(TUNING.guard.crash_marker_epochs, Relaxed);
             }
             Observation::Epoch { .. } => {
                 self.crash_marker_epochs
@@ -158,7 +153,7 @@ impl CallGuard {
 async fn report_crash(log: &dyn Log, crash_report: CrashReport) {
     let record = ControlRecord::CrashReport(crash_report.clone()).encode();
     while log.append(Stream::Control, record.clone().into()).await.is_err() {
-        tokio::time::sleep(RETRY_PAUSE).await;
+        tokio::time::sleep(TUNING.guard.report_retry_pause).await;
     }
     let CrashReport { request, crash_kind, is_isolated_retry, .. } = crash_report;
     let request = format_args!("{:016x}", request.0 as u64);

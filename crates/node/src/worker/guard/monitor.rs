@@ -9,8 +9,7 @@ use std::time::{Duration, Instant};
 use epochwright_engine::{Function, Monitor, Running};
 
 use super::{CallGuard, Metrics};
-
-const PANIC_REPORT_GAP: Duration = Duration::from_secs(1);
+use crate::tuning::TUNING;
 
 thread_local! {
     pub(super) static IN_APPLICATION: Cell<bool> = const { Cell::new(false) };
@@ -32,7 +31,10 @@ impl CallMonitor {
         std::panic::set_hook(Box::new(move |panic| {
             if !IN_APPLICATION.get() {
                 usual(panic);
-            } else if LAST_REPORT.get().is_none_or(|last| last.elapsed() > PANIC_REPORT_GAP) {
+            } else if LAST_REPORT
+                .get()
+                .is_none_or(|last| last.elapsed() > TUNING.guard.panic_log_interval)
+            {
                 LAST_REPORT.set(Some(Instant::now()));
                 tracing::warn!(
                     "a function {panic}\n(its call aborts, unless this run was speculative)"

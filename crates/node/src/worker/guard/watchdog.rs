@@ -19,10 +19,7 @@ use epochwright_engine::Running;
 use nix::unistd::{SysconfVar, sysconf};
 
 use super::{CallGuard, crash_handlers, report_crash};
-
-const TICK: Duration = Duration::from_millis(25);
-/// An accusation that is lost is made again by the call's next victim.
-const CRASH_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::tuning::TUNING;
 
 /// The kernel's statistics of the engine thread.
 #[derive(Clone, Copy)]
@@ -52,7 +49,7 @@ pub(super) fn start(guard: Arc<CallGuard>) -> anyhow::Result<()> {
 fn watch(guard: &CallGuard, stat: &File) -> (Running, CrashKind) {
     let (mut last_run, mut slow_run) = (0, None);
     loop {
-        thread::sleep(TICK);
+        thread::sleep(TUNING.guard.watchdog_tick);
         let has_crashed = crash_handlers::has_crashed();
         let present = guard.slot.read();
         crate::heap::pause_reserve(present.is_some_and(|(run, _)| run == last_run));
@@ -72,7 +69,7 @@ fn watch(guard: &CallGuard, stat: &File) -> (Running, CrashKind) {
             slept: Duration::ZERO,
             is_reported: false,
         });
-        *slept += TICK * u32::from(usage.is_asleep);
+        *slept += TUNING.guard.watchdog_tick * u32::from(usage.is_asleep);
         let grown_mib = usage.resident_bytes.saturating_sub(opening.resident_bytes) >> 20;
         let crash_kind = if usage.cpu - opening.cpu + *slept > *guard.limits.call_time {
             CrashKind::Hung
@@ -105,7 +102,7 @@ fn report_and_restart(guard: Arc<CallGuard>, running: Running, crash_kind: Crash
         reporter.runtime.block_on(report_crash(&*reporter.log, crash_report));
         done.send(())
     });
-    let _ = accused.recv_timeout(CRASH_REPORT_TIMEOUT);
+    let _ = accused.recv_timeout(TUNING.guard.report_timeout);
     guard.crash_marker.leave();
     replace_process()
 }

@@ -26,10 +26,7 @@ use self::shared_reads::Peers;
 pub(super) use self::shared_reads::SpanCache;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
-
-/// A load is made in parts, so that an outage does not undo all of it.
-const PARTITIONS_IN_A_PART: usize = 64;
-const PARTS_AT_ONCE: usize = 2;
+use crate::tuning::TUNING;
 
 pub(super) struct Storage {
     store: Arc<dyn ObjectStore>,
@@ -67,7 +64,7 @@ impl Storage {
     ) -> Self {
         let mut sizes = epochwright_snapshot::Tuning::default();
         let slices = settings.load_bytes / sizes.slice_bytes as usize;
-        sizes.parallel_groups = (slices / PARTS_AT_ONCE).max(1);
+        sizes.parallel_groups = (slices / TUNING.store.parallel_load_parts).max(1);
         let snapshots = Snapshots::new(Arc::clone(&store), Arc::new(TokioSpawner), sizes);
         let snapshots = VerifiedSnapshots { snapshots, checked: Arc::default() };
         let retry = Retry(settings.retry_pause);
@@ -184,30 +181,36 @@ impl Storage {
         let peers = Arc::new(Peers::new(self.links.clone(), Arc::clone(&self.members)));
         self.loads.retain(|load| !load.is_finished());
         self.loads.push(self.inbox.spawn(|inbox| async move {
-            let parts = Vec::from_iter(partitions.chunks(PARTITIONS_IN_A_PART).map(<[_]>::to_vec));
+            let parts = Vec::from_iter(
+                partitions.chunks(TUNING.store.load_part_partitions).map(<[_]>::to_vec),
+            );
             let (snapshots, from, checkpoint) = (&snapshots, &checkpoint, checkpoint.epoch);
             let sharing =
                 async { snapshots.get(&from.view).await?.sharing(from, &partitions, peers).await };
             let sharing = &sharing.await.ok();
-            let loading = stream::iter(parts).for_each_concurrent(PARTS_AT_ONCE, |part| {
-                let (inbox, progress) = (&inbox, LoadProgress::new(&counter));
-                async move {
-                    let load = async |snapshots: Snapshots| {
-                        progress.attempt(&snapshots).load_without_values(from, &part).await
-                    };
-                    let direct = || async { load(snapshots.get(&from.view).await?.clone()).await };
-                    // Only a direct read from the store can show that a snapshot is corrupt.
-                    let loaded = match OptionFuture::from(sharing.clone().map(&load)).await {
-                        Some(Ok(partitions)) => Ok(partitions),
-                        _ => retry.until_available(direct).await,
-                    };
-                    let event = match loaded {
-                        Ok(partitions) => Event::Loaded { checkpoint, partitions },
-                        Err(damage) => Event::LoadFailed { checkpoint, detail: damage.to_string() },
-                    };
-                    inbox.tell(event).await;
-                }
-            });
+            let loading =
+                stream::iter(parts).for_each_concurrent(TUNING.store.parallel_load_parts, |part| {
+                    let (inbox, progress) = (&inbox, LoadProgress::new(&counter));
+                    async move {
+                        let load = async |snapshots: Snapshots| {
+                            progress.attempt(&snapshots).load_without_values(from, &part).await
+                        };
+                        let direct =
+                            || async { load(snapshots.get(&from.view).await?.clone()).await };
+                        // Only a direct read from the store can show that a snapshot is corrupt.
+                        let loaded = match OptionFuture::from(sharing.clone().map(&load)).await {
+                            Some(Ok(partitions)) => Ok(partitions),
+                            _ => retry.until_available(direct).await,
+                        };
+                        let event = match loaded {
+                            Ok(partitions) => Event::Loaded { checkpoint, partitions },
+                            Err(damage) => {
+                                Event::LoadFailed { checkpoint, detail: damage.to_string() }
+                            }
+                        };
+                        inbox.tell(event).await;
+                    }
+                });
             loading.await;
         }));
     }

@@ -13,8 +13,7 @@ use epochwright_snapshot::{Error, Listed, ObjectStore, Part};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-/// The first rate is added again in this time.
-const QUICKENING: Duration = Duration::from_secs(15);
+use crate::tuning::TUNING;
 
 pub(super) struct PacedStore {
     store: Arc<dyn ObjectStore>,
@@ -32,7 +31,8 @@ impl PacedStore {
     fn take_turn(&self, bytes: u64) -> Instant {
         let mut next_turn = self.next_turn.lock();
         let turn = Instant::now().max(*next_turn);
-        let rate = self.first_rate * (1.0 + (turn - self.began).div_duration_f64(QUICKENING));
+        let rate = self.first_rate
+            * (1.0 + (turn - self.began).div_duration_f64(TUNING.store.preload_ramp));
         *next_turn = turn + Duration::from_secs_f64(bytes as f64 / rate);
         turn
     }

@@ -12,35 +12,7 @@ use epochwright_snapshot::Compaction;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// Workers take turns to store a checkpoint, as if the store took this many bytes a second.
-const TURN_BYTES: f64 = 100e6;
-/// All turns begin within this time, since what is not yet stored may have to be replayed.
-const TURNS: Duration = Duration::from_millis(250);
-/// A late checkpoint's turns take one part in this many, so each one after it is that much smaller.
-const LATE_TURNS_PART: u32 = 3;
-
-/// In each round a worker has one slot to begin a step of a merge. Checkpoints come before the first.
-const ROUND: Duration = Duration::from_millis(500);
-const FIRST_SLOT: Duration = Duration::from_millis(100);
-
-/// A compaction may read this many times as fast as checkpoints are written. One that falls behind
-/// merges more runs at once, and so needs less.
-const COMPACTION_FACTOR: f64 = 1.5;
-const MIN_COMPACTION_BYTES: f64 = 2e6;
-const MIN_COPYING_BYTES: f64 = 6e6;
-/// A sweep is paced to take no longer than this, however far behind it is. Every new view abandons
-/// the running one, so a longer one would never end while machines come and go.
-const MAX_SWEEP_TIME: Duration = Duration::from_secs(3);
-/// After this long without a checkpoint there are no calls to disturb.
-const IDLE: Duration = Duration::from_secs(2);
-const IDLE_COMPACTION_BYTES: f64 = 64e6;
-/// In a larger cluster those two rates are shared out, as the store is.
-const WORKERS_AT_FULL_RATE: f64 = 8.0;
-
-/// A store that takes longer over a checkpoint is busy. Compactions then slow down in proportion,
-/// because all that runs in the meantime would have to be replayed after a failure.
-const PROMPT_CHECKPOINT: Duration = Duration::from_millis(250);
-const MAX_SLOWDOWN: f64 = 2.0;
+use crate::tuning::TUNING;
 
 #[derive(Clone)]
 pub(super) struct Pacer {
@@ -63,7 +35,7 @@ impl Pacer {
             me,
             workers,
             max_compaction_bytes,
-            min_bytes: MIN_COMPACTION_BYTES,
+            min_bytes: TUNING.pacing.min_compaction_rate,
             minor_rate: 0.0,
             recent: Arc::new(Mutex::new((Instant::now(), 0.0))),
             slowdown: Arc::new(Mutex::new(1.0)),
@@ -77,22 +49,26 @@ impl Pacer {
     /// it from causing or prolonging their refusal.
     pub(super) fn before_encoding(&self, bytes: usize, leeway: Duration) -> Duration {
         let covered = self.recent.lock().0.elapsed();
-        let turns = (covered.min(leeway) / LATE_TURNS_PART).saturating_sub(TURNS);
-        let turn = Duration::from_secs_f64(bytes as f64 / TURN_BYTES);
+        let turns = (covered.min(leeway) / TUNING.pacing.late_spread_divisor)
+            .saturating_sub(TUNING.pacing.checkpoint_spread);
+        let turn = Duration::from_secs_f64(bytes as f64 / TUNING.pacing.checkpoint_rate);
         turn.min(turns / u32::from(self.workers)) * u32::from(self.me)
     }
 
     /// How long a checkpoint of this size waits for this worker's turn.
     pub(super) fn before_checkpoint(&self, bytes: usize) -> Duration {
         let (last, rate) = &mut *self.recent.lock();
-        let gap = std::mem::replace(last, Instant::now()).elapsed().max(TURNS);
+        let gap =
+            std::mem::replace(last, Instant::now()).elapsed().max(TUNING.pacing.checkpoint_spread);
         *rate += (bytes as f64 / gap.as_secs_f64() - *rate) / 4.0;
-        let turn = Duration::from_secs_f64(bytes as f64 / TURN_BYTES);
-        turn.min(TURNS / u32::from(self.workers)) * u32::from(self.me)
+        let turn = Duration::from_secs_f64(bytes as f64 / TUNING.pacing.checkpoint_rate);
+        turn.min(TUNING.pacing.checkpoint_spread / u32::from(self.workers)) * u32::from(self.me)
     }
 
     pub(super) fn after_checkpoint(&self, took: Duration) {
-        *self.slowdown.lock() = took.div_duration_f64(PROMPT_CHECKPOINT).clamp(1.0, MAX_SLOWDOWN);
+        *self.slowdown.lock() = took
+            .div_duration_f64(TUNING.pacing.prompt_checkpoint)
+            .clamp(1.0, TUNING.pacing.max_slowdown);
     }
 
     pub(super) fn allows_merging(&self) -> bool {
@@ -100,12 +76,16 @@ impl Pacer {
     }
 
     pub(super) fn for_job(&self, job: &Compaction) -> Self {
-        let min_bytes = if job.mostly_copies() { MIN_COPYING_BYTES } else { self.min_bytes };
+        let min_bytes =
+            if job.mostly_copies() { TUNING.pacing.min_copying_rate } else { self.min_bytes };
         Self { min_bytes, ..self.for_minor(job.minor_bytes()) }
     }
 
     fn for_minor(&self, bytes: u64) -> Self {
-        Self { minor_rate: bytes as f64 / MAX_SWEEP_TIME.as_secs_f64(), ..self.clone() }
+        Self {
+            minor_rate: bytes as f64 / TUNING.pacing.max_minor_time.as_secs_f64(),
+            ..self.clone()
+        }
     }
 
     /// When a compaction may begin. The time is random, because all workers' compactions become due
@@ -119,15 +99,20 @@ impl Pacer {
         let rest = self.rest(bytes).mul_f64(rand::random_range(0.5..1.5));
         // A slot adds half a round of delay on average, so rates above one step per round do not
         // use slots.
-        rest.checked_sub(ROUND / 2).map_or(Instant::now() + rest, |rest| self.slot_after(rest))
+        rest.checked_sub(TUNING.pacing.round / 2)
+            .map_or(Instant::now() + rest, |rest| self.slot_after(rest))
     }
 
     fn rest(&self, bytes: u64) -> Duration {
         let (last, written) = *self.recent.lock();
-        let least = if last.elapsed() > IDLE { IDLE_COMPACTION_BYTES } else { self.min_bytes };
-        let least = least * (WORKERS_AT_FULL_RATE / f64::from(self.workers)).min(1.0);
-        let rate =
-            (written * COMPACTION_FACTOR).max(least).max(self.minor_rate) / *self.slowdown.lock();
+        let least = if last.elapsed() > TUNING.pacing.idle_after {
+            TUNING.pacing.idle_compaction_rate
+        } else {
+            self.min_bytes
+        };
+        let least = least * (TUNING.pacing.workers_at_full_rate / f64::from(self.workers)).min(1.0);
+        let rate = (written * TUNING.pacing.compaction_factor).max(least).max(self.minor_rate)
+            / *self.slowdown.lock();
         Duration::from_secs_f64(bytes as f64 / rate.min(self.max_compaction_bytes))
     }
 
@@ -135,12 +120,14 @@ impl Pacer {
     /// the only point in time that all workers share.
     fn slot_after(&self, rest: Duration) -> Instant {
         let place = f64::from(self.me) / f64::from(self.workers);
-        let first = self.recent.lock().0 + FIRST_SLOT + (ROUND - FIRST_SLOT).mul_f64(place);
+        let first = self.recent.lock().0
+            + TUNING.pacing.first_slot
+            + (TUNING.pacing.round - TUNING.pacing.first_slot).mul_f64(place);
         let mut free_from = self.free_from.lock();
         let soonest = (Instant::now() + rest).max(*free_from);
-        let rounds = (soonest - first).div_duration_f64(ROUND).ceil();
-        let slot = first + ROUND.mul_f64(rounds);
-        *free_from = slot + ROUND / 2;
+        let rounds = (soonest - first).div_duration_f64(TUNING.pacing.round).ceil();
+        let slot = first + TUNING.pacing.round.mul_f64(rounds);
+        *free_from = slot + TUNING.pacing.round / 2;
         slot
     }
 }
@@ -160,7 +147,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_minor_compaction_that_is_behind_takes_no_longer_unless_the_operator_limits_it() {
         let rest = |limit| Pacer::new(0, 96, limit).for_minor(6_000_000).rest(6_000_000);
-        assert_eq!([f64::INFINITY, 1e6].map(rest), [MAX_SWEEP_TIME, Duration::from_secs(6)]);
+        assert_eq!(
+            [f64::INFINITY, 1e6].map(rest),
+            [TUNING.pacing.max_minor_time, Duration::from_secs(6)]
+        );
     }
 
     #[tokio::test(start_paused = true)]
@@ -169,7 +159,7 @@ mod tests {
         let lanes = paces.flat_map(|pacer| [(); 2].map(|()| pacer.before_merging(4 << 20)));
         let mut starts = Vec::from_iter(lanes);
         starts.sort();
-        assert!(starts[0] - Instant::now() >= FIRST_SLOT);
+        assert!(starts[0] - Instant::now() >= TUNING.pacing.first_slot);
         assert!(starts.windows(2).all(|pair| pair[1] - pair[0] >= Duration::from_millis(45)));
     }
 }

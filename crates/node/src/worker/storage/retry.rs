@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use epochwright_snapshot::Error;
 use tokio::time::sleep;
 
-const COMPLAINT_GAP: Duration = Duration::from_secs(5);
+use crate::tuning::TUNING;
 
 /// A retry policy: the pause between attempts.
 #[derive(Clone, Copy)]
@@ -21,7 +21,7 @@ impl Retry {
         loop {
             match attempt().await {
                 Err(error) if error.is_transient() => {
-                    if warned_at.is_none_or(|at| at.elapsed() > COMPLAINT_GAP) {
+                    if warned_at.is_none_or(|at| at.elapsed() > TUNING.store.warning_interval) {
                         tracing::warn!(%error, "waiting for the store");
                         warned_at = Some(Instant::now());
                     }

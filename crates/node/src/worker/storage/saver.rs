@@ -1,7 +1,7 @@
 //! Stores one view's snapshots and compacts them. It also looks up cold replies and large values in
 //! them.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use epochwright_cluster::View;
 use epochwright_cluster::worker::{Event, Snapshot};
@@ -14,14 +14,9 @@ use tokio::time::{sleep, sleep_until};
 
 use super::pacer::Pacer;
 use super::retry::Retry;
+use crate::tuning::TUNING;
 use crate::worker::inbox::Inbox;
 use crate::worker::metrics::Metrics;
-
-/// IDs that are sought together share reads.
-const LOOKUPS_IN_A_BATCH: usize = 512;
-const BATCHES_AT_ONCE: usize = 4;
-/// A checkpoint that takes longer is logged.
-const LATE_CHECKPOINT: Duration = Duration::from_secs(1);
 
 pub(super) struct Saver {
     pub(super) view: View,
@@ -37,14 +32,15 @@ impl Saver {
         writer: &Writer,
         mut asked: mpsc::UnboundedReceiver<ReplyLookup>,
     ) -> Result<(), Error> {
-        let batches = stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(LOOKUPS_IN_A_BATCH);
+        let batches =
+            stream::poll_fn(|cx| asked.poll_recv(cx)).ready_chunks(TUNING.store.lookup_batch);
         let seek = async |batch: Vec<ReplyLookup>| {
             let answers =
                 self.retry.until_available(|| writer.look_up_replies(batch.clone())).await?;
             self.inbox.tell(Event::RepliesLookedUp { view: self.view.number, answers }).await;
             Ok(())
         };
-        batches.map(Ok).try_for_each_concurrent(BATCHES_AT_ONCE, &seek).await
+        batches.map(Ok).try_for_each_concurrent(TUNING.store.parallel_lookup_batches, &seek).await
     }
 
     /// Fetches large values. Each request names a value, and whether to fetch its neighbours too.
@@ -84,7 +80,7 @@ impl Saver {
                     let sent = Instant::now();
                     self.retry.until_available(|| staged.store()).await?;
                     self.pacer.after_checkpoint(sent.elapsed());
-                    if began.elapsed() > LATE_CHECKPOINT {
+                    if began.elapsed() > TUNING.store.late_checkpoint {
                         let (bytes, encoding, storing) = (staged.bytes(), sent - began, sent.elapsed());
                         tracing::info!(epoch, bytes, ?encoding, ?storing, "stored a checkpoint late");
                     }

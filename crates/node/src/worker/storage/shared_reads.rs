@@ -6,7 +6,6 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -23,19 +22,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
+use crate::tuning::TUNING;
 use crate::worker::frames;
 use crate::worker::inbox::Task;
-
-/// A worker that has not answered by then is not asked again in that load.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
-/// The other worker may vanish without closing it.
-const CONNECTION_LIFE: Duration = Duration::from_secs(30);
-/// How long a span is kept for the others who will ask for it.
-const SPAN_LIFE: Duration = Duration::from_secs(1);
-const MAX_SPAN_BYTES: u64 = 4 << 20;
-const MAX_CACHED_BYTES: usize = 64 << 20;
-/// For each connection.
-const MAX_OPEN_REQUESTS: usize = 256;
 
 type Request = (SharedRead, oneshot::Sender<Bytes>);
 
@@ -90,7 +79,8 @@ async fn ask(
     reader: &Member,
     requests: mpsc::UnboundedReceiver<Request>,
 ) -> io::Result<()> {
-    let mut link = timeout(ANSWER_TIMEOUT, links.dial(&reader.address)).await??;
+    let mut link =
+        timeout(TUNING.shared_reads.answer_timeout, links.dial(&reader.address)).await??;
     frames::write(&mut link, &Handshake::SharedReads(reader.incarnation).encode()).await?;
     let (outgoing, mut answers) = Framed::new(link, LengthDelimitedCodec::new()).split();
     let (sent, mut waiting) = mpsc::unbounded();
@@ -100,7 +90,7 @@ async fn ask(
     });
     let receiving = async {
         while let Some(answer) = waiting.next().await {
-            let frame = timeout(ANSWER_TIMEOUT, answers.try_next()).await??;
+            let frame = timeout(TUNING.shared_reads.answer_timeout, answers.try_next()).await??;
             let _ = answer.send(frame.ok_or(io::ErrorKind::UnexpectedEof)?.freeze());
         }
         Ok(())
@@ -122,7 +112,7 @@ pub(in crate::worker) struct SpanCache {
 
 impl SpanCache {
     pub(in crate::worker) fn new(store: Arc<dyn ObjectStore>, runtime: Handle) -> Self {
-        let permits = Arc::new(Semaphore::new(MAX_CACHED_BYTES));
+        let permits = Arc::new(Semaphore::new(TUNING.shared_reads.max_cached_bytes));
         Self { store, runtime, spans: Arc::default(), permits }
     }
 
@@ -137,8 +127,8 @@ impl SpanCache {
             };
             Ok(span.map(|span| read.cut(&span)).unwrap_or_default())
         });
-        let mut answers = answers.try_buffered(MAX_OPEN_REQUESTS);
-        timeout(CONNECTION_LIFE, outgoing.send_all(&mut answers)).await?
+        let mut answers = answers.try_buffered(TUNING.shared_reads.max_open_requests);
+        timeout(TUNING.shared_reads.connection_lifetime, outgoing.send_all(&mut answers)).await?
     }
 
     fn span(&self, read: &SharedRead) -> Option<Span> {
@@ -148,8 +138,10 @@ impl SpanCache {
             return Some(span.clone());
         }
         let range = read.span.within(u64::MAX);
-        let bytes =
-            range.end.checked_sub(range.start).filter(|it| (1..=MAX_SPAN_BYTES).contains(it))?;
+        let bytes = range
+            .end
+            .checked_sub(range.start)
+            .filter(|it| (1..=TUNING.shared_reads.max_span_bytes).contains(it))?;
         let permits = Arc::clone(&self.permits).try_acquire_many_owned(bytes as u32).ok()?;
         let (sender, receiver) = oneshot::channel();
         let span = receiver.map(Result::ok).boxed().shared();
@@ -158,7 +150,7 @@ impl SpanCache {
         self.runtime.spawn(async move {
             let read = cache.store.get(&key.0, key.1.clone()).await;
             let _ = sender.send(read.unwrap_or_default());
-            sleep(SPAN_LIFE).await;
+            sleep(TUNING.shared_reads.span_lifetime).await;
             cache.spans.lock().remove(&key);
             drop(permits);
         });
@@ -209,6 +201,6 @@ mod tests {
         for _ in 0..10 {
             assert_eq!(peers.read(0, read("object", 0..2)).await, None);
         }
-        assert!(began.elapsed() <= 2 * ANSWER_TIMEOUT);
+        assert!(began.elapsed() <= 2 * TUNING.shared_reads.answer_timeout);
     }
 }

@@ -1,0 +1,206 @@
+//! The gateway's timeouts, thresholds and sizes, each with its reason.
+//!
+//! The limits on what a client may send are part of the API, and are in `limits.rs`. The thresholds
+//! of overload control are in the cluster crate.
+
+use std::time::Duration;
+
+pub(crate) struct Tuning {
+    pub(crate) http: HttpTuning,
+    pub(crate) backlog: BacklogTuning,
+    pub(crate) append: AppendTuning,
+    pub(crate) replies: RepliesTuning,
+    pub(crate) links: LinksTuning,
+}
+
+/// Clients' connections.
+pub(crate) struct HttpTuning {
+    /// With more threads, each finds fewer calls when it wakes, so each call costs more CPU.
+    pub(crate) max_default_threads: usize,
+    /// Large enough for the clients that reconnect at once when another gateway dies.
+    pub(crate) listen_backlog: u32,
+    /// Bounds the memory of connections. Further clients wait in the listen backlog.
+    pub(crate) max_connections: usize,
+    /// The file descriptors that clients may not use, which are kept for the log and the workers.
+    pub(crate) reserved_files: usize,
+    /// High, so that a few HTTP/2 connections can carry a client's whole load.
+    pub(crate) streams_per_connection: u32,
+    /// A connection on which no request begins for this long is closed, to free its slot.
+    pub(crate) idle_timeout: Duration,
+    /// How long a client may take to send a body. It bounds how long a slow client holds memory.
+    pub(crate) body_timeout: Duration,
+    /// How long a client may take to read a chunk of replies, for the same reason.
+    pub(crate) chunk_timeout: Duration,
+    /// How long a refusal waits for the rest of the refused body, so that the client sees the
+    /// response and not a reset.
+    pub(crate) discard_wait: Duration,
+    /// A body's buffer is at most this many times what the client has really sent, so that a false
+    /// length cannot claim memory.
+    pub(crate) body_reserve_factor: usize,
+    /// The typical number of single calls in one turn of an event loop. It only sizes allocations.
+    pub(crate) usual_calls: usize,
+    /// Reply lines are flushed at this size, so that a large response streams.
+    pub(crate) chunk_bytes: usize,
+    /// `/readyz` needs no probe if a worker replied this recently.
+    pub(crate) ready_after_reply: Duration,
+    /// How long `/readyz` waits for its probe. Load balancers expect a prompt answer.
+    pub(crate) ready_probe_timeout: Duration,
+    /// The console shows a worker that takes longer as not answering.
+    pub(crate) console_timeout: Duration,
+    /// Workers are queried no more often than this, however many consoles are open.
+    pub(crate) console_cache: Duration,
+}
+
+/// Bounds on what is held for clients.
+pub(crate) struct BacklogTuning {
+    /// The most unanswered calls. It is large, so that bursts and pauses cost only time.
+    pub(crate) calls: usize,
+    /// The same while calls wait so long that they are about to time out. More would only time out
+    /// too.
+    pub(crate) calls_near_deadline: usize,
+    /// The part of the backlog that reads may take, so that too many reads cannot get calls
+    /// refused.
+    pub(crate) reads: usize,
+    /// Bounds the memory of unanswered calls.
+    pub(crate) bytes: usize,
+    /// Bounds the memory of request bodies that are still arriving.
+    pub(crate) arriving_bytes: usize,
+    /// Bounds the memory of replies that clients have not read.
+    pub(crate) unread_bytes: usize,
+    /// Once half of `unread_bytes` is in use, a longer result or error is replaced by `retry`.
+    pub(crate) small_result_bytes: usize,
+    /// The queue to the dispatcher. It is long, so that connection threads rarely wait.
+    pub(crate) queued_submissions: usize,
+    /// The queue of workers' frames. It is short, because frames can be large.
+    pub(crate) queued_frames: usize,
+    /// How long calls are refused after a worker reports that it is out of memory. It outlasts
+    /// several of the worker's notices.
+    pub(crate) out_of_memory_for: Duration,
+}
+
+/// Appending calls to the log.
+pub(crate) struct AppendTuning {
+    /// The most calls in a submission. It bounds how long validating one holds up a connection
+    /// thread.
+    pub(crate) submission_calls: usize,
+    /// The size at which a submission is full, for the same reason.
+    pub(crate) submission_bytes: usize,
+    /// The size at which a record is full and leaves at once. Small records let epochs take input
+    /// in small steps.
+    pub(crate) record_bytes: usize,
+    /// The least time between appends while one is in flight, because each costs the log an fsync.
+    pub(crate) min_spacing: Duration,
+    /// The most time between them, which bounds the latency that spacing adds.
+    pub(crate) max_spacing: Duration,
+    /// An append has stalled when it has taken this many times the usual latency. Its calls then go
+    /// to another shard.
+    pub(crate) stall_factor: u32,
+    /// No append counts as stalled sooner, so that ordinary jitter causes no resends.
+    pub(crate) min_stall: Duration,
+    /// How long a shard is avoided after a failure, and the most that an append may take before it
+    /// counts as stalled.
+    pub(crate) unhealthy_for: Duration,
+    /// A shard from which epochs take nothing for this long is considered skipped, and its calls
+    /// are resent.
+    pub(crate) skipped_after: Duration,
+    /// This many epochs may have been under way when a record was appended, so they do not count as
+    /// skipping it.
+    pub(crate) epochs_under_way: u64,
+}
+
+/// Waiting for replies.
+pub(crate) struct RepliesTuning {
+    /// A call that is unanswered for this long gets `retry`. It outlasts an ordinary failover.
+    pub(crate) deadline: Duration,
+    /// How often submissions are checked for timeouts. It is small next to those timeouts.
+    pub(crate) sweep_interval: Duration,
+    /// A sweep that is later than this shows that the process was stopped.
+    pub(crate) late_sweep: Duration,
+    /// Executed calls are resent if their replies take this long, in case the replies were lost.
+    pub(crate) overdue: Duration,
+    /// The same after a view change or a broken link, when lost replies are likely.
+    pub(crate) overdue_after_break: Duration,
+    /// For the latency breakdown, two clocks are assumed to drift apart by at most one part in this
+    /// many.
+    pub(crate) max_clock_drift: u32,
+}
+
+/// Connections to the workers and the log.
+pub(crate) struct LinksTuning {
+    /// Bounds one attempt to connect, so that an unreachable worker is soon relayed.
+    pub(crate) dial_timeout: Duration,
+    /// The pause between attempts. It is short, because replies are waiting.
+    pub(crate) redial_pause: Duration,
+    /// A worker that sends nothing for this long, not even a keepalive, is considered unreachable.
+    pub(crate) silence_timeout: Duration,
+    /// How often a relayed worker is probed for a direct connection.
+    pub(crate) relay_recheck: Duration,
+    /// Batches of reads are small, because a worker runs a whole batch before its next step.
+    pub(crate) read_batch_bytes: usize,
+    /// Large enough to read an epoch's replies in one system call.
+    pub(crate) buffer_bytes: usize,
+    /// The pause before the control log is read again after an error.
+    pub(crate) control_retry_pause: Duration,
+}
+
+pub(crate) const TUNING: Tuning = Tuning {
+    http: HttpTuning {
+        max_default_threads: 6,
+        listen_backlog: 4096,
+        max_connections: 20_000,
+        reserved_files: 512,
+        streams_per_connection: 1024,
+        idle_timeout: Duration::from_secs(60),
+        body_timeout: Duration::from_secs(30),
+        chunk_timeout: Duration::from_secs(30),
+        discard_wait: Duration::from_millis(250),
+        body_reserve_factor: 32,
+        usual_calls: 16,
+        chunk_bytes: 128 << 10,
+        ready_after_reply: Duration::from_millis(250),
+        ready_probe_timeout: Duration::from_secs(1),
+        console_timeout: Duration::from_millis(400),
+        console_cache: Duration::from_millis(200),
+    },
+    backlog: BacklogTuning {
+        calls: 500_000,
+        calls_near_deadline: 1000,
+        reads: 200_000,
+        bytes: 256 << 20,
+        arriving_bytes: 256 << 20,
+        unread_bytes: 512 << 20,
+        small_result_bytes: 1 << 10,
+        queued_submissions: 4096,
+        queued_frames: 64,
+        out_of_memory_for: Duration::from_secs(1),
+    },
+    append: AppendTuning {
+        submission_calls: 1024,
+        submission_bytes: 256 << 10,
+        record_bytes: 64 << 10,
+        min_spacing: Duration::from_millis(2),
+        max_spacing: Duration::from_millis(6),
+        stall_factor: 4,
+        min_stall: Duration::from_millis(50),
+        unhealthy_for: Duration::from_secs(1),
+        skipped_after: Duration::from_millis(300),
+        epochs_under_way: 3,
+    },
+    replies: RepliesTuning {
+        deadline: Duration::from_secs(5),
+        sweep_interval: Duration::from_millis(10),
+        late_sweep: Duration::from_millis(250),
+        overdue: Duration::from_secs(1),
+        overdue_after_break: Duration::from_millis(50),
+        max_clock_drift: 5000,
+    },
+    links: LinksTuning {
+        dial_timeout: Duration::from_secs(1),
+        redial_pause: Duration::from_millis(50),
+        silence_timeout: Duration::from_millis(1250),
+        relay_recheck: Duration::from_secs(2),
+        read_batch_bytes: 16 << 10,
+        buffer_bytes: 256 << 10,
+        control_retry_pause: Duration::from_millis(250),
+    },
+};

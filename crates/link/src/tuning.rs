@@ -1,0 +1,25 @@
+//! The timeouts and sizes of connections, each with its reason.
+
+use std::time::Duration;
+
+pub(crate) struct Tuning {
+    /// Bounds how long an unauthenticated peer can hold a connection.
+    pub(crate) handshake_timeout: Duration,
+    /// The least time between TLS warnings. Nodes redial many times a second, and outsiders as
+    /// often as they like.
+    pub(crate) warning_interval: Duration,
+    /// How long to wait for a port. A large process that was killed can hold it for seconds.
+    pub(crate) bind_timeout: Duration,
+    /// Short, because the wait adds to a restart's downtime.
+    pub(crate) bind_retry_pause: Duration,
+    /// Without this buffer, rustls would read from the kernel 4 KiB at a time.
+    pub(crate) ciphertext_buffer_bytes: usize,
+}
+
+pub(crate) const TUNING: Tuning = Tuning {
+    handshake_timeout: Duration::from_secs(10),
+    warning_interval: Duration::from_secs(10),
+    bind_timeout: Duration::from_secs(15),
+    bind_retry_pause: Duration::from_millis(10),
+    ciphertext_buffer_bytes: 64 << 10,
+};

@@ -1,0 +1,108 @@
+//! The timeouts and sizes of both logs, each with its reason.
+//!
+//! The settings that are only passed to librdkafka are in `kafka/settings.rs`.
+
+use std::time::Duration;
+
+pub(crate) struct Tuning {
+    /// How long an append, a trim or a query may wait for the log. It outlasts a leader election.
+    pub(crate) timeout: Duration,
+    /// Bounds the memory of one client's unacknowledged appends to one stream.
+    pub(crate) max_pending_bytes: usize,
+    /// A fetcher ends a batch at this size. Larger batches would save little, and use more memory.
+    pub(crate) read_batch_bytes: usize,
+    /// How many batches may wait for a reader. It bounds the memory of a reader that is not polled.
+    pub(crate) read_batches_ahead: usize,
+    /// The pause between attempts to connect to a log that is unavailable.
+    pub(crate) connect_pause: Duration,
+    /// How often that wait is logged. A normal start is quicker, and logs nothing.
+    pub(crate) connect_warning_interval: Duration,
+    pub(crate) embedded: EmbeddedTuning,
+    #[cfg(feature = "kafka")]
+    pub(crate) kafka: KafkaTuning,
+}
+
+/// The embedded log.
+pub(crate) struct EmbeddedTuning {
+    /// An idle reader gets an empty batch this often, so that it can tell an idle stream from a
+    /// broken connection.
+    pub(crate) heartbeat: Duration,
+    /// The pause between a client's attempts to reach the server. It adds to the downtime of a
+    /// restart.
+    pub(crate) reconnect_pause: Duration,
+    /// Charged for each append on top of its bytes, so that the limit on bytes also bounds their
+    /// number.
+    pub(crate) append_overhead_bytes: usize,
+    /// The most appends in one group commit, and the most unacknowledged appends on one connection.
+    /// One connection can therefore fill a group.
+    pub(crate) max_group: usize,
+    /// A trim frees whole segments, and recovery reads each into memory, so they are small.
+    pub(crate) segment_bytes: u64,
+}
+
+/// The Kafka client. journal/log.md has the measurements.
+#[cfg(feature = "kafka")]
+pub(crate) struct KafkaTuning {
+    /// A broker that takes longer over a request is treated as down.
+    pub(crate) request_timeout: Duration,
+    /// The pause before a retry. It is short, because it adds to the time of a failover.
+    pub(crate) retry_pause: Duration,
+    /// An append that has taken this long is late, and so is the next record of a busy stream.
+    /// Either starts a search for a new leader.
+    pub(crate) late: Duration,
+    /// How often a search asks for the leaders. It adds to the time of a failover.
+    pub(crate) search_interval: Duration,
+    /// How long a search lasts if nothing shows that it is over. It covers a leader election.
+    pub(crate) search_duration: Duration,
+    /// Bounds one request of a search, so that a frozen broker delays it little.
+    pub(crate) metadata_timeout: Duration,
+    /// After this many failed requests in a row, the searching client is replaced.
+    pub(crate) max_search_failures: u32,
+    /// The same for a new client, which has to connect first.
+    pub(crate) max_search_failures_at_start: u32,
+    /// How long an idle reader's thread blocks, and so how soon it notices that its reader was
+    /// dropped.
+    pub(crate) idle_poll: Duration,
+    /// After an outage, a consumer can keep waiting for records that already exist. So after this
+    /// long without a record, another client checks where the stream ends.
+    pub(crate) idle_check_after: Duration,
+    /// Bounds that check. It is short, because records that arrive meanwhile have to wait.
+    pub(crate) idle_check_timeout: Duration,
+    /// Bounds how long the first record of a batch waits while more are gathered.
+    pub(crate) max_batch_records: usize,
+    /// How many different short ends a reader tolerates before it reports lost records. It allows
+    /// for more than three replicas, and for one that was about to confirm a record.
+    pub(crate) max_deposed_leaders: usize,
+}
+
+pub(crate) const TUNING: Tuning = Tuning {
+    timeout: Duration::from_secs(5),
+    max_pending_bytes: 64 << 20,
+    read_batch_bytes: 1 << 20,
+    read_batches_ahead: 4,
+    connect_pause: Duration::from_millis(100),
+    connect_warning_interval: Duration::from_secs(5),
+    embedded: EmbeddedTuning {
+        heartbeat: Duration::from_secs(1),
+        reconnect_pause: Duration::from_millis(50),
+        append_overhead_bytes: 256,
+        max_group: 4096,
+        segment_bytes: 32 << 20,
+    },
+    #[cfg(feature = "kafka")]
+    kafka: KafkaTuning {
+        request_timeout: Duration::from_secs(1),
+        retry_pause: Duration::from_millis(20),
+        late: Duration::from_millis(200),
+        search_interval: Duration::from_millis(25),
+        search_duration: Duration::from_secs(3),
+        metadata_timeout: Duration::from_millis(100),
+        max_search_failures: 2,
+        max_search_failures_at_start: 10,
+        idle_poll: Duration::from_millis(500),
+        idle_check_after: Duration::from_secs(2),
+        idle_check_timeout: Duration::from_millis(200),
+        max_batch_records: 1024,
+        max_deposed_leaders: 8,
+    },
+};

@@ -1,0 +1,401 @@
+//! The timeouts, thresholds and sizes of the node processes, each with its reason.
+//!
+//! The values of the protocol itself are in the cluster and engine crates.
+
+use std::time::Duration;
+
+pub(crate) struct Tuning {
+    pub(crate) network: NetworkTuning,
+    pub(crate) heap: HeapTuning,
+    pub(crate) memory: MemoryTuning,
+    pub(crate) guard: GuardTuning,
+    pub(crate) interrupts: InterruptsTuning,
+    pub(crate) store: StoreTuning,
+    pub(crate) shared_reads: SharedReadsTuning,
+    pub(crate) pacing: PacingTuning,
+    pub(crate) upgrade: UpgradeTuning,
+    pub(crate) stats: StatsTuning,
+}
+
+/// A worker's and a coordinator's connections.
+pub(crate) struct NetworkTuning {
+    /// A coordinator's pause after it failed to reach the log or to accept a connection.
+    pub(crate) coordinator_retry_pause: Duration,
+    /// A silent heartbeat connection is closed after this long. A live worker reconnects long
+    /// before.
+    pub(crate) heartbeat_idle_timeout: Duration,
+    /// The wait before redialling a peer that closed its connection. A dying process closes its
+    /// sockets one by one, and its listener may be the last.
+    pub(crate) close_grace: Duration,
+    /// Bounds how long a connection that sends nothing holds a slot.
+    pub(crate) handshake_timeout: Duration,
+    /// Bounds the connections that await their handshake, or carry relayed replies, previews or
+    /// reads.
+    pub(crate) max_open_connections: usize,
+    /// The pause after `accept` fails, so that a lack of file descriptors does not cause a busy
+    /// loop.
+    pub(crate) accept_retry_pause: Duration,
+    /// The pause between attempts to reach a peer. It is short, because the epoch is waiting.
+    pub(crate) redial_pause: Duration,
+    /// Bounds one attempt, because TCP's own retries back off.
+    pub(crate) dial_timeout: Duration,
+    /// A link that delivers nothing for this long is replaced. By itself, TCP would back off for
+    /// minutes after a network cut, or never notice that the other end had given up.
+    pub(crate) link_timeout: Duration,
+    /// TCP keepalives let an idle link reach `link_timeout` too.
+    pub(crate) keepalive_interval: Duration,
+    /// The buffer for links to peers and for relayed replies. Most frames fit, and need one system
+    /// call.
+    pub(crate) buffer_bytes: usize,
+    /// The buffer for a gateway's connections. It holds several batches of reads, or many small
+    /// frames of replies.
+    pub(crate) gateway_buffer_bytes: usize,
+    /// Bounds the queued replies of all gateways together. Beyond it, the gateway that is furthest
+    /// behind loses its replies and its connection.
+    pub(crate) reply_queue_bytes: usize,
+    /// A gateway also loses them if it has not read them, or not connected, within this time.
+    pub(crate) reply_timeout: Duration,
+    /// How often that timeout is checked.
+    pub(crate) reply_sweep_interval: Duration,
+    /// Bounds each operation of a reply relay. The gateway has given up long before.
+    pub(crate) relay_timeout: Duration,
+    /// An idle preview connection is closed, because its gateway may have died. A live one redials.
+    pub(crate) preview_idle_timeout: Duration,
+    /// The messages that may wait for the engine thread. Beyond that, their senders wait.
+    pub(crate) inbox_capacity: usize,
+    /// The worker pauses a shard's reader only after it has seen the records, so this bounds the
+    /// records that it has not seen.
+    pub(crate) inbox_record_bytes: usize,
+    /// An unused early reader is closed after this long. A view that is still planned has been
+    /// announced again by then.
+    pub(crate) early_reader_lifetime: Duration,
+    /// Streams are trimmed one by one over this time. They fill at the same rate, and a disk that
+    /// must discard a segment of each at once stalls every append.
+    pub(crate) trim_spread: Duration,
+}
+
+/// The allocator.
+pub(crate) struct HeapTuning {
+    /// The size of the blocks that find free memory. It is almost a whole mimalloc chunk, so only a
+    /// completely free chunk can hold one.
+    pub(crate) probe_bytes: usize,
+    /// The reserve is at most the process's limit divided by this, so that it cannot cause a
+    /// shortage.
+    pub(crate) reserve_divisor: u64,
+    /// How often the reserve is renewed. A busy worker uses only a part of it in this time.
+    pub(crate) tick: Duration,
+    /// The same near the limit, where freed memory must be returned quickly.
+    pub(crate) tick_near_limit: Duration,
+    /// More than a busy worker needs besides its state, for buffers, compaction and the reserve.
+    /// Memory beyond it is returned.
+    pub(crate) slack_bytes: usize,
+    /// Memory is returned rarely, because it may have to be faulted in again.
+    pub(crate) trim_interval: Duration,
+    /// The same for the C library's heap, whose trim blocks the threads that use it.
+    pub(crate) c_trim_interval: Duration,
+}
+
+/// A worker's memory limit. Percentages are of that limit.
+pub(crate) struct MemoryTuning {
+    /// A load can allocate this many bytes per second. The process is measured again before that
+    /// rate could reach its limit.
+    pub(crate) max_growth: f64,
+    /// The least time between measurements, each of which reads `/proc`.
+    pub(crate) min_period: Duration,
+    /// The most time between measurements, which keeps the metric current.
+    pub(crate) max_period: Duration,
+    /// How often a worker that is out of memory tells the gateways. They remember it for several
+    /// times as long.
+    pub(crate) notice_period: Duration,
+    /// What a busy worker needs without any state: buffers, threads, decoded values and
+    /// fragmentation.
+    pub(crate) base_bytes: usize,
+    /// With a lower limit, work in progress can leave a worker short of memory whatever its state.
+    pub(crate) advised_limit_bytes: u64,
+    /// Above this, the worker drops large values, before it has to refuse calls.
+    pub(crate) high_percent: u64,
+    /// Above this, new calls are refused. The rest of the limit is for work in progress,
+    /// checkpoints and compaction.
+    pub(crate) short_percent: u64,
+    /// Calls are accepted again below this. The gap to `short_percent` prevents flapping.
+    pub(crate) relieved_percent: u64,
+    /// Above this, loads are abandoned, before the kernel kills the process.
+    pub(crate) full_percent: u64,
+    /// The margin for a load that continues for a moment after it is abandoned.
+    pub(crate) overshoot_bytes: u64,
+    /// A worker can need this much with hardly any state, so below it abandoning a load would not
+    /// help.
+    pub(crate) min_full_bytes: u64,
+    /// A worker restarts after an unexplained shortage of this length. That is well within the 30
+    /// seconds in which commits must resume.
+    pub(crate) shortage_timeout: Duration,
+}
+
+/// Containing calls that hang or crash.
+pub(crate) struct GuardTuning {
+    /// Crash markers are written only in this many epochs of each view. A call that kills its
+    /// worker does so again just after the recovery, and a steady worker never touches its disk.
+    pub(crate) crash_marker_epochs: u32,
+    /// The pause between attempts to append a crash report.
+    pub(crate) report_retry_pause: Duration,
+    /// How long a restart waits for its crash report. If the report is lost, the next worker that
+    /// the call crashes makes it again.
+    pub(crate) report_timeout: Duration,
+    /// How often the running call is checked. It bounds how far a call can exceed its memory limit.
+    pub(crate) watchdog_tick: Duration,
+    /// How long a crashed thread waits for the watchdog. The crash may have broken the watchdog
+    /// too, and then the process ends normally.
+    pub(crate) suspend_seconds: u32,
+    /// The signal handlers' own stack, which they need after a stack overflow.
+    pub(crate) handler_stack_bytes: usize,
+    /// Limits the logging of application panics, which can happen in every call.
+    pub(crate) panic_log_interval: Duration,
+}
+
+/// Avoiding CPUs that are overloaded with interrupts.
+pub(crate) struct InterruptsTuning {
+    /// How often the CPUs' interrupt times are read. The kernel counts them in coarse ticks.
+    pub(crate) interval: Duration,
+    /// The fraction of a CPU's ticks that is kept at each reading, so that the engine does not move
+    /// at every burst.
+    pub(crate) decay: f64,
+    /// An overloaded CPU has more than the first number times the median CPU's ticks, plus the
+    /// second.
+    pub(crate) threshold: (f64, f64),
+    /// At most one CPU in this many is avoided. A small machine has none to spare.
+    pub(crate) avoid_one_in: usize,
+}
+
+/// A worker's use of the snapshot store.
+pub(crate) struct StoreTuning {
+    /// These threads only wait for IO, so few are needed.
+    pub(crate) threads: usize,
+    /// The threads for merging and for a folder's files. Each costs megabytes of memory.
+    pub(crate) blocking_threads: usize,
+    /// Short, because an idle thread keeps its allocator's pages from the other threads.
+    pub(crate) idle_thread_lifetime: Duration,
+    /// A load is split into parts of this many partitions, so that an outage does not undo all of
+    /// it.
+    pub(crate) load_part_partitions: usize,
+    /// One part can be read while another is merged. More would only divide the same memory
+    /// further.
+    pub(crate) parallel_load_parts: usize,
+    /// A preload's rate grows by its initial rate in this time, so that state of any size is loaded
+    /// in time.
+    pub(crate) preload_ramp: Duration,
+    /// Limits the warnings while the store is unavailable.
+    pub(crate) warning_interval: Duration,
+    /// Cold replies are looked up in batches of this many, because IDs in a batch share reads.
+    pub(crate) lookup_batch: usize,
+    /// Bounds the load that those lookups put on the store.
+    pub(crate) parallel_lookup_batches: usize,
+    /// A checkpoint that takes longer is logged, because it lengthens the next recovery.
+    pub(crate) late_checkpoint: Duration,
+}
+
+/// Reads of the store that one worker makes for others during a load.
+pub(crate) struct SharedReadsTuning {
+    /// A worker that has not answered within this time is not asked again in that load.
+    pub(crate) answer_timeout: Duration,
+    /// Bounds a connection, because the other worker may vanish without closing it.
+    pub(crate) connection_lifetime: Duration,
+    /// How long a span is cached. The other workers load at the same time, and ask for it soon.
+    pub(crate) span_lifetime: Duration,
+    /// Larger spans are refused. They are limited by bytes, not by requests, so sharing them gains
+    /// nothing.
+    pub(crate) max_span_bytes: u64,
+    /// Bounds the memory of cached spans.
+    pub(crate) max_cached_bytes: usize,
+    /// Bounds the unanswered requests of one connection.
+    pub(crate) max_open_requests: usize,
+}
+
+/// Spreading checkpoints and compaction over time. Rates are in bytes per second.
+pub(crate) struct PacingTuning {
+    /// Workers take turns to store a checkpoint, as if the store accepted this rate.
+    pub(crate) checkpoint_rate: f64,
+    /// All turns begin within this time, because whatever is not yet stored may have to be
+    /// replayed.
+    pub(crate) checkpoint_spread: Duration,
+    /// A late checkpoint is spread over the time that it covers divided by this, so each following
+    /// one is that much smaller.
+    pub(crate) late_spread_divisor: u32,
+    /// In each round, each worker has one slot in which to begin a step of a merge. It matches the
+    /// usual time between checkpoints.
+    pub(crate) round: Duration,
+    /// The start of a round is left free for the checkpoint.
+    pub(crate) first_slot: Duration,
+    /// Compaction may read this many times as fast as checkpoints are written. If it falls behind,
+    /// it merges more runs at once, and so needs less.
+    pub(crate) compaction_factor: f64,
+    /// Compaction may always read this fast, so that it finishes under a light load too.
+    pub(crate) min_compaction_rate: f64,
+    /// The same for jobs that mostly copy large values, which need far less CPU.
+    pub(crate) min_copying_rate: f64,
+    /// A minor compaction is paced to take no longer, however far behind it is. Every new view
+    /// abandons the running one, so a longer one might never finish while machines come and go.
+    pub(crate) max_minor_time: Duration,
+    /// After this long without a checkpoint, there are no calls that compaction could delay.
+    pub(crate) idle_after: Duration,
+    /// The least rate in such an idle cluster.
+    pub(crate) idle_compaction_rate: f64,
+    /// With more workers than this, the minimum rates are divided among them, because they share
+    /// the store.
+    pub(crate) workers_at_full_rate: f64,
+    /// A store that takes longer over a checkpoint is busy. Compaction then slows down in
+    /// proportion, because late checkpoints lengthen a recovery.
+    pub(crate) prompt_checkpoint: Duration,
+    /// Bounds that slowdown, so that compaction still keeps up.
+    pub(crate) max_slowdown: f64,
+}
+
+/// The `upgrade` command, and draining when `up` stops.
+pub(crate) struct UpgradeTuning {
+    /// The wait for a first checkpoint, and for the workers to quiesce. Calls are delayed during
+    /// the latter.
+    pub(crate) timeout: Duration,
+    /// The same when `up` is stopping, which must not hang on an unhealthy cluster.
+    pub(crate) stop_timeout: Duration,
+    /// The wait for the latest calls to reach a checkpoint. An idle cluster already has them there,
+    /// and takes no new checkpoint.
+    pub(crate) checkpoint_wait: Duration,
+    /// The state is checked in parts of this many partitions. Each is read from the newest
+    /// checkpoint, so that clean-up does not overtake the check.
+    pub(crate) part_partitions: usize,
+    /// How often a part is tried, because clean-up can still overtake one attempt.
+    pub(crate) attempts: u32,
+}
+
+/// Statistics for the console and the latency breakdown.
+pub(crate) struct StatsTuning {
+    /// The time over which hot entities are counted. It is short, so that the console follows the
+    /// load.
+    pub(crate) window: Duration,
+    /// Bounds a window's memory. A window that fills up covers a shorter time.
+    pub(crate) window_samples: usize,
+    /// How many hot entities the console shows.
+    pub(crate) hot_entities: usize,
+    /// How many recent recoveries the console shows.
+    pub(crate) recoveries: usize,
+    /// Times are kept for this many epochs, which is more than can be unconfirmed.
+    pub(crate) timed_epochs: usize,
+    /// Bounds the steps that are being timed. Peers are at most one step ahead, but a spare that
+    /// receives frames finishes no step.
+    pub(crate) open_steps: usize,
+}
+
+pub(crate) const TUNING: Tuning = Tuning {
+    network: NetworkTuning {
+        coordinator_retry_pause: Duration::from_millis(200),
+        heartbeat_idle_timeout: Duration::from_secs(30),
+        close_grace: Duration::from_millis(5),
+        handshake_timeout: Duration::from_secs(5),
+        max_open_connections: 1024,
+        accept_retry_pause: Duration::from_millis(100),
+        redial_pause: Duration::from_millis(20),
+        dial_timeout: Duration::from_secs(1),
+        link_timeout: Duration::from_secs(3),
+        keepalive_interval: Duration::from_secs(1),
+        buffer_bytes: 256 << 10,
+        gateway_buffer_bytes: 64 << 10,
+        reply_queue_bytes: 256 << 20,
+        reply_timeout: Duration::from_secs(3),
+        reply_sweep_interval: Duration::from_secs(1),
+        relay_timeout: Duration::from_secs(5),
+        preview_idle_timeout: Duration::from_secs(60),
+        inbox_capacity: 256,
+        inbox_record_bytes: 8 << 20,
+        early_reader_lifetime: Duration::from_secs(2),
+        trim_spread: Duration::from_millis(1800),
+    },
+    heap: HeapTuning {
+        probe_bytes: 31 << 20,
+        reserve_divisor: 32,
+        tick: Duration::from_millis(100),
+        tick_near_limit: Duration::from_millis(10),
+        slack_bytes: 512 << 20,
+        trim_interval: Duration::from_secs(30),
+        c_trim_interval: Duration::from_secs(1),
+    },
+    memory: MemoryTuning {
+        max_growth: 32e9,
+        min_period: Duration::from_millis(4),
+        max_period: Duration::from_millis(50),
+        notice_period: Duration::from_millis(200),
+        base_bytes: 384 << 20,
+        advised_limit_bytes: 512 << 20,
+        high_percent: 75,
+        short_percent: 85,
+        relieved_percent: 80,
+        full_percent: 92,
+        overshoot_bytes: 64 << 20,
+        min_full_bytes: 256 << 20,
+        shortage_timeout: Duration::from_secs(10),
+    },
+    guard: GuardTuning {
+        crash_marker_epochs: 256,
+        report_retry_pause: Duration::from_millis(50),
+        report_timeout: Duration::from_secs(2),
+        watchdog_tick: Duration::from_millis(25),
+        suspend_seconds: 10,
+        handler_stack_bytes: 128 << 10,
+        panic_log_interval: Duration::from_secs(1),
+    },
+    interrupts: InterruptsTuning {
+        interval: Duration::from_secs(1),
+        decay: 0.9,
+        threshold: (4.0, 10.0),
+        avoid_one_in: 16,
+    },
+    store: StoreTuning {
+        threads: 2,
+        blocking_threads: 24,
+        idle_thread_lifetime: Duration::from_millis(100),
+        load_part_partitions: 64,
+        parallel_load_parts: 2,
+        preload_ramp: Duration::from_secs(15),
+        warning_interval: Duration::from_secs(5),
+        lookup_batch: 512,
+        parallel_lookup_batches: 4,
+        late_checkpoint: Duration::from_secs(1),
+    },
+    shared_reads: SharedReadsTuning {
+        answer_timeout: Duration::from_millis(500),
+        connection_lifetime: Duration::from_secs(30),
+        span_lifetime: Duration::from_secs(1),
+        max_span_bytes: 4 << 20,
+        max_cached_bytes: 64 << 20,
+        max_open_requests: 256,
+    },
+    pacing: PacingTuning {
+        checkpoint_rate: 100e6,
+        checkpoint_spread: Duration::from_millis(250),
+        late_spread_divisor: 3,
+        round: Duration::from_millis(500),
+        first_slot: Duration::from_millis(100),
+        compaction_factor: 1.5,
+        min_compaction_rate: 2e6,
+        min_copying_rate: 6e6,
+        max_minor_time: Duration::from_secs(3),
+        idle_after: Duration::from_secs(2),
+        idle_compaction_rate: 64e6,
+        workers_at_full_rate: 8.0,
+        prompt_checkpoint: Duration::from_millis(250),
+        max_slowdown: 2.0,
+    },
+    upgrade: UpgradeTuning {
+        timeout: Duration::from_secs(15),
+        stop_timeout: Duration::from_secs(3),
+        checkpoint_wait: Duration::from_secs(1),
+        part_partitions: 32,
+        attempts: 5,
+    },
+    stats: StatsTuning {
+        window: Duration::from_secs(2),
+        window_samples: 4096,
+        hot_entities: 8,
+        recoveries: 8,
+        timed_epochs: 256,
+        open_steps: 8,
+    },
+};
