@@ -32,11 +32,11 @@ enum Task {
     },
     /// Measure the speed targets
     Figures(figures::Figures),
-    /// Time this checkout and a rival in turns, and print a table
+    /// Time this checkout and a baseline in turns, and print a table
     Compare(compare::Comparison),
     /// Measure what large state costs, in parts of a few minutes
     Large(large::Large),
-    /// Measure the processor time that TLS and tokens add to a call
+    /// Measure the CPU time that TLS and tokens add to a call
     Tls(tls::Tls),
     /// Draw an SVG from the JSON that `bench` prints
     Chart(chart::Chart),

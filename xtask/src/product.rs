@@ -6,7 +6,7 @@ use anyhow::ensure;
 
 use crate::{cargo, run};
 
-/// The test rig, and what only the feature `kafka` may bring.
+/// The test tools, and the dependencies that only the feature `kafka` may bring in.
 const UNWANTED: [&str; 5] =
     ["epochwright-infra", "epochwright-chaos", "larkspur", "rdkafka", "openssl-sys"];
 

@@ -14,7 +14,7 @@ pub(crate) fn install() -> anyhow::Result<PathBuf> {
         run(Command::new("python3").args(["-m", "venv"]).arg(&venv))
             .context("the Python package needs Python 3.11 or later, with its `venv` module")?;
     }
-    // The same profile as the Rust tests, so that most of their build serves again.
+    // Use the same profile as the Rust tests, so that most of their build is reused.
     let profile = "build-args=--profile=dev --locked";
     run_from(&venv, &["pip", "install", "--quiet", ".[dev]", "--config-settings", profile])?;
     Ok(venv)

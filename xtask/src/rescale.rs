@@ -1,4 +1,4 @@
-//! Times changes in the number of workers, in the midst of a checked sale.
+//! Times changes in the number of workers during a checked sale.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
@@ -11,7 +11,7 @@ use serde_json::Value;
 use crate::cargo;
 
 const PROGRAM: &str = "target/release/larkspur";
-/// Before, between and after the changes.
+/// The time of undisturbed load before, between and after the changes.
 const CALM: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]

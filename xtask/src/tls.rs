@@ -12,7 +12,7 @@ use crate::{cargo, run};
 
 const PROGRAM: &str = "target/release/larkspur";
 const ROLES: [Role; 4] = [Role::Gateway, Role::Worker, Role::Log, Role::Coordinator];
-/// Linux reports processor time in hundredths of a second.
+/// Linux reports CPU time in hundredths of a second.
 const MICROSECONDS_PER_TICK: f64 = 1e4;
 
 #[derive(clap::Args)]
@@ -33,7 +33,7 @@ impl Tls {
         cargo("build --release --locked")?;
         let credentials = tempfile::tempdir()?;
         run(Command::new(PROGRAM).args(["credentials", "--dir"]).arg(credentials.path()))?;
-        println!("\nProcessor time in µs per call, counting those of set-up and closing reads:\n");
+        println!("\nCPU time in µs per call, including set-up calls and closing reads:\n");
         println!("| | gateways | workers | log | coordinators | all | p99, ms |");
         println!("|---|--:|--:|--:|--:|--:|--:|");
         for _ in 0..self.rounds {

@@ -61,7 +61,7 @@ impl Scope for Fixture {
     }
 }
 
-/// The quickest of many short rounds, which other load on the machine disturbs least.
+/// The fastest of many short rounds, which is the least disturbed by other load on the machine.
 fn nanoseconds(mut run: impl FnMut()) -> u128 {
     let round = |_| {
         let start = Instant::now();

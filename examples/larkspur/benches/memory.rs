@@ -24,7 +24,7 @@ const MIB: f64 = (1 << 20) as f64;
 struct Worker {
     cluster: Lockstep,
     calls: u64,
-    /// What it has handed over of its first partition.
+    /// The changes of its first partition that it has handed to checkpoints.
     saved: Vec<Changes>,
     resident_at_first: f64,
 }
@@ -72,7 +72,7 @@ impl Worker {
     fn checkpoint(&mut self) -> Duration {
         let Lockstep { engines, epoch, .. } = &mut self.cluster;
         let (changes, taking) = timed(|| engines[0].checkpoint(*epoch));
-        // A copy has no room to spare.
+        // A clone has no spare capacity.
         self.saved.push(changes[0].1.clone());
         taking + timed(|| engines[0].release(epoch.saturating_sub(EPOCHS_PER_CHECKPOINT))).1
     }

@@ -1,8 +1,8 @@
-//! What remembering request IDs costs one worker of eight, in time and in memory.
+//! The time and memory that remembering request IDs costs one worker of eight.
 //!
 //!     cargo bench --bench replies -- [REPLY_MIB] [MILLIONS_OF_OLD_IDS] [MILLIONS_OF_CALLS]
 //!
-//! The calls read a wallet, so that nearly all the work is admission and replies.
+//! The calls only read a wallet, so nearly all the work is deduplication and replies.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -73,7 +73,7 @@ fn main() {
             engine.release(cluster.epoch);
         }
     }
-    // The second half, by when the budget has been reached.
+    // Use the second half, in which the memory budget has been reached.
     let mut times = times.split_off(times.len() / 2);
     times.sort_unstable();
     let (median, last) = (times[times.len() / 2] / CALLS_PER_EPOCH as u32, times.len() - 1);

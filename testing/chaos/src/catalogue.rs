@@ -1,4 +1,4 @@
-//! The faults that have names.
+//! The catalogue of named faults.
 
 use std::time::Duration;
 
@@ -13,15 +13,15 @@ use crate::injection::Injection;
 pub(crate) struct Fault {
     pub name: &'static str,
     pub target: Target,
-    /// How long a trial holds it.
+    /// How long a trial keeps the fault in place.
     pub seconds: u64,
     injections: fn(&VictimPicker) -> Vec<Injection>,
 }
 
-/// What the cluster aims for, which is much more than it promises.
+/// What the cluster aims for, which is much stricter than what it guarantees.
 #[derive(Clone, Copy)]
 pub(crate) enum Target {
-    /// Commits resume, and never again pause, for longer than this many seconds.
+    /// Commits resume within this many seconds, and never pause for longer.
     Resumes(u64),
     /// The victim loses its partitions within this many seconds, and does not get them back.
     Evicted(u64),
@@ -34,7 +34,7 @@ pub(crate) enum Target {
 
 use Target::{Checkpoints, Evicted, PromisesOnly, Resumes, Unnoticed};
 
-/// Into the recovery from a kill, which begins within a tenth of a second.
+/// A delay that falls into the recovery from a kill, which begins within 100 ms.
 const DURING_RECOVERY: Duration = Duration::from_millis(120);
 
 #[rustfmt::skip]
@@ -104,7 +104,8 @@ pub(crate) const CATALOGUE: &[Fault] = &[
 
 /// These take too long to be drawn at random.
 pub(crate) const LONG_FAULTS: &[Fault] = &[
-    // The store returns as a worker and its keeper are lost, so `resumed` is timed from its start.
+    // The store returns just as a worker and its backup are lost, so `resumed` is timed from that
+    // moment.
     fault("store-down-then-two-workers", PromisesOnly, 25, |c| {
         let outage = Duration::from_secs(60);
         let workers = c.all(Worker);
@@ -142,7 +143,8 @@ impl Fault {
         CATALOGUE.iter().chain(LONG_FAULTS).find(|fault| fault.name == name)
     }
 
-    /// Its harms, with the victims that `turn` picks. `None` if the cluster has no such nodes.
+    /// The fault's injections, with the victims that `turn` picks. `None` if the cluster has no
+    /// such nodes.
     pub(crate) fn injections(&self, manifest: &Manifest, turn: usize) -> Option<Vec<Injection>> {
         let injections = (self.injections)(&VictimPicker { manifest, turn });
         let has_victims = |injection: &Injection| match &injection.action {
@@ -171,7 +173,7 @@ impl VictimPicker<'_> {
         self.manifest.processes.iter().map(|node| node.name.clone()).collect()
     }
 
-    /// From the one whose turn it is.
+    /// The nodes of a role, starting with the one whose turn it is.
     fn all(&self, role: Role) -> Vec<String> {
         let mut names: Vec<_> = self.manifest.with_role(role).map(|n| n.name.clone()).collect();
         let first = self.turn.checked_rem(names.len()).unwrap_or(0);
@@ -204,8 +206,8 @@ impl VictimPicker<'_> {
     }
 }
 
-/// One replica misses some writes. Then it is back, the second returns with an old disk, and the
-/// third, which alone has those writes now, is frozen.
+/// Creates a stale majority. One replica misses some writes and then returns. The second returns
+/// with an old disk. The third, which is now the only one with those writes, is frozen.
 fn stale_majority(replicas: Vec<String>) -> Vec<Injection> {
     let (behind, moment) = (Duration::from_secs(8), Duration::from_millis(200));
     let replica = |index| replicas.iter().skip(index).take(1).cloned().collect();

@@ -26,16 +26,16 @@ pub struct ChaosArgs {
     /// How often to run each --fault, with another victim each time
     #[arg(long, default_value_t = 1, requires = "faults")]
     repeat: usize,
-    /// How long to hold each --fault [default: by the fault]
+    /// How long to keep each --fault in place [default: depends on the fault]
     #[arg(long, value_parser = humantime::parse_duration, requires = "faults")]
     hold: Option<Duration>,
-    /// For how long to draw faults at random
+    /// How long to inject random faults
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration, conflicts_with = "faults")]
     duration: Duration,
-    /// Never draw these faults; a seed from before one was added then draws what it did
+    /// Never draw these faults; this lets a seed from before a fault was added repeat its run
     #[arg(long, value_name = "FAULT", value_delimiter = ',', value_parser = fault_parser(), hide_possible_values = true, conflicts_with = "faults")]
     except: Vec<&'static Fault>,
-    /// Decides the faults and the calls [default: random]
+    /// The seed that determines the faults and the calls [default: random]
     #[arg(long)]
     seed: Option<u64>,
     /// Workloads to run side by side; a --fault is timed on the first [default: mixed,sale; with --fault, sale]
@@ -44,7 +44,7 @@ pub struct ChaosArgs {
     /// Calls a second, over all workloads
     #[arg(long, default_value = "4k", value_parser = larkspur_bench::count::<u64>)]
     rate: u64,
-    /// Reads a second beside them
+    /// Additional reads per second
     #[arg(long, default_value = "0", value_parser = larkspur_bench::count::<u64>)]
     read_rate: u64,
     /// Wallets in each workload; fewer make each --fault's set-up shorter [default: by the workload]
@@ -56,7 +56,7 @@ pub struct ChaosArgs {
     /// How many gateways to run
     #[arg(long, default_value_t = 2)]
     gateways: u16,
-    /// Use Kafka and Ceph, and harm their replicas too
+    /// Use Kafka and Ceph, and inject faults into their replicas too
     #[arg(long)]
     replicated: bool,
     /// Another version of Larkspur to run, such as python/examples/larkspur.py [default: this one]
@@ -110,7 +110,7 @@ impl ChaosArgs {
         let own = Program::own()?;
         let mut options = vec!["--no-restart", "--workers", &workers, "--gateways", &gateways];
         if self.replicated {
-            // Now, because the cluster's own network does not reach the package registries.
+            // Install now, because the cluster's own network cannot reach the package registries.
             kafka::install(&self.tools.dir)?;
             ceph::install(&self.tools.dir)?;
             options.extend(["--replicated", "--launcher", &own.path, "--tools", tools]);

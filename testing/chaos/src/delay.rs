@@ -1,4 +1,4 @@
-//! A link that hands every packet back to the router a little later. Not every kernel has netem.
+//! A link that returns every packet to the router after a delay. Not every kernel has netem.
 
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -8,7 +8,7 @@ use anyhow::Context;
 
 pub(crate) const LINK: &str = "delay";
 const DELAY: Duration = Duration::from_millis(100);
-/// Beyond this the kernel drops them, as a full router would.
+/// Beyond this many, the kernel drops packets, as a full router would.
 const PACKETS_IN_FLIGHT: usize = 16_384;
 
 /// Makes the link, and serves it for as long as the process lives.
@@ -26,7 +26,7 @@ pub(crate) fn start(mtu: u16) -> anyhow::Result<()> {
     thread::spawn(move || {
         for (due, packet) in in_flight {
             thread::sleep(due.saturating_duration_since(Instant::now()));
-            // A packet that cannot be written is a packet lost.
+            // A packet that cannot be written counts as lost.
             let _ = exit.send(&packet);
         }
     });

@@ -1,4 +1,4 @@
-//! The things that can be done to nodes, and which of them a cluster should survive.
+//! The faults that can be injected into nodes, and which combinations a cluster should survive.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -10,9 +10,9 @@ use epochwright_local::{Manifest, Role};
 pub(crate) struct Injection {
     pub action: Action,
     pub nodes: Vec<String>,
-    /// From the start of the round.
+    /// When the fault is injected, from the start of the round.
     pub after: Duration,
-    /// If it is healed before the rest of the round is.
+    /// How long the fault lasts, if it is healed before the rest of the round.
     pub lasts: Option<Duration>,
 }
 
@@ -25,7 +25,7 @@ pub(crate) enum Action {
     Cut { peers: Vec<String>, loses: Direction },
 }
 
-/// What a killed node comes back with.
+/// The disk that a killed node comes back with.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Disk {
     Own,
@@ -39,7 +39,7 @@ pub(crate) enum Direction {
     Both,
     Outgoing,
     Incoming,
-    /// Only what is sent to the ports on which it listens, so its own connections work.
+    /// Only traffic to the node's listening ports, so the connections that it opens still work.
     Callers,
 }
 
@@ -58,7 +58,7 @@ impl Injection {
     }
 }
 
-/// What some harms, all in force at once, leave of a cluster.
+/// The state in which a set of simultaneous injections leaves a cluster.
 pub(crate) struct Damage<'a> {
     manifest: &'a Manifest,
     injections: &'a [Injection],
@@ -89,7 +89,7 @@ impl<'a> Damage<'a> {
         [Role::Log, Role::Store, Role::Support].into_iter().any(|role| self.hit(role) > 0)
     }
 
-    /// Whether no node is harmed twice, and no more data is lost than the contract allows.
+    /// Whether no node gets two faults, and no more data is lost than the contract allows.
     pub(crate) fn is_fair(&self) -> bool {
         let losses = |role| self.count(role, Injection::loses_data);
         let mut seen = BTreeSet::new();
@@ -128,7 +128,7 @@ impl fmt::Display for Injection {
             Action::Kill(Disk::Empty) => write!(f, "kill and wipe {nodes}"),
             Action::Kill(Disk::Old) => write!(f, "kill {nodes}, to return with an old disk"),
             Action::Freeze => write!(f, "freeze {nodes}"),
-            Action::Throttle => write!(f, "leave {nodes} a tenth of the processor"),
+            Action::Throttle => write!(f, "leave {nodes} a tenth of a CPU"),
             Action::Delay => write!(f, "delay the packets of {nodes}"),
             Action::Cut { peers, loses } => {
                 let arrow = match loses {

@@ -1,4 +1,4 @@
-//! Faults on real processes under load, and a check of each promise.
+//! Injects faults into real processes under load, and checks each promise.
 //!
 //! ```text
 //! catalogue ─▶ round ─▶ testbed ─▶ processes, disks, network
@@ -7,18 +7,19 @@
 //!             promises ◀── history ◀── load
 //! ```
 //!
-//! A run is a series of *rounds*. Each does some harm, holds it, heals it and waits for the cluster
-//! to be whole. `random_run` draws rounds from a seed, several faults at once; `trial` runs one named
-//! fault alone, and times it. Either way the verdict comes from what the clients sent and got back.
+//! A run is a series of *rounds*. Each round injects some faults, keeps them in place, heals them,
+//! and waits for the cluster to recover. `random_run` draws rounds from a seed, with several faults
+//! at once. `trial` injects one named fault alone, and times it. In both, the verdict comes from
+//! what the clients sent and received.
 //!
 //! Invariants:
-//! - Harm that the cluster should survive is held until commits resume or the promised time is up,
-//!   so healing never does the cluster's work for it.
+//! - A fault that the cluster should survive stays in place until commits resume or the promised
+//!   time is up, so healing never does the cluster's work for it.
 //! - At most one log replica and one store replica are without their data at a time.
 //! - The machine's own network is never touched, and nothing outlives the run.
 //!
-//! Left out: power cuts, which lose unsynced writes. A seed fixes the faults and the calls, but not
-//! the timing; for an exact replay there is the simulator.
+//! Power cuts, which lose unsynced writes, are not covered. A seed fixes the faults and the calls,
+//! but not the timing. For an exact replay, use the simulator.
 
 mod catalogue;
 mod command;

@@ -14,7 +14,7 @@ use crate::testbed::Testbed;
 /// What to send.
 pub(crate) struct Traffic {
     pub workloads: Vec<Workload>,
-    /// Over all the workloads.
+    /// The rate over all workloads.
     pub rate: u64,
     pub read_rate: u64,
     pub fans: Option<u32>,
@@ -39,7 +39,7 @@ struct State {
 }
 
 impl Load {
-    /// Returns once the set-up is over. The load lasts until it is finished, or `at_most`.
+    /// Returns once the set-up is over. The load lasts until `finish` is called, or for `at_most`.
     pub(crate) fn start(
         testbed: &Testbed,
         traffic: &Traffic,

@@ -1,9 +1,9 @@
-//! A network of its own for the cluster, whose links can be cut and delayed.
+//! A private network for the cluster, whose links can be cut and delayed.
 //!
-//! Each node gets a namespace, joined by a veth pair to a router. The router is a nameless namespace
-//! that this process moves into, along with the clients and `up`. It has no way out, so no packet
-//! reaches the machine's network, and its links and rules end with the process. Only the nodes'
-//! namespaces have names, and need deleting.
+//! Each node gets a namespace, joined by a veth pair to a router. The router is an unnamed
+//! namespace that this process moves into, along with the clients and `up`. It has no outside
+//! route, so no packet reaches the machine's network, and its links and rules disappear with the
+//! process. Only the nodes' namespaces have names and need to be deleted.
 
 use std::collections::BTreeSet;
 use std::fmt::Write as _;
@@ -21,11 +21,11 @@ use crate::delay;
 const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 213, 0, 1);
 const SUBNET: &str = "10.213.0.0/16";
 const MTU: u16 = 9000;
-/// Followed by the owner's process ID and the node's name.
+/// A namespace's name is this prefix, the owner's process ID and the node's name.
 const NAMESPACE_PREFIX: &str = "epochwright-";
 /// The routing table that leads into the delay line.
 const DELAY_TABLE: u32 = 100;
-/// Where a new namespace begins to pick the ports of outgoing connections. Nodes listen below it.
+/// The first ephemeral port in a new namespace. Nodes listen below it.
 const FIRST_PICKED_PORT: u16 = 32768;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,7 +57,7 @@ impl Network {
     /// Makes a host for each node, and returns the options that tell `up` of them.
     pub(crate) fn build(&mut self, nodes: Vec<String>) -> anyhow::Result<Vec<String>> {
         self.nodes = nodes;
-        // Delayed packets come back in by another link than their sender's.
+        // Delayed packets come back in through a different link than their sender's.
         for (setting, value) in
             [("ip_forward", "1"), ("conf/all/rp_filter", "0"), ("conf/default/rp_filter", "0")]
         {
@@ -155,7 +155,7 @@ fn ip(script: &str) -> anyhow::Result<()> {
 
 fn feed(program: &str, arguments: &[&str], script: &str) -> anyhow::Result<()> {
     let mut command = Command::new(program);
-    // In a group of its own, so that a second Ctrl-C does not stop the cleaning up.
+    // Run it in its own process group, so that a second Ctrl-C does not interrupt the clean-up.
     command.args(arguments).process_group(0).stdin(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("cannot run {program}"))?;
     writeln!(child.stdin.take().expect("it was piped"), "{script}")?;

@@ -1,4 +1,4 @@
-//! Watching `/v1/status` and the workers' load, as an operator would.
+//! Watches `/v1/status` and the workers' load, as an operator would.
 
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -11,7 +11,8 @@ use serde::Deserialize;
 const EVERY: Duration = Duration::from_millis(50);
 const TIMEOUT: Duration = Duration::from_secs(1);
 const LOAD_EVERY: Duration = Duration::from_secs(1);
-/// Partitions may go by load only once an engine is this busy, and for so long after it was.
+/// Placement by load is allowed only while an engine is this busy, and for `BUSY_LATELY`
+/// afterwards.
 const BUSY: f64 = 0.75;
 const BUSY_LATELY: Duration = Duration::from_secs(40);
 
@@ -54,7 +55,7 @@ struct Seen {
     busy: Option<Instant>,
 }
 
-/// Asks every gateway until dropped, and believes the one that knows most.
+/// Polls every gateway until it is dropped, and uses the most recent status.
 pub(crate) struct Observer(Arc<Mutex<Seen>>);
 
 impl Observer {
@@ -74,8 +75,8 @@ impl Observer {
         Self(seen)
     }
 
-    /// Counts are within one of each other. Only a cluster with a busy engine may place by load
-    /// instead, and even then nobody owns more than a fifth above the mean.
+    /// Whether partition counts are within one of each other. Only a cluster with a busy engine may
+    /// place by load instead, and even then no worker owns more than 20% above the mean.
     pub(crate) fn shares_are_fair(&self) -> bool {
         let Seen { newest, busy, .. } = &*self.0.lock();
         let [fewest, most] = newest.balance();

@@ -27,7 +27,7 @@ pub(crate) struct Evidence {
     rounds: usize,
     /// `Duration::MAX` if commits once never resumed.
     worst_wait: Duration,
-    /// When the round with that wait began, and its harms.
+    /// When the round with that wait began, and its faults.
     worst_round: String,
     log_outages: usize,
     commits_without_log: usize,
@@ -68,7 +68,7 @@ impl Evidence {
         }
     }
 
-    /// `deaths` are the nodes that died though nobody killed them.
+    /// `deaths` are the nodes that died although nothing killed them.
     pub(crate) fn judge(&self, deaths: &[String]) -> Vec<Promise> {
         let Self { replayed, duplicates, delayed, rounds, log_outages, rejoins, .. } = self;
         let wait = match self.worst_wait {
@@ -117,7 +117,7 @@ const SERIALIZABLE: &str = "The history is serializable, and aborts leave no tra
 const AT_MOST_ONCE: &str = "An ID takes effect once, and repeats its first reply";
 const ANSWERED: &str = "A call is delayed or told to retry, then properly answered";
 
-/// From outside, a lost commit and a wrong order look alike: a later reply does not fit.
+/// From outside, a lost commit and a wrong order look the same: a later reply does not match.
 fn broken_by(violation: Violation) -> &'static [&'static str] {
     use Violation::*;
     match violation {

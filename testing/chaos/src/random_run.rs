@@ -1,4 +1,4 @@
-//! Random rounds, several faults at once, under one unbroken load.
+//! Random rounds with several faults at once, under one continuous load.
 
 use std::time::{Duration, Instant};
 
@@ -36,7 +36,7 @@ pub(crate) fn run(
         let (is_hasty, pause) = (rng.random_ratio(1, 3), rng.random_range(0..2_000));
         let mut round = Round::play(testbed, &load, injections, hold)?;
         round.await_replicas(testbed)?;
-        // Without this wait the next harm falls on workers that are still coming back.
+        // Without this wait, the next fault hits workers that are still rejoining.
         if !(is_hasty && round.is_survivable) || start.elapsed() >= duration {
             round.await_workers(testbed)?;
         }
@@ -60,7 +60,7 @@ pub(crate) fn run(
     Ok(json!({ "loads": reports, "rounds": rounds.iter().map(describe).collect::<Vec<_>>() }))
 }
 
-/// One to three faults, of which the later ones fall into the recovery from the earlier.
+/// Draws one to three faults. The later ones hit during the recovery from the earlier ones.
 fn draw(testbed: &Testbed, faults: &[&Fault], rng: &mut SmallRng) -> Vec<Injection> {
     let mut injections: Vec<Injection> = Vec::new();
     let mut after = Duration::ZERO;

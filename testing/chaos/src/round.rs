@@ -1,4 +1,4 @@
-//! Doing some harm, holding it, healing it, and noting when each happened.
+//! One round: inject faults, keep them in place, heal them, and record when each step happened.
 
 use std::fmt;
 use std::time::{Duration, Instant, SystemTime};
@@ -13,9 +13,10 @@ use crate::testbed::{Moment, Testbed, time_of_day};
 
 /// The promise: commits resume within this time.
 pub(crate) const PROMISED: Duration = Duration::from_secs(30);
-/// For every worker to own partitions again. Probation can take half a minute of it.
+/// The time for every worker to own partitions again. Probation can take 30 seconds of it.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(90);
-/// For a cluster that placed by load to see that it is idle, and to make counts equal again.
+/// The time for a cluster that placed by load to notice that it is idle, and to return to equal
+/// partition counts.
 const EVENING_TIMEOUT: Duration = Duration::from_secs(60);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -26,7 +27,7 @@ pub(crate) struct Round {
     pub first_harm: Moment,
     pub last_harm: Moment,
     pub healing: Moment,
-    /// Before the first harm, and before the healing.
+    /// The status before the first fault, and before the healing.
     pub status_before: Status,
     pub status_during: Status,
     pub rejoin: Rejoin,
@@ -41,7 +42,7 @@ pub(crate) enum Rejoin {
 }
 
 impl Round {
-    /// Holds the harms for at least `hold`, heals them, and waits for a commit.
+    /// Keeps the faults in place for at least `hold`, heals them, and waits for a commit.
     pub(crate) fn play(
         testbed: &mut Testbed,
         load: &Load,
@@ -107,7 +108,7 @@ impl Round {
         Ok(())
     }
 
-    /// Once the load has ended, nothing excuses uneven counts.
+    /// Waits for equal partition counts, which are required once the load has ended.
     pub(crate) fn await_even_shares(&mut self, testbed: &Testbed) -> anyhow::Result<()> {
         let workers = testbed.manifest().with_role(Role::Worker).count();
         let is_even = || testbed.observer.status().is_even_among(workers);
@@ -120,7 +121,8 @@ impl Round {
         Ok(())
     }
 
-    /// Until they have caught up, harm to another replica would be more than is promised for.
+    /// Waits for the replicas to catch up. Until then, a fault in another replica would exceed what
+    /// is promised.
     pub(crate) fn await_replicas(&self, testbed: &Testbed) -> anyhow::Result<()> {
         if Damage::of(&self.injections, testbed.manifest()).touches_replicas() {
             let caught_up =
@@ -131,7 +133,8 @@ impl Round {
         Ok(())
     }
 
-    /// The longest that commits took to resume while they should have. `None` is never.
+    /// The longest that commits took to resume while they should have. `None` means that they never
+    /// did.
     pub(crate) fn worst_wait(&self, report: &Report) -> Option<Duration> {
         let after_healing = resumed(report, self.healing)?;
         if !self.is_survivable {
@@ -141,7 +144,7 @@ impl Round {
         Some(after_healing.max(resumed(report, self.last_harm)?).max(gap))
     }
 
-    /// Whether a call that was first sent after the last harm committed before the healing.
+    /// Whether a call that was first sent after the last fault committed before the healing.
     pub(crate) fn committed_meanwhile(&self, report: &Report) -> bool {
         let first = report.resumed_after(self.last_harm.after);
         first.is_some_and(|first| self.last_harm.after + first < self.healing.before)
@@ -156,13 +159,14 @@ impl fmt::Display for Round {
     }
 }
 
-/// From a moment to the first commit of a call first sent after it. Doubt counts against us.
+/// The time from a moment to the first commit of a call first sent after it. Any uncertainty makes
+/// the result longer.
 pub(crate) fn resumed(report: &Report, moment: Moment) -> Option<Duration> {
     let doubt = moment.after.duration_since(moment.before).unwrap_or_default();
     Some(doubt + report.resumed_after(moment.after)?)
 }
 
-/// Commits are seen only some time after they arrive, so those of the first moments do not count.
+/// Commits are seen some time after they arrive, so those in the first moments do not count.
 fn await_commits(testbed: &Testbed, load: &Load, timeout: Duration) -> anyhow::Result<()> {
     let fresh = Instant::now() + Duration::from_millis(300);
     testbed.wait_until(timeout, || load.has_committed_since(fresh)).map(drop)

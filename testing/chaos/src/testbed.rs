@@ -1,4 +1,4 @@
-//! A running cluster, and the means to harm and heal it.
+//! A running cluster, with the means to inject and heal faults.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -18,10 +18,10 @@ use crate::throttle::Throttle;
 
 const TICK: Duration = Duration::from_millis(20);
 
-/// The fields are dropped in this order, so processes go before their network.
+/// The fields are dropped in this order, so processes end before their network does.
 pub(crate) struct Testbed {
     pub observer: Observer,
-    /// The nodes that were found dead, though nobody had killed them.
+    /// The nodes that were found dead although nothing had killed them.
     pub deaths: Vec<String>,
     throttles: BTreeMap<String, Throttle>,
     cuts: Vec<Injection>,
@@ -31,7 +31,7 @@ pub(crate) struct Testbed {
     started: Instant,
 }
 
-/// A harm takes hold somewhere between these two times.
+/// A fault takes effect at some point between these two times.
 #[derive(Clone, Copy)]
 pub(crate) struct Moment {
     pub before: SystemTime,
@@ -69,7 +69,7 @@ impl Testbed {
         eprintln!("{now} {:>7.1} s  {news}", self.started.elapsed().as_secs_f64());
     }
 
-    /// Says whether `condition` came to hold in time. Ctrl-C is an error.
+    /// Returns whether `condition` came to hold in time. Ctrl-C is an error.
     pub(crate) fn wait_until(
         &self,
         timeout: Duration,
@@ -143,7 +143,7 @@ impl Testbed {
         Ok(())
     }
 
-    /// Notes and restarts the nodes that are dead. None should be, once all is healed.
+    /// Records and restarts dead nodes. There should be none once all faults are healed.
     pub(crate) fn revive_the_dead(&mut self) -> anyhow::Result<()> {
         let names: Vec<_> = self.manifest().processes.iter().map(|n| n.name.clone()).collect();
         self.pids(&names).map(drop)
@@ -162,7 +162,7 @@ impl Testbed {
     }
 
     fn revive(&mut self, node: &str, disk: Disk) -> anyhow::Result<()> {
-        // It may have been running a tool of its own.
+        // Kill any tool that the node was running.
         self.cluster.kill(node)?;
         if disk != Disk::Own {
             self.cluster.wipe(node)?;
@@ -206,12 +206,12 @@ impl Testbed {
     }
 }
 
-/// As the nodes' logs have it.
+/// Formats a time as the nodes' logs do.
 pub(crate) fn time_of_day(time: SystemTime) -> String {
     humantime::format_rfc3339_millis(time).to_string()[11..23].to_owned()
 }
 
-/// With `cp`, which keeps the holes in Ceph's enormous sparse files.
+/// Uses `cp`, which keeps the holes in Ceph's very large sparse files.
 fn copy(from: &Path, to: &Path) -> anyhow::Result<()> {
     let status =
         Command::new("cp").args(["-a", "--sparse=always", "-T"]).args([from, to]).status()?;

@@ -1,4 +1,4 @@
-//! Leaving a process a tenth of its processor time, without root or control groups.
+//! Limits a process to a tenth of its CPU time, without root or control groups.
 
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};

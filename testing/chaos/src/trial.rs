@@ -1,4 +1,4 @@
-//! One named fault alone, timed: the failover benchmark.
+//! Injects one named fault alone and times it. This is the failover benchmark.
 
 use std::fmt;
 use std::time::{Duration, SystemTime};
@@ -15,16 +15,16 @@ use crate::promises::Evidence;
 use crate::round::{PROMISED, Rejoin, Round, resumed};
 use crate::testbed::Testbed;
 
-/// Of load before the fault, to compare with, and after the workers are back.
+/// The time of undisturbed load before the fault, as a baseline, and after the workers are back.
 const CALM: Duration = Duration::from_secs(4);
 const TIMELINE: Duration = Duration::from_millis(100);
 /// A shorter gap between commits is not a pause.
 const PAUSE_MS: u64 = 500;
 
-/// Times are in milliseconds, and `None` is never.
+/// The results of one trial. Times are in milliseconds, and `None` means never.
 #[derive(Serialize)]
 pub(crate) struct Trial {
-    /// With the timeline, on which the next two fields lie.
+    /// The load's report. It includes the timeline to which the next two fields refer.
     load: Report,
     fault_at_s: f64,
     healed_at_s: f64,
@@ -40,7 +40,7 @@ pub(crate) struct Trial {
     p99_after_healing_ms: f64,
     /// From the fault until its victim owned no partitions.
     evicted_ms: Option<u64>,
-    /// These four are of the time from the fault to the healing.
+    /// These four fields cover the time from the fault to the healing.
     views: u64,
     evicted: Vec<String>,
     epochs_checkpointed: u64,
@@ -50,7 +50,7 @@ pub(crate) struct Trial {
     met_target: Option<bool>,
 }
 
-/// Runs one trial, under a load of its own. Each `turn` has other victims.
+/// Runs one trial under its own load. Each `turn` picks different victims.
 pub(crate) fn run(
     testbed: &mut Testbed,
     traffic: &Traffic,
@@ -105,7 +105,7 @@ impl Trial {
             resumed_ms: resumed(&load, round.last_harm).map(millis),
             longest_gap_ms: millis(load.longest_gap_between(began, healed)),
             longest_gap_after_healing_ms: millis(load.longest_gap_after(flowing)),
-            // Calls that were due just before the fault are caught by it too.
+            // Calls that were due just before the fault are affected by it too.
             p99_before_ms: load.p99_ms_between(began - CALM, began - Duration::from_secs(1)),
             p99_during_ms: load.p99_ms_between(began, healed),
             p99_after_healing_ms: load.p99_ms_between(healed, SystemTime::now()),

@@ -1,4 +1,4 @@
-//! Writes the sound seeds of each target where `cargo fuzz` looks for them.
+//! Writes each target's valid seed inputs where `cargo fuzz` looks for them.
 
 fn main() -> std::io::Result<()> {
     for target in epochwright_fuzz::ALL {

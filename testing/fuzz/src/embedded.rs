@@ -1,7 +1,8 @@
-//! The embedded log: it recovers from a segment file, and then hears a request.
+//! The embedded log: it recovers from a segment file, and then receives a request.
 //!
-//! The input is pieces, each with a byte of length before it. The first is the request, and each
-//! other is one of the file's frames without its checksum and length. What is left is a torn tail.
+//! The input consists of pieces, each with a length byte before it. The first piece is the request.
+//! Each other piece is one of the file's frames, without its checksum and length. The remainder is
+//! a torn tail.
 
 use epochwright_log::embedded::Server;
 use epochwright_log::{LogAddress, Stream, connect};
@@ -43,7 +44,7 @@ pub(crate) fn run(mut input: &[u8]) -> bool {
         let frame = [&(request.len() as u32).to_be_bytes(), request].concat();
         socket.write_all(&frame).await.unwrap();
 
-        // Whatever it claims to have, it must be able to deliver.
+        // The log must be able to deliver every record that it claims to have.
         let log = connect(&server.address()).await.unwrap();
         let mut records = log.read(Stream::Control, 0);
         for offset in log.bounds(Stream::Control).await.unwrap() {

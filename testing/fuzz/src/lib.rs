@@ -1,11 +1,11 @@
 //! Feeds arbitrary bytes to everything that reads from a socket or a disk.
 //!
-//! Each [`Target`] runs under libFuzzer, from the folder `fuzz`, and on random edits of its seeds in
-//! this crate's tests. No input may cause a panic or a hang. Targets put checksums right, since
-//! otherwise no input would get past them.
+//! Each [`Target`] runs under libFuzzer, from the folder `fuzz`, and on random edits of its seeds
+//! in this crate's tests. No input may cause a panic or a hang. Targets correct the checksums,
+//! because otherwise no input would get past them.
 //!
-//! Left out: what well-formed records mean, and the engine's parcels and plans. Only nodes write
-//! those, and a node that lies can do anything.
+//! The meaning of well-formed records is not fuzzed, nor are the engine's message batches and
+//! plans. Only nodes write those, and nodes are trusted.
 
 mod embedded;
 mod http;
@@ -14,7 +14,7 @@ mod snapshot;
 
 pub struct Target {
     pub name: &'static str,
-    /// Says whether the input was taken for sound.
+    /// Returns whether the input was accepted as valid.
     pub run: fn(&[u8]) -> bool,
     /// Inputs to start from.
     pub seeds: fn() -> Vec<Vec<u8>>,

@@ -76,7 +76,8 @@ pub(crate) fn log_seeds() -> Vec<Vec<u8>> {
     starts.flat_map(with_zeros).collect()
 }
 
-/// The right number of zeros is the least value of any type, however the type may change.
+/// The right number of zeros encodes the smallest value of any type, so these seeds survive changes
+/// to the type.
 fn with_zeros(start: Vec<u8>) -> impl Iterator<Item = Vec<u8>> {
     (0..96).map(move |zeros| [&start[..], &vec![0; zeros]].concat())
 }

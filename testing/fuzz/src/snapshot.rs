@@ -1,4 +1,5 @@
-//! Everything that reads a checkpoint. The input is its object, on top of a sound earlier one.
+//! Everything that reads a checkpoint. The input is the checkpoint's object, on top of a valid
+//! earlier checkpoint.
 
 use std::sync::{Arc, LazyLock};
 
@@ -20,7 +21,8 @@ const FOOTER_BYTES: usize = 9;
 /// The names and contents of two checkpoints' objects.
 static SOUND: LazyLock<Vec<(String, Bytes)>> = LazyLock::new(|| block_on(write()).unwrap());
 
-/// A partition without its table of old IDs, which takes any bytes, and milliseconds to make.
+/// A partition without its table of old IDs, which accepts any bytes and takes milliseconds to
+/// build.
 struct Rows(Partition);
 
 impl Sink for Rows {
@@ -90,7 +92,7 @@ pub(crate) fn run(input: &[u8]) -> bool {
     block_on(read).is_ok()
 }
 
-/// Puts the checksum of each block right, for as long as their lengths lead on.
+/// Corrects the checksum of each block, as far as the blocks' lengths are valid.
 fn fix_checksums(name: &str, mut object: Vec<u8>) -> Vec<u8> {
     let (mut start, size) = (0, object.len());
     while let Some((header, rest)) = object[start..].split_first_chunk_mut::<BLOCK_HEADER_BYTES>()

@@ -9,7 +9,7 @@ use proptest::sample::{Index, select};
 use proptest::test_runner::{Config, TestRunner};
 
 thread_local! {
-    /// A runtime hides its tasks' panics.
+    /// Records panics, because a runtime hides those of its tasks.
     static PANICKED: Cell<bool> = const { Cell::new(false) };
 }
 

@@ -1,4 +1,4 @@
-//! Running `up` from another program, and doing harm to its nodes.
+//! Runs `up` from another program, and injects faults into its nodes.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -38,7 +38,8 @@ impl Cluster {
         Self::start_with(program, dir, options, &[])
     }
 
-    /// The same, with these variables added to the environment of `up`, and so of its nodes.
+    /// Like [`start`](Self::start), with these variables added to the environment of `up` and its
+    /// nodes.
     pub fn start_with(
         program: impl Into<Program>,
         dir: &Path,
@@ -103,7 +104,7 @@ impl Cluster {
         &self.dir
     }
 
-    /// The process that a node is now. It is an error if there is none.
+    /// The current process ID of a node. Fails if the node is not running.
     pub fn pid(&self, name: &str) -> anyhow::Result<u32> {
         let pid = processes::node_process(&self.node(name)?.log_file);
         pid.with_context(|| format!("{name} is not running"))
@@ -121,7 +122,7 @@ impl Cluster {
         Ok(command.spawn()?)
     }
 
-    /// What later runs of `up` and `scale` start.
+    /// Sets the program for later runs of `up` and `scale`.
     pub fn set_program(&mut self, program: impl Into<Program>) {
         self.program = program.into();
     }
@@ -141,7 +142,7 @@ impl Cluster {
         processes::kill_all(&self.node(name)?.log_file)
     }
 
-    /// Kills all of a node but its daemon, with SIGKILL.
+    /// Kills all of a node's processes except its daemon, with SIGKILL.
     pub fn kill_sidecar(&self, name: &str) -> anyhow::Result<()> {
         let (daemon, all) = (self.pid(name)?, processes::writers(&self.node(name)?.log_file));
         let others = all.into_iter().filter(|pid| *pid != daemon);
@@ -217,7 +218,7 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         let _ = self.kill_everything();
-        // The folder is about to go too, and with it the only account of what went wrong.
+        // Print the logs now, because the folder is about to be deleted.
         if std::thread::panicking() {
             let logs = self.manifest.processes.iter().map(|process| process.log_file.clone());
             for log in logs.chain([self.dir.join("up.log")]) {

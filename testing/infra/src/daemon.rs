@@ -1,8 +1,8 @@
-//! A program that a launcher has prepared, and the chores that go on beside it.
+//! A daemon that a launcher has prepared, and the tasks that run beside it.
 //!
-//! The launcher becomes the program, so that a node's process ID is the daemon's own. The chores run
-//! in a forked *companion*. When either of the two ends, the kernel kills the other: a node without its
-//! chores would seem well, while its peers waited for them.
+//! The launcher execs the daemon, so that a node's process ID is the daemon's own. The tasks run in
+//! a forked *sidecar* process. When either process ends, the kernel kills the other. Otherwise a
+//! node without its tasks would seem healthy while its peers waited for those tasks.
 
 use std::fs::File;
 use std::io::{self, PipeReader};
@@ -20,7 +20,7 @@ use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::{SigSet, Signal};
 use nix::unistd::{fork, getpid, getppid};
 
-/// Linux's, which the bindings do not name.
+/// A Linux constant that the bindings do not name.
 const F_SETSIG: c_int = 10;
 
 type SidecarTask = Box<dyn FnOnce(&Lifetime) + Send>;
@@ -30,13 +30,13 @@ pub struct Daemon {
     tasks: Vec<SidecarTask>,
 }
 
-/// A daemon that is a child of this process. Dropping it kills it, and ends its chores.
+/// A daemon that is a child of this process. Dropping it kills the daemon and ends its tasks.
 pub struct Spawned {
     child: Child,
     lifetime: Lifetime,
 }
 
-/// How long a chore should go on.
+/// Tells a task whether it should keep running.
 #[derive(Clone, Default)]
 pub(crate) struct Lifetime(Arc<AtomicBool>);
 
@@ -49,8 +49,8 @@ impl Daemon {
         self.tasks.push(Box::new(task));
     }
 
-    /// Becomes the daemon, and leaves the chores to its companion. Returns only if that fails.
-    /// No other thread may be running Rust code.
+    /// Execs the daemon, and leaves the tasks to its sidecar. Returns only if that fails. No other
+    /// thread may be running Rust code.
     #[allow(unsafe_code)]
     pub(crate) fn exec(mut self) -> io::Error {
         let daemon = getpid();
@@ -61,8 +61,9 @@ impl Daemon {
             Ok(ends) => ends,
             Err(error) => return error,
         };
-        // SAFETY: a launcher's threads are scoped, so by now none is left to hold a lock. Those that
-        // a Python application began on import hold none of ours, and the child runs no Python.
+        // SAFETY: A launcher's threads are scoped, so none is left to hold a lock. Threads that a
+        // Python application started on import hold none of our locks, and the child runs no
+        // Python.
         match unsafe { fork() } {
             Err(error) => error.into(),
             Ok(side) if side.is_parent() => {
@@ -78,13 +79,14 @@ impl Daemon {
                         thread::park();
                     }
                 }
-                // SAFETY: always. It skips exit handlers, which an interpreter around us may have set.
+                // SAFETY: `_exit` is always safe. It skips exit handlers, which an embedding
+                // interpreter may have set.
                 unsafe { nix::libc::_exit(0) }
             }
         }
     }
 
-    /// For tests, which run the chores on threads of their own process.
+    /// Starts the daemon as a child, for tests. The tasks run on threads of this process.
     pub fn spawn(mut self, output: &File) -> io::Result<Spawned> {
         let child = self.command.stdout(output.try_clone()?).stderr(output.try_clone()?).spawn()?;
         let lifetime = Lifetime::default();
@@ -100,7 +102,7 @@ fn start(tasks: Vec<SidecarTask>, lifetime: &Lifetime) {
     }
 }
 
-/// Has the kernel kill this process, whatever program it has become, once the pipe has no writer.
+/// Has the kernel kill this process once the pipe has no writer, even after an exec.
 #[allow(unsafe_code)]
 fn die_with_the_writer(reader: PipeReader) -> io::Result<()> {
     let (reader, me) = (reader.into_raw_fd(), getpid().as_raw());
@@ -138,7 +140,7 @@ impl Lifetime {
         let lifetime = Lifetime::default();
         thread::scope(|scope| {
             scope.spawn(|| task(&lifetime));
-            // The scope waits for the chore, also after a panic.
+            // The scope waits for the task, so the task must be stopped after a panic too.
             let outcome = catch_unwind(AssertUnwindSafe(work));
             lifetime.end();
             outcome.unwrap_or_else(|panic| resume_unwind(panic))
@@ -161,7 +163,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_tethered_program_dies_with_whoever_started_it() {
+    fn a_program_dies_with_the_thread_that_started_it() {
         let starter =
             thread::spawn(|| kill_with_parent(Command::new("sleep").arg("30")).spawn().unwrap());
         assert_eq!(starter.join().unwrap().wait().unwrap().signal(), Some(SIGKILL));

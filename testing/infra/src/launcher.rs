@@ -14,7 +14,7 @@ pub enum Launcher {
     /// Run one node of a Ceph store for tests and benchmarks, installing Ceph if needed
     #[command(subcommand)]
     Ceph(ceph::CephNode),
-    /// Answer a question from `up`
+    /// Answer a request from `up`
     #[command(name = SUBCOMMAND, hide = true)]
     Answer { question: String },
 }

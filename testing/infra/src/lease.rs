@@ -8,7 +8,7 @@ use epochwright_local::ports::is_free;
 
 /// A range of ports that no other test or demo on this machine gets while the lease is held.
 ///
-/// That a port is free now is not enough: it is also free while its node is dead.
+/// Checking that a port is free is not enough, because a port is also free while its node is dead.
 pub struct Lease {
     pub first: u16,
     _lock: File,

@@ -1,4 +1,4 @@
-//! A launcher by itself, for `up --replicated --launcher` of any application.
+//! A standalone launcher, for any application's `up --replicated --launcher`.
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -24,7 +24,7 @@ fn main() -> anyhow::Result<()> {
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
         .with_ansi(std::io::stderr().is_terminal())
         .with_writer(std::io::stderr)
-        // Reporting that a line could not be written, as on a full disk, would panic.
+        // Reporting a failed write, for example on a full disk, would panic.
         .log_internal_errors(false)
         .init();
     command.run()

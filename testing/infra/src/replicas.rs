@@ -1,4 +1,4 @@
-//! Asking the Kafka and Ceph of a running cluster whether each replica has everything.
+//! Checks whether each Kafka and Ceph replica of a running cluster has all the data.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -13,7 +13,7 @@ use crate::kafka::all_vote;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// True of the embedded log and store, which have no replicas.
+/// Always true for the embedded log and store, which have no replicas.
 pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
     let option = |role, name: &str| {
         let mut words = manifest.with_role(role).next()?.command.iter();
@@ -27,7 +27,8 @@ pub(crate) fn caught_up(manifest: &Manifest, dir: &Path) -> bool {
     })
 }
 
-/// A broker that has lost its majority goes on listing its dead peers as in sync.
+/// This also checks the voters, because a broker that has lost its majority still lists its dead
+/// peers as in sync.
 pub(crate) fn kafka_caught_up(peers: &str) -> bool {
     peers.split(',').all(|peer| peer.parse().is_ok_and(|peer| all_vote(&peer)))
         && kafka_in_sync(peers)

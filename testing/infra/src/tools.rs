@@ -1,4 +1,4 @@
-//! Installing other people's programs: into a git-ignored folder, or from Debian's packages.
+//! Installs third-party programs, either into a git-ignored folder or from Debian's packages.
 
 use std::env;
 use std::fs::{self, File};
@@ -29,9 +29,9 @@ pub fn default_dir() -> PathBuf {
     }
 }
 
-/// Returns the folder `name` under `tools`, first having `fill` make it if it is missing.
+/// Returns the folder `name` under `tools`, and first has `fill` create it if it is missing.
 ///
-/// Any number of processes may ask at once. The folder appears whole or not at all.
+/// Any number of processes may call this at once. The folder appears atomically.
 pub fn install(
     tools: &Path,
     name: &str,

@@ -114,7 +114,7 @@ fn a_copy_taken_since_the_last_start_is_not_believed() -> anyhow::Result<()> {
     store.await_caught_up()
 }
 
-/// Only osd-0 and osd-2 get some objects. Then osd-2 goes, and osd-0 returns from its backup.
+/// Only osd-0 and osd-2 get some objects. Then osd-2 goes down, and osd-0 returns from its backup.
 fn lose_objects_while_their_last_copy_is_away(
     store: &mut TestStore,
     client: &mut Client,
@@ -131,7 +131,8 @@ fn lose_objects_while_their_last_copy_is_away(
     store.thaw("osd-2")
 }
 
-/// No disk can prove anything, and the old one has more than the one that is merely behind.
+/// No disk can prove that it is current, and the old disk has more than the one that is merely
+/// behind.
 #[test]
 #[ignore = "slow: runs Ceph"]
 fn a_store_is_moved_with_one_disk_old_and_one_behind() -> anyhow::Result<()> {
@@ -152,8 +153,8 @@ fn a_store_is_moved_with_one_disk_old_and_one_behind() -> anyhow::Result<()> {
     client.write_and_check("after the move")
 }
 
-/// The copies bear the times at which they were made, and the good disks' come first. The good OSD is
-/// then frozen as it starts, which leaves the other two to themselves.
+/// The copies carry the times at which they were made, and the good disks are copied first. The
+/// good OSD is then frozen as it starts, which leaves the other two on their own.
 #[test]
 #[ignore = "slow: runs Ceph"]
 fn a_move_drops_the_file_times_and_the_good_replica_is_late() -> anyhow::Result<()> {
@@ -185,7 +186,7 @@ fn a_move_drops_the_file_times_and_the_good_replica_is_late() -> anyhow::Result<
     client.write_and_check("after the move, without the good replica")
 }
 
-/// No disk can prove anything, as after a power cut. One is old, and another was behind.
+/// No disk can prove that it is current, as after a power cut. One is old, and another was behind.
 #[test]
 #[ignore = "slow: runs Ceph"]
 fn five_osds_return_together_and_then_one_returns_empty() -> anyhow::Result<()> {

@@ -1,6 +1,6 @@
-//! Charts of committed calls' latency, from files with one line of `bench`'s JSON for each run,
-//! of restore times, from the lines of the snapshot crate's `restore` example, and of the sizes that
-//! `cargo xtask large whole-sale` records.
+//! Draws charts. Latency comes from files with one line of `bench`'s JSON for each run. Restore
+//! times come from the snapshot crate's `restore` example, and sizes from
+//! `cargo xtask large whole-sale`.
 
 mod stages;
 
@@ -13,7 +13,7 @@ use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
 use plotters::prelude::*;
 use serde_json::Value;
 
-/// Distinct to colour-blind readers too.
+/// Colours that colour-blind readers can tell apart too.
 const COLOURS: [RGBColor; 6] = [
     RGBColor(0, 114, 178),
     RGBColor(213, 94, 0),
@@ -26,7 +26,7 @@ const COLOURS: [RGBColor; 6] = [
 /// A name and its points.
 type Line = (String, Vec<(f64, f64)>);
 
-/// A long timeline is drawn as the worst of each so-manyth of it.
+/// A longer timeline is divided into this many buckets, and the worst value of each is drawn.
 const MAX_POINTS: usize = 1200;
 
 #[derive(Args)]
@@ -51,9 +51,9 @@ pub(crate) enum Axis {
     Load,
     /// The --timeline of the file's last run
     Time,
-    /// Not latency but the time of a restore, with a point for each sample
+    /// The time of a restore instead of latency, with a point for each sample
     Checkpoints,
-    /// Not latency but gigabytes, against time
+    /// Gigabytes instead of latency, against time
     Size,
     /// Where the time went, with two bars for each rate: all calls, and the slowest 1%
     Stages,

@@ -1,5 +1,5 @@
 //! Side-by-side comparisons. The contenders take turns on one machine and one disk, each starting
-//! from nothing, so that drift in the machine's speed falls on all alike.
+//! from nothing, so that drift in the machine's speed affects all equally.
 
 mod larkspur;
 mod postgres;
@@ -14,7 +14,8 @@ use larkspur::Larkspur;
 use larkspur_bench::count;
 use postgres::{Isolation, Postgres};
 
-/// Each with about the highest rates of the baseline, commit 5f1856b, and of this checkout.
+/// Each workload comes with roughly the highest rates of the baseline, commit 5f1856b, and of this
+/// checkout.
 const WORKLOADS: [&str; 7] = [
     "sale@700,300k",
     "all-buy@900,400k",
@@ -36,7 +37,7 @@ pub(crate) struct Comparison {
     /// The length of each timed run
     #[arg(long, global = true, default_value = "10")]
     seconds: u32,
-    /// Run each first rate and report its p99, in a third of the time of a search from there
+    /// Run only each first rate and report its p99, which takes a third of the time of a search
     #[arg(long, global = true)]
     no_search: bool,
     /// The options of `up`
@@ -78,7 +79,7 @@ enum Baseline {
 #[derive(Clone)]
 struct WorkloadRates {
     workload: String,
-    /// The rival's, and ours.
+    /// The baseline's rate, and this checkout's.
     rates: [u64; 2],
 }
 

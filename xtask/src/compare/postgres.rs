@@ -47,7 +47,7 @@ impl Isolation {
 
 pub(super) struct Postgres {
     programs: PathBuf,
-    /// It refuses to run as root.
+    /// The user to run PostgreSQL as, because it refuses to run as root.
     user: Option<User>,
 }
 

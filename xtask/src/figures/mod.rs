@@ -20,10 +20,10 @@ const BYSTANDERS: &str = "transfer --rate 20k";
 const MIXED_NEIGHBOUR: &str = "mixed --rate 5k";
 const VICTIM: &str = "worker-1";
 const P99_LIMIT_MS: f64 = 100.0;
-/// What a search raises or lowers the rate by.
+/// The factor by which a search raises or lowers the rate.
 const RATE_STEP: f64 = 1.2;
 const MAX_RUNGS: usize = 12;
-/// By how much a neighbour outlasts the load beside it.
+/// How much longer a neighbouring load runs than the measured load.
 const CALM_SECONDS: u32 = 10;
 
 #[derive(Args)]
@@ -190,7 +190,7 @@ impl Figures {
         }
     }
 
-    /// Climbs from the first rate while runs hold, or descends until one does.
+    /// Raises the rate while runs pass, or lowers it until one does.
     fn search(&self, target: u64, at: impl Fn(u64) -> anyhow::Result<Run>) -> anyhow::Result<()> {
         let holds = |rate| at(rate).map(|run| run.p99_ms() <= P99_LIMIT_MS && run.retried() == 0);
         let mut rate = self.from.unwrap_or(target);

@@ -45,7 +45,7 @@ pub(super) struct Run {
     usage: Usage,
 }
 
-/// Every metric, summed over the nodes, and each role's processor time and memory.
+/// Every metric, summed over the nodes, and each role's CPU time and memory.
 #[derive(Clone)]
 struct Sample {
     unix_seconds: f64,
@@ -67,7 +67,7 @@ impl Rig {
         self.bench_with(arguments, seconds, None)
     }
 
-    /// Brings about `fault` half way through the load. The usage is then that of the time before.
+    /// Injects `fault` half way through the load. The usage then covers the time before the fault.
     pub(super) fn bench_with(
         &self,
         arguments: &str,

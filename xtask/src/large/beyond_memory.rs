@@ -20,7 +20,7 @@ use super::{Large, PROFILE_BYTES, heading};
 
 const STRETCHES: [&str; 3] = ["alone", "beside `profiles`", "with a kill"];
 const TIMES_MEMORY: u64 = 10;
-/// For the log to delete what the set-up appended, which can stall a disk for a second.
+/// The time for the log to delete what the set-up appended, which can stall a disk for a second.
 const SETTLING: Duration = Duration::from_secs(10);
 
 pub(super) fn measure(large: &Large) -> anyhow::Result<Vec<String>> {
@@ -48,7 +48,7 @@ fn run(
 ) -> anyhow::Result<(Vec<String>, String)> {
     let (cluster, _folder) =
         start_cluster(large, &[("EPOCHWRIGHT_MEMORY_LIMIT", &limit_mib.to_string())])?;
-    // Bound again, so that it stops before its folder goes.
+    // Bind the cluster again, so that it stops before its folder is deleted.
     let cluster = cluster;
     let (seconds, launched) = (large.seconds.unwrap_or(30), Instant::now());
     let wallets = format!("--fans {fans} --all-fans --profile-bytes {profile_bytes}");

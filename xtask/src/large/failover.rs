@@ -9,17 +9,17 @@ use serde_json::Value;
 use super::run::{Finished, Run};
 use super::{Large, PROFILE_BYTES, heading, samples};
 
-/// Each round has some calm, the kill at a random moment, the time away, and the return.
+/// Each round has a calm period, a kill at a random moment, the worker's absence, and its return.
 const ROUND: Duration = Duration::from_secs(45);
 const CALM: Duration = Duration::from_secs(5);
-/// Longer than the cycle of checkpoints and sweeps.
+/// Longer than the cycle of checkpoints and minor compactions.
 const RANDOM_MILLIS: u64 = 5000;
 pub(super) const AWAY: Duration = Duration::from_secs(20);
 pub(super) const P99_TARGET_MS: f64 = 100.0;
 
 pub(super) struct Kill {
     at: SystemTime,
-    /// Until a gateway showed a view without the victim.
+    /// The time until a gateway showed a view without the victim.
     detection: Duration,
 }
 
@@ -61,7 +61,7 @@ pub(super) fn kill(run: &Run, victim: &str) -> anyhow::Result<Kill> {
     let is_member = || samples::get(&url).is_none_or(|it| it.contains(&format!("\"{victim}\"")));
     ensure!(is_member(), "{victim} had no partitions, so the cluster was not at full strength");
     let at = SystemTime::now();
-    // Killing waits until the process is gone, and a large one takes a while to go.
+    // Killing waits until the process is gone, which takes a while for a large one.
     std::thread::scope(|scope| {
         let killing = scope.spawn(|| run.cluster.kill(victim));
         while is_member() && at.elapsed()? < AWAY {

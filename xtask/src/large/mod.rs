@@ -58,7 +58,7 @@ pub(crate) struct Large {
 enum Part {
     /// `sale` with profiles ten times the workers' memory: alone, beside `profiles`, and with a kill
     BeyondMemory,
-    /// `all-buy` with and without profiles: processor time and bytes stored for each purchase
+    /// `all-buy` with and without profiles: CPU time and bytes stored for each purchase
     Cost,
     /// `sale`, while workers are killed at random moments and come back
     Failover,
@@ -106,8 +106,8 @@ impl Large {
 
     fn cost(&self) -> anyhow::Result<Vec<String>> {
         let mut table = heading(
-            "profiles | set-up, s | purchases a second | p99, ms | refused | workers' processor time each, µs | \
-             snapshot bytes each | compacted bytes each | workers' memory, MB",
+            "profiles | set-up, s | purchases a second | p99, ms | refused | workers' CPU time \
+             each, µs | snapshot bytes each | compacted bytes each | workers' memory, MB",
         );
         for bytes in (0..self.rounds).flat_map(|_| [0, PROFILE_BYTES]) {
             let bench = format!("all-buy {} {}", self.wallets(bytes), self.load(250_000, 15));

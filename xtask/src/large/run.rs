@@ -25,7 +25,7 @@ pub(super) struct Run {
     sampler: Sampler,
     set_up: Duration,
     results: PathBuf,
-    /// After the cluster, so that it is dropped later.
+    /// Declared after the cluster, so that it is dropped later.
     _folder: TempDir,
 }
 

@@ -26,7 +26,7 @@ const TICKS_IN_A_SECOND: f64 = 100.0;
 /// One worker's figures by name. It is empty if the worker did not answer.
 pub(super) type Figures = BTreeMap<String, f64>;
 
-/// In order of time, with the figures of each worker.
+/// The samples in order of time, each with the figures of every worker.
 pub(super) struct Samples(Vec<(SystemTime, Vec<Figures>)>);
 
 pub(super) struct Sampler {

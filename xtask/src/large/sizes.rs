@@ -1,4 +1,4 @@
-//! The memory and the storage that a cluster takes, written down as a run goes on.
+//! Records the memory and the storage that a cluster uses during a run.
 
 use std::fs::{self, File};
 use std::io::Write;

@@ -16,10 +16,10 @@ use crate::chart::{Axis, Chart};
 
 const NAME: &str = "sale";
 const WAVE_SECONDS: u64 = 60;
-/// Into each wave. A calm start lets the cluster store the end of the set-up.
+/// The peak's seconds within each wave. A calm start lets the cluster store the end of the set-up.
 const PEAK_SECONDS: std::ops::Range<u64> = 20..30;
 const CALM_PERCENT: u64 = 22;
-/// Into a peak.
+/// When a worker is killed, in milliseconds from the start of a peak.
 const KILL_MILLIS: std::ops::Range<u64> = 3000..6000;
 
 pub(super) fn measure(large: &Large) -> anyhow::Result<Vec<String>> {

@@ -1,8 +1,8 @@
-//! Where the time of a run's calls went, by the cluster's own account.
+//! Breaks a run's latency down into stages, from the cluster's own measurements.
 //!
-//! Gateways and workers keep totals. The breakdown is the difference between a reading at the start
-//! of the load and one at its end, so it includes any other client's calls in that time. A node that
-//! restarted in between, or that does not answer, is left out.
+//! Gateways and workers keep running totals. The breakdown is the difference between a reading at
+//! the start of the load and one at its end, so it includes any other client's calls in that time.
+//! A node that restarted in between, or that does not answer, is left out.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -24,18 +24,18 @@ use crate::target::Target;
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// The share of calls that count as the slowest.
 const SLOWEST: f64 = 0.01;
-/// How many of a step's closers are reported.
+/// How many of a step's stragglers are reported.
 const STRAGGLERS: usize = 3;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Breakdown {
-    /// Those that the gateways timed.
+    /// The number of calls that the gateways timed.
     pub calls: u64,
-    /// In the order that a call passes them.
+    /// The stages, in the order in which a call passes them.
     pub stages: Vec<Stage>,
     /// A call's whole time in its gateway.
     pub total: Stage,
-    /// The mean that this client measured, of committed and aborted calls together.
+    /// The mean latency that this client measured, of committed and aborted calls together.
     pub client_mean_ms: f64,
     /// `None` if no worker answered both times.
     pub epochs: Option<Epochs>,
@@ -47,21 +47,21 @@ pub struct Stage {
     pub mean_ms: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
-    /// The mean among the 1% of calls whose total was longest.
+    /// The mean time in this stage of the 1% of calls with the longest total.
     pub slowest_calls_ms: f64,
-    /// For a step: the workers that held it up most.
+    /// For a step: the workers that delayed it most.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub stragglers: Vec<Straggler>,
 }
 
-/// A worker whose frames came last. Where workers share machines, it stands for its machine.
+/// A worker whose frames arrived last. Where workers share machines, it represents its machine.
 #[derive(Clone, Debug, Serialize)]
 pub struct Straggler {
     pub worker: String,
     pub address: String,
-    /// Of the epochs that had this step.
+    /// The fraction of the epochs with this step in which the worker was last.
     pub share: f64,
-    /// By how much it was last, on average.
+    /// The mean time by which it was last.
     pub margin_ms: f64,
 }
 
@@ -78,7 +78,7 @@ pub struct Epochs {
 /// The cluster's totals at one moment.
 #[derive(Default)]
 pub(crate) struct Reading {
-    /// By process.
+    /// The gateways' counts, by process.
     gateways: BTreeMap<u32, Latency>,
     members: Vec<Member>,
 }
@@ -128,7 +128,8 @@ struct ClosedSteps {
 }
 
 impl Reading {
-    /// It is empty if the cluster is too old to keep these totals, or the token may not read them.
+    /// Takes a reading. It is empty if the cluster's version keeps no totals, or the token may not
+    /// read them.
     pub(crate) fn take(target: &Target) -> Self {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let Ok(runtime) = runtime else { return Self::default() };
@@ -256,7 +257,8 @@ impl<'a> Workers<'a> {
         })
     }
 
-    /// Each is the mean of what the others saw, since no worker sees itself close a step.
+    /// Each straggler's figures are the mean of what the other workers saw, because no worker
+    /// reports itself.
     fn stragglers(&self, step: usize, reading: &Reading) -> Vec<Straggler> {
         let stragglers = reading.members.iter().filter_map(|Member { name, address, .. }| {
             let (mut epochs, mut count, mut seconds) = (0, 0, 0.0);
@@ -285,7 +287,7 @@ impl<'a> Workers<'a> {
     }
 }
 
-/// `None` if any count fell, which shows a restart.
+/// The increase of each count, or `None` if any count fell, which shows a restart.
 fn growth(before: &[u64], after: &[u64]) -> Option<Vec<u64>> {
     before.iter().zip(after).map(|(before, after)| after.checked_sub(*before)).collect()
 }
@@ -305,7 +307,8 @@ fn slowest_shares(counts: &[u64]) -> Vec<f64> {
     counts.iter().map(share).collect()
 }
 
-/// Interpolates within a bucket. The first one, which has the stages that took no time, counts as 0.
+/// Interpolates within a bucket. The first bucket, which has the stages that took no time, counts
+/// as 0.
 fn quantile(bounds: &[u64], counts: &[u64], share: f64) -> f64 {
     let mut rank = counts.iter().sum::<u64>() as f64 * share - counts[0] as f64;
     for (index, &count) in counts.iter().enumerate().skip(1) {
@@ -325,7 +328,7 @@ fn millis(micros: f64) -> f64 {
 
 impl fmt::Display for Breakdown {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        writeln!(f, "stage, ms         mean      p50      p99  slowest 1%  closed by")?;
+        writeln!(f, "stage, ms         mean      p50      p99  slowest 1%  straggler")?;
         let used = self.stages.iter().filter(|stage| stage.mean_ms > 0.0);
         for stage in used.chain([&self.total]) {
             let Stage { name, mean_ms, p50_ms, p99_ms, slowest_calls_ms, stragglers } = stage;
@@ -366,7 +369,8 @@ mod tests {
 
     use super::*;
 
-    /// After `n` rounds, each of 199 calls of 1 + 2 ms and one of 30 + 2 ms, in ten epochs.
+    /// A reading after `n` rounds. Each round has ten epochs, 199 calls of 1 + 2 ms, and one call
+    /// of 30 + 2 ms.
     fn reading(n: u64, gateways: &[u32]) -> Reading {
         let latency = |process| {
             json!({

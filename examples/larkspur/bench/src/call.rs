@@ -31,7 +31,7 @@ pub(crate) enum Call {
     Close { wallet: u32 },
 }
 
-/// A list of entities, evenly spaced. A step of 0 names the same one again and again.
+/// A list of evenly spaced entities. With a step of 0 it repeats one entity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub first: u32,
@@ -55,7 +55,7 @@ pub(crate) enum Ticket {
     Floor { floor: u32, sale: u32 },
 }
 
-/// Stands for a random text, which is made again whenever it is needed.
+/// Represents a random text, which is generated again whenever it is needed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Profile {
     pub seed: u32,

@@ -50,7 +50,7 @@ enum Command {
 
 #[derive(Args)]
 struct RunArgs {
-    /// Search from --rate for the highest rate that holds --p99 with no call refused
+    /// Starting from --rate, search for the highest rate that meets --p99 with no call refused
     #[arg(long)]
     find_rate: bool,
     /// The limit on the p99 of committed calls

@@ -1,4 +1,4 @@
-//! Open-loop load for a Larkspur cluster, and a checker for everything that comes back.
+//! Open-loop load for a Larkspur cluster, and a checker for every reply.
 //!
 //! ```text
 //! workload ─▶ load ─▶ wire ─▶ the public API
@@ -8,8 +8,8 @@
 //!                   └▶ measure ─▶ report
 //! ```
 //!
-//! This crate knows the cluster only by its public API and depends on no other crate of the
-//! project, so it shares no mistake with what it checks.
+//! This crate uses the cluster only through its public API and shares no code with the runtime, so
+//! it cannot share a mistake with what it checks.
 
 mod breakdown;
 mod call;

@@ -18,12 +18,13 @@ pub(crate) struct Measures {
     committed: Class,
     aborted: Class,
     reads: Class,
-    /// Only their latencies and refusals.
+    /// The reads of each second. Only their latencies and refusals are kept.
     read_seconds: Vec<Slice>,
     lag: Histogram<u64>,
     seconds: Slices,
     timeline: Option<Slices>,
-    /// For each millisecond, the first in which a call first sent in it was seen to commit.
+    /// For each millisecond, when the first commit was seen among the calls first sent in that
+    /// millisecond.
     first_commit: Vec<u32>,
 }
 
@@ -83,7 +84,7 @@ impl Measures {
             _ => None,
         };
         self.lag += record.lag;
-        // A part that began a moment late also ends late. That is no interval of its own.
+        // A part that began a moment late also ends late. That must not create an extra interval.
         let due = (sent - record.lag).min(self.heading.load_duration.saturating_sub(1));
         for slices in std::iter::once(&mut self.seconds).chain(&mut self.timeline) {
             let slice = slot(&mut slices.slices, due / slices.length, Slice::new);
@@ -201,7 +202,8 @@ impl Slice {
     }
 }
 
-/// The longest stretch of milliseconds without an arrival that ends after `from`, counted in full.
+/// The longest gap between arrivals, in milliseconds, that ends after `from`. The gap counts in
+/// full.
 pub(crate) fn longest_gap(arrivals: &[u32], from: usize) -> u64 {
     let (mut longest, mut previous) = (0, 0);
     for (time, _) in arrivals.iter().enumerate().filter(|&(_, &count)| count > 0) {

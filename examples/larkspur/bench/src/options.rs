@@ -18,17 +18,17 @@ pub struct Options {
     /// Take the gateways from the cluster.json in this folder
     #[arg(long, conflicts_with = "gateways")]
     pub dir: Option<PathBuf>,
-    /// A file with the bearer token, if the cluster wants one [default: $EPOCHWRIGHT_TOKEN]
+    /// A file with the bearer token, if the cluster requires one [default: $EPOCHWRIGHT_TOKEN]
     #[arg(long, value_name = "FILE")]
     pub token_file: Option<PathBuf>,
     /// The certificate to trust for https [default: that of --dir]
     #[arg(long, env = "EPOCHWRIGHT_CA", value_name = "FILE")]
     pub ca: Option<PathBuf>,
 
-    /// Calls a second, over all parts. Any count may end in k or M
+    /// Calls per second, over all parts. Any count may end in k or M
     #[arg(long, default_value = "10k", value_parser = count::<u64>)]
     pub rate: u64,
-    /// Reads a second beside them, each of an entity that a call is about to use or has just used
+    /// Additional reads per second, each of an entity that a call is about to use or has just used
     #[arg(long, default_value = "0", value_parser = count::<u64>)]
     pub read_rate: u64,
     /// How long the load lasts
@@ -37,7 +37,7 @@ pub struct Options {
     /// Rates that take turns until the duration is over, such as 250k:10s,50k:50s
     #[arg(long, value_delimiter = ',', value_name = "RATE:TIME", conflicts_with = "rate")]
     pub waves: Vec<Wave>,
-    /// Decides every call [default: random]
+    /// The seed that determines every call [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
     /// How the load is sent; set-up always uses batches
@@ -78,10 +78,10 @@ pub struct Options {
     /// Save the history, for `bench check`
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
-    /// After the set-up, hold the load until this time
+    /// After the set-up, wait until this time before starting the load
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<u64>,
-    /// After the set-up, print `Ready.` and hold the load until standard input is closed
+    /// After the set-up, print `Ready.` and start the load when standard input is closed
     #[arg(long, conflicts_with = "start_at")]
     pub start_on_input: bool,
 

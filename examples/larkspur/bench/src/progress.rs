@@ -1,4 +1,4 @@
-//! How a run is going, and a display of it for terminals.
+//! A run's progress, and its display on a terminal.
 
 use std::io::IsTerminal;
 use std::time::{Duration, Instant};
@@ -19,15 +19,15 @@ pub struct Progress {
     /// Requests of this phase that are finished, out of about `total`.
     pub done: u64,
     pub total: u64,
-    /// Since the phase began. The load's may begin with a wait, which is not counted.
+    /// The time since the phase began, not counting a wait before the load.
     pub elapsed: Duration,
     /// Calls of the load, so far.
     pub committed: u64,
     pub aborted: u64,
     pub refused: u64,
-    /// Of the commits since the last `Progress`.
+    /// The p99 latency of the commits since the last `Progress`.
     pub recent_p99: Option<Duration>,
-    /// What last went wrong, if anything has since the last `Progress`.
+    /// The latest error since the last `Progress`, if any.
     pub last_error: Option<String>,
 }
 

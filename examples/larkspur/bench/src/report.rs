@@ -1,4 +1,4 @@
-//! The result of a run. Serialized, it is the line of JSON; displayed, the summary for people.
+//! The result of a run. It serializes to the line of JSON, and displays as the summary for people.
 
 use std::fmt;
 use std::time::{Duration, SystemTime};
@@ -15,10 +15,10 @@ use crate::workload::Workload;
 
 #[derive(Clone, Serialize)]
 pub struct Report {
-    /// First, so that the end of a long line still has the totals.
+    /// This field comes first, so that the end of a long line still shows the totals.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeline: Option<Vec<Interval>>,
-    /// `None` if the cluster did not say, and for saved histories.
+    /// `None` if the cluster did not report one, and for saved histories.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub breakdown: Option<Breakdown>,
     pub workload: Workload,
@@ -26,7 +26,7 @@ pub struct Report {
     pub seed: u64,
     pub started_at_unix_ms: u64,
     pub duration_s: f64,
-    /// Calls offered a second, on average. Duplicates come on top.
+    /// The mean number of calls offered per second, not counting duplicates.
     pub rate: u64,
     pub offered: u64,
     /// Calls that got `retry` at least once.
@@ -35,10 +35,10 @@ pub struct Report {
     pub lost: u64,
     pub committed: Outcomes,
     pub aborted: Outcomes,
-    /// With `--read-rate`. They count in no other figure.
+    /// The reads of `--read-rate`. They count in no other figure.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reads: Option<Outcomes>,
-    /// Those of them that were sent more than once.
+    /// The reads that were sent more than once.
     pub reads_retried: u64,
     pub worst_second_commit_share: f64,
     pub lag: Lag,
@@ -51,7 +51,7 @@ pub struct Report {
 #[derive(Clone, Debug, Serialize)]
 pub struct Outcomes {
     pub count: u64,
-    /// Over the load's duration, or until the last of these replies if that is later.
+    /// The rate over the load's duration, or until the last of these replies if that is later.
     pub per_second: u64,
     pub mean_ms: f64,
     pub p50_ms: f64,
@@ -63,8 +63,8 @@ pub struct Outcomes {
     pub longest_gap_ms: u64,
 }
 
-/// How late calls were first sent. It is part of every latency, and is the generator's own fault
-/// unless the cluster stalled.
+/// How late calls were first sent. The lag is part of every latency, and is the generator's own
+/// fault unless the cluster stalled.
 #[derive(Clone, Debug, Serialize)]
 pub struct Lag {
     pub p99_ms: f64,
@@ -91,9 +91,10 @@ pub struct Interval {
 pub(crate) struct Commits {
     pub start: Micros,
     pub arrivals: Vec<u32>,
-    /// `u32::MAX` where no call first sent in that millisecond committed.
+    /// When the first commit was seen among the calls first sent in each millisecond, or `u32::MAX`
+    /// if none committed.
     pub first_by_send: Vec<u32>,
-    /// By the second in which the calls were due.
+    /// The latencies, by the second in which the calls were due.
     pub latencies: Vec<Histogram<u32>>,
 }
 
@@ -103,14 +104,14 @@ impl Report {
         self.check.as_ref().is_some_and(|verdict| verdict.passed)
     }
 
-    /// Of committed and aborted calls together.
+    /// The mean latency of committed and aborted calls together.
     pub(crate) fn mean_ms(&self) -> f64 {
         let total = |outcomes: &Outcomes| outcomes.mean_ms * outcomes.count as f64;
         let count = self.committed.count + self.aborted.count;
         (total(&self.committed) + total(&self.aborted)) / count.max(1) as f64
     }
 
-    /// From a fault to the first commit of a call first sent after it, if there was one.
+    /// The time from a fault to the first commit of a call first sent after it, if there was one.
     pub fn resumed_after(&self, fault: SystemTime) -> Option<Duration> {
         let fault = self.commits.millisecond(fault);
         let later = self.commits.first_by_send.iter().skip(fault + 1);
@@ -132,7 +133,8 @@ impl Report {
         Duration::from_millis(longest_gap(&arrivals[..end], from))
     }
 
-    /// Of the commits that were due from the second of `from` until before the second of `to`.
+    /// The p99 latency of the commits that were due from the second of `from` until before the
+    /// second of `to`.
     pub fn p99_ms_between(&self, from: SystemTime, to: SystemTime) -> f64 {
         let [from, to] = [from, to].map(|time| self.commits.millisecond(time) / 1000);
         let mut all = histogram::<u32>(2);

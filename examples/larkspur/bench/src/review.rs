@@ -38,7 +38,7 @@ pub fn check_files(
     review(&histories, clock_skew, timeline, &AtomicU64::new(0))
 }
 
-/// Measures the histories, and checks them if they are all of the run.
+/// Measures the histories, and checks them if they cover the whole run.
 pub(crate) fn review(
     histories: &[History],
     clock_skew: Duration,

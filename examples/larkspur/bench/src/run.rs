@@ -27,15 +27,16 @@ use crate::watcher::Watcher;
 use crate::wire::Wire;
 use crate::workload::{Footprint, Script, Workload};
 
-/// A machine has only so many ports. Calls beyond this wait, and their clocks run all the same.
+/// Limited by the machine's ports. Further calls wait, and the wait counts in their latency.
 const MAX_CONNECTIONS: usize = 20_000;
-/// The files that are not for connections.
+/// The file descriptors that are kept for other uses than connections.
 const OWN_FILES: usize = 512;
 
-/// Runs a workload against a cluster, and blocks until it has been checked.
+/// Runs a workload against a cluster, and blocks until the run has been checked.
 ///
-/// `watch` is called ten times a second. If it breaks, the load ends there, and what has been sent
-/// is still awaited and checked. A failed check is not an error: see [`Report::passed`].
+/// `watch` is called ten times a second. If it returns `Break`, the load ends, but the calls
+/// already sent are still awaited and checked. A failed check is not an error: see
+/// [`Report::passed`].
 pub fn run(
     workload: Workload,
     options: &Options,
@@ -93,7 +94,7 @@ pub fn run(
     Ok(Report { breakdown: Breakdown::between(before, after, report.mean_ms()), ..report })
 }
 
-/// Small enough to survive any JSON reader.
+/// A random seed that is small enough for any JSON reader to keep exactly.
 pub(crate) fn fresh_seed() -> u64 {
     rand::random::<u32>().into()
 }
@@ -102,13 +103,14 @@ fn fresh_name() -> String {
     rand::rng().sample_iter(rand::distr::Alphanumeric).take(6).map(char::from).collect()
 }
 
-/// Returns how many there may be.
+/// Raises the limit on open files, and returns how many connections it allows.
 fn allow_many_connections() -> usize {
     let files = Resource::RLIMIT_NOFILE;
     let _ = getrlimit(files).and_then(|(_, most)| setrlimit(files, most, most));
     let files = getrlimit(files).map_or(usize::MAX, |(now, _)| now as usize);
     let connections = MAX_CONNECTIONS.min(files - OWN_FILES.min(files / 2));
-    // The table of files grows by doubling, and each time every `connect` stops for a while.
+    // Grow the file table now. It grows by doubling, and each doubling briefly blocks every
+    // `connect`.
     let _ = fcntl(std::io::stderr(), FcntlArg::F_DUPFD(connections as i32)).and_then(close);
     connections
 }

@@ -1,7 +1,7 @@
-//! Shares out each phase of a run among the parts and their lanes.
+//! Divides each phase of a run among the parts and their send loops.
 //!
-//! Call number n of the load has request ID n. Then come the reads' labels, and then everything else, each
-//! part taking every so-many-th number.
+//! Call number n of the load has request ID n. The reads' labels come next, and then all other IDs.
+//! With N parts, each part takes every Nth number.
 
 use std::sync::Arc;
 use std::thread;
@@ -20,20 +20,22 @@ use crate::schedule::Schedule;
 use crate::watcher::Watcher;
 use crate::workload::{Calls, Script};
 
-/// Enough to keep a fast cluster busy, and not so much that a slow one times out. A large
-/// cluster has long epochs and needs more, so each of the `--threads` asked for gets this many.
+/// How many untimed calls may be open for each of the `--threads`. That keeps a fast cluster busy
+/// without making a slow one time out. A large cluster has long epochs, and needs more threads.
 const OPEN_UNTIMED: usize = 32_000;
-/// But a cluster that is meant to take the load can take this long a stretch of it at once.
+/// The limit is raised to this much of the load, which the cluster is expected to handle at once.
 const OPEN_UNTIMED_FOR: Micros = 400_000;
-/// A higher rate is likely to be a deliberate overload.
+/// Rates above this do not raise the limit further, because they are probably a deliberate
+/// overload.
 const FASTEST_SET_UP: u64 = 400_000;
-/// Beyond this, new calls wait. Their clocks run all the same.
+/// The most open calls of the load. Further calls wait, and the wait counts in their latency.
 const OPEN_LOAD: usize = 4_000_000;
-/// For the lanes' threads to start before the first call is due.
+/// The time for the sending threads to start before the first call is due.
 const HEAD_START: Micros = 20_000;
-/// Single calls over HTTP/1.1 begin with a connection for each call of this long.
+/// With single calls over HTTP/1.1, one connection is opened beforehand for each call that is due
+/// in this time.
 const CONNECTED_FOR: Micros = 100_000;
-/// The time allowed for a lane to open one.
+/// The time allowed for a send loop to open one connection.
 const CONNECTING: Micros = 500;
 
 pub(crate) struct Runner<'a, 'w> {
@@ -50,13 +52,13 @@ pub(crate) struct Runner<'a, 'w> {
 pub(crate) struct Load {
     pub start: Micros,
     pub duration: Micros,
-    /// A sample of those that were bought.
+    /// A sample of the tickets that were bought.
     pub tickets: Vec<Ticket>,
     /// The cluster's totals at the start and at the end.
     pub readings: [Reading; 2],
 }
 
-/// What one thread can send.
+/// The rate that one thread can send.
 fn send_loop_rate(transport: Transport) -> u64 {
     if transport == Transport::Batch { 200_000 } else { 10_000 }
 }
@@ -89,8 +91,8 @@ impl<'a, 'w> Runner<'a, 'w> {
             .map(drop)
     }
 
-    /// Waits until every part has come this far. They count each other in a wallet, which needs
-    /// neither a connection between them nor clocks that agree.
+    /// Waits until every part has come this far. The parts count each other in a wallet, so they
+    /// need neither a connection between them nor synchronized clocks.
     pub(crate) fn meet(&mut self, phase: Phase, wallet: u32) -> anyhow::Result<()> {
         if self.part.count == 1 {
             return Ok(());
@@ -155,7 +157,8 @@ impl<'a, 'w> Runner<'a, 'w> {
             numbers.take_while(|_| !tally.halted()).flat_map(move |id| {
                 let (ask, due) = (RequestKind::Call(script.call(id)), start + schedule.due(id));
                 let duplicate = script.duplicate(id, count as u64).map(|(id, ask)| {
-                    // A batch's response could not tell two different calls with one ID apart.
+                    // Send it alone, because a batch's response cannot distinguish two different
+                    // calls with one ID.
                     let alone = ask != RequestKind::Call(script.call(id));
                     Task { id, until: until(id), ask, purpose: Purpose::Duplicate, due, alone }
                 });
@@ -198,7 +201,7 @@ impl<'a, 'w> Runner<'a, 'w> {
         let total = (schedule.calls() + options.reads()) / count as u64;
         self.watcher.begin(Phase::Load, start);
         let (before, purchases) = thread::scope(|scope| {
-            // On a thread of its own, so that a gateway that does not answer delays no call.
+            // Read on a separate thread, so that a gateway that does not answer delays no call.
             let before = scope.spawn(|| {
                 while clock.now() + HEAD_START < start && !tally.halted() {
                     thread::sleep(Duration::from_micros(HEAD_START / 4));

@@ -55,7 +55,7 @@ impl Schedule {
         self.stretches.iter().map(|stretch| stretch.rate).max().unwrap_or(0)
     }
 
-    /// Counted from the start of the load.
+    /// When a call is due, counted from the start of the load.
     pub(crate) fn due(&self, call: u64) -> Micros {
         let begun = self.stretches.partition_point(|stretch| stretch.first_call <= call);
         let Stretch { first_call, start, rate } = self.stretches[begun - 1];

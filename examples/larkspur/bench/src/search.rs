@@ -1,8 +1,8 @@
-//! Finds the highest rate that holds a p99 with no call refused.
+//! Finds the highest rate that meets a p99 limit with no call refused.
 //!
-//! The rate rises until a trial fails, or falls until one holds, and then the gap is bisected. The
-//! strides start short and lengthen, so a good first guess takes three trials and a bad one a dozen.
-//! Each trial is a whole checked run on fresh keys, so the cluster's state grows as it goes.
+//! The rate rises until a trial fails, or falls until one passes, and then the gap is bisected. The
+//! steps start small and grow, so a good first guess needs three trials and a bad one about twelve.
+//! Each trial is a whole checked run on fresh keys, so the cluster's state grows during the search.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -24,7 +24,7 @@ const LOWEST_RATE: u64 = 10;
 
 #[derive(Serialize)]
 pub struct Search {
-    /// In the order tried.
+    /// The trials, in the order in which they ran.
     pub trials: Vec<Trial>,
     pub workload: Workload,
     pub p99_limit_ms: f64,
@@ -82,7 +82,7 @@ pub fn find_rate(
     Ok(search)
 }
 
-/// Whether a call was refused, or far more than 1% of the trial's calls are overdue already.
+/// Whether a call was refused, or far more than 1% of the trial's calls are already overdue.
 fn is_hopeless(progress: &Progress, rate: u64, duration: Duration, p99_limit: Duration) -> bool {
     let stale_by = p99_limit + Duration::from_millis(200);
     let overdue_until = progress.elapsed.saturating_sub(stale_by).min(duration);

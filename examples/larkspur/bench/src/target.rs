@@ -1,4 +1,4 @@
-//! The cluster under load: where its gateways are, and what they want to see.
+//! The cluster under load: its gateways' addresses and the credentials for them.
 
 use std::path::PathBuf;
 

@@ -1,4 +1,4 @@
-//! Tells the caller how a run is going, while other threads do the work.
+//! Reports a run's progress to the caller, while other threads do the work.
 
 use std::ops::ControlFlow;
 use std::sync::mpsc::{RecvTimeoutError, channel};

@@ -1,4 +1,4 @@
-//! Whole runs against a stand-in for a cluster, honest or with one bug planted.
+//! Whole runs against a fake cluster that is either correct or has one planted bug.
 
 mod stand_in;
 
@@ -167,7 +167,7 @@ fn a_cluster_that_never_returns_fails_the_check() {
 }
 
 #[test]
-fn a_dead_gateway_is_passed_over() {
+fn a_dead_gateway_is_skipped() {
     let stand_in = StandIn::start(None);
     let mut options = options(&stand_in);
     options.gateways.push("http://127.0.0.1:1".into());

@@ -34,7 +34,8 @@ pub(crate) struct Workload {
 }
 
 thread_local! {
-    /// When the present step began, had the workers run side by side, and when this worker's part did.
+    /// When the current step would have begun if the workers ran in parallel, and when this
+    /// worker's part began.
     static STEP: Cell<(Duration, Instant)> = Cell::new((Duration::ZERO, Instant::now()));
 }
 

@@ -17,7 +17,7 @@ mod workers;
 use epochwright_infra::Cluster;
 use tempfile::TempDir;
 
-/// `cargo xtask python` puts the Python version to the same tests.
+/// `cargo xtask python` runs the same tests on the Python version.
 const LARKSPUR: &str = match option_env!("LARKSPUR_PROGRAM") {
     Some(program) => program,
     None => TOOLS,
@@ -26,7 +26,8 @@ const LARKSPUR: &str = match option_env!("LARKSPUR_PROGRAM") {
 /// The program that has `chaos`, `demo`, `kafka` and `ceph`, whichever version is tested.
 const TOOLS: &str = env!("CARGO_BIN_EXE_larkspur");
 
-/// A cluster in a fresh folder. Bound in this order, the cluster is dropped first.
+/// A cluster in a fresh folder. If the results are bound in this order, the cluster is dropped
+/// first.
 fn start(options: &[&str]) -> (TempDir, Cluster) {
     let dir = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(LARKSPUR, dir.path(), options).unwrap();

@@ -85,11 +85,11 @@ fn identical_lines_each_get_a_large_reply_that_is_held_once() {
 
 #[test]
 #[ignore = "slow: writes 600 MB"]
-fn a_worker_with_no_room_for_its_partitions_stays_within_its_limit_and_the_gateway_says_why() {
+fn a_worker_whose_partitions_do_not_fit_stays_within_its_limit_and_the_gateway_says_why() {
     const LIMIT_MIB: u64 = 400;
     let (_dir, mut cluster) = start(&["--workers", "1", "--no-restart"]);
     let client = Client::of(&cluster, 0);
-    // Large fields would not do, since a load leaves them for later.
+    // Use long keys, because a load leaves large fields in the store.
     let key = |n: u32| format!("{n:01000}");
     let mut last = None;
     for batch in 0..120u32 {

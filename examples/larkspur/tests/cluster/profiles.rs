@@ -54,7 +54,7 @@ impl Wallets {
         results
     }
 
-    /// Gives every `step`th wallet the profile of a round.
+    /// Gives every `step`th wallet the profile of this round.
     fn write(&mut self, cluster: &Cluster, step: usize, round: u64) {
         let wallets = Vec::from_iter((0..WALLETS).step_by(step));
         let seed = |wallet| round * WALLETS + wallet;
@@ -72,7 +72,7 @@ impl Wallets {
     }
 }
 
-/// The size of each object in the store whose name ends so.
+/// The size of each object in the store whose name has this ending.
 fn objects(cluster: &Cluster, ending: &str) -> BTreeMap<String, u64> {
     let entries = fs::read_dir(cluster.dir().join("store")).unwrap().flatten();
     let sized = entries.filter_map(|entry| {
@@ -100,7 +100,7 @@ fn profiles_read_back_after_failures_compaction_moves_and_a_restart() {
     await_checkpoint(&cluster);
     let loaded = objects(&cluster, ".checkpoint");
 
-    // The heirs take writes at once, some of them of the very profile that they are still loading.
+    // The new owners accept writes at once, including to profiles that they are still loading.
     cluster.kill("worker-0").unwrap();
     wallets.write(&cluster, 97, 0);
     wallets.write(&cluster, 61, 1);

@@ -121,7 +121,7 @@ fn on_kafka_and_ceph_and_then_through_a_crash_of_everything() {
 
 #[test]
 #[ignore = "slow: runs Kafka and Ceph"]
-fn a_kafka_node_whose_companion_is_killed_crashes_and_can_come_back() {
+fn a_kafka_node_whose_sidecar_is_killed_crashes_and_can_come_back() {
     let (_dir, mut cluster) = start(&["--replicated", "--workers", "2", "--no-restart"]);
     sell(&mut cluster, |cluster| {
         cluster.kill_sidecar("log-1").unwrap();

@@ -11,7 +11,7 @@ use larkspur_bench::{Options, Phase, Workload};
 use crate::client::{Client, eventually};
 use crate::{LARKSPUR, start};
 
-/// Runs `scale`, and checks all that must hold the moment that it returns.
+/// Runs `scale`, and checks everything that must hold when it returns.
 fn scale(cluster: &mut Cluster, workers: u16) {
     assert!(cluster.scale(workers).unwrap().wait().unwrap().success());
     let shares = Client::of(cluster, 1).shares();
@@ -28,7 +28,7 @@ fn times_logged(cluster: &Cluster, node: &str, words: &str) -> usize {
     log.unwrap_or_default().matches(words).count()
 }
 
-/// Does `work` in the midst of a sale, whose every reply is then checked.
+/// Does `work` during a sale, and then checks every reply of the sale.
 fn during_a_sale(cluster: &mut Cluster, work: impl FnOnce(&mut Cluster)) {
     let mut options = Options::new(cluster.manifest().gateways.clone());
     options.rate = 200;
@@ -71,7 +71,8 @@ fn a_sale_stays_right_while_the_cluster_grows_and_shrinks() {
 fn a_sale_stays_right_when_either_side_of_a_move_crashes() {
     let (_dir, mut cluster) = start(&["--workers", "2"]);
     during_a_sale(&mut cluster, |cluster| {
-        // The new size, who takes partitions, and who crashes once that has begun.
+        // The new size, the worker that takes partitions, and the worker that crashes once the move
+        // has begun.
         for (workers, taker, victim) in [
             (3, "worker-2", "worker-2"),
             (4, "worker-3", "worker-0"),

@@ -30,7 +30,7 @@ fn fails_with(words: &str, complaint: &str) {
     assert!(!output.status.success() && said.contains(complaint), "{words}: {said}");
 }
 
-/// Looks in the list of processes, in `cluster.json` and in every log.
+/// Asserts that `secret` is not in the process list, in `cluster.json` or in any log.
 fn assert_nowhere(cluster: &Cluster, secret: &str) {
     let nodes = cluster.manifest().processes.iter();
     let files = nodes.flat_map(|node| {
@@ -84,7 +84,7 @@ fn a_cluster_with_credentials_sells_and_shuts_strangers_out() {
         "certificate",
     );
 
-    // Without credentials, a worker would answer this with its bulletin.
+    // Without credentials, a worker would answer this with its statistics.
     let greeting = Handshake::WorkerStats.encode();
     let greeting = [&(greeting.len() as u32).to_be_bytes()[..], &greeting].concat();
     for node in &cluster.manifest().processes {

@@ -26,7 +26,7 @@ fn published(dir: &Path, name: &str) -> Process {
     Manifest::read(dir).unwrap().unwrap().process(name).unwrap().clone()
 }
 
-/// Runs an `up` that must fail, and returns what it said.
+/// Runs an `up` that must fail, and returns its output.
 fn refusal(dir: &Path, options: &[&str]) -> String {
     let output = Command::new(LARKSPUR).args(["up", "--dir"]).arg(dir).args(options).output();
     let output = output.unwrap();

@@ -1,4 +1,4 @@
-//! Workers that die, freeze and return, and the damage that stops them.
+//! Workers that die, freeze and return, and the data corruption that stops them.
 
 use std::fs;
 use std::ops::ControlFlow;

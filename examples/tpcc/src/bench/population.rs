@@ -23,7 +23,7 @@ pub struct Population {
     pub warehouses: u32,
     #[arg(long, global = true, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub items: u32,
-    /// In each district, which begins with as many orders
+    /// The customers in each district, which also begins with as many orders
     #[arg(long, global = true, default_value_t = 3_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub customers: u32,
 }

@@ -12,7 +12,7 @@ use super::Load;
 #[derive(Clone)]
 pub(super) struct Record {
     pub(super) function: &'static str,
-    /// Both from the start of the load.
+    /// Both times count from the start of the load.
     pub(super) due: Duration,
     pub(super) answered: Duration,
     pub(super) ending: Ending,

@@ -84,7 +84,7 @@ impl Terminal {
         format!("{warehouse}-{}", self.random.within(1..=DISTRICTS))
     }
 
-    /// Another warehouse, so many times in a hundred.
+    /// Picks another warehouse with a probability of `chance` percent.
     fn remote(&mut self, warehouse: u32, chance: u32) -> Option<u32> {
         let others = self.population.warehouses - 1;
         let other =

@@ -1,4 +1,4 @@
-//! Several versions of one application. The program's file name says which it is.
+//! Several versions of one application. The program's file name selects the version.
 
 #![allow(unreachable_pub)]
 
@@ -83,7 +83,7 @@ mod flawed {
     }
 }
 
-/// Renames the note, and does not say so.
+/// Renames the note without declaring the old name.
 mod forgetful {
     use epochwright::{entity, functions};
 
@@ -101,7 +101,7 @@ mod forgetful {
     }
 }
 
-/// Drops the second's new field, and renames and converts the note.
+/// Drops the second version's new field, and renames and converts the note.
 mod reverted {
     use epochwright::{entity, functions};
 

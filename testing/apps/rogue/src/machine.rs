@@ -1,7 +1,8 @@
-//! Faults of the machine that a test can switch on for one process, without privileges.
+//! Machine faults that a test can turn on for one process, without privileges.
 //!
-//! SIGUSR1 puts the wall clock back by a year, and SIGUSR2 forward. A limit on the size of files
-//! makes writes fail, as on a full disk. And a function can leave a fault for the runtime to meet.
+//! SIGUSR1 sets the wall clock back by a year, and SIGUSR2 sets it forward. A limit on file sizes
+//! makes writes fail, as on a full disk. A function can also arrange for the process to be killed
+//! after it returns.
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -17,8 +18,8 @@ thread_local! {
     static IS_DOOMED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Has the process killed when this thread next reads the wall clock, which the engine's thread does
-/// between two steps.
+/// Has the process killed when this thread next reads the wall clock, which the engine thread does
+/// between steps.
 pub(crate) fn doom() {
     IS_DOOMED.set(true);
 }
@@ -36,7 +37,7 @@ pub(crate) fn rig() {
     }
 }
 
-/// Takes the place of the C library's, for the whole program.
+/// Replaces the C library's function for the whole program.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_gettime(clock: libc::clockid_t, time: *mut libc::timespec) -> c_int {
     // SAFETY: the caller passes a place to write the time.

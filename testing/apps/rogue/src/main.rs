@@ -1,4 +1,4 @@
-//! An application that does what none should, on a machine that does too.
+//! An application that misbehaves on purpose, on a machine that does too.
 
 #![allow(unsafe_code, unreachable_pub)]
 
@@ -40,7 +40,8 @@ impl Rogue {
         self.count
     }
 
-    /// Innocent but slow. It notes its process in `file`, so that a test can strike as it runs.
+    /// A correct but slow function. It writes its process ID to `file`, so that a test can kill or
+    /// freeze it while it runs.
     pub fn toil(&mut self, file: &str) -> i64 {
         std::fs::write(file, std::process::id().to_string()).unwrap();
         let cpu = || Duration::from(ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
@@ -76,7 +77,7 @@ fn indulge(vice: &str) {
         "abort" => std::process::abort(),
         "exit" => std::process::exit(0),
         "overflow" => _ = descend(0),
-        // SAFETY: none. That is the point.
+        // SAFETY: none. This is meant to crash.
         "fault" => unsafe { black_box(std::ptr::dangling_mut::<u64>()).write_volatile(1) },
         "kill" => raise(Signal::SIGKILL).unwrap(),
         "poison" => machine::doom(),

@@ -1,4 +1,4 @@
-//! Running the unpacked Ceph programs against one store.
+//! Runs the unpacked Ceph programs against one store.
 
 use std::collections::HashMap;
 use std::fs;
@@ -67,7 +67,7 @@ impl CephCli {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let monitors: Vec<_> = monitors.iter().map(|address| format!("[v2:{address}]")).collect();
         let monitors = monitors.join(",");
-        // Derived, so that nodes on different machines agree on it without being told.
+        // The ID is derived, so that nodes on different machines agree on it without configuration.
         let store_id = Uuid::from_u128(xxhash_rust::xxh3::xxh3_128(monitors.as_bytes()));
         let cli = Self { root, dir: dir.canonicalize()?, store_id };
 
@@ -97,7 +97,7 @@ impl CephCli {
 
     /// Runs `ceph WORDS...` once, and returns what it printed.
     pub(super) fn try_ask(&self, words: &[&str]) -> anyhow::Result<String> {
-        // It was unpacked with the rest only if the machine had none.
+        // Python was unpacked with the rest only if the machine had none.
         let python = Some(self.root.join("usr/bin/python3")).filter(|python| python.exists());
         let mut command = self.with_libraries(&python.unwrap_or_else(|| "/usr/bin/python3".into()));
         command.env("PYTHONPATH", self.root.join("usr/lib/python3/dist-packages"));
@@ -119,7 +119,7 @@ impl CephCli {
         }
     }
 
-    /// Reads a value of ours from the monitors' replicated map.
+    /// Reads one of the launcher's values from the monitors' replicated key-value store.
     pub(super) fn get_value<T: DeserializeOwned>(&self, key: &str) -> anyhow::Result<Option<T>> {
         // Unlike `get`, `dump` does not report a missing key as a failure.
         Ok(self.get_values(key)?.remove(key))
@@ -139,7 +139,7 @@ impl CephCli {
         Ok(())
     }
 
-    /// Whether all the replicas are up, and one of them can be spared.
+    /// Whether all the replicas are up, so that one can be lost.
     pub(crate) fn has_all_replicas(&self) -> bool {
         self.osd_map().is_some_and(|map| map.up().len() >= REPLICAS && !full_quorum::is_on(&map))
     }
@@ -165,7 +165,7 @@ impl CephCli {
     }
 }
 
-/// Runs a command to its end, and returns its standard output or an error with its last words.
+/// Runs a command to completion. Returns its standard output, or an error with its last output.
 pub(super) fn output(command: &mut Command) -> anyhow::Result<String> {
     let program = command.get_program().display().to_string();
     let output =

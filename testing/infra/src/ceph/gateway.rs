@@ -1,4 +1,4 @@
-//! Preparing an S3 gateway, and with the first of them the store's user and bucket.
+//! Prepares an S3 gateway. The first gateway also creates the store's user and bucket.
 
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
@@ -12,17 +12,18 @@ use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use super::cli::{CephCli, output};
 
 const BUCKET: &str = "epochwright";
-/// Ceph's own ports ask for no key, so a secret one would protect nothing.
+/// Ceph's own ports need no key, so keeping this key secret would protect nothing.
 const ACCESS_KEY: &str = "epochwright";
 const SECRET_KEY: &str = "not-a-secret";
 
-/// Set once the bucket exists. Gateways that start together on an empty store each make a zone of
-/// their own, so all but the first wait for this.
+/// The key that is set once the bucket exists. Gateways that start together on an empty store would
+/// each create their own zone, so all but the first wait for it.
 const BUCKET_READY: &str = "furnished";
 
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// The store behind these gateways, as a worker's `--store`. It names a file that this puts in `dir`.
+/// The `--store` address of the store behind these gateways. It names a credentials file that this
+/// function writes in `dir`.
 pub(crate) fn store_address(gateways: &[SocketAddr], dir: &Path) -> anyhow::Result<String> {
     let file = dir.join("store.credentials");
     let keys = format!("aws_access_key_id = {ACCESS_KEY}\naws_secret_access_key = {SECRET_KEY}\n");
@@ -55,7 +56,7 @@ fn create_user(cli: &CephCli) -> anyhow::Result<()> {
     created.or_else(|error| user(&["info"]).or(Err(error))).map(drop)
 }
 
-/// Only S3 can make a bucket, so this runs a gateway for as long as that takes.
+/// A bucket can only be created through S3, so this runs a temporary gateway.
 fn create_bucket(cli: &CephCli, listen: SocketAddr) -> anyhow::Result<()> {
     let endpoint = format!("http://{listen}").parse()?;
     let bucket = Bucket::new(endpoint, UrlStyle::Path, BUCKET, "us-east-1")?;

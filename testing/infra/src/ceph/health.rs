@@ -1,4 +1,4 @@
-//! Asking the OSDs what they hold. There is no manager to sum it up.
+//! Asks the OSDs for the state of their placement groups. There is no Ceph manager to summarize it.
 
 use std::collections::HashMap;
 
@@ -10,7 +10,7 @@ use super::cli::CephCli;
 const LEADS: &str = "Started/Primary/Active/Clean";
 const FOLLOWS: &str = "Started/ReplicaActive/RepNotRecovering";
 
-/// Whether every object has all its copies, and one of them can be spared.
+/// Whether every object has all its copies, so that one replica can be lost.
 pub(crate) fn all_caught_up(cli: &CephCli) -> bool {
     all_complete(cli) && cli.has_all_replicas()
 }
@@ -21,8 +21,8 @@ pub(super) fn all_complete(cli: &CephCli) -> bool {
 
 /// The fewest copies that any placement group has on the OSDs that are up, if every group is clean.
 ///
-/// Ceph knows who may have taken the last write of each placement group, and calls none clean
-/// without having heard from one of them.
+/// Ceph knows which OSDs may have taken the last write of each placement group, and reports a group
+/// as clean only after it has heard from one of them.
 pub(super) fn complete_copies(cli: &CephCli) -> Option<usize> {
     let map = cli.osd_map()?;
     let mut states = Vec::new();
@@ -34,7 +34,7 @@ pub(super) fn complete_copies(cli: &CephCli) -> Option<usize> {
     }
     let mut copies = HashMap::new();
     for (group, _) in states.iter().filter(|(_, state)| state == LEADS) {
-        // With two leaders, one has yet to hear of the newest map.
+        // If a group has two leaders, one of them does not have the newest map yet.
         copies.insert(group, 1).is_none().then_some(())?;
     }
     for (group, _) in states.iter().filter(|(_, state)| state == FOLLOWS) {

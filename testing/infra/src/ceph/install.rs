@@ -10,7 +10,8 @@ use tracing::info;
 use super::cli::output;
 use crate::tools;
 
-/// The first three bring in the rest, but not if the machine has them, and we need their plug-ins.
+/// The first three packages depend on the rest, but apt skips those that the machine has, and their
+/// plug-ins are needed.
 const PACKAGES: [&str; 6] =
     ["ceph-mon", "ceph-osd", "radosgw", "ceph-base", "ceph-common", "librados2"];
 
@@ -22,7 +23,7 @@ pub fn install(tools: &Path) -> anyhow::Result<PathBuf> {
             fs::create_dir_all(apt.join(folder))?;
         }
         info!("installing Ceph (1/3): reading Debian's package lists");
-        // One unreachable source fails this, though Ceph may well be in another.
+        // One unreachable source makes this fail, although another source may have Ceph.
         let updated = output(apt_get(&apt).arg("update"));
 
         info!("installing Ceph (2/3): downloading about 70 MB");

@@ -1,17 +1,18 @@
 //! Ceph as a replicated S3 store, without root and without a system-wide install.
 //!
-//! A store has three monitors, which agree on the cluster's map, three or more OSDs, of which three
-//! hold each object, and any number of S3 gateways. Each `ceph` subcommand prepares its folder
-//! and then execs the daemon. They can be started in any order, and on different machines.
+//! A store has three monitors, which agree on the cluster's map. It has three or more OSDs, of
+//! which three hold each object, and any number of S3 gateways. Each `ceph` subcommand prepares its
+//! folder and then execs the daemon. The nodes can be started in any order, and on different
+//! machines.
 //!
 //! Invariants:
 //! - A write is acknowledged only once at least two OSDs have synced it.
-//! - A monitor or an OSD whose disk may be out of date starts only as `disk` allows.
-//! - An emptied OSD returns under a new identity. Under its old one, Ceph would take its word that
-//!   writes it once confirmed never happened.
+//! - A monitor or an OSD whose disk may be stale starts only when the rules in `disk` allow it.
+//! - An emptied OSD returns under a new identity. Under its old one, Ceph would conclude that the
+//!   writes it once acknowledged never happened.
 //!
-//! Left out: authentication between the daemons, secret keys, and Ceph's manager. This is a store
-//! for tests and benchmarks on a network that you trust.
+//! There is no authentication between the daemons, the keys are not secret, and there is no Ceph
+//! manager. This store is for tests and benchmarks on a trusted network.
 
 mod cli;
 mod full_quorum;
@@ -41,7 +42,7 @@ use crate::daemon::Daemon;
 use crate::disk::NodeDir;
 use crate::tools::Tools;
 
-/// The copies of each object, and so the fewest OSDs.
+/// The number of copies of each object, and so the minimum number of OSDs.
 const REPLICAS: usize = 3;
 
 #[derive(Clone, clap::Subcommand)]
@@ -69,7 +70,7 @@ pub enum CephNode {
     },
 }
 
-/// Where a daemon lives, and which store it belongs to.
+/// A daemon's folder and address, and the store that it belongs to.
 #[derive(Clone, clap::Args)]
 pub struct NodeArgs {
     /// This node's own folder
@@ -87,7 +88,7 @@ pub struct NodeArgs {
     insecure: Insecure,
 }
 
-/// Becomes the daemon. Returns only if that fails.
+/// Execs the daemon. Returns only if that fails.
 pub fn run(node: &CephNode) -> anyhow::Result<()> {
     Err(node.prepare()?.exec()).context("cannot run Ceph")
 }

@@ -1,12 +1,13 @@
-//! Preparing a monitor.
+//! Prepares a monitor.
 //!
-//! A monitor votes with whatever its disk holds, and an empty one copies the first peer that it
-//! finds, however far behind. So both wait as [`crate::disk`] says.
+//! A monitor votes with whatever its disk holds, and an empty monitor copies the first peer that it
+//! finds, however far behind that is. So stale and empty monitors wait, as [`crate::disk`]
+//! describes.
 //!
-//! The monitors keep one log, so the one that has got furthest holds everything, and any majority
-//! that includes it is safe. Of those that wait, all start but the one that has the least, and it
-//! follows once the others have written something together. At the first start, that lets two of the
-//! three empty monitors found the store, and the third join it.
+//! The monitors keep one log, so the most advanced monitor holds everything, and any majority that
+//! includes it is safe. Of the monitors that wait, all start except the least advanced. That one
+//! follows once the others have written something together. At the first start, this lets two of
+//! the three empty monitors create the store, and the third join it.
 
 use std::fs;
 use std::net::TcpStream;
@@ -64,7 +65,7 @@ pub(super) fn prepare(
     Ok(daemon)
 }
 
-/// An error is the reason to wait.
+/// Decides whether the monitor may start. An error gives the reason to wait.
 fn decide(
     cli: &CephCli,
     site: &NodeArgs,
@@ -85,7 +86,7 @@ fn decide(
         return Ok(StartReason::AllThreeCompare);
     }
     ensure!(waiting.is_empty(), "another monitor goes first");
-    // Without this monitor a write needs both others, and follows all that came before.
+    // Without this monitor, a write needs both others, and is ordered after all earlier writes.
     let key = format!("returned/{}", name(rank));
     cli.try_ask(&["config-key", "set", &key, &rand::random::<u64>().to_string()])?;
     Ok(StartReason::OthersHoldEverything)

@@ -1,7 +1,7 @@
-//! Preparing an OSD, by the rule of [`crate::disk`].
+//! Prepares an OSD, following the rules of [`crate::disk`].
 //!
-//! One that is empty by the time it may start retires its OSD and returns as a new one, which Ceph
-//! fills from the others before relying on it.
+//! If the disk is empty when the node may start, the old OSD is retired and the node returns as a
+//! new one. Ceph fills that from the other OSDs before relying on it.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -64,8 +64,9 @@ pub(super) fn prepare(
     node_dir.write_marker()?;
 
     let (ip, port) = (listen.ip().to_string(), listen.port());
-    // A socket's path must be short, and a socket in the folder would trip those who copy it.
-    // The folder names it, since other network namespaces may have the same address.
+    // The socket is outside the folder, because its path must be short and it would break tools
+    // that copy the folder. Its name comes from the folder, because other network namespaces may
+    // use the same address.
     let folder = xxh3_64(data.canonicalize()?.as_os_str().as_encoded_bytes());
     let socket = std::env::temp_dir().join(format!("epochwright-osd-{folder:016x}.sock"));
     let mut daemon = osd(&cli, id, &data);
@@ -101,8 +102,8 @@ fn create(cli: &CephCli, data: &Path, gib: u32) -> anyhow::Result<u32> {
     Ok(id)
 }
 
-/// The OSD is not declared lost, so data that only it had stays unavailable instead of vanishing.
-/// Nor is it removed, so its id is never used again.
+/// Retires an OSD. It is not declared lost, so data that only it had stays unavailable instead of
+/// vanishing. It is not removed either, so its id is never reused.
 fn retire(cli: &CephCli, id: u32) {
     let name = format!("osd.{id}");
     cli.ask(&["osd", "down", &name]);

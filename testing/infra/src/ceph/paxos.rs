@@ -1,4 +1,4 @@
-//! How far a stopped monitor has got, read from its store.
+//! Reads a stopped monitor's Paxos progress from its store.
 
 use std::path::Path;
 
@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use super::cli::{CephCli, output};
 
-/// Of two monitors, the greater holds every confirmed value that the other holds.
+/// Of two monitors, the one with the greater progress holds every committed value that the other
+/// holds.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Progress {
     committed: u64,
-    /// The proposal under which it accepted one more value, which its leader may have confirmed.
+    /// The proposal under which the monitor accepted one more value, which its leader may have
+    /// committed.
     accepted: Option<u64>,
 }
 
@@ -37,7 +39,7 @@ impl Progress {
         let mut versions: Vec<u64> = keys.iter().filter_map(|key| key.parse().ok()).collect();
         versions.sort_unstable();
         if versions.windows(2).any(|pair| pair[1] != pair[0] + 1) {
-            // An old copy was laid over newer files. So this is the disk that forgot.
+            // An old copy was written over newer files, so this is the disk that lost data.
             return Ok(Progress::default());
         }
         let committed = number("last_committed")?;

@@ -1,12 +1,15 @@
-//! When an OSD whose disk proves nothing may start: [`crate::disk`]'s rule, in Ceph's terms.
+//! Decides when an OSD with an unverified disk may start. These are the rules of [`crate::disk`],
+//! applied to Ceph.
 //!
-//! The monitors keep the roster: each OSD's id, and what it is doing. It may be of any length, while
-//! each placement group has three copies. So *complete* is counted for each group.
+//! The monitors store the roster, which lists each OSD's id and stage. It can have any length,
+//! while each placement group has three copies. So completeness is checked for each placement
+//! group.
 //!
-//! - The others are complete: it starts. An empty disk or a copy returns as a new OSD, which makes
-//!   no majority, so one complete peer is enough for those.
-//! - Another waits with an empty disk: that is the one that forgot, so this one starts.
-//! - Another waits too: they start under a [`full_quorum`], and end it once all OSDs are complete.
+//! - If the other OSDs have everything, this one starts. An empty or copied disk returns as a new
+//!   OSD, which cannot form a majority, so one complete peer is enough for those.
+//! - If another OSD waits with an empty disk, that is the one that lost data, so this one starts.
+//! - If another OSD waits too, they start in [`full_quorum`] mode, and end it once all OSDs are
+//!   complete.
 
 use std::fs;
 use std::time::Duration;
@@ -19,7 +22,7 @@ use super::{REPLICAS, full_quorum, health};
 use crate::daemon::Lifetime;
 use crate::disk::{NodeDir, StartReason, Trust};
 
-/// What the monitors' keys for replicas begin with.
+/// The prefix of the monitors' keys for replicas.
 const REPLICA: &str = "replica/";
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
@@ -28,14 +31,15 @@ const ASK_EVERY: Duration = Duration::from_millis(250);
 pub(super) enum Stage {
     WaitingEmpty,
     Waiting,
-    /// It runs, and is to end the comparison that it started under.
+    /// The OSD is running in full-quorum mode, and is responsible for ending that mode.
     Comparing,
-    /// It may end that at any moment, so until it has, nobody can rely on another.
+    /// The OSD may end full-quorum mode at any moment, so no other OSD can rely on the mode until
+    /// then.
     Concluding,
     Running,
 }
 
-/// One replica's place on the roster.
+/// One replica's entry in the roster.
 pub(super) struct Entry<'a> {
     cli: &'a CephCli,
     key: String,
@@ -69,7 +73,7 @@ impl<'a> Entry<'a> {
         })
     }
 
-    /// An error is the reason to wait.
+    /// Decides whether the OSD may start. An error gives the reason to wait.
     fn decide(&self, trust: Trust) -> anyhow::Result<StartReason> {
         std::thread::sleep(ASK_EVERY);
         let cli = self.cli;
@@ -82,8 +86,12 @@ impl<'a> Entry<'a> {
             }
             let (waiting, is_on) = (at(Stage::Waiting), self.requires_full_quorum()?);
             if waiting > 0 || is_on {
-                ensure!(at(Stage::Concluding) == 0, "an earlier comparison has yet to end");
-                // Until all are there it waits here, where an operator can vouch for it.
+                ensure!(
+                    at(Stage::Concluding) == 0,
+                    "an earlier full-quorum phase has not ended yet"
+                );
+                // Wait here until all OSDs are present, where an operator can force trust in this
+                // disk.
                 let is_ready = is_on || waiting == others.len() || health::answering(cli) > 0;
                 ensure!(is_ready, "start all {} OSDs", others.len() + 1);
                 full_quorum::begin(cli)?;
@@ -92,7 +100,7 @@ impl<'a> Entry<'a> {
         }
         let copies = health::complete_copies(cli);
         let copies = copies.context("the others lack objects; start every OSD")?;
-        // Under a comparison, one that calls itself complete may be the one that forgot.
+        // In full-quorum mode, an OSD that reports itself complete may be the one that lost data.
         let needed = match (trust, self.requires_full_quorum()?) {
             (Trust::Empty | Trust::Copied, false) => 1,
             (Trust::Empty, true) | (_, false) => REPLICAS - 1,
@@ -103,10 +111,10 @@ impl<'a> Entry<'a> {
     }
 
     fn requires_full_quorum(&self) -> anyhow::Result<bool> {
-        Ok(full_quorum::is_on(&self.cli.osd_map().context("the monitors are away")?))
+        Ok(full_quorum::is_on(&self.cli.osd_map().context("the monitors are unavailable")?))
     }
 
-    /// Ends the comparison once every OSD on the roster has joined it.
+    /// Ends full-quorum mode once every OSD on the roster has joined.
     pub(super) fn conclude(&self, id: u32, lifetime: &Lifetime) {
         let enter = |stage| {
             ensure!(lifetime.lasts(), "the replica has stopped");
@@ -114,7 +122,7 @@ impl<'a> Entry<'a> {
         };
         let attempt = || {
             let roster = self.cli.get_values::<(u32, Stage)>(REPLICA)?;
-            ensure!(health::answering(self.cli) >= roster.len(), "a replica is away");
+            ensure!(health::answering(self.cli) >= roster.len(), "a replica is down");
             enter(Stage::Concluding)?;
             if !health::all_complete(self.cli) {
                 return enter(Stage::Comparing).and(Err(anyhow!("a replica is catching up")));

@@ -53,7 +53,7 @@ impl TestStore {
         Self::with_osds(REPLICAS)
     }
 
-    /// The same, with each object on three of `count` OSDs.
+    /// Like [`start`](Self::start), with `count` OSDs, three of which hold each object.
     pub fn with_osds(count: usize) -> anyhow::Result<Self> {
         let (dir, lease) = (tempfile::tempdir()?, Lease::acquire()?);
         let tools = Tools { dir: tools::default_dir() };
@@ -145,7 +145,7 @@ impl TestStore {
         Ok(())
     }
 
-    /// Copies a node's folder while the node stands still, as a snapshot of its disk would.
+    /// Copies a node's folder while the node is frozen, as a disk snapshot would.
     pub fn back_up(&mut self, name: &str) -> anyhow::Result<()> {
         let is_running = self.freeze(name).is_ok();
         let dir = self.data_dir(name)?;
@@ -164,7 +164,7 @@ impl TestStore {
         Ok(())
     }
 
-    /// Dates a dead node's files now, as a careless copy would.
+    /// Sets the times of a dead node's files to now, as a careless copy would.
     pub fn drop_file_times(&mut self, name: &str) -> anyhow::Result<()> {
         let mut find = Command::new("find");
         output(find.arg(self.data_dir(name)?).args(["-exec", "touch", "-h", "{}", "+"])).map(drop)
@@ -257,7 +257,7 @@ mod tests {
         store.freeze("mon-2")?;
         store.restore("mon-0")?;
         store.revive()?;
-        // This waits for a majority, and for long enough to get one if there is going to be one.
+        // This waits for a majority, long enough to get one if one is going to form.
         if let Ok(values) = store.cli.try_ask(&["config-key", "dump", "agreed"]) {
             ensure!(values.contains("first"), "the monitors forgot a value");
         }
@@ -268,7 +268,7 @@ mod tests {
         Ok(())
     }
 
-    /// The old monitor's copy is laid over its newer files, of which some then follow a gap.
+    /// The old monitor's copy is written over its newer files, some of which then follow a gap.
     #[test]
     #[ignore = "slow: starts Ceph"]
     fn monitors_are_moved_without_their_file_times() -> anyhow::Result<()> {

@@ -1,4 +1,4 @@
-//! Launchers that wait tell each other about their disks, by UDP on their daemons' ports.
+//! Waiting launchers announce their disks to each other, by UDP on their daemons' ports.
 
 use std::collections::BTreeMap;
 use std::net::{ToSocketAddrs, UdpSocket};
@@ -13,7 +13,7 @@ use crate::daemon::Lifetime;
 
 const INTERVAL: Duration = Duration::from_millis(50);
 
-/// An announcement says nothing about its sender after this long.
+/// An announcement expires after this long.
 const FRESH: Duration = Duration::from_millis(500);
 
 pub(crate) struct DiskAnnouncer<'a, Disk> {

@@ -1,11 +1,14 @@
-//! Proof, from the disk alone, that it is the one that a replica last wrote to.
+//! The disk marker, which proves from the disk alone that it is the one that a replica last wrote
+//! to.
 //!
-//! A file's change time is set by the kernel, and no copy can carry it along. The seal records that
-//! of a stamp, a file that is never written again. Only a rollback beneath the file system keeps
-//! change times, and that takes a new mount or a reboot, so the seal names those too.
+//! The kernel sets a file's change time, and no copy can preserve it. The marker records the change
+//! time of a sentinel file that is never written again. Only a rollback below the file system
+//! preserves change times, and that needs a new mount or a reboot, so the marker also identifies
+//! the mount and the boot.
 //!
-//! Left out: a virtual machine restored together with its memory, a file system that rolls back
-//! while mounted, and one that `/sys/fs` does not list by device, such as Btrfs, if it is remounted.
+//! Three cases are not detected: a virtual machine that is restored together with its memory, a
+//! file system that rolls back while mounted, and a remount of a file system that `/sys/fs` does
+//! not list by device, such as Btrfs.
 
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -22,7 +25,7 @@ use super::Trust;
 const MARKER_FILE: &str = "seal.json";
 const SENTINEL_FILE: &str = "stamp";
 
-/// How far reserving space may leave a file's change time ahead of its modification time.
+/// How far preallocating space may put a file's change time ahead of its modification time.
 const SLACK: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
@@ -34,8 +37,8 @@ struct DiskMarker {
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Mount {
     boot: String,
-    /// The inode of the file system's entry in `/sys/fs`, which is made anew by each mount. A mount
-    /// ID would not do: it differs in every mount namespace.
+    /// The inode of the file system's entry in `/sys/fs`, which each mount creates anew. A mount ID
+    /// would not work, because it differs in every mount namespace.
     instance: Option<u64>,
 }
 
@@ -57,7 +60,7 @@ pub(super) fn examine(data: &Path) -> io::Result<Trust> {
         return Ok(Trust::Copied);
     };
     if changed(&sentinel) != marker.stamped || was_handled(data, marker.stamped)? {
-        // The signs of handling fade with the next write.
+        // The next write would erase the evidence, so remove the sentinel to remember it.
         fs::remove_file(data.join(SENTINEL_FILE))?;
         File::open(data)?.sync_all()?;
         return Ok(Trust::Copied);
@@ -65,9 +68,10 @@ pub(super) fn examine(data: &Path) -> io::Result<Trust> {
     Ok(if marker.mount == Mount::of(data)? { Trust::Intact } else { Trust::Rebooted })
 }
 
-/// Finds the restores that leave the stamp alone: a folder that was set aside and is renamed back,
-/// and `rsync`, which copies only what differs. Both change a file later than it was modified.
-/// The daemons do so too, by renaming, but not to their folders or the files that they append to.
+/// Detects the restores that do not touch the sentinel: a folder that was set aside and is renamed
+/// back, and `rsync`, which copies only what differs. Both leave a file's change time later than
+/// its modification time. The daemons do that too when they rename files, but not to their folders
+/// or to the files that they append to.
 fn was_handled(data: &Path, since: SystemTime) -> io::Result<bool> {
     let is_appended_to =
         |path: &Path| path.ends_with("block") || path.extension().is_some_and(|end| end == "log");
@@ -121,7 +125,7 @@ mod tests {
 
     use super::*;
 
-    /// Seals `node/data`, copies it to `old`, writes more as a daemon would, and runs `script`.
+    /// Marks `node/data`, copies it to `old`, writes more as a daemon would, and runs `script`.
     fn after(script: &str) -> Trust {
         let dir = tempfile::tempdir().unwrap();
         let run = |script: &str| {
@@ -161,7 +165,7 @@ mod tests {
     }
 
     #[test]
-    fn a_seal_from_another_boot_proves_less() {
+    fn a_marker_from_another_boot_proves_less() {
         let script = r#"sed -i 's/"boot": "/&earlier/' node/data/seal.json"#;
         assert_eq!(after(script), Trust::Rebooted);
     }

@@ -1,18 +1,18 @@
-//! Whether a replica of Kafka or Ceph may start from the disk that it finds.
+//! Decides whether a Kafka or Ceph replica may start from the disk that it finds.
 //!
-//! Both systems take a replica's word for what it has confirmed. One that has forgotten something
-//! can make a majority with one that never knew it, and then it is gone. So a disk starts at once
-//! only if its [`marker`] proves that it is the very one that the replica last wrote to. Any other
-//! disk neither votes nor answers until it has one of these [`StartReason`]:
+//! Both systems trust a replica's own record of what it has acknowledged. A replica that has lost a
+//! write can form a majority with one that never had it, and then the write is gone. So a replica
+//! starts at once only if its disk [`marker`] proves that this is the disk that it last wrote to.
+//! With any other disk it neither votes nor answers until it has a [`StartReason`]:
 //!
-//! - The other two replicas hold everything. Then whatever it forgot does not matter.
-//! - Another disk waits too, as after a reboot or a move. Then what all three hold is compared before
-//!   two of them confirm anything. Whatever was confirmed is still on one of them, so none has to be
-//!   found out as the one that forgot, and no clock is asked. Each daemon has its own way:
-//!   Kafka copies the best of each log, the monitors hold back the one with the least, and the OSDs
-//!   serve nothing until all three have met.
+//! - The other two replicas hold everything. Then it does not matter what this disk has lost.
+//! - Another disk is waiting too, as after a reboot or a move. Then all three disks are compared
+//!   before any two of them acknowledge anything. Every acknowledged write is still on one of them,
+//!   so there is no need to identify the stale disk, and no clock is used. Each daemon does this in
+//!   its own way. Kafka copies the best replica of each log, the monitors delay the least advanced
+//!   one, and the OSDs serve nothing until all three are up.
 //!
-//! Left out: two disks that have both forgotten.
+//! Two disks that have both lost data are not handled.
 
 mod announcer;
 mod marker;
@@ -27,7 +27,7 @@ use tracing::{info, warn};
 
 pub(crate) use announcer::DiskAnnouncer;
 
-/// An operator's word that a disk has forgotten nothing: a file in the node's folder.
+/// An operator creates this file in the node's folder to declare that its disk has lost nothing.
 const FORCE_TRUST_FILE: &str = "force-trust";
 
 const REPORT_EVERY: Duration = Duration::from_secs(10);
@@ -37,7 +37,8 @@ pub(crate) enum Trust {
     Empty,
     /// Its files were put there by something other than the replica.
     Copied,
-    /// The same files, but the machine or the mount is new, so the device may have been rolled back.
+    /// The files are the same, but the machine was rebooted or the disk remounted, so the device
+    /// may have been rolled back.
     Rebooted,
     Intact,
 }
@@ -46,7 +47,7 @@ pub(crate) enum Trust {
 pub(crate) enum StartReason {
     OthersHoldEverything,
     AllThreeCompare,
-    /// That is the one disk that may have forgotten anything.
+    /// Another replica's disk is empty, so that is the one disk that may have lost data.
     AnotherIsEmpty,
     ForcedByOperator,
 }
@@ -58,7 +59,7 @@ pub(crate) struct NodeDir {
 }
 
 impl NodeDir {
-    /// Must come before anything is added to `dir`, which would hide that it was moved.
+    /// Call this before anything is added to `dir`, which would hide that it was moved.
     pub(crate) fn inspect(dir: &Path) -> anyhow::Result<NodeDir> {
         let (dir, data) = (dir.to_owned(), dir.join("data"));
         let trust =
@@ -69,7 +70,7 @@ impl NodeDir {
         Ok(NodeDir { dir, trust })
     }
 
-    /// Where things are built that then move into `data`.
+    /// The staging folder for files that then move into `data`.
     pub(crate) fn draft(&self) -> PathBuf {
         self.dir.join("draft")
     }
@@ -78,10 +79,11 @@ impl NodeDir {
         self.dir.join("data")
     }
 
-    /// Waits until `decide` finds grounds to start; its errors are the reasons to wait.
+    /// Waits until `decide` finds a reason to start. Its errors are the reasons to wait.
     ///
-    /// A copy that nobody needs is then given to `discard`. It may have been taken from a running
-    /// replica, or laid over newer files, and be no state that the daemon could have left.
+    /// A copied disk that no other replica needs is then passed to `discard`. It may have been
+    /// taken from a running replica, or written over newer files, so it may not be a state that the
+    /// daemon could have left.
     pub(crate) fn admit(
         &self,
         mut decide: impl FnMut() -> anyhow::Result<StartReason>,
@@ -116,7 +118,7 @@ impl NodeDir {
         Ok(())
     }
 
-    /// Records that the disk was admitted. Call it last, when `data` is ready for the daemon.
+    /// Marks the disk as trusted. Call this last, when `data` is ready for the daemon.
     pub(crate) fn write_marker(&self) -> anyhow::Result<()> {
         if self.trust == Trust::Intact { Ok(()) } else { marker::apply(&self.data()) }
     }

@@ -1,5 +1,5 @@
-//! Questions for one running broker. They are spoken directly, because librdkafka can neither address
-//! a chosen broker nor ask about the controllers.
+//! Queries to one running broker. They use the wire protocol directly, because librdkafka can
+//! neither address a chosen broker nor query the controllers.
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
@@ -25,9 +25,9 @@ pub(super) struct Partition {
     pub(super) in_sync: BTreeSet<usize>,
 }
 
-/// A broker that has registered with the controllers: until then it answers nothing.
+/// A broker that has registered with the controllers. Before that it answers nothing.
 pub(super) struct Broker {
-    /// The nodes that it takes for alive.
+    /// The nodes that the broker considers alive.
     pub(super) alive: BTreeSet<usize>,
     pub(super) partitions: Vec<Partition>,
     socket: TcpStream,

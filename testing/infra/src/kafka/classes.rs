@@ -1,6 +1,7 @@
-//! An archive of Kafka's classes, which takes a third off the time of every later start.
+//! A JVM class archive for Kafka, which shortens every later start by a third.
 //!
-//! A node that finds none lists the classes that it loads, and makes one once it serves.
+//! A node that finds no archive lists the classes that it loads, and creates one once it is
+//! serving.
 
 use std::fs::{self, File};
 use std::io;
@@ -20,7 +21,7 @@ use crate::tools;
 const ARCHIVE: &str = "classes.jsa";
 const LIST: &str = "classes.txt";
 
-/// For how long a node serves before it has loaded what it needs.
+/// How long a node must serve before it has loaded the classes that it needs.
 const SETTLING: Duration = Duration::from_secs(5);
 
 /// Has the JVM of the node in `dir` use the archive, or prepare for one.
@@ -59,7 +60,7 @@ pub(super) fn archive(args: &KafkaArgs) -> anyhow::Result<()> {
     tools::install(&args.tools.dir, &name(&kafka)?, fill).map(drop)
 }
 
-/// An archive fits only the very JVM and jars that it was made with.
+/// An archive works only with the exact JVM and jars that it was made with.
 fn name(kafka: &Installation) -> io::Result<String> {
     Ok(format!("kafka-classes-{:016x}", kafka.fingerprint()?))
 }

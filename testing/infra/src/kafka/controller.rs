@@ -1,6 +1,8 @@
-//! What a node would tell Kafka's controllers if it knew that it should give way, said on its behalf.
+//! Sends Kafka's controllers the messages with which a failing node would step down, on that node's
+//! behalf.
 //!
-//! Each message only does at once what a timeout would do, so a mistaken one costs time and no record.
+//! Each message only does at once what a timeout would do later, so a mistaken one costs time but
+//! no records.
 
 use std::net::TcpStream;
 
@@ -14,7 +16,8 @@ use kafka_protocol::messages::{
 use super::broker::{TIMEOUT, call, succeeded};
 use super::{Peer, all_but};
 
-/// A resignation from this term is refused, with the present term and its leader.
+/// A controller refuses a resignation from this term, and replies with the current term and its
+/// leader.
 const PAST_TERM: i32 = -1;
 
 pub(super) struct Controller(TcpStream);
@@ -35,7 +38,7 @@ impl Controller {
         succeeded(call(&self.0, 0, request)?.error_code)
     }
 
-    /// The present term, if this controller takes `node` for the active one.
+    /// The current term, if this controller considers `node` the active controller.
     pub(super) fn term_of(&self, node: usize) -> Option<i32> {
         let present = self.resign(node, PAST_TERM).ok()?;
         (present.leader_id == node as i32).then_some(present.leader_epoch)

@@ -1,10 +1,11 @@
-//! What the controllers' log says of the last epoch in which each partition was led, and of whose
-//! disks vote.
+//! Reads from the controllers' log the last epoch in which each partition had a leader, and which
+//! disks are voters.
 //!
-//! A leader that is alone in sync does not count, since Kafka lets it confirm nothing. That is how a
-//! dead node is elected, in the moment before it is fenced.
+//! A leader that is the only replica in sync does not count, because Kafka lets it acknowledge
+//! nothing. A dead node can be elected in that way, just before it is fenced.
 //!
-//! The starts of three kinds of record are read by hand. Check them when changing Kafka's version.
+//! The beginnings of three kinds of record are parsed by hand. Check them when changing Kafka's
+//! version.
 
 use std::collections::BTreeMap;
 
@@ -23,7 +24,8 @@ const PARTITION_CHANGE: u32 = 5;
 /// The key of the control record that lists the voters.
 const VOTERS: [u8; 4] = [0, 0, 0, 6];
 
-/// The tags of a change's replicas in sync, and of its new leader, which is negative for none.
+/// The tags of a change's in-sync replicas, and of its new leader, which is negative if there is
+/// none.
 const IN_SYNC: u32 = 0;
 const LEADER: u32 = 1;
 
@@ -32,7 +34,7 @@ pub(super) struct Leadership {
     /// Each node's directory ID.
     pub(super) voters: BTreeMap<usize, u128>,
     topics: BTreeMap<u128, String>,
-    /// By topic and index.
+    /// The partitions, by topic and index.
     partitions: BTreeMap<(u128, i32), Epochs>,
     /// Records before this offset are counted already.
     next: i64,
@@ -66,7 +68,7 @@ impl Epochs {
 }
 
 impl Leadership {
-    /// Takes in a file of the controllers' log. They must come in order, snapshots first.
+    /// Reads a file of the controllers' log. Files must be given in order, snapshots first.
     pub(super) fn learn(&mut self, file: &str, bytes: &[u8]) -> anyhow::Result<()> {
         let snapshot = snapshot_end(file).map(|(_, offset)| offset);
         if snapshot.is_none() && !file.ends_with(".log") {
@@ -83,7 +85,7 @@ impl Leadership {
         Ok(())
     }
 
-    /// By the name of the partition's folder.
+    /// The last epoch with a leader, by the name of the partition's folder.
     pub(super) fn last_led(&self) -> BTreeMap<String, i32> {
         let mut found = BTreeMap::new();
         for ((topic, index), epochs) in &self.partitions {

@@ -1,14 +1,16 @@
-//! One replica of one log, read from Kafka's files, and which of three holds all that was confirmed.
+//! Reads one replica of a log from Kafka's files, and decides which of three replicas holds every
+//! acknowledged record.
 //!
-//! Of two replicas that agree wherever they overlap, that is the longer. If they fork, the branch
-//! with the later leader epoch usually wins, but not always: a still later leader can revive the
-//! other, and Kafka confirms its records without writing anything that says so. A branch is
-//! therefore given up only on proof:
+//! If two replicas agree wherever they overlap, the longer one does. If they fork, the branch with
+//! the later leader epoch usually wins, but not always. A still later leader can revive the other
+//! branch, and Kafka then acknowledges its records without writing anything that shows this. So a
+//! branch is discarded only if:
 //!
-//! - the other is confirmed beyond the fork; or
-//! - the other has reached the last epoch in which anybody led, so nobody can have revived this one.
+//! - the other branch is acknowledged beyond the fork; or
+//! - the other branch has reached the last epoch that had a leader, so no leader can have revived
+//!   this one.
 //!
-//! Left out: compacted topics, whose gaps are taken for damage.
+//! Compacted topics are not supported, because their gaps look like corruption.
 
 use std::fs;
 use std::path::Path;
@@ -18,7 +20,7 @@ use bytes::Buf;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The controllers' own log, which says who leads the others.
+/// The controllers' own log, which records the leaders of the other logs.
 pub(super) const CONTROLLERS: &str = "__cluster_metadata-0";
 
 const EPOCHS: &str = "leader-epoch-checkpoint";
@@ -29,17 +31,17 @@ pub(super) struct Log {
     /// Each leader epoch that has records here, with the offset of its first.
     runs: Vec<(i32, i64)>,
     end: i64,
-    /// Of the last record, or a later one in which this replica led.
+    /// The epoch of the last record, or a later epoch in which this replica was the leader.
     pub(super) epoch: i32,
     /// Every record before this offset is known to be confirmed.
     confirmed: i64,
-    /// Segments were left out that follow a gap.
+    /// Whether segments after a gap were left out.
     is_cut_short: bool,
     /// All that Kafka needs to rebuild the replica.
     pub(super) parts: Vec<Part>,
 }
 
-/// The first bytes of a file.
+/// A prefix of a file.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct Part {
     pub(super) file: String,
@@ -47,7 +49,7 @@ pub(super) struct Part {
     hash: u64,
 }
 
-/// A record batch that is whole.
+/// A complete record batch.
 pub(super) struct Batch<'a> {
     pub(super) bytes: &'a [u8],
     first: i64,
@@ -56,8 +58,8 @@ pub(super) struct Batch<'a> {
 }
 
 impl Log {
-    /// Reads up to the first tear or gap, which a copy may have. `each` sees what is kept of
-    /// every file, in order, and the controllers' snapshots first.
+    /// Reads up to the first torn batch or gap, which a copy may have. `each` gets the part of
+    /// every file that is kept, in order, with the controllers' snapshots first.
     pub(super) fn read(
         folder: &Path,
         high_watermark: i64,
@@ -79,7 +81,8 @@ impl Log {
                         log.is_cut_short = true;
                         continue;
                     }
-                    // This copy was laid over an older one, whose segments had since been trimmed.
+                    // This copy was written over an older one, whose segments had since been
+                    // trimmed.
                     log.parts.retain(|part| !part.file.ends_with(".log"));
                     (log.runs, first) = (Vec::new(), None);
                 }
@@ -117,15 +120,15 @@ impl Log {
         size
     }
 
-    /// The order of the controllers' logs. Their leaders confirm nothing without a record of their
-    /// own, so the greatest holds everything.
+    /// The key by which the controllers' logs are ordered. Their leaders confirm nothing without a
+    /// record of their own, so the greatest log holds everything.
     pub(super) fn progress(&self) -> (i32, i64) {
         let snapshots = self.parts.iter().filter_map(|part| snapshot_end(&part.file));
         snapshots.fold((self.epoch, self.end), Ord::max)
     }
 
-    /// Which of a partition's replicas holds every confirmed record that any of them holds: the last
-    /// of those that do. Nothing can have been confirmed in an epoch after `last_led`.
+    /// Chooses the replica that holds every confirmed record that any of them holds. If several do,
+    /// it chooses the last. Nothing can have been confirmed in an epoch after `last_led`.
     pub(super) fn best(replicas: &[&Log], last_led: i32) -> anyhow::Result<usize> {
         let ids = replicas.iter().flat_map(|log| &log.parts).filter(|part| part.file == TOPIC_ID);
         let ids: Vec<_> = ids.filter(|id| id.size > 0).collect();
@@ -151,7 +154,7 @@ impl Log {
     fn fork(&self, other: &Log) -> Option<i64> {
         let differs = |offset: &i64| match (self.epoch_at(*offset), other.epoch_at(*offset)) {
             (Some(ours), Some(theirs)) => ours != theirs,
-            // One that was trimmed to nothing still knows that no earlier epoch continues it.
+            // A log that was trimmed to nothing still shows that no earlier epoch continues it.
             (None, Some(theirs)) => self.is_empty_at(*offset) && theirs < self.epoch,
             (Some(ours), None) => other.is_empty_at(*offset) && ours < other.epoch,
             (None, None) => false,
@@ -176,7 +179,8 @@ impl Part {
     }
 }
 
-/// Each with its first offset. That of the first is as far as the log has been trimmed.
+/// The leader epochs, each with its first offset. The first epoch's offset is where the log was
+/// trimmed.
 fn read_epochs(folder: &Path) -> Vec<(i32, i64)> {
     let entry = |line: &str| {
         let (epoch, start) = line.split_once(' ')?;
@@ -185,14 +189,15 @@ fn read_epochs(folder: &Path) -> Vec<(i32, i64)> {
     fs::read_to_string(folder.join(EPOCHS)).unwrap_or_default().lines().filter_map(entry).collect()
 }
 
-/// Kafka makes the indexes anew if they are missing.
+/// Whether a file is needed to rebuild a replica. Kafka recreates missing indexes.
 pub(super) fn is_part(file: &str) -> bool {
     let is_numbered = file.starts_with(|first: char| first.is_ascii_digit()) && !file.contains('/');
     is_numbered && [".log", ".snapshot", ".checkpoint"].iter().any(|end| file.ends_with(end))
         || [EPOCHS, TOPIC_ID].contains(&file)
 }
 
-/// The epoch and the offset up to which `file`, if it is a snapshot of the controllers' log, sums it up.
+/// If `file` is a snapshot of the controllers' log, the epoch and the offset up to which it covers
+/// the log.
 pub(super) fn snapshot_end(file: &str) -> Option<(i32, i64)> {
     let (offset, epoch) = file.strip_suffix(".checkpoint")?.split_once('-')?;
     Some((epoch.parse().ok()?, offset.parse().ok()?))

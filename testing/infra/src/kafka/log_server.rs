@@ -1,10 +1,11 @@
-//! Lets the other nodes read this one's disk and its lookout's report, while it waits and while Kafka runs.
+//! Serves this node's log files and its watchdog's report to the other nodes, both while the node
+//! waits and while Kafka runs.
 //!
-//! Kafka's own protocol would not do: a broker answers nothing until a majority of the controllers
-//! is up, and the one who asks is kept from making that majority.
+//! Kafka's own protocol would not work here. A broker answers nothing until a majority of the
+//! controllers is up, and the node that asks is being kept out of that majority.
 //!
-//! Invariant: a survey shows every confirmed record that the disk held when it was asked for, or
-//! fails. Files that change meanwhile can only make it fail.
+//! Invariant: an inventory either shows every acknowledged record that the disk held when it was
+//! requested, or fails. Files that change meanwhile can only make it fail.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -32,7 +33,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(100);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 const MAX_REQUEST_BYTES: u64 = 1024;
 
-/// Where a controller notes its epoch and its vote, beside its log.
+/// The file in which a controller stores its epoch and its vote, beside its log.
 pub(super) const VOTE: &str = "quorum-state";
 
 #[derive(Serialize, Deserialize)]
@@ -42,7 +43,7 @@ enum Request {
     File { log: String, file: String, size: u64 },
 }
 
-/// What a disk holds. Logs go by the names of their folders: `TOPIC-PARTITION`.
+/// What a disk holds. Logs are identified by their folder names: `TOPIC-PARTITION`.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct DiskInventory {
     pub(super) logs: BTreeMap<String, Log>,
@@ -51,7 +52,7 @@ pub(super) struct DiskInventory {
     pub(super) election: Option<Election>,
 }
 
-/// The latest that a controller has heard of, as it notes it.
+/// The latest election that a controller knows of, in the form in which it stores it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(super) struct Election {
@@ -67,7 +68,7 @@ pub(super) struct LogServer {
 impl LogServer {
     pub(super) fn open(me: &Peer, data: PathBuf) -> anyhow::Result<LogServer> {
         let address = me.log_server().resolve()?;
-        // The last one may outlive its node, by as long as it waits for a silent caller.
+        // The previous server may outlive its node while it waits for a silent client, so retry.
         let mut bound = Err(io::ErrorKind::AddrInUse.into());
         wait_until(3 * TIMEOUT, || {
             bound = TcpListener::bind(address);
@@ -82,7 +83,7 @@ impl LogServer {
         thread::scope(|scope| {
             while lifetime.lasts() {
                 match self.listener.accept() {
-                    // After a failure, the one who asked will ask again.
+                    // After a failure, the client will ask again.
                     Ok((socket, _)) => _ = scope.spawn(move || self.answer(&socket)),
                     Err(_) => thread::sleep(ACCEPT_PAUSE),
                 }
@@ -106,7 +107,7 @@ impl LogServer {
                 socket.write_all(&serde_json::to_vec(&inventory)?)?;
             }
             Request::File { log, file, size } => {
-                ensure!(is_log(&log) && is_part(&file), "that is not for lending");
+                ensure!(is_log(&log) && is_part(&file), "that file is not served");
                 io::copy(&mut File::open(self.data.join(log).join(file))?.take(size), &mut socket)?;
             }
         }
@@ -145,7 +146,8 @@ impl DiskInventory {
     }
 }
 
-/// Kafka notes them every few seconds. Without them there is only less proof.
+/// Kafka writes the high watermarks every few seconds. If they are missing, there is only less
+/// proof.
 fn high_watermarks(data: &Path) -> BTreeMap<String, i64> {
     let notes = fs::read_to_string(data.join("replication-offset-checkpoint")).unwrap_or_default();
     let entry = |line: &str| {
@@ -198,7 +200,7 @@ mod tests {
     use super::*;
     use crate::daemon::kill_with_parent;
 
-    /// Until a new process becomes its program, it holds every socket of the one that started it.
+    /// Until a child process execs, it holds every socket of its parent.
     #[test]
     fn opens_while_other_threads_start_programs() {
         let start_programs = |lifetime: &Lifetime| {

@@ -1,18 +1,20 @@
-//! One node of a three-node Kafka cluster: broker and controller in one JVM.
+//! One node of a three-node Kafka cluster, with broker and controller in one JVM.
 //!
-//! The launcher installs Kafka, waits for its peers if its disk may be out of date (`startup`),
-//! formats its folder if that is empty, and becomes the JVM. Its companion stays beside it, as its
-//! `watchdog` and `log_server`.
+//! The launcher installs Kafka, waits for its peers if its disk may be stale (`startup`), formats
+//! its folder if that is empty, and execs the JVM. A sidecar process stays beside the JVM, and runs
+//! the `watchdog` and the `log_server`.
 //!
 //! Invariants:
-//! - An empty node founds a cluster only together with both others. Otherwise it is mended, or
-//!   formatted as a stranger, whom Kafka makes a voter in place of its old self once it has caught up.
-//! - A node that may have forgotten a record starts only once both others hold it, or once it has
-//!   it again (`reconcile`). So Kafka may elect whom it likes, and the launcher orders no election.
-//! - A node that has forgotten nothing stays eligible to lead through a crash (`registration`).
+//! - An empty node creates a cluster only together with both others. Otherwise it is reconciled, or
+//!   formatted as a new node, which Kafka makes a voter in place of the old one once it has caught
+//!   up.
+//! - A node that may have lost a record starts only once both others hold that record, or once it
+//!   has the record again (`reconcile`). So Kafka may elect any node, and the launcher never forces
+//!   an election.
+//! - A node that has lost nothing stays eligible as a leader after a crash (`registration`).
 //!
-//! Left out: changing the nodes' number or addresses. TLS and authentication on the listeners that
-//! the launcher and the nodes themselves use.
+//! The nodes' number and addresses cannot change. The listeners that the launcher and the nodes
+//! themselves use have no TLS or authentication.
 
 mod broker;
 mod classes;
@@ -76,7 +78,7 @@ pub struct KafkaArgs {
     /// A file of broker settings that override ours, such as one more listener with TLS
     #[arg(long, value_name = "FILE")]
     pub properties: Option<PathBuf>,
-    /// Leave failures to Kafka's own timeouts, as in a Kafka that you bring
+    /// Detect failures only by Kafka's own timeouts, as your own Kafka would
     #[arg(long)]
     pub no_watchdog: bool,
     #[command(flatten)]
@@ -123,7 +125,7 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Daemon> {
         && let Some(founder @ StartupMode::Found(_)) =
             read_json(&node_dir.draft().join(STARTUP_FILE))?
     {
-        // The peers count on this founder, so it carries on where it was interrupted.
+        // The peers depend on this founding node, so it continues where it was interrupted.
         format(founder)?;
     } else if node_dir.trust != Trust::Intact {
         Lifetime::during(|wait| log_server.serve(wait), || startup::wait(args, &node_dir, format))?;
@@ -148,7 +150,7 @@ pub fn prepare(args: &KafkaArgs) -> anyhow::Result<Daemon> {
     Ok(node)
 }
 
-/// Creates the node's `data`, whole or not at all.
+/// Creates the node's `data` folder atomically.
 fn format(
     args: &KafkaArgs,
     kafka: &Installation,
@@ -187,7 +189,7 @@ fn directory_id(bits: u128) -> String {
     BASE64_URL_SAFE_NO_PAD.encode(bits.to_be_bytes())
 }
 
-/// Durably, and under the same name.
+/// Moves `path` into `folder` durably, under the same name.
 fn move_into(path: &Path, folder: &Path) -> anyhow::Result<()> {
     sync_tree(path)?;
     fs::rename(path, folder.join(path.file_name().context("it has no name")?))?;
@@ -201,8 +203,8 @@ fn sync_tree(path: &Path) -> std::io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-/// Whether, as `peer` tells it, all three nodes have their votes. One with a new disk may hold
-/// every partition a second or so before it does, and until then no other disk can be spared.
+/// Whether all three nodes are voters, according to `peer`. A node with a new disk may hold every
+/// partition about a second before it becomes a voter, and until then no other disk may be lost.
 pub fn all_vote(peer: &Peer) -> bool {
     broker::Broker::reach(peer)
         .and_then(|broker| broker.voters())

@@ -1,11 +1,12 @@
-//! Rebuilds a disk from the best of all three, log by log.
+//! Rebuilds a disk from the best of all three disks, one log at a time.
 //!
-//! What was confirmed was on two disks, and at most one has forgotten it. So a mended disk holds all
-//! that was confirmed before its node stopped. Kafka may then elect it to anything, which is as well:
-//! it looks at no disk before it elects, and an election cannot be told whom to choose.
+//! Every acknowledged record was on two disks, and at most one has lost it. So a reconciled disk
+//! holds everything that was acknowledged before its node stopped. Kafka may then elect the node to
+//! any role. That matters, because Kafka does not look at disks before an election, and cannot be
+//! told whom to elect.
 //!
-//! Invariant: a log is replaced at one stroke, by one with every confirmed record that it had. So the
-//! nodes may mend at the same time, from each other, and be interrupted anywhere.
+//! Invariant: a log is replaced atomically, by one that has all its acknowledged records. So the
+//! nodes may reconcile at the same time, from each other, and may be interrupted at any point.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -52,7 +53,8 @@ pub(super) fn reconcile_disk(args: &KafkaArgs, node_dir: &NodeDir) -> anyhow::Re
         info!("took {name} from {}", source.peer);
     }
 
-    // It has all that the node's last disk had, so it takes that one's vote and partitions.
+    // This disk has everything that the node's previous disk had, so it inherits that disk's vote
+    // and partitions.
     let (me, voters) = (args.node_id, &best(&disks, CONTROLLERS)?.inventory.voters);
     let directory = directory_id(voters.get(&me).copied().unwrap_or_else(rand::random));
     let identity =
@@ -62,7 +64,7 @@ pub(super) fn reconcile_disk(args: &KafkaArgs, node_dir: &NodeDir) -> anyhow::Re
     if is_new { move_into(&data, &node_dir.dir) } else { Ok(()) }
 }
 
-/// This node's comes last, so that it wins a tie.
+/// The inventories of all disks. This node's comes last, so that it wins a tie.
 fn inventory(args: &KafkaArgs) -> anyhow::Result<Vec<Disk<'_>>> {
     let mut disks = Vec::new();
     for node in all_but(args.node_id).chain([args.node_id]) {
@@ -85,17 +87,18 @@ fn best<'a>(disks: &'a [Disk<'a>], name: &str) -> anyhow::Result<&'a Disk<'a>> {
     let (holders, logs): (Vec<_>, Vec<_>) = holders.unzip();
     let best = Log::best(&logs, last_led.copied().unwrap_or(i32::MAX)).with_context(|| {
         format!(
-            "cannot mend {name}; empty the folder that was rolled back, if any, \
-             and create the file `force-trust` in each other that waits"
+            "cannot reconcile {name}; empty the folder that was rolled back, if any, and create \
+             the file `force-trust` in each other folder that waits"
         )
     })?;
     Ok(holders[best])
 }
 
-/// The controller may have forgotten a vote, so it gives none in any election that has begun. Its
-/// note says that it voted for a node that does not exist.
+/// The controller may have forgotten a vote, so it must not vote in any election that has already
+/// begun. Its vote file therefore says that it voted for a node that does not exist.
 fn abstaining_vote(disks: &[Disk], me: usize) -> String {
-    // One that is told that it leads, and does not know so, stops. So its own epoch is ended.
+    // A controller that is told that it leads, without knowing it, stops. So an epoch that it led
+    // is ended.
     let latest = |it: Election| it.leader_epoch + i32::from(it.leader_id == me as i32);
     let heard = disks.iter().filter_map(|disk| disk.inventory.election).map(latest);
     let logs = disks.iter().filter_map(|disk| disk.inventory.logs.get(CONTROLLERS));

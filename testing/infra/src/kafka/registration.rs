@@ -1,17 +1,19 @@
-//! Lets a broker that crashed, but lost nothing, keep its right to lead.
+//! Lets a broker that crashed, but lost nothing, stay eligible as a leader.
 //!
-//! Kafka's controllers track which replicas hold every acknowledged record, and elect only those.
-//! A broker that crashed is struck off that list when it registers again, in case it lost its page
-//! cache. After a crash of all three nobody is left on it, and each partition waits for its last
-//! leader. A broker stays on the list if it can name its previous registration, which it reads
-//! from the mark that a clean shutdown leaves. So the launcher supplies one.
+//! Kafka's controllers track which replicas hold every acknowledged record, and elect only those. A
+//! broker that crashed is removed from that list when it registers again, in case it lost its page
+//! cache. After all three crash, the list is empty, and each partition waits for its last leader. A
+//! broker stays on the list if it can name its previous registration, which it reads from the
+//! marker file that a clean shutdown leaves. So the launcher supplies that file.
 //!
-//! Kafka looks at the mark twice: it reads it before it registers, and later skips the repair of
-//! its logs if the mark exists. The repair must happen, so ours is a named pipe, which its writer
-//! unlinks before it lets the reader go on. Check that order when changing Kafka's version.
+//! Kafka looks at the file twice. It reads the file before it registers, and later skips log
+//! recovery if the file exists. Log recovery must happen, so the launcher's file is a named pipe,
+//! which its writer unlinks before the reader can continue. Check that order when changing Kafka's
+//! version.
 //!
-//! Invariant: a disk is admitted only if it holds all that its node confirmed, or if the node is on
-//! no such list. Naming no registration, or an outdated one, only makes Kafka as wary as it would be.
+//! Invariant: a disk may start only if it holds everything that its node acknowledged, or if the
+//! node is on no such list. Naming no registration, or an outdated one, only gives Kafka's default
+//! behaviour.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -27,7 +29,7 @@ use crate::daemon::Daemon;
 
 const MARK: &str = ".kafka_cleanshutdown";
 
-/// Where Kafka's logger notes each registration, on a line that ends with its epoch.
+/// The file to which Kafka's logger writes each registration, on a line that ends with its epoch.
 pub(super) fn file(dir: &Path) -> PathBuf {
     dir.join("registrations.txt")
 }
@@ -37,7 +39,7 @@ pub(super) fn last(dir: &Path) -> Option<u64> {
     fs::read_to_string(file(dir)).ok()?.split_whitespace().next_back()?.parse().ok()
 }
 
-/// Has the broker name its last registration, unless it has left a mark of its own.
+/// Makes the broker name its last registration, unless it left its own clean-shutdown file.
 pub(super) fn resume(broker: &mut Daemon, dir: &Path, data: &Path) -> io::Result<()> {
     let mark = data.join(MARK);
     if mark.metadata().is_ok_and(|unread| unread.file_type().is_fifo()) {

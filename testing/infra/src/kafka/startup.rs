@@ -1,9 +1,11 @@
-//! When a node whose disk proves nothing may start: [`crate::disk`]'s rule, in Kafka's terms.
+//! Decides when a node with an unverified disk may start. These are the rules of [`crate::disk`],
+//! applied to Kafka.
 //!
-//! - All three are empty: they found a cluster.
-//! - Both peers vote, and are in sync for every partition: the node starts, and Kafka refills it.
-//! - That will not come about, because another node waits too or a partition waits for this one:
-//!   the node starts once it has mended its disk from all three.
+//! - If all three disks are empty, the nodes create a new cluster.
+//! - If both peers are voters and are in sync for every partition, the node starts, and Kafka
+//!   refills it.
+//! - If that cannot happen, because another node is waiting too or a partition needs this node, the
+//!   node first reconciles its disk from all three.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -21,22 +23,24 @@ use crate::disk::{DiskAnnouncer, NodeDir, StartReason, Trust};
 /// How an empty node is formatted.
 #[derive(Serialize, Deserialize)]
 pub(super) enum StartupMode {
-    /// With every node's directory ID.
+    /// Create a new cluster, with every node's directory ID.
     Found(Vec<String>),
     Join,
 }
 
-/// What a waiting node announces: if it is empty, a random name for its new disk.
+/// What a waiting node announces: a random name for its new disk, if its disk is empty.
 type NewDisk = Option<u128>;
 
-/// Returns once the node may start. Its `data` is then there, by a call of `format` if need be.
+/// Returns once the node may start. Its `data` folder then exists, created by `format` if
+/// necessary.
 pub(super) fn wait(
     args: &KafkaArgs,
     node_dir: &NodeDir,
     format: impl FnOnce(StartupMode) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let (me, disk) = (args.node_id, (node_dir.trust == Trust::Empty).then(rand::random));
-    // Announcements go on during the format, for a founder that has yet to hear this one.
+    // Announcements continue during the format, for a founding node that has not heard this one
+    // yet.
     DiskAnnouncer::hold(&args.peers, me, disk, |announcer| {
         let (mut startup, mut is_needed) = (StartupMode::Join, false);
         let decide = || {
@@ -61,8 +65,9 @@ pub(super) fn wait(
     })
 }
 
-/// Keeps the node's vote if it can, since a cluster can spare no other node until a new one has its
-/// own. A log of one segment can only have been torn, which Kafka repairs; more may have a gap.
+/// Discards a copied disk, but keeps the node's vote if possible, because the cluster cannot lose
+/// another node until a new one has a vote. A log with one segment can only be torn, which Kafka
+/// repairs. A log with more may have a gap.
 fn discard(data: PathBuf) -> io::Result<()> {
     let (identity, controllers_log) = (data.join(IDENTITY), data.join(CONTROLLERS));
     let files = fs::read_dir(&controllers_log).into_iter().flatten().flatten();

@@ -1,21 +1,24 @@
-//! A chore beside each node, for faults that Kafka finds late or never.
+//! A watchdog beside each node, for faults that Kafka detects late or never.
 //!
-//! Kafka judges a broker only by the heartbeats that it sends, and an append waits for every broker
-//! that is in sync. So each lookout keeps trying the other two brokers and its own disk, and keeps
-//! asking the other lookouts, through their lenders, what they find. It has a broker fenced that is:
+//! Kafka judges a broker only by the heartbeats that it sends, and an append waits for every
+//! in-sync broker. So each watchdog keeps probing the other two brokers and its own disk, and
+//! fetches the other watchdogs' reports from their log servers. It has a broker fenced if the
+//! broker is:
 //!
-//! - dead, since it begins to refuse connections, or frozen, since it falls silent to both peers.
-//!   Kafka would wait a second, and before that another if it was the active controller.
-//! - out of everyone's reach. It still sends heartbeats, and would lead its partitions for ever.
-//! - on a disk that is much slower than the other two. It would slow every append for ever.
+//! - dead, because it starts to refuse connections, or frozen, because it stops answering both
+//!   peers. Kafka would wait one second, or two if the broker was the active controller.
+//! - unreachable for both peers. It still sends heartbeats, and would lead its partitions forever.
+//! - on a disk that is much slower than the other two. It would slow down every append.
 //!
-//! A fenced broker that is alive returns at once as a follower, and is in sync once it has caught up.
+//! A fenced broker that is alive returns at once as a follower, and is in sync again once it has
+//! caught up.
 //!
 //! Invariants:
-//! - A lookout never chooses a leader (`controller`). Without it, Kafka is only slower.
+//! - A watchdog never chooses a leader (see `controller`). Without watchdogs, Kafka only fails over
+//!   more slowly.
 //! - A broker that may only be slow is fenced only while both others answer and are in sync.
 //!
-//! Left out: a broker that only its clients cannot reach.
+//! A broker that only its clients cannot reach is not detected.
 
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
@@ -32,41 +35,41 @@ use super::controller::Controller;
 use super::{KafkaArgs, Peer, all_but, log_server, registration};
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// To connect, and then to answer. It outlasts one lost packet.
+/// The time to connect, and again to answer. It outlasts one lost packet.
 const TIMEOUT: Duration = Duration::from_millis(300);
-/// For how long a broker must be out of reach before it is fenced.
+/// How long a broker must be unreachable before it is fenced.
 const GRACE: Duration = Duration::from_secs(1);
 /// A slow disk takes at least this long over an fsync, and `SLOW_FACTOR` times as long as the others.
 const SLOW_FSYNC: Duration = Duration::from_millis(20);
 const SLOW_FACTOR: u32 = 4;
-/// By how many the polls that find it slow must outnumber the others.
+/// A disk counts as slow once its slow polls outnumber the others by this many.
 const SLOW_POLLS: i32 = 10;
-/// After this long, Kafka's own timeouts have had their turn.
+/// After this long, Kafka's own timeouts have taken effect.
 const FENCING_TIMEOUT: Duration = Duration::from_secs(3);
 const FENCING_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 enum Reach {
     Answers,
-    /// Its kernel takes a connection.
+    /// The broker's kernel accepts connections, but the broker does not answer.
     Silent,
     Refuses,
     #[default]
     Unreachable,
 }
 
-/// What one lookout knows.
+/// One watchdog's findings.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Report {
     registration: Option<u64>,
     brokers: [Reach; 3],
-    /// The time that the last fsync took, or that the present one has taken if that is more.
+    /// The duration of the last fsync, or of the current one so far if that is longer.
     fsync: Duration,
     #[serde(skip)]
     fsync_began: Option<Instant>,
 }
 
-/// This process's, since it has one lookout at most.
+/// This process's report. A process has at most one watchdog.
 pub(super) fn report() -> MutexGuard<'static, Report> {
     static REPORT: LazyLock<Mutex<Report>> = LazyLock::new(Mutex::default);
     let mut report = REPORT.lock().expect("no holder panics");
@@ -92,7 +95,8 @@ pub(super) fn keep(KafkaArgs { node_id, peers, dir, .. }: &KafkaArgs) -> std::io
 }
 
 fn watch_peer(peers: &[Peer], node: usize, third: usize) {
-    // A node that is starting refuses connections too, but has not yet answered.
+    // A starting node also refuses connections, so a node counts as dead only if it has answered
+    // before.
     let mut serving = None;
     loop {
         let reach = try_connect(&peers[node]);
@@ -143,15 +147,15 @@ fn watch_self(peers: &[Peer], me: usize) {
     }
 }
 
-/// Whether both other brokers answer, and could go on without `node`.
+/// Whether both other brokers answer, and could continue without `node`.
 fn can_spare(peers: &[Peer], node: usize) -> bool {
     let is_held = |it: &Partition| all_but(node).all(|other| it.in_sync.contains(&other));
     all_but(node).all(|other| try_connect(&peers[other]) == Reach::Answers)
         && brokers_but(peers, node).next().is_some_and(|it| it.partitions.iter().all(is_held))
 }
 
-/// Keeps trying, since the controllers may be holding an election. Then it repeats itself for
-/// the time of `hold`, since each of a live broker's heartbeats lets it back in.
+/// Fences a broker. It retries, because the controllers may be holding an election. It then repeats
+/// the request for `hold`, because each heartbeat of a live broker unfences it.
 fn fence(peers: &[Peer], node: usize, registration: u64, hold: Duration) {
     let reach = |id: usize| Some((id, Controller::reach(&peers[id]).ok()?));
     let (start, controllers) = (Instant::now(), || all_but(node).filter_map(reach));

@@ -1,5 +1,5 @@
-//! The promises of a sale, kept from the replies alone. A replay that matches implies them, but
-//! only if the model is right; these books would also catch a mistake that it shared with Larkspur.
+//! Checks a sale's invariants from the replies alone. A matching replay implies them, but only if
+//! the model is right. This ledger would also catch a mistake that the model shared with Larkspur.
 
 use fixedbitset::FixedBitSet;
 use hashbrown::HashMap;
@@ -40,7 +40,8 @@ impl Ledger {
         }
     }
 
-    /// Compares the books with the final state, which the closing reads tie to the cluster's.
+    /// Compares the ledger with the model's final state, which the closing reads tie to the
+    /// cluster's state.
     pub(super) fn balance(&self, model: &Model, verdict: &mut Verdict) {
         let (deposited, money) = (self.deposited, model.money());
         if deposited != money {
@@ -54,7 +55,7 @@ impl Ledger {
         }
     }
 
-    /// Returns whether the place was held before.
+    /// Returns whether the seat or floor ticket was held before.
     fn set_held(&mut self, ticket: Ticket, held: bool) -> bool {
         let (places, place) = match ticket {
             Ticket::Seat { seat, .. } => (&mut self.seats_held, seat as usize),

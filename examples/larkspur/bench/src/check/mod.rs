@@ -1,16 +1,16 @@
-//! The checker: does a history keep the promises of the public API?
+//! Checks that a history keeps the guarantees of the public API.
 //!
-//! Positions name the serial order, so there is nothing to search for. One pass in position order
-//! replays each request through a model of Larkspur and compares the reply. The same pass checks
-//! that positions are unique and agree with real time, and that all uses of one ID agree.
-//! Set-up and closing reads are requests like any other. A read through `/v1/read` may share its
-//! position, and comes after the call that has it. A stale one either gets a wrong reply there, or is
-//! placed before something that was answered before it was sent.
+//! Positions give the serial order, so no search is needed. One pass in position order replays each
+//! request through a model of Larkspur and compares the reply. The same pass checks that positions
+//! are unique and agree with real time, and that all uses of one ID agree. Set-up calls and closing
+//! reads are checked like any other request. A read through `/v1/read` may share its position with
+//! a call, and is then ordered after that call. A stale read either gets a wrong reply at its
+//! position, or is placed before a request that was answered before the read was sent.
 //!
 //! Memory grows with the entities in the model, and by one bit for each request.
 //!
-//! It cannot see a wrong state that nobody reads, and it trusts no replay in which a call was left
-//! unanswered.
+//! The checker cannot see wrong state that nobody reads. It does not trust a replay in which a call
+//! was left unanswered.
 
 mod ledger;
 mod model;
@@ -39,8 +39,8 @@ pub(crate) struct Checker {
     tied: Vec<(usize, Record)>,
     tied_reads: Vec<(usize, Record)>,
     replayed: FixedBitSet,
-    /// `id_reused` and "not found", by ID. They have no position, so they come first, and wait
-    /// here for the final reply that decides whether they were right.
+    /// The `id_reused` and "not found" replies, by ID. They have no position, so they come first,
+    /// and wait here for the final reply that shows whether they were right.
     denials: BTreeMap<u64, Vec<Record>>,
 }
 

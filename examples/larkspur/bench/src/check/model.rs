@@ -16,8 +16,8 @@ pub(super) struct Model {
     seats: Table<Seat>,
     floors: Table<Floor>,
     sections: Table<Section>,
-    /// The fan of every ticket but a seat's newest, which the seat holds. An entry is read only if
-    /// its sale has been counted, so one left by an aborted call does no harm.
+    /// The fan of every ticket except a seat's newest, which the seat holds. An entry is read only
+    /// if its sale has been counted, so an entry left by an aborted call does no harm.
     ticket_holders: HashMap<Ticket, u32>,
 }
 
@@ -33,7 +33,7 @@ struct Promoter {
     sales: i64,
 }
 
-/// Listed if it has a price.
+/// A seat is listed if it has a price.
 #[derive(Clone, Copy, Default)]
 struct Seat {
     price: u32,
@@ -43,7 +43,7 @@ struct Seat {
     sold: bool,
 }
 
-/// Open if it has a price.
+/// A floor is open if it has a price.
 #[derive(Clone, Copy, Default)]
 struct Floor {
     price: u32,

@@ -1,7 +1,7 @@
-//! If A was answered before B was first sent, A's position is lower.
+//! Checks real-time order: if A was answered before B was first sent, A's position is lower.
 //!
-//! Going up through the positions, it is enough to remember the latest send so far: no request
-//! may have been answered before it.
+//! Going up through the positions, it is enough to remember the latest send time so far. No later
+//! request may have been answered before that time.
 
 use crate::history::Micros;
 
@@ -17,7 +17,8 @@ impl RealTime {
         Self { latest: vec![(0, 0); parts], skew }
     }
 
-    /// Takes the next request. Returns one placed before it but sent after its reply, if any is.
+    /// Takes the next request. Returns a request that is placed before it but was sent after its
+    /// reply, if any.
     pub(super) fn next(
         &mut self,
         id: u64,
@@ -30,7 +31,8 @@ impl RealTime {
         overtaker
     }
 
-    /// Reads that share a position have no order, so they are all checked before any is noted.
+    /// Checks without recording. Reads that share a position have no order, so all are checked
+    /// before any is recorded.
     pub(super) fn overtaker(&self, part: usize, received: Micros) -> Option<u64> {
         self.latest.iter().enumerate().find_map(|(other, &(sent, id))| {
             let allowance = if other == part { 0 } else { self.skew };

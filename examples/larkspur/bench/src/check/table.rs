@@ -1,4 +1,4 @@
-//! The model's storage: rows by number, whose latest edits can be taken back.
+//! The model's storage: numbered rows whose latest edits can be rolled back.
 
 #[derive(Default)]
 pub(super) struct Table<Row> {
@@ -20,7 +20,7 @@ impl<Row: Copy + Default> Table<Row> {
         &mut self.rows[key]
     }
 
-    /// Keeps the edits made since the last call, or takes them back.
+    /// Commits or rolls back the edits made since the last call.
     pub(super) fn finish(&mut self, commit: bool) {
         if commit {
             self.undo.clear();

@@ -16,10 +16,11 @@ pub struct Verdict {
     pub duplicates: u64,
     /// Reads, each compared with the model at its position.
     pub reads: u64,
-    /// Further uses of IDs that rightly got `id_expired`.
+    /// Further uses of IDs that correctly got `id_expired`.
     pub expired: u64,
     pub violations: BTreeMap<Violation, u64>,
-    /// The first few of each kind, in position order. Later ones often just follow from the first.
+    /// The first few violations of each kind, in position order. Later ones often just follow from
+    /// the first.
     pub examples: Vec<String>,
 }
 
@@ -28,7 +29,7 @@ pub struct Verdict {
 pub enum Violation {
     /// A reply differs from that of a serial run in position order.
     WrongReply,
-    /// A read's reply is not of the state at its position.
+    /// A read's reply does not match the state at its position.
     WrongRead,
     /// Two requests have one position.
     SharedPosition,
@@ -36,7 +37,7 @@ pub enum Violation {
     RealTimeOrder,
     /// One ID got different final replies.
     DuplicateDiffers,
-    /// One ID was accepted for two calls, or `id_reused` was said without cause.
+    /// One ID was accepted for two different calls, or got `id_reused` without cause.
     IdReuse,
     /// A lookup did not find a request that had been answered.
     ForgottenRequest,

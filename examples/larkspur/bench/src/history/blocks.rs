@@ -12,7 +12,8 @@ use anyhow::Context;
 use super::{Position, Purpose, Record};
 
 const RECORDS_PER_BLOCK: usize = 16_384;
-/// Lots waiting to be packed. A full queue holds up the sender, which shows in the report as lag.
+/// How many chunks of records may wait to be packed. A full queue blocks the sender, which the
+/// report shows as lag.
 const QUEUED_LOTS: usize = 128;
 
 pub(crate) struct Blocks {
@@ -46,7 +47,7 @@ impl Blocks {
         }
         let place = self
             .keep(buffer)
-            .context("cannot spill the history; set TMPDIR to a folder with room")?;
+            .context("cannot spill the history; set TMPDIR to a folder with free space")?;
         self.blocks.push(Block { lowest: sorted[0].0.into(), place });
         Ok(())
     }
@@ -96,11 +97,12 @@ pub(crate) fn record<T>(
     })
 }
 
-/// One thread's way into the history. Dropping it flushes it.
+/// One thread's handle for writing to the history. Dropping it flushes it.
 pub(crate) struct Recorder {
     packer: SyncSender<Vec<Record>>,
     recent: Vec<Record>,
-    /// Records whose position may be far in the past. Kept apart, or every block would overlap.
+    /// Records whose position may be far in the past. They are kept apart, or every block would
+    /// overlap.
     stragglers: Vec<Record>,
 }
 

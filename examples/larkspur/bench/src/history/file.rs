@@ -1,4 +1,4 @@
-//! A history in a file: a mark, the blocks, an index, and the index's offset.
+//! A history in a file: a magic string, the blocks, an index, and the index's offset.
 
 use std::fs::File;
 use std::io::Write;
@@ -52,6 +52,6 @@ fn read_index(file: &File) -> anyhow::Result<Index> {
     ensure!(read(0, MARK.len())? == MARK, "it has another format");
     let end = file.metadata()?.len() - 8;
     let start = u64::from_le_bytes(read(end, 8)?[..].try_into()?);
-    let length = end.checked_sub(start).context("it is cut short")?;
+    let length = end.checked_sub(start).context("it is truncated")?;
     Ok(postcard::from_bytes(&read(start, length as usize)?)?)
 }

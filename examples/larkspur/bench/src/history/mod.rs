@@ -1,11 +1,11 @@
-//! Everything that was sent and received in a run: the only input of the checker and of the
+//! Everything that was sent and received in a run. It is the only input of the checker and of the
 //! figures.
 //!
-//! During the run a background thread sorts records by position, some thousands at a time, and
-//! packs each lot into a *block*. Blocks stay in memory up to a budget, so that a short run does
-//! not share a disk with the log that it measures, and go to a temporary file beyond it. Afterwards
-//! they are merged. Replies arrive nearly in position order, so few blocks overlap and the merge
-//! holds only those.
+//! During the run, a background thread sorts records by position, some thousands at a time, and
+//! packs them into a *block*. Blocks stay in memory up to a budget, so that a short run does not
+//! share a disk with the log that it measures. Further blocks go to a temporary file. Afterwards
+//! the blocks are merged. Replies arrive nearly in position order, so few blocks overlap, and the
+//! merge holds only those in memory.
 
 mod blocks;
 mod file;

@@ -1,4 +1,4 @@
-//! One request and what became of it.
+//! One request and its outcome.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -13,18 +13,18 @@ pub(crate) struct Record {
     pub id: u64,
     pub ask: RequestKind,
     pub purpose: Purpose,
-    /// Read from a monotonic clock before the first attempt was written.
+    /// The time of a monotonic clock, read before the first attempt was written.
     pub sent: Micros,
-    /// How long after its scheduled time that was.
+    /// How long after its scheduled time the request was sent.
     pub lag: Micros,
-    /// From `sent` until the reply had been read.
+    /// The time from `sent` until the reply had been read.
     pub wait: Micros,
     pub attempts: Attempts,
     pub reply: Reply,
 }
 
 impl Record {
-    /// Empty, and so before all others, unless the reply is final.
+    /// The reply's position. It is empty, and so sorts first, unless the reply is final.
     pub(crate) fn position(&self) -> &[i64] {
         match &self.reply {
             Reply::Final { position, .. } => position,
@@ -42,7 +42,7 @@ pub(crate) enum RequestKind {
     Call(Call),
     /// `GET /v1/requests/{id}`
     Lookup,
-    /// The same as a read. Its ID is only a label.
+    /// A call that is sent as a read. Its ID is only a label.
     Read(Call),
 }
 
@@ -56,22 +56,23 @@ pub(crate) enum Purpose {
     Deferred,
     /// Another use of an ID of the load.
     Duplicate,
-    /// A read beside the load, which is timed apart.
+    /// A read that runs alongside the load, and is timed separately.
     Read,
 }
 
 /// The attempts that brought no answer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Attempts {
-    /// Answered with `retry`.
+    /// Attempts that were answered with `retry`.
     pub refused: u16,
-    /// Timed out, or lost with their connection.
+    /// Attempts that timed out, or whose connection broke.
     pub lost: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Reply {
-    /// The wording of an abort is the application's own, but a duplicate must repeat it.
+    /// A commit or an abort. The application chooses an abort's wording, but a duplicate must
+    /// repeat it.
     Final {
         position: Position,
         answer: Answer,
@@ -81,11 +82,11 @@ pub(crate) enum Reply {
     NotFound,
     /// A rejection of a valid call, or a response that the API does not allow, as it was received.
     Improper(Box<str>),
-    /// A line that answers no call of its batch. The rest of such a record means nothing.
+    /// A line that answers no call of its batch. The record's other fields are meaningless.
     Stray(Box<str>),
     /// The run gave up waiting.
     Missing,
-    /// `id_expired`, to a further use of an ID whose time was up.
+    /// `id_expired`, in answer to a further use of an ID that had expired.
     Expired,
 }
 

@@ -21,7 +21,7 @@ pub(super) struct Exchange {
     send_loop: Rc<SendLoop>,
     route: usize,
     connection: Option<Connection>,
-    /// Sorted by ID. A call is taken out when its reply has been read.
+    /// The calls, sorted by ID. A call is removed when its reply has been read.
     calls: Vec<(u64, Option<Open>)>,
     gateway_failed: bool,
 }
@@ -34,7 +34,8 @@ impl Exchange {
         Self { send_loop, route, connection: None, calls, gateway_failed: false }
     }
 
-    /// Every call ends up settled, or back with the lane for another attempt.
+    /// Sends the request. Every call is either settled, or returned to the send loop for another
+    /// attempt.
     pub(super) async fn run(mut self, batched: bool) {
         let timeout = self.send_loop.sender.options.timeout;
         let (send_loop, gateway) = (self.send_loop.clone(), self.gateway());
@@ -46,7 +47,7 @@ impl Exchange {
                 .liveness
                 .unless_silent(gateway, attempt)
                 .await
-                .context("it is silent")?
+                .context("the gateway is silent")?
         };
         let outcome = tokio::time::timeout(timeout, attempt).await.context("no reply in time");
         if let Err(error) = outcome.flatten() {
@@ -202,7 +203,7 @@ impl Exchange {
         }
     }
 
-    /// Handles a response that speaks of the HTTP request as a whole.
+    /// Handles a response that applies to the whole HTTP request.
     fn handle_http_error(&mut self, status: StatusCode, body: &[u8]) -> anyhow::Result<()> {
         let response = format!("{status} {}", Reply::excerpt(body));
         match status {
@@ -211,7 +212,7 @@ impl Exchange {
                 self.gateway_failed = true;
                 self.retry_the_rest(Failure::Refused);
             }
-            // How a proxy reports a broken connection or a timeout.
+            // A proxy reports a broken connection or a timeout with these.
             StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => bail!(response),
             _ => self.settle_the_rest(Reply::Improper(response.into())),
         }

@@ -1,4 +1,4 @@
-//! One lane's connections, and its choice of a gateway for each HTTP request.
+//! One send loop's connections, and its choice of a gateway for each HTTP request.
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -14,7 +14,7 @@ use crate::history::Micros;
 use crate::options::Transport;
 use crate::target::{Connector, Target};
 
-/// How long a gateway is passed over after it fails.
+/// How long a gateway is skipped after it fails.
 const AVOID_FOR: Micros = 200_000;
 /// Servers limit the streams of one HTTP/2 connection, often to 200.
 const HTTP2_CONNECTIONS: usize = 8;
@@ -80,7 +80,7 @@ impl Gateways {
         self.liveness.watch(async |gateway| self.probes[gateway].probe().await.is_ok()).await
     }
 
-    /// Opens so many HTTP/1.1 connections, over all the gateways.
+    /// Opens this many HTTP/1.1 connections, spread over all gateways.
     pub(super) async fn open(&self, connections: usize) {
         for pool in self.routes.iter().filter_map(Route::pool) {
             pool.open(connections.min(self.max_connections) / self.routes.len()).await;
@@ -106,7 +106,7 @@ impl Gateways {
         best
     }
 
-    /// Closes an idle connection to some other gateway, if a new one would be one too many.
+    /// Closes an idle connection to another gateway, if a new connection would exceed the limit.
     fn make_room(&self) {
         let mut pools = self.routes.iter().filter_map(Route::pool);
         if self.in_flight() + pools.clone().map(Pool::idle).sum::<usize>() > self.max_connections {

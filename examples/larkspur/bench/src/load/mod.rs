@@ -1,11 +1,11 @@
 //! Sends calls until each has a final reply.
 //!
-//! Each thread drives one *lane*, with its own connections, and shares nothing with the others but
-//! a tally for display. Every millisecond a lane sends what has come due, whether or not earlier
-//! calls were answered: the loop is open. Whatever holds a call up (the lane itself, a refusal, a
-//! dead gateway) counts in its latency, which runs from the time at which it was due.
+//! Each thread runs one send loop with its own connections, and shares only the running totals with
+//! the others. Every millisecond a send loop sends the calls that have come due, whether or not
+//! earlier calls were answered, so the load is open-loop. A call's latency runs from the time at
+//! which it was due, so it includes any delay from the sender itself, a refusal or a dead gateway.
 //!
-//! Set-up uses the same lanes, with everything due at once and a small limit on open calls.
+//! The set-up uses the same send loops, with all calls due at once and a small limit on open calls.
 
 mod exchange;
 mod gateways;
@@ -23,18 +23,18 @@ use crate::options::Options;
 use crate::target::Target;
 use crate::wire::Wire;
 
-/// What all the lanes of a run have in common.
+/// The state that all send loops of a run share.
 pub(crate) struct Sender {
     pub options: Options,
     pub target: Target,
-    /// The most HTTP requests in flight, over all lanes.
+    /// The most HTTP requests in flight, over all send loops.
     pub connections: usize,
     pub wire: Wire,
     pub clock: Clock,
     pub tally: Tally,
 }
 
-/// A monotonic clock, so that a jump of the system's cannot fake a violation.
+/// A monotonic clock, so that a jump of the system clock cannot fake a violation.
 pub(crate) struct Clock {
     start: Instant,
     /// The Unix time at which it read zero.

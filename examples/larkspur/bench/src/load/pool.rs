@@ -1,7 +1,7 @@
-//! One lane's HTTP/1.1 connections to one gateway.
+//! One send loop's HTTP/1.1 connections to one gateway.
 //!
-//! A general client's pool parses and hashes a URL, and takes a lock, for every request. With one
-//! call in each, that was much of the generator's work.
+//! A general-purpose pool parses and hashes a URL, and takes a lock, for every request. With one
+//! call in each request, that was much of the generator's work.
 
 use std::cell::RefCell;
 
@@ -22,7 +22,8 @@ pub(super) struct Pool {
     pub host: HeaderValue,
     address: Uri,
     connector: Connector,
-    /// The newest is used first, as it is the likeliest to be in the processor's cache.
+    /// The idle connections. The newest is used first, because it is most likely to be in the CPU
+    /// cache.
     idle: RefCell<Vec<Connection>>,
 }
 
@@ -34,7 +35,8 @@ impl Pool {
         Self { host, address, connector, idle: RefCell::default() }
     }
 
-    /// Never waits for a busy connection, which would close the loop.
+    /// Takes an idle connection or opens a new one. Waiting for a busy one would make the load
+    /// closed-loop.
     pub(super) async fn take(&self) -> anyhow::Result<Connection> {
         while let Some(mut connection) = self.take_idle() {
             if connection.ready().await.is_ok() {
@@ -44,7 +46,7 @@ impl Pool {
         Box::pin(self.connect()).await
     }
 
-    /// If it cannot, the calls will find out why.
+    /// Opens connections ahead of time. Errors are ignored, because the calls will report them.
     pub(super) async fn open(&self, connections: usize) {
         while self.idle() < connections
             && let Ok(connection) = self.connect().await
@@ -65,7 +67,7 @@ impl Pool {
         self.idle.borrow_mut().pop()
     }
 
-    /// Its last response must have been read to the end.
+    /// Returns a connection to the pool. Its last response must have been read to the end.
     pub(super) fn give_back(&self, connection: Connection) {
         self.idle.borrow_mut().push(connection);
     }

@@ -1,4 +1,4 @@
-//! One thread's share of the calls: decides what to send and when, and records what comes back.
+//! One thread's share of the calls. It decides what to send and when, and records the replies.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -24,10 +24,10 @@ const CLOCK_TOLERANCE: Micros = 2_000_000;
 const TALLY_EVERY: Micros = 50_000;
 /// The wait before the second attempt, the third and so on. The last one repeats.
 const BACKOFFS: [Micros; 6] = [20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000];
-/// Limits are on weight: a call weighs 1, and about 1 more for each KiB that it carries.
+/// Limits are on weight: a call weighs 1, plus about 1 for each KiB that it carries.
 const BATCH_WEIGHT: usize = 2_000;
 /// With more HTTP requests than this in flight, batches get rarer and larger, so that a stalled
-/// cluster is not also flooded with connections.
+/// cluster does not also get a burst of connections.
 const EASY_IN_FLIGHT: usize = 128;
 
 #[derive(Clone, Copy)]
@@ -38,7 +38,7 @@ pub(crate) struct Task {
     pub ask: RequestKind,
     pub purpose: Purpose,
     pub due: Micros,
-    /// Never put it in a batch.
+    /// Whether the call must never be put in a batch.
     pub alone: bool,
 }
 
@@ -47,14 +47,15 @@ pub(crate) struct Pace {
     pub transport: Transport,
     /// No new call is started while the unanswered ones weigh this much.
     pub max_open: usize,
-    /// HTTP requests.
+    /// The most HTTP requests in flight.
     pub max_in_flight: usize,
-    /// Opened in the time before the first call is due, as by clients who were there already.
+    /// The connections to open before the first call is due, as if the clients were already
+    /// connected.
     pub first_connections: usize,
     pub keep: Keep,
 }
 
-/// The answers that the caller wants back. All go into the history in any case.
+/// Which answers the caller wants returned. All answers go into the history in any case.
 #[derive(Clone, Copy)]
 pub(crate) enum Keep {
     Nothing,
@@ -87,14 +88,16 @@ struct SendQueue {
     counts: Counts,
     kept: Vec<Answer>,
     open_weight: usize,
-    /// Calls waiting for another attempt, with its time. One queue for each backoff keeps each sorted.
+    /// Calls that wait for another attempt, with its time. There is one queue for each backoff, so
+    /// each queue stays sorted.
     waiting: [VecDeque<(Micros, Open)>; BACKOFFS.len()],
     deferred: VecDeque<Open>,
     last_progress: Micros,
 }
 
-/// Sends the tasks, which come in the order in which they are due, and returns once all have been
-/// recorded. If it runs out of patience, the tasks not yet started are dropped.
+/// Sends the tasks, which must be in the order in which they are due, and returns once all have
+/// been recorded. If no final reply arrives for `--give-up-after`, the tasks that have not started
+/// are dropped.
 pub(crate) fn drive(
     sender: Arc<Sender>,
     recorder: Recorder,
@@ -292,14 +295,14 @@ impl SendQueue {
 }
 
 impl Task {
-    /// Holds a reply against the ID's lifetime. Times are Unix times.
+    /// Checks a reply against the ID's lifetime. Times are Unix times.
     fn check_expiry(&self, reply: Reply, [sent, received]: [Micros; 2]) -> Reply {
         let until = self.until.map_or(Micros::MAX / 2, |second| Micros::from(second) * 1_000_000);
         match reply {
             Reply::Expired if received + CLOCK_TOLERANCE < until => {
                 Reply::Improper("id_expired before its time".into())
             }
-            // Nobody will ever know what it did.
+            // The call's outcome can never be known.
             Reply::Expired if self.purpose != Purpose::Duplicate => Reply::Missing,
             Reply::Final { .. } | Reply::IdReused | Reply::NotFound
                 if sent > until + CLOCK_TOLERANCE =>
@@ -329,7 +332,7 @@ impl Keep {
     fn wants(self, id: u64, answer: &Answer) -> bool {
         match self {
             Self::Nothing => false,
-            // Hashed, because workloads choose the kind of call by its number.
+            // Hash the number, because workloads choose the kind of call by its number.
             Self::Purchases { one_in } => {
                 !answer.tickets_bought().is_empty()
                     && xxhash_rust::xxh3::xxh3_64(&id.to_le_bytes()).is_multiple_of(one_in)

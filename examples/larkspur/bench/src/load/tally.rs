@@ -14,7 +14,7 @@ pub(crate) struct Tally {
 }
 
 pub(crate) struct Counts {
-    /// Requests of any purpose that need no further attempt, and those among them that ended badly.
+    /// Requests of any kind that need no further attempt, and how many of them failed.
     pub settled: u64,
     pub failed: u64,
     /// Calls of the load.
@@ -25,7 +25,7 @@ pub(crate) struct Counts {
 }
 
 impl Tally {
-    /// Tells the lanes to start no more calls of the load.
+    /// Tells the send loops to start no more calls of the load.
     pub(crate) fn halt(&self) {
         self.halted.store(true, Ordering::Relaxed);
     }
@@ -36,7 +36,7 @@ impl Tally {
 }
 
 impl Counts {
-    /// Moves a lane's counts into these.
+    /// Moves a send loop's counts into these.
     pub(super) fn absorb(&mut self, send_loop: &mut Self) {
         self.settled += std::mem::take(&mut send_loop.settled);
         self.failed += std::mem::take(&mut send_loop.failed);

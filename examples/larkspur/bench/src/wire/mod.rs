@@ -1,4 +1,4 @@
-//! Calls and replies as the public API spells them.
+//! The wire format of calls and replies in the public API.
 //!
 //! Every key and request ID begins with the name of the run, so runs can share a cluster: in run
 //! `k3x9`, wallet 7 is `k3x9-w7` and request 7 is `k3x9-7`.

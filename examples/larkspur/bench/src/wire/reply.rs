@@ -14,14 +14,14 @@ use super::{FLOOR, REQUEST, SEAT, WALLET, Wire};
 use crate::call::{Answer, Ticket};
 use crate::history::{Position, Reply};
 
-/// What a gateway said about one call.
+/// A gateway's reply to one call.
 pub(crate) enum ParsedReply {
     Settled(Reply),
     Retry { overloaded: bool },
 }
 
 impl ParsedReply {
-    /// The HTTP status that goes with this reply to a single call, if only one does.
+    /// The HTTP status that this reply must have for a single call, if there is only one.
     pub(crate) fn status(&self) -> Option<u16> {
         match self {
             Self::Retry { .. } => Some(503),

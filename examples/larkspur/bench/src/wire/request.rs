@@ -1,4 +1,5 @@
-//! Writes calls. By hand, because the keys exist only as numbers and never need escaping.
+//! Writes calls. The JSON is written by hand, because keys exist only as numbers and never need
+//! escaping.
 
 use super::{FLOOR, PROMOTER, REQUEST, SEAT, SECTION, WALLET, Wire};
 use crate::call::{Call, Profile, Span, Ticket};

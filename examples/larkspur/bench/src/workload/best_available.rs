@@ -12,7 +12,7 @@ const FREE_SEATS: u32 = SECTION_SEATS / 10 * 9;
 
 pub(super) struct BestAvailable {
     pub fans: u32,
-    /// On sale at a time. They take the calls in turn.
+    /// How many sections are on sale at a time. They get the calls in turn.
     pub sections: u32,
     pub calls: u64,
 }

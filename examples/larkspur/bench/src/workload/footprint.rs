@@ -8,7 +8,8 @@ use crate::call::{Call, Profile};
 /// The most bytes of profiles to read back.
 const PROFILE_READS: u64 = 1_000_000_000;
 
-/// Calls that can be sent in any order. Every thread runs through its own copy and takes its share.
+/// Calls that can be sent in any order. Every thread iterates over its own copy and takes its
+/// share.
 pub(crate) trait Calls: Iterator<Item = Call> + Clone + Sync {}
 impl<I: Iterator<Item = Call> + Clone + Sync> Calls for I {}
 

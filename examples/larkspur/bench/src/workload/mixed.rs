@@ -1,7 +1,7 @@
-//! Every function and every abort, crowded onto few entities, for runs with faults.
+//! Every function and every abort, concentrated on few entities, for runs with faults.
 //!
-//! Wallets and promoters last for the whole run. Seats would end up sold for good, so every few
-//! hundred calls the load moves to a new *show*: some seats, a floor and a section.
+//! Wallets and promoters last for the whole run. Seats would all end up sold, so every few hundred
+//! calls the load moves to a new *show*: some seats, a floor and a section.
 
 use rand::Rng;
 use rand::rngs::SmallRng;

@@ -20,7 +20,7 @@ use crate::options::Scale;
 
 const FANS: u32 = 9_000_000;
 const AMPLE_FUNDS: i64 = 10_000_000_000;
-/// A read looks at the entity of one of so many calls.
+/// A read targets the entity of one of this many nearby calls.
 const NEARBY_CALLS: u64 = 4096;
 const TOP_PRICE: u32 = 12_000;
 
@@ -71,7 +71,7 @@ trait Traffic: Sync {
 
 enum Duplicate {
     Repeat,
-    /// The same ID with another call. If it overtakes the original, it is the one that counts.
+    /// The same ID with a different call. If it overtakes the original, it is the one that runs.
     Reuse,
     Lookup,
 }
@@ -107,12 +107,13 @@ impl Script {
         self.traffic.call(number, &mut self.rng(number, 0))
     }
 
-    /// The ID to use again along with this call, and how. It goes back a whole number of `parts`,
-    /// so that one clock times all the uses of an ID.
+    /// The ID to use again along with this call, and how. The ID is a multiple of `parts` earlier,
+    /// so that the same part, and so the same clock, times all uses of an ID.
     pub(crate) fn duplicate(&self, number: u64, parts: u64) -> Option<(u64, RequestKind)> {
         let rng = &mut self.rng(number, 1);
         let duplicate = self.traffic.duplicate(rng)?;
-        // Every order of magnitude is as likely, from "still running" to "before the last crash".
+        // Every order of magnitude is equally likely, from "still running" to "before the last
+        // crash".
         let age = ((number / parts + 2) as f64).powf(rng.random()) as u64 - 1;
         let id = number - age.min(number / parts) * parts;
         let ask = match (duplicate, self.call(id)) {
@@ -129,8 +130,8 @@ impl Script {
         Some((id, ask))
     }
 
-    /// The read with this number. It is due when call number `near` is, and looks at what a call
-    /// around that one changes, so that a stale answer would be a wrong one.
+    /// The read with this number. It is due together with call number `near`, and reads what a
+    /// nearby call changes, so that a stale answer would be a wrong one.
     pub(crate) fn read(&self, number: u64, near: u64) -> Call {
         let shift = self.rng(number, 3).random_range(0..NEARBY_CALLS);
         match self.call((near + NEARBY_CALLS / 4).saturating_sub(shift).min(self.calls - 1)) {

@@ -1,9 +1,10 @@
-//! The main job: shows open one after another, and most fans want the same few seats.
+//! The main workload: shows open one after another, and most fans want the same few seats.
 //!
-//! Three calls in five aim at random into a window of 3% of a show's seats. The window slides over
-//! the show's best seats, at a speed that gives each 2.5 attempts, so it leaves 92% of them sold
-//! and never runs dry. At the end of one show it slides into the next. The other two calls in five
-//! take one of the remaining seats. So about 60% of the calls commit, in every second of a run.
+//! Three calls in five pick a random seat in a window of 3% of a show's seats. The window slides
+//! over the show's best seats, at a speed that gives each seat 2.5 attempts. So it leaves 92% of
+//! them sold and never runs out. At the end of one show it slides into the next. The other two
+//! calls in five take one of the remaining seats. So about 60% of the calls commit, in every second
+//! of a run.
 
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -57,7 +58,7 @@ impl Traffic for Sale {
         rng.random_ratio(1, 100).then_some(Duplicate::Repeat)
     }
 
-    /// Of a hundred fans, three can afford no seat, and two can afford one or so.
+    /// Of a hundred fans, three cannot afford a seat, and two can afford about one.
     fn funds(&self, wallet: u32) -> i64 {
         match wallet % 100 {
             97.. => 100,

@@ -1,5 +1,5 @@
-//! Larkspur over plain JSON, with room for planted bugs. It is a second reading of the
-//! specification, so the tests also hold the checker's model against it.
+//! Larkspur over plain JSON, with optional planted bugs. It is a second implementation of the
+//! specification, so the tests also check the checker's model against it.
 
 use std::collections::HashMap;
 
@@ -14,7 +14,7 @@ pub(crate) struct Larkspur {
     /// By entity, key and field.
     fields: HashMap<[String; 3], Value>,
     written: HashMap<[String; 3], Value>,
-    /// Strikes once, at its first chance.
+    /// The planted bug, which triggers once, at its first chance.
     pub bug: Option<Bug>,
 }
 

@@ -1,4 +1,4 @@
-//! A stand-in for a cluster: the public API on a real socket, one call at a time behind a lock.
+//! A fake cluster: the public API on a real socket, which runs one call at a time behind a lock.
 
 mod larkspur;
 
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-/// A mistake that the stand-in makes once.
+/// A mistake that the fake cluster makes once.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Bug {
     SellsTwice,
@@ -49,7 +49,7 @@ pub(crate) struct Cluster {
     /// By entity, key and function, the last reply to a read.
     reads: HashMap<String, Value>,
     position: i64,
-    /// Say `retry` to every so-many-th call, half of the time after running it.
+    /// Answer `retry` to every nth call, half of the time after running it.
     pub refuse_every: Option<u64>,
     attempts: u64,
     /// Every function that committed and every code that was given.

@@ -1,4 +1,4 @@
-//! Larkspur's binary: the runtime's subcommands, and those that load, harm and show it.
+//! Larkspur's binary: the runtime's subcommands, plus `demo`, `bench` and `chaos`.
 //!
 //! An application without subcommands of its own needs only `epochwright::main!(Wallet, Seat)`.
 
@@ -10,7 +10,7 @@ enum Tools {
     Demo(demo::Args),
     /// Send load to a Larkspur cluster, time it and check every reply
     Bench(Box<larkspur_bench::BenchArgs>),
-    /// Harm a throwaway Larkspur cluster under load, and check each promise
+    /// Inject faults into a temporary Larkspur cluster under load, and check each guarantee
     ///
     /// Network faults need root, iproute2 and nftables, and are skipped without them. The other
     /// faults need nothing. One line of JSON goes to stdout.

@@ -10,7 +10,8 @@ use crate::rig::{Client, OPTIONS, Rig, eventually};
 
 const COMPLAINT: &str = "`counter/ada`: its field `note` does not fit";
 
-/// Long enough to be a large value, which an ordinary load leaves for later.
+/// Writes a note that is long enough to be a large value, which an ordinary load leaves in the
+/// store.
 fn annotate(rig: &Rig) {
     let reply = rig.client.call("note", "ada", "annotate", &json!({"note": "n".repeat(1000)}));
     assert_eq!(reply["outcome"], "committed");
@@ -70,7 +71,7 @@ fn state_that_cannot_be_read_stops_the_upgrade_before_it_begins() {
     drop(rig.hold("second"));
     let error = rig.upgrade("flawed").unwrap_err();
     assert!(error.contains(COMPLAINT), "{error}");
-    // It also shows that a hold lapses when its upgrade is killed.
+    // This also shows that a drain lapses when its upgrade is killed.
     assert!(matches!(load.finish()[..], [(1, _)]));
     assert_eq!(rig.cluster.pid("worker-0").unwrap(), worker);
 }

@@ -35,7 +35,7 @@ impl Drop for Started {
 
 impl Rig {
     pub(crate) fn start() -> Self {
-        // A program knows itself by its real path, and `target` may be a link.
+        // A program identifies itself by its real path, and `target` may be a link.
         let parent = fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let dir = tempfile::tempdir_in(parent).unwrap();
         for edition in ["first", "second", "flawed", "forgetful", "reverted"] {
@@ -53,7 +53,7 @@ impl Rig {
         self.cluster.manifest().process(name).unwrap()
     }
 
-    /// What it printed, or its error.
+    /// Runs an upgrade, and returns its output or its error.
     pub(crate) fn upgrade(&self, edition: &str) -> Result<String, String> {
         self.run(edition, &["upgrade"])
     }
@@ -65,7 +65,8 @@ impl Rig {
         if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
     }
 
-    /// Begins an upgrade as for separate nodes, and waits until the workers are at rest.
+    /// Begins an upgrade as for separately started nodes, and waits until the workers have
+    /// quiesced.
     pub(crate) fn hold(&self, edition: &str) -> (Started, Lines<BufReader<ChildStdout>>) {
         let mut command = Command::new(self.program(edition));
         command.arg("upgrade").stdout(Stdio::piped());
@@ -126,7 +127,7 @@ impl Client {
         eventually("a final reply", || self.attempt(id, key, function, args))
     }
 
-    /// The count, and the edition that raised it.
+    /// Adds to a counter. Returns the count, and the edition that incremented it.
     pub(crate) fn add(&self, id: &str, key: &str) -> (u64, u8) {
         let reply = self.call(id, key, "add", &json!({}));
         serde_json::from_value(reply["result"].clone()).unwrap_or_else(|_| panic!("{reply}"))

@@ -12,7 +12,7 @@ use crate::rig::{Rig, eventually, line, signal};
 
 const PROMISED: Duration = Duration::from_secs(30);
 
-/// Sends each vice beside an innocent call on the same entity, all in one batch.
+/// Sends each misbehaving call together with an innocent call to the same entity, all in one batch.
 fn contain(rig: &Rig, vices: &[&str]) -> Vec<Value> {
     let pairs = vices.iter().enumerate().map(|(n, vice)| {
         let bad = line(&format!("bad-{n}"), &n.to_string(), "commit", json!({"vice": vice}));
@@ -30,7 +30,7 @@ fn contain(rig: &Rig, vices: &[&str]) -> Vec<Value> {
     replies
 }
 
-/// The workers whose logs have these words.
+/// The workers whose logs contain these words.
 fn workers_that_logged(rig: &Rig, words: &str) -> Vec<String> {
     let workers = rig.cluster.manifest().with_role(Role::Worker).map(|worker| worker.name.clone());
     workers.filter(|name| rig.log(name).contains(words)).collect()
@@ -45,7 +45,7 @@ fn is_set_aside_after_a_trial_elsewhere(vice: &str, crash_kind: &str) {
         reporters.len() == 1 && judges.len() == 1 && reporters != judges,
         "{reporters:?} {judges:?}"
     );
-    // Nobody restarts them, so they came back by themselves.
+    // Nothing restarts the workers, so they came back by themselves.
     rig.client.await_workers(3);
 }
 
@@ -80,13 +80,13 @@ fn several_bad_calls_at_once_stay_set_aside_after_a_restart() {
 }
 
 #[test]
-fn other_calls_commit_between_the_trials_of_dozens() {
+fn other_calls_commit_between_the_isolated_retries_of_dozens() {
     let replies = contain(&Rig::start(4), &["abort"; 24]);
     let last = |first| replies[first..].iter().step_by(2).map(|r| r["position"][0].as_u64()).max();
     assert!(last(1) < last(0), "{replies:?}");
 }
 
-/// It takes over a minute just to accuse them all, and they never stop coming back.
+/// It takes over a minute just to report them all, and clients keep resending them.
 #[test]
 fn other_calls_commit_while_hundreds_hang() {
     let rig = Rig::start(3);
@@ -119,7 +119,7 @@ fn other_calls_commit_while_hundreds_hang() {
 }
 
 #[test]
-fn innocent_calls_of_a_doubted_function_are_only_delayed() {
+fn innocent_calls_of_a_suspect_function_are_only_delayed() {
     let rig = Rig::start(3);
     let vices = (0..60).map(|n| if n % 10 == 0 { "abort" } else { "none" });
     let call = |(n, vice)| line(&format!("r{n}"), &format!("{n}"), "commit", json!({"vice": vice}));
@@ -140,7 +140,7 @@ fn a_call_that_gets_its_worker_killed() {
     contain(&rig, &["kill"]);
 }
 
-/// Sends a slow, innocent call, lets `strike` at each of its first runs, and returns its reply.
+/// Sends a slow, innocent call, applies `strike` to each of its first runs, and returns its reply.
 fn toil(rig: &mut Rig, strikes: usize, mut strike: impl FnMut(&mut Rig, u32)) -> Value {
     let (file, client) = (rig.path("toiling"), rig.client.clone());
     let call = [line("slow", "", "toil", json!({"file": file}))];
@@ -154,7 +154,7 @@ fn toil(rig: &mut Rig, strikes: usize, mut strike: impl FnMut(&mut Rig, u32)) ->
 }
 
 #[test]
-fn an_innocent_call_survives_kills_and_a_freeze_on_trial() {
+fn an_innocent_call_survives_kills_and_a_freeze_during_its_isolated_retry() {
     let mut rig = Rig::start(1);
     let mut blows = ["SIGKILL", "SIGKILL", "SIGSEGV", "SIGSTOP"].into_iter();
     let reply = toil(&mut rig, blows.len(), |rig, pid| {

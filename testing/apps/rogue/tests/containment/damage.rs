@@ -1,4 +1,4 @@
-//! Damaged data stops workers loudly. Full disks and jumping clocks only cost time.
+//! Corrupt data stops workers with a clear error. Full disks and jumping clocks only cost time.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -103,7 +103,7 @@ fn a_store_is_never_used_with_another_log() {
         assert!(secrets.iter().all(|secret| !text.contains(&secret[..16])), "{text}");
     }
 
-    // Nor does a log that has had a store take an empty one.
+    // A log that has had a store does not accept an empty one either.
     fs::remove_file(ours.path("store")).unwrap();
     let words = ours.final_output("worker-0", &mut ours.command("worker-0"));
     assert!(words.contains("object cluster is missing"), "{words}");

@@ -1,4 +1,4 @@
-//! Memory that is not state, and that nothing gives back.
+//! Leaked memory, which is not state and is never freed.
 
 use serde_json::json;
 

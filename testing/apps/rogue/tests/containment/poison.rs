@@ -1,4 +1,4 @@
-//! Input that kills workers after its function has returned, so that no call can be accused.
+//! Input that kills workers after its function has returned, so that no call can be reported.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,4 +1,4 @@
-//! Replays that differ from the first run: the alarm, the stop, and the way out.
+//! Replays that differ from the first run: the warning, the halt, and how an operator overrides it.
 
 use std::fs;
 use std::process::Command;
@@ -23,7 +23,7 @@ fn die_after(function: &str) -> Rig {
     rig
 }
 
-/// Follows the advice in the worker's last words, and then does without it again.
+/// Follows the advice in the worker's final error, and then restarts without that option.
 fn take_the_way_out(rig: &Rig, worker: impl Fn() -> Command, cause: &str) {
     let words = rig.final_output("worker-0", &mut worker());
     assert!(words.contains(cause), "{words}");

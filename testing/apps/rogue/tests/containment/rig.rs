@@ -1,4 +1,4 @@
-//! A cluster of the rogue application whose dead stay dead, with a client.
+//! A cluster of the rogue application in which dead nodes are not restarted, and a client for it.
 
 use std::fs;
 use std::path::PathBuf;
@@ -52,7 +52,7 @@ impl Rig {
         fs::read_to_string(&self.process(name).log_file).unwrap()
     }
 
-    /// Starts a node that must stop by itself, and returns its last words.
+    /// Starts a node that must stop by itself, and returns its final output.
     pub(crate) fn final_output(&self, name: &str, command: &mut Command) -> String {
         let (before, mut node) = (self.log(name).len(), Started::by(command));
         assert!(!eventually("it to stop", || node.0.try_wait().unwrap()).success());
