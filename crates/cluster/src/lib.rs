@@ -1,13 +1,15 @@
 //! Views, placement, failure detection and recovery, with no IO.
 //!
-//! Two state machines meet in the [`ControlLog`], whose rules say which records count. A [`worker`]
-//! runs epochs with the other members of the newest [`View`], and appends their cuts if it is the
-//! first. A [`coordinator`] reads the workers' heartbeats, and appends the next view.
+//! Two state machines communicate through the [`ControlLog`], whose rules say which records are
+//! accepted. A [`worker`] runs epochs with the other members of the newest [`View`], and appends
+//! their cuts if it is the first member. A [`coordinator`] reads the workers' heartbeats, and
+//! appends the next view.
 //!
-//! Invariant: nothing of an epoch is shown or stored before its cut counts, and a cut counts only in
-//! the newest view. So a wrong guess about who has failed costs time, and never an answer.
+//! Invariant: no result of an epoch is shown or stored before its cut is accepted, and only cuts of
+//! the newest view are accepted. So a wrong guess about who has failed costs time, but never a
+//! wrong answer.
 //!
-//! Left out: sockets, clocks and threads, which `node` supplies and the simulator makes up.
+//! Left out: sockets, clocks and threads, which `node` supplies and the simulator imitates.
 
 mod control;
 pub mod coordinator;

@@ -218,7 +218,7 @@ fn workers_that_are_killed_together_make_no_storm() {
     assert_ne!(log.crash_in_each(&[4], Killed).shed_functions, []);
 }
 
-/// Ends three views with requests 1 and 2 listed, and says whether they must now take turns.
+/// Ends three views with requests 1 and 2 listed, and returns whether they must now take turns.
 fn take_turns_after(mut before_each_view: impl FnMut(&mut Readers)) -> bool {
     let mut log = Readers::default();
     log.view(&["a", "b"]);

@@ -31,7 +31,7 @@ pub struct Engine {
     policy: Policy,
     /// The copies that the next epoch needs.
     loans: Loans,
-    /// How it divides its serial lane. Every worker has the same.
+    /// How the next epoch divides its serial lane. It is the same on every worker.
     sublanes: Sublanes,
     retention: Retention,
     /// The memory that recent replies took after the last epoch.
@@ -61,7 +61,8 @@ enum Phase {
 }
 
 impl Engine {
-    /// Room for a Python function at its recursion limit, at each level of calls. It is only reserved.
+    /// Enough stack for a Python function at its recursion limit, at each level of calls. The
+    /// memory is only reserved.
     pub const STACK_BYTES: usize =
         crate::limits::DEPTH as usize * crate::limits::REPLAY_STACK_FACTOR * (2 << 20);
 
@@ -90,8 +91,8 @@ impl Engine {
         self.runner.decoded = DecodedFields::new(&retention);
     }
 
-    /// While any worker says that it is, every worker refuses new calls. That worker also keeps no reply
-    /// that is in the store, and forgets its decoded values.
+    /// While any worker is short of memory, every worker refuses new calls. That worker also evicts
+    /// all replies that are in the store, and drops its decoded values.
     pub fn set_short_of_memory(&mut self, short: bool) {
         self.short_of_memory = short;
         if short {
@@ -190,12 +191,13 @@ impl Engine {
         (reads, reads::Context { state, runner, store_is_late: *store_is_late })
     }
 
-    /// Begins a batch of reads, on the state that the last epoch left. There must have been one since
-    /// the view began. Replies come in the report of the running epoch, or of a later one.
+    /// Begins a batch of reads, on the state that the last epoch left. At least one epoch must have
+    /// run in this view. Replies come in the report of the running epoch, or of a later one.
     ///
-    /// The batch must have arrived before this worker's latest outbox was sent, or else no epoch may
-    /// be running. The next cut is then appended after it arrived, so no client had a reply from a
-    /// later state when it was sent. And if that cut counts, no newer view had taken over.
+    /// The batch must have arrived before this worker's latest outbox was sent, or else no epoch
+    /// may be running. The next cut is then appended after the batch arrived, so no client had a
+    /// reply from a later state when the batch was sent. If that cut is accepted, no newer view had
+    /// taken over.
     pub fn read(&mut self, batch: &Batch, refusal: impl Fn(usize) -> Option<Refusal>) {
         let (reads, cx) = &mut self.reads();
         reads.begin(batch, refusal, cx);
@@ -206,12 +208,12 @@ impl Engine {
         self.reads.shed(batch);
     }
 
-    /// Whether any read needs another epoch, if only to let its reply out.
+    /// Whether any read needs another epoch, even just to release its reply.
     pub fn has_reads(&self) -> bool {
         self.reads.is_busy()
     }
 
-    /// What stands for a read in accusations, rulings and strikes.
+    /// Identifies a read in crash reports, quarantine decisions and strikes.
     pub fn read_hash(&self, call: &Call<'_>) -> RequestHash {
         let encoded = postcard::to_stdvec(call).expect("a vector takes any write");
         self.reads.identify(&self.state.secret, &encoded)
@@ -246,23 +248,25 @@ impl Engine {
         self.state.fill(found);
     }
 
-    /// While any worker says that it is, transactions that lack a large value are shed at once.
+    /// While any worker reports that the store is late, transactions that lack a large value are
+    /// shed at once.
     pub fn set_store_is_late(&mut self, late: bool) {
         self.store_is_late = late;
     }
 
-    /// The memory that large values take which are also in the store.
+    /// The memory used by large values that are also in the store.
     pub fn cached_bytes(&self) -> usize {
         self.state.values.bytes()
     }
 
-    /// Whether it is between epochs, and has had any of those. An epoch must find at its end the
-    /// values that it had at its start.
+    /// Whether there are cached values and no epoch is running. An epoch must still have, at its
+    /// end, the values that it had at its start.
     pub fn can_drop_values(&self) -> bool {
         self.running.is_none() && !self.state.values.is_empty()
     }
 
-    /// Drops some if they take more than `keep` bytes. Says whether to call it again at once.
+    /// Drops some cached values if they take more than `keep` bytes. Returns whether to call it
+    /// again at once.
     pub fn drop_values(&mut self, keep: usize, spares_used: bool) -> bool {
         assert!(self.running.is_none(), "values were dropped in the middle of an epoch");
         let Self { state, runner, .. } = self;
@@ -350,7 +354,8 @@ impl Engine {
         })
     }
 
-    /// A little at a time, so that a backlog, as after an outage of the store, causes no pause.
+    /// Evicts a little at a time, so that a backlog, as after an outage of the store, causes no
+    /// pause.
     fn evict_replies(&mut self) {
         let held = self.state.reply_bytes();
         let excess = held.saturating_sub(self.retention.reply_bytes);
@@ -360,8 +365,8 @@ impl Engine {
         self.reply_bytes = held - self.state.evict_replies(bytes);
     }
 
-    /// The IDs that the store must be asked about. Each is handed out once, and is to come back
-    /// once through [`replies_looked_up`](Self::replies_looked_up), unless a rollback or a view comes first.
+    /// The IDs to look up in the store. Each is returned once, and must be passed back once to
+    /// [`replies_looked_up`](Self::replies_looked_up), unless a rollback or a new view comes first.
     pub fn take_reply_lookups(&mut self) -> Vec<ReplyLookup> {
         std::mem::take(&mut self.lookups.unasked)
     }
@@ -370,19 +375,19 @@ impl Engine {
         self.lookups.answered.extend(answers);
     }
 
-    /// Whether any request waits for the store, or for an epoch to take its answer out.
+    /// Whether any request is waiting for the store, or for an epoch to send its answer.
     pub fn has_reply_lookups(&self) -> bool {
         self.lookups.waiters > 0
     }
 
-    /// Whether answers from the store are waiting for an epoch to take them out.
+    /// Whether answers from the store are waiting for an epoch to send them.
     pub fn has_finished_lookups(&self) -> bool {
         !self.lookups.answered.is_empty()
     }
 
-    /// Hands over what has changed since the last call, between epochs, in constant time a
-    /// partition. Every owned partition is listed. The present state becomes one that
-    /// [`roll_back`](Self::roll_back) can return to, under the name `epoch`.
+    /// Returns the changes since the last call, in constant time for each partition. Call it
+    /// between epochs. Every owned partition is listed. [`roll_back`](Self::roll_back) can later
+    /// return to the current state, under the name `epoch`.
     pub fn checkpoint(&mut self, epoch: Epoch) -> Vec<(PartitionId, Changes)> {
         assert!(self.running.is_none(), "a checkpoint was taken in the middle of an epoch");
         let time = self.runner.stamp.time;
@@ -418,7 +423,7 @@ impl Engine {
         partition.expect("an installed partition").redo(parts);
     }
 
-    /// How much work each partition has made since the last call, in units of no fixed size.
+    /// How much work each partition has caused since the last call, in arbitrary units.
     pub fn take_work(&mut self) -> Vec<(PartitionId, u64)> {
         self.state.take_work()
     }

@@ -1,17 +1,19 @@
 //! Epochs, steps, commit, state and replies, with no IO.
 //!
-//! Each worker has one [`Engine`], and all of them run an epoch together, in *steps*: an engine
-//! takes an [`Inbox`], and returns an [`Outbox`] with a parcel for every worker. In an epoch
+//! Each worker has one [`Engine`], and all engines run an epoch together, in *steps*. In a step an
+//! engine takes an [`Inbox`], and returns an [`Outbox`] with a message batch for every worker. In
+//! an epoch
 //!
 //! 1. each call goes to the owner of its entity, and to the owner of its ID (`dispatch`);
-//! 2. the one runs it (`run`), and the other cancels it unless it is new (`dedup`);
+//! 2. the entity's owner runs it (`run`), and the ID's owner cancels it unless it is new (`dedup`);
 //! 3. the workers arrive at the outcome of one serial order (`commit`);
-//! 4. owners write their entities (`state`), and each outcome goes to its ID (`closing`).
+//! 4. owners write their entities (`state`), and each outcome goes to the owner of its ID
+//!    (`closing`).
 //!
 //! Reads run beside the epochs, on the state between two of them (`reads`).
 //!
-//! The modules are layers, and each imports only from those before it: `model`, `state`, `run`, `step`,
-//! `commit`, `epoch` and `reads`, `engine`.
+//! The modules are layers, and each imports only from those before it: `model`, `state`, `run`,
+//! `step`, `commit`, `epoch` and `reads`, `engine`. All of them may read `tuning`.
 //!
 //! Invariants:
 //!
@@ -20,7 +22,7 @@
 //! - Entities are written only when an epoch closes, and can be rolled back to any checkpoint that
 //!   has not been released.
 //!
-//! Left out: delivering parcels, storing anything, and deciding when a reply may leave.
+//! Left out: delivering messages, storing anything, and deciding when a reply may leave.
 
 mod commit;
 mod engine;

@@ -1,4 +1,4 @@
-//! Several engines in one thread, with memory for a network.
+//! Several engines in one thread, which exchange their messages in memory.
 
 use std::sync::Arc;
 
@@ -22,7 +22,7 @@ pub struct Lockstep {
     pub engines: Vec<Engine>,
     /// The last epoch that ran.
     pub epoch: Epoch,
-    /// The bytes of all parcels so far.
+    /// The bytes of all message batches so far.
     pub sent_bytes: usize,
 }
 

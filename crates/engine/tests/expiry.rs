@@ -46,7 +46,7 @@ fn a_reply_is_forgotten_only_with_a_checkpoint_that_has_counted() {
     assert_eq!(answers(&cluster.run(&input(99, &[ID]))), [Answer::IdExpired]);
     cluster.engines[0].checkpoint(2);
 
-    // That epoch did not count, and the one that replaces it has other clocks.
+    // That epoch was not accepted, and the one that replaces it has other clocks.
     cluster.engines[0].roll_back(1);
     assert_eq!(answers(&cluster.run(&input(10, &[ID]))), answers(&first));
 
@@ -60,7 +60,7 @@ fn a_reply_is_forgotten_only_with_a_checkpoint_that_has_counted() {
 #[test]
 fn a_deferred_call_is_dropped_with_its_id() {
     let mut cluster = cluster();
-    // A call on trial is deferred in its first epoch, and in every one in which it is not its turn.
+    // A suspect is deferred in its first epoch, and in every epoch that is not its turn.
     let isolated_retry = |id, worker| {
         (RequestHash::of(&Secret::PUBLIC, id), QuarantineDecision::IsolatedRetry(worker))
     };

@@ -63,7 +63,7 @@ fn bytes(report: &EpochReport) -> usize {
     report.replies.iter().map(|(_, frame)| frame.len()).sum()
 }
 
-/// The tickets that were told to come again. The others must have had their own result.
+/// The tickets that were told to retry. The others must have had their own result.
 fn deferred(report: &EpochReport, id: fn(u64) -> String) -> BTreeSet<u64> {
     let replies = report.replies.iter().flat_map(|(_, frame)| Reply::read_all(frame));
     let deferred = replies.map(Result::unwrap).filter(|reply| match reply.answer {

@@ -14,11 +14,13 @@ use epochwright_engine::{
 };
 
 const PARTITIONS: u32 = 32;
-/// From this seed on, applications have hubs, and epochs are large enough for crowds at them.
+/// From this seed on, applications have hot entities, and epochs are large enough to contend for
+/// them.
 const CROWDED: u64 = 10_000;
-/// From this one on, most visits to the hubs only add to integers or read them.
+/// From this seed on, most visits to the hot entities only add to integers or read them.
 const COUNTING: u64 = 20_000;
-/// From this one on, no call is on trial, so the serial lane is divided among the workers.
+/// From this seed on, there are no isolated retries, so the serial lane is divided among the
+/// workers.
 const DIVIDED: u64 = 30_000;
 /// From this one on, functions also delete their entities.
 const DELETING: u64 = 90_000;
@@ -52,7 +54,7 @@ impl Outcome {
     }
 }
 
-/// A clock that now and then leaps, so that entities seem expensive and calls are carried or shed.
+/// A clock that sometimes jumps, so that entities seem expensive and calls are deferred or shed.
 struct Erratic(RefCell<(SeededRng, Duration)>);
 
 impl Monitor for Erratic {
@@ -346,7 +348,8 @@ fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
     }
 }
 
-/// No digest checks a redo, so this does: on survivors, and on heirs that lack the large values.
+/// No digest checks a redo, so this test does: on survivors, and on new owners that lack the large
+/// values.
 #[test]
 fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
     const BASE: Epoch = 2;
@@ -359,7 +362,7 @@ fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
         base.checkpoint(&mut authors, BASE);
         let base_fingerprint = authors.fingerprint();
 
-        // Checkpoints that were never announced fall between the legs.
+        // Checkpoints that were never announced fall between the redo entries.
         let (mut legs, mut expected) = (Vec::new(), base.clone());
         let last = history.epochs.len() as Epoch;
         for (epoch, (input, _)) in (BASE + 1..).zip(after) {

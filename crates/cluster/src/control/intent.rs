@@ -1,15 +1,15 @@
-//! Notice of a change of view that is not urgent, so that it can be prepared.
+//! Advance notice of a view change that is not urgent, so that workers can prepare for it.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::View;
 
-/// The view that a coordinator would like next.
+/// The view that a coordinator wants next.
 ///
-/// It is only advice, and no answer depends on it. The last one in the control log stands, until
-/// the next view comes or nobody repeats it. So an intent needs no withdrawal, and a reader that
-/// starts behind a trim soon learns of it.
+/// An intent is only advice, and no answer depends on it. The last one in the control log applies
+/// until the next view arrives or nobody repeats it. So an intent never has to be withdrawn, and a
+/// reader that starts after a trim soon learns of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {
     pub view: View,
@@ -18,7 +18,7 @@ pub struct Intent {
 }
 
 impl Intent {
-    /// What a worker calls it by, when it says that it has prepared.
+    /// Identifies this intent when a worker reports that it is prepared.
     pub fn fingerprint(&self) -> u64 {
         xxh3_64(&postcard::to_stdvec(&self.view).expect("a vector takes any write"))
     }

@@ -1,24 +1,27 @@
-//! The control log: one order for views and cuts, and the rules for which of them count.
+//! The control log: one order for views and cuts, and the rules that say which records are
+//! accepted.
 //!
-//! Anyone may append anything at any time, an evicted worker included. Every reader applies the
-//! same rules to the same records, so all agree on one history:
+//! Any process may append any record at any time, even an evicted worker. Every reader applies the
+//! same rules to the same records, so all readers agree on one history:
 //!
-//! - A view counts if its number is the next one.
-//! - A cut counts if it was made in the newest view and names the last cut that counted.
-//! - An accusation counts if it is news to the [`Quarantine`].
-//! - An attempt counts if it was made in the newest view, and is its worker's newest.
-//! - An intent counts if its view would. It decides nothing.
-//! - A hold always counts, and decides nothing either.
+//! - A view is accepted if its number is the next one.
+//! - A cut is accepted if it was made in the newest view and names the last accepted cut.
+//! - A crash report is accepted if it is new to the [`Quarantine`].
+//! - A screened batch is accepted if it was made in the newest view and is its worker's newest.
+//! - An intent is accepted if its view would be. It decides nothing.
+//! - A drain request is always accepted, and also decides nothing.
 //!
-//! A cut that counted and announced a checkpoint is an *anchor*. It repeats its view and the
-//! docket, so the rules can be applied from there. For the sake of those who do, everyone takes
-//! its docket, even if an accusation overtook it and is lost.
+//! An accepted cut that announces a checkpoint is a *checkpoint cut*. It repeats its view and the
+//! quarantine, so a reader can start applying the rules there. To agree with such readers, every
+//! reader adopts that cut's quarantine, even if this loses a crash report that was appended just
+//! before the cut.
 //!
-//! A record cannot show that it counted, and the log's first offset proves nothing, since a power
-//! cut may undo part of a trim. So each announcement names the newest anchor that its writer had
-//! read, which is true whether or not the announcement counts. A reader that starts after offset 0
-//! decides nothing until some record names an anchor that it has seen, and then goes on from that
-//! anchor. The log is trimmed only up to an anchor that has been named.
+//! A record cannot prove that it was accepted. The log's first offset proves nothing either, since
+//! a power cut may undo part of a trim. So each announcement names the newest checkpoint cut that
+//! its writer had read, which is true whether or not the announcement itself is accepted. A reader
+//! that starts after offset 0 decides nothing until some record names a checkpoint cut that the
+//! reader has seen, and then continues from that cut. The log is trimmed only up to a checkpoint
+//! cut that has been named.
 
 pub(crate) mod drain;
 pub(crate) mod intent;
@@ -43,7 +46,7 @@ const FORMAT: u8 = 1;
 pub struct Cut {
     pub view: ViewNumber,
     pub epoch: Epoch,
-    /// The hash of the cut before, or 0.
+    /// The hash of the previous cut, or 0.
     pub previous: u128,
     /// The shards that gave the epoch input, each with its records in the order taken.
     pub inputs: Vec<(u16, Vec<InputRecord>)>,
@@ -56,20 +59,20 @@ pub struct Cut {
     pub application: u64,
     /// The most epochs that any transaction has taken in this view.
     pub max_epochs: u32,
-    /// How busy the workers have lately been, together, in thousandths of one worker's time.
+    /// The workers' total recent busy time, in thousandths of one worker's time.
     pub busy_permille: u32,
-    /// Every worker is under a [`Drain`], and all that has run is in an announced checkpoint.
+    /// Every worker is draining, and everything that has run is in an announced checkpoint.
     pub quiesced: bool,
     /// An earlier epoch that every partition has now persisted.
     pub checkpoint: Option<Checkpoint>,
-    /// Empty without a checkpoint.
+    /// Empty unless the cut announces a checkpoint.
     pub metadata: CheckpointMetadata,
 }
 
 /// How a cut names one record of its input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InputRecord {
-    /// Its offset in the shard, and which of its bytes the epoch took, unless it took all.
+    /// The record's offset in the shard, and the bytes that the epoch took if it did not take all.
     At(u64, Option<Range<usize>>),
     /// The record itself. It ran from a preview, and its append to the shard was late.
     Inline(Bytes),
@@ -84,13 +87,13 @@ impl InputRecord {
     }
 }
 
-/// What must outlive the records that established it.
+/// State that must survive when the records that established it are trimmed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointMetadata {
     quarantine: Quarantine,
-    /// The offset of the newest anchor that the cut's writer had read, or 0.
+    /// The offset of the newest checkpoint cut that this cut's writer had read, or 0.
     checkpoint_cut: u64,
-    /// The names of what the checkpoint may hold.
+    /// The types and fields that the checkpoint may contain.
     schema: Box<SchemaHistory>,
 }
 
@@ -102,7 +105,8 @@ impl CheckpointMetadata {
 }
 
 impl Cut {
-    /// It decides which cuts count, and a plan has clients' keys in it, so it is cryptographic.
+    /// The hash decides which cuts are accepted, and a plan contains keys that clients chose, so it
+    /// is cryptographic.
     pub fn hash(&self) -> u128 {
         let hash = blake3::hash(&postcard::to_stdvec(self).expect("a vector takes any write"));
         u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
@@ -155,24 +159,24 @@ pub struct ControlLog {
     metadata: CheckpointMetadata,
     decisions: QuarantineDecisions,
     screened_batches: ScreenedBatches,
-    /// The offset of the newest anchor, or 0.
+    /// The offset of the newest checkpoint cut, or 0.
     checkpoint_cut: u64,
     next_offset: u64,
-    /// All records since a start after offset 0, until one of them is known to be an anchor.
+    /// After a start beyond offset 0: all records, until one is known to be a checkpoint cut.
     undecided: Vec<(u64, ControlRecord)>,
 }
 
 impl ControlLog {
-    /// Takes the next record, and says whether it is known to count. Reading may start at any
-    /// offset, and starts afresh after a jump.
+    /// Takes the next record, and returns whether it is known to be accepted. Reading may start at
+    /// any offset, and starts again if the offset jumps.
     pub fn accept(&mut self, offset: u64, record: &ControlRecord) -> bool {
         let mut is_accepted = false;
         self.read(offset, record, |at, _| is_accepted = at == offset);
         is_accepted
     }
 
-    /// The same, but hands over each record that is now known to count, in order. Those may include
-    /// earlier ones, if this record names the reader's first anchor.
+    /// Like `accept`, but passes each record that is now known to be accepted to the callback, in
+    /// order. That includes earlier records if this one names the reader's first checkpoint cut.
     pub(crate) fn read(
         &mut self,
         offset: u64,
@@ -214,7 +218,7 @@ impl ControlLog {
         }
     }
 
-    /// Applies the rules, and says whether the record counts.
+    /// Applies the rules, and returns whether the record is accepted.
     fn apply_rules(&mut self, offset: u64, record: &ControlRecord) -> bool {
         match record {
             ControlRecord::View(view) => {
@@ -259,12 +263,12 @@ impl ControlLog {
         self.last_cut = Some((cut.clone(), cut.hash()));
     }
 
-    /// Whether it has read records that it cannot judge yet. Until then the log seems empty.
+    /// Whether some records cannot be decided yet. Until they can, the log appears empty.
     pub(crate) fn seeks_checkpoint_cut(&self) -> bool {
         !self.undecided.is_empty()
     }
 
-    /// The anchor that the newest one names. Nobody needs the records before it.
+    /// The offset of the checkpoint cut that the newest one names. No reader needs earlier records.
     pub(crate) fn trim_offset(&self) -> u64 {
         self.metadata.checkpoint_cut
     }
@@ -285,12 +289,13 @@ impl ControlLog {
         self.last_cut().map_or(0, |cut| cut.epoch)
     }
 
-    /// That of the newest checkpoint.
+    /// The schema history of the newest checkpoint.
     pub fn schema(&self) -> &SchemaHistory {
         &self.metadata.schema
     }
 
-    /// The newest view's, for a reader that has read that view's own record, as its members have.
+    /// The quarantine decisions of the newest view. They are right only for a reader that has read
+    /// that view's own record, as its members have.
     pub fn decisions(&self) -> &QuarantineDecisions {
         &self.decisions
     }
@@ -299,12 +304,12 @@ impl ControlLog {
         &self.metadata.quarantine.strikes
     }
 
-    /// That member's newest attempt, with the requests that it may run.
+    /// That member's newest screened batch, with the requests that it may run.
     pub fn screened(&self, worker: WorkerIndex) -> Option<&ScreenedBatch> {
         self.screened_batches.get(&worker)
     }
 
-    /// What the cut of `epoch` must pass on, if it announces a checkpoint.
+    /// The metadata that the cut of `epoch` must include if it announces a checkpoint.
     pub fn metadata(&self, epoch: Epoch) -> CheckpointMetadata {
         CheckpointMetadata {
             quarantine: self.metadata.quarantine.open_at(epoch),
@@ -313,7 +318,7 @@ impl ControlLog {
         }
     }
 
-    /// What the next cut must name.
+    /// The hash that the next cut must name.
     pub fn last_hash(&self) -> u128 {
         self.last_cut.as_ref().map_or(0, |(_, hash)| *hash)
     }

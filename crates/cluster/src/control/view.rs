@@ -17,7 +17,7 @@ pub struct Member {
 }
 
 impl Member {
-    /// Workers that give the same one are taken to share a machine.
+    /// The member's host. Workers with the same host are assumed to share a machine.
     pub fn host(&self) -> &str {
         self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
     }
@@ -29,13 +29,13 @@ pub struct View {
     /// By [`WorkerIndex`]. The first one appends the cuts.
     pub members: Vec<Member>,
     pub placement: Placement,
-    /// Chosen with the first view, and the same in every later one. It also tells this cluster's
-    /// log and store from any other's.
+    /// Chosen with the first view, and the same in every later one. It also distinguishes this
+    /// cluster's log and store from another cluster's.
     pub secret: Secret,
 }
 
 impl View {
-    /// Whether it has a member that is not one of these.
+    /// Whether this view has a member that is not in `members`.
     pub(crate) fn adds_to(&self, members: &[Member]) -> bool {
         self.members.iter().any(|member| !members.contains(member))
     }

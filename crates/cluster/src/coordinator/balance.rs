@@ -1,8 +1,9 @@
-//! When placement goes by measured load rather than by counts.
+//! Decides when placement follows measured load instead of partition counts.
 //!
-//! Equal counts are the rule, since hashing spreads most loads and memory goes by counts. Load
-//! decides only while some engine is busy, the heaviest share is well above the mean, and moving
-//! would lighten it. Counts are made equal again once that would do about as well.
+//! Equal counts are the default, since hashing spreads most loads and memory use follows the count.
+//! Load decides only while some engine is busy, the busiest worker is well above the mean, and a
+//! move would help it. Placement returns to equal counts once they would balance the load about as
+//! well.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::control::placement::{Takers, next_view_by_load};
 use crate::tuning::TUNING;
 use crate::{Member, View, next_view};
 
-/// What a placement with the same members could do better.
+/// What a new placement with the same members would improve.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Imbalance {
     Load,
@@ -51,7 +52,7 @@ impl Balance {
         self.imbalance = self.diagnose(view);
     }
 
-    /// The view after `view`, in which only newcomers take partitions from those who stay.
+    /// The view after `view`. Only new members take partitions from members that stay.
     pub(super) fn plan(&self, view: &View, members: Vec<Member>) -> View {
         let weights = self.weights(view);
         let by_count = next_view(Some(view), members.clone(), 0, view.secret);
@@ -102,7 +103,7 @@ fn relieves(better: &View, worse: &View, weights: &[f64]) -> bool {
         > TUNING.placement.too_heavy.max(heaviest(better, weights) / TUNING.placement.worthwhile)
 }
 
-/// In mean shares.
+/// The load of the busiest worker, as a multiple of the mean.
 fn heaviest(view: &View, weights: &[f64]) -> f64 {
     let mut shares = vec![0.0; view.members.len()];
     for (owner, weight) in view.placement.owners.iter().zip(weights) {

@@ -16,7 +16,7 @@ pub(super) struct Change {
 }
 
 impl Coordinator {
-    /// The most urgent one.
+    /// The most urgent change, if any.
     pub(super) fn wanted_change(&mut self, now: Duration) -> Option<Change> {
         let number = self.log.view_number();
         if self.heartbeats.present().any(|worker| worker.condition.view > number) {
@@ -42,18 +42,21 @@ impl Coordinator {
         let is_refused = |member| {
             health.spares.iter().filter_map(|s| s.report_on(member)).any(|report| report.refused)
         };
-        // Evicted spares may be the losing side of a split, behind a firewall that refuses.
+        // Evicted spares may be the losing side of a network partition, behind a firewall that
+        // refuses connections.
         let is_fresh_start = health.members.iter().all(is_refused)
             && !members.iter().any(|member| self.probation.was_evicted(member));
-        // No recovery needs time if another process has the address of every member.
+        // If other processes have taken every member's address, no recovery can still be under way.
         let is_replaced = |old: &Member| members.iter().any(|new| new.address == old.address);
         let is_over = health.members.iter().all(|old| is_refused(old) && is_replaced(old));
-        // Then this is no restart of everything, and others are not on their way.
+        // A spare that outlived the members shows that this is not a full restart, so no more
+        // workers are coming.
         let has_outlived =
             |spare: &Member| self.heartbeats.was_heard_before(spare, self.progressed);
         let delay = match self.settings.expected_workers {
             _ if !is_fresh_start && is_over => TUNING.views.bootstrap_timeout,
-            // The sides of a split may take over from each other in turns. Evictions are no sign of that.
+            // The sides of a network partition may take over from each other in turns, so takeovers
+            // back off. Evictions do not indicate that.
             _ if !is_fresh_start => {
                 backed_off(TUNING.views.bootstrap_timeout, self.takeovers_since_cut)
             }
@@ -72,7 +75,7 @@ impl Coordinator {
         health: &ClusterHealth<'_>,
         faults: Vec<(&Member, Fault)>,
     ) -> Option<Change> {
-        // Without the store nobody could take over, whereas the member may yet come back.
+        // Without the store no worker could take over, while the member may still come back.
         if faults.is_empty() || !health.any_worker(|worker| worker.self_check.reaches_store) {
             return None;
         }
@@ -98,7 +101,8 @@ impl Coordinator {
         (!members.is_empty()).then_some(Change { members, reason, delay })
     }
 
-    /// A member that no coordinator hears cannot say that it is stranded, or cut from the log.
+    /// A member that no coordinator hears cannot report that it needs a new view, or has lost the
+    /// log.
     fn unheard_in_a_stall<'a>(
         &self,
         now: Duration,
@@ -161,7 +165,7 @@ impl Coordinator {
     }
 }
 
-/// Views that lead to no cut come ever more slowly, so that one of them gets time to recover.
+/// The delay grows with each view that produces no cut, so that some view gets time to recover.
 fn backed_off(delay: Duration, views: u32) -> Duration {
     Backoff { base: delay, factor: 2, max: 8 * delay }.after(views.saturating_sub(1) as usize)
 }

@@ -1,7 +1,7 @@
-//! What the heartbeats say against each member. How long that must last is up to `suspicion`.
+//! The health checks that heartbeats can fail. `suspicion` decides how long a failure must last.
 //!
-//! No check rests on the coordinator's hearing alone, and none blames a member for what is wrong with
-//! all of them.
+//! No check relies only on what the coordinator itself hears, and none blames one member for a
+//! problem that all members have.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -64,7 +64,8 @@ pub(super) fn run(
     failed
 }
 
-/// A peer's connection was refused. In a large view, all of a member's probers may have died with it.
+/// The members whose peers' connections were refused. In a large view, all of a member's probers
+/// may have died with it.
 fn dead<'a>(health: &ClusterHealth<'a>) -> Vec<&'a Member> {
     let is_refused = |member| health.reports_on(member).any(|(_, report)| report.refused);
     let unheard = || health.members.iter().filter(|member| !health.is_heard(member));
@@ -74,11 +75,11 @@ fn dead<'a>(health: &ClusterHealth<'a>) -> Vec<&'a Member> {
     unheard().filter(|it| is_refused(it) || (anyone_died && has_died_unseen(it))).collect()
 }
 
-/// For how long nobody at all has heard from a running member.
+/// For how long no process has heard from a running member.
 ///
-/// One lost packet silences one connection for 200 ms, so two probers must have asked in vain. A prober
-/// that is itself silent may have heard it last. And a coordinator that hears less than half of the view
-/// may be the one that is cut off.
+/// One lost packet silences a connection for 200 ms, so two probers must have gone unanswered. A
+/// prober that is itself silent may have heard the member more recently. A coordinator that hears
+/// less than half of the view may itself be the one that is disconnected.
 fn silence(health: &ClusterHealth<'_>, member: &Member) -> Option<Duration> {
     let mut lasted = health.running_but_unheard_for(member)?;
     let mut silences = Vec::new();
@@ -93,18 +94,19 @@ fn silence(health: &ClusterHealth<'_>, member: &Member) -> Option<Duration> {
     (2 * audible.count() >= health.members.len()).then_some(lasted)
 }
 
-/// The members that must go so that the rest all reach each other, each with its longest silence.
+/// The members to evict so that the rest all reach each other, each with its longest silence.
 ///
-/// A ping needs both directions, so a one-way cut is just a broken link. An end that the coordinator
-/// cannot hear goes first, then the one with most broken links, and then the later one in the view.
+/// A ping needs both directions, so a one-way failure is simply a broken link. The end that the
+/// coordinator cannot hear is evicted first, then the end with the most broken links, and then the
+/// later one in the view.
 fn ends_of_broken_links<'a>(
     health: &ClusterHealth<'a>,
     mut gone: Vec<&'a Member>,
 ) -> Vec<(&'a Member, Duration)> {
     let mut links = Vec::new();
     for member in health.members {
-        // One cut silences many links, whose timers run out one by one. Waiting for each could blame
-        // the wrong end of the first.
+        // One network failure silences many links, whose timers expire one by one. Waiting for each
+        // could blame the wrong end of the first.
         let broken =
             health.reports_on(member).filter(|it| it.1.silence >= TUNING.detection.broken_link / 2);
         links.extend(broken.map(|(prober, report)| ([prober, member], report.silence)));

@@ -68,7 +68,7 @@ impl HeartbeatTable {
                 && spare.self_check.reaches_log
                 && spare.self_check.reaches_store
         });
-        // Of two processes with one name, the younger is the one that the operator meant.
+        // Of two processes with one name, the newer is the one that the operator meant.
         spares.sort_by_key(|spare| (&spare.member.name, spare.beat));
         spares.dedup_by_key(|spare| &spare.member.name);
         let mut reports = BTreeMap::<_, Vec<_>>::new();
@@ -79,16 +79,16 @@ impl HeartbeatTable {
     }
 }
 
-/// The roll, held against the present view.
+/// The latest heartbeats, compared with the current view.
 pub(super) struct ClusterHealth<'a> {
     heartbeats: &'a HeartbeatTable,
     pub(super) number: ViewNumber,
     pub(super) members: &'a [Member],
-    /// From the members that can be heard. Only their reports count.
+    /// The heartbeats of the members that can be heard. Only their probe reports are used.
     pub(super) heard: Vec<&'a Heartbeat>,
-    /// From the other workers that have read this view, and reach the log and the store.
+    /// The heartbeats of other workers that have read this view, and reach the log and the store.
     pub(super) spares: Vec<&'a Heartbeat>,
-    /// Each with its prober, by the incarnation that it is about.
+    /// Probe reports and their probers, by the incarnation of the probed worker.
     reports: BTreeMap<u64, Vec<(&'a Member, &'a ProbeReport)>>,
 }
 
@@ -120,7 +120,7 @@ impl<'a> ClusterHealth<'a> {
         self.entry(member).map_or(Duration::MAX, |entry| self.heartbeats.now - entry.heard)
     }
 
-    /// `None` unless it was running, and so not recovering, when it was last heard.
+    /// How long the member has been unheard. `None` if it was not running when it was last heard.
     pub(super) fn running_but_unheard_for(&self, member: &Member) -> Option<Duration> {
         let activity = self.entry(member)?.heartbeat.condition.activity;
         (activity == Activity::Running).then(|| self.unheard_for(member))
@@ -134,7 +134,7 @@ impl<'a> ClusterHealth<'a> {
         self.entry(member).map_or(Duration::ZERO, |entry| entry.progressed)
     }
 
-    /// Among the members and the spares.
+    /// Whether any member or spare passes `test`.
     pub(super) fn any_worker(&self, test: impl Fn(&Heartbeat) -> bool) -> bool {
         self.heard.iter().chain(&self.spares).any(|worker| test(worker))
     }

@@ -1,20 +1,23 @@
-//! Deciding who the workers are.
+//! The coordinator, which decides who the workers are.
 //!
-//! A coordinator listens to heartbeats, follows the control log, and acts only by proposing the next
-//! view. Several run at once and never talk to each other: the log takes the first proposal with
-//! each number. No answer depends on a coordinator being right. A wrong view costs a rollback and a
-//! replay, so everything here is about time. In order of urgency, a coordinator
+//! A coordinator receives heartbeats, follows the control log, and acts only by proposing the next
+//! view. Several run at once and never talk to each other: the log accepts the first proposal with
+//! each number. No answer depends on a coordinator being right. A wrong view costs only a rollback
+//! and a replay. In order of urgency, a coordinator
 //!
-//! 1. founds a view from the spares, if there is none or none of its members can be heard;
+//! 1. bootstraps a view from the spares, if there is no view or none of its members can be heard;
 //! 2. evicts members that have failed one of the `checks` for long enough (`suspicion`);
-//! 3. renews the view for a stranded member;
-//! 4. admits the spares that have been well for long enough (`probation`), and releases the members
-//!    that were told to stop, once cuts flow again. That can wait, so it is prepared first (`moves`);
-//! 5. moves partitions among the same members, in the same way, if that evens them out (`balance`).
+//! 3. renews the view for a member that needs a new one;
+//! 4. admits spares that have been healthy for long enough (`probation`), and releases members that
+//!    were told to stop, once cuts are being made again. This is not urgent, so it is prepared
+//!    first (`moves`);
+//! 5. moves partitions among the same members, in the same way, if that evens out the load
+//!    (`balance`).
 //!
-//! Two rules keep coordinators from fighting. Its own failure to hear a worker is never enough:
-//! it takes a prober, or a control log with no cuts. And a change is proposed only once it has been
-//! wanted without a break for a while, which is longer the more of the view it would throw away.
+//! Two rules keep coordinators from fighting. First, a coordinator's own failure to hear a worker
+//! is never enough: it also needs a prober's report, or a control log with no new cuts. Second, a
+//! change is proposed only after it has been wanted continuously for a while. The more members it
+//! would remove, the longer that wait is.
 //!
 //! Left out: placement by the size of partitions, or by the speed of machines.
 
@@ -47,9 +50,9 @@ use crate::{ControlLog, ControlRecord, Heartbeat, View, next_view};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// For the first view. Later ones keep its count.
+    /// The number of partitions in the first view. Later views keep that number.
     pub partitions: u32,
-    /// Random. It becomes the cluster's if this coordinator's proposal is the first view.
+    /// A random secret. It becomes the cluster's if this coordinator proposes the first view.
     pub secret: Secret,
     /// A view that starts from nothing waits briefly for this many workers.
     pub expected_workers: Option<usize>,
@@ -62,12 +65,12 @@ pub struct Coordinator {
     log: ControlLog,
     /// The part of the control log that must be read before acting.
     unread: Option<Range<u64>>,
-    /// When the last view or cut counted.
+    /// When the last view or cut was accepted.
     progressed: Duration,
     views_since_cut: u32,
-    /// Those of them that kept no member of the view before.
+    /// How many of those views kept no member of the previous view.
     takeovers_since_cut: u32,
-    /// It has seen a record arrive, so this is not the whole cluster starting.
+    /// A record has arrived since this coordinator caught up, so the whole cluster is not starting.
     has_seen_news: bool,
     heartbeats: HeartbeatTable,
     suspicions: Suspicions,
@@ -136,7 +139,8 @@ impl Coordinator {
             ControlRecord::Cut(_) => {
                 (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
                 self.suspicions.cut(now);
-                // It takes every member to make a cut, so they are alive, heard or not.
+                // A cut needs every member, so they are all alive, even if this coordinator cannot
+                // hear them.
                 self.pending.take_if(|(change, _)| change.reason == Reason::Bootstrap);
             }
         }
@@ -153,7 +157,8 @@ impl Coordinator {
         self.heartbeats.hang_up(incarnation, beat);
     }
 
-    /// Whether workers should sprint, because a slow sprint must be compared with theirs.
+    /// Whether workers should run a CPU probe, so that one worker's slow probe can be compared with
+    /// theirs.
     pub fn wants_cpu_probes(&self) -> bool {
         self.heartbeats
             .present()
@@ -205,7 +210,7 @@ impl Coordinator {
         Some(Proposal { record, reason: change.reason.clone() })
     }
 
-    /// How soon to [`poll`](Self::poll) again, unless there is word of a death first.
+    /// How soon to [`poll`](Self::poll) again, unless a death is reported first.
     pub fn poll_interval(&self) -> Duration {
         let delay = self.pending.as_ref().map(|(change, _)| change.delay);
         let usual =

@@ -1,8 +1,8 @@
-//! Seeing a planned change of view through: announce it, repeat it, and say when it is ready.
+//! Carries out a planned view change: announces it, repeats it, and marks it ready.
 //!
-//! Coordinators need not agree. One that wants the members of the standing intent adopts it,
-//! whoever made it. One that wants all of its changes and more replaces it. Any other waits for it
-//! to happen or to lapse.
+//! Coordinators need not agree. One that wants the same members as the current intent adopts it,
+//! whoever proposed it. One that wants all of its changes and more replaces it. Any other waits for
+//! the intent to happen or to expire.
 
 use std::time::Duration;
 

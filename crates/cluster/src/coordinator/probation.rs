@@ -1,9 +1,9 @@
-//! When a spare may join.
+//! Decides when a spare may join.
 //!
-//! It must reach every member that it watches, the log and the store, and keep up with the members.
-//! One that has failed must do so without a break for a while, which backs off. To fail is to be
-//! evicted, or to drop out of a planned view, since that restarts every preload. One that has passed
-//! need no longer keep up, since its own preload may slow it.
+//! The spare must reach the log, the store and every member that it watches, and be about as fast
+//! as the members. After a failure it must do so continuously for a time that backs off. A failure
+//! is an eviction, or dropping out of a planned view, which restarts every preload. Once a spare
+//! has passed, its speed is no longer checked, since its own preload may slow it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,7 +29,7 @@ struct Record {
 pub(super) struct Probation(BTreeMap<u64, Record>);
 
 impl Probation {
-    /// A view that is not news was read while catching up, so its time is unknown.
+    /// If `is_news` is false, the view was read while catching up, so its time is unknown.
     pub(super) fn view_changed(&mut self, now: Duration, view: &View, is_news: bool) {
         for member in &view.members {
             self.0.entry(member.incarnation).or_default().member_since.get_or_insert(now);

@@ -9,7 +9,7 @@ use crate::ControlRecord;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
     Dead,
-    /// Nobody at all hears it.
+    /// No process hears from it.
     Silent,
     CutFromPeers,
     /// It does not reach the leader of every stream, and others do.

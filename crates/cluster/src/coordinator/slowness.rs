@@ -1,14 +1,15 @@
-//! Telling a slow worker from a busy one.
+//! Distinguishes a slow worker from a busy one.
 //!
-//! How long a worker takes says nothing, since a hot key makes it long too. So both measures are of
-//! work that is the same everywhere, and both are held against the median member, so that a cluster
-//! that is slow all over keeps everyone.
+//! The time that a worker takes for a step proves nothing, since a hot key makes it long too. So
+//! both measures use work that is the same on every worker. Both are compared with the median
+//! member, so a cluster that is slow everywhere evicts nobody.
 //!
-//! - Lag: how long it takes to answer a ping, on a thread that does little else. This finds a slow
-//!   network, and a process that is stopped or throttled for most of the time.
-//! - Sprint: its share of a CPU while it spins briefly, which it does when it seems starved. Seeming so
-//!   is not enough, because a crowded machine's scheduler favours threads that sleep often, and so starves
-//!   exactly the worker that has the hot key. A slow sprint makes the others sprint too.
+//! - Lag is the time to answer a ping, on a thread that does little else. It finds a slow network,
+//!   and a process that is stopped or throttled for most of the time.
+//! - A CPU probe measures a worker's share of a CPU during a short busy loop. A worker runs one
+//!   when it appears starved. Appearing starved is not enough: the scheduler of a crowded machine
+//!   favours threads that sleep often, and so starves exactly the worker with the hot key. A slow
+//!   probe makes the other workers run one too.
 
 use std::time::Duration;
 
@@ -38,7 +39,8 @@ impl<'a> Baseline<'a> {
     pub(super) fn is_slow(&self, member: &Member) -> bool {
         let lag = lag(self.health, member);
         let own = self.health.heard_from(member).map(|it| it.self_check).unwrap_or_default();
-        // Two members see the same lag. The way to the coordinators shows whose it is.
+        // Both ends of a link see the same lag. The round trip to the coordinators shows which end
+        // causes it.
         is_far_above(lag, self.lag)
             || (is_far_above(own.round_trip, self.round_trip)
                 && lag > Some(TUNING.detection.lag_margin))
@@ -46,7 +48,8 @@ impl<'a> Baseline<'a> {
                 && own.cpu_probe_slowdown > self.slowdown.map(|it| it * TUNING.detection.slowdown))
     }
 
-    /// A spare must do clearly better than what gets a member evicted, or it would come and go.
+    /// A spare must do clearly better than the eviction threshold, or it would join and be evicted
+    /// repeatedly.
     pub(super) fn keeps_up(&self, spare: &Heartbeat) -> bool {
         let lag = median(spare.peers.iter().map(|report| report.round_trip));
         let limit = TUNING.detection.slowdown.max(2.0 * self.slowdown.unwrap_or_default());
@@ -65,7 +68,8 @@ fn is_far_above(time: Option<Duration>, usual: Option<Duration>) -> bool {
     })
 }
 
-/// The lower one of two, so that a slow prober cannot accuse a healthy peer.
+/// Takes the lower of two middle values, so that a slow prober cannot make a healthy peer look
+/// slow.
 fn median<T: Copy + PartialOrd>(values: impl Iterator<Item = Option<T>>) -> Option<T> {
     let mut values: Vec<T> = values.flatten().collect();
     values.sort_by(|a, b| a.partial_cmp(b).unwrap_or(std::cmp::Ordering::Equal));

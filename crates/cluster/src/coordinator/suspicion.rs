@@ -1,19 +1,21 @@
-//! When a failed check has lasted long enough for an eviction.
+//! Decides when a failed check has lasted long enough for an eviction.
 //!
-//! A member's *suspicion* is the time for which it has failed a check, divided by that check's timeout.
-//! At 1 it is evicted. Those at ½ for the same fault go with it, since they probably share a machine.
+//! A member's *suspicion* is the time for which it has failed a check, divided by that check's
+//! timeout. At 1 it is evicted. Members at ½ for the same fault are evicted with it, since they
+//! probably share a machine.
 //!
 //! ```text
 //! timeout = max(the check's base, 3 × noise) × its factor ^ alarms, up to its maximum
 //! ```
 //!
 //! - *Noise* is the longest recent silence that ended by itself, as in the accrual detector of
-//!   Hayashibara and others (2004). So a quiet cluster evicts a frozen worker after 70 ms, and one whose
-//!   machines have lately stalled for 100 ms waits for 300.
-//! - An *alarm* is a suspicion that reached ½ without backoff and then ended, by an eviction or by itself.
-//!   On a starved machine one worker after another is slow or misses a probe, and no eviction helps.
-//!   Checks with a factor of 1, such as silence, neither raise alarms nor heed them. Suspicions that overlap
-//!   make one alarm. All are forgotten once cuts have flowed for a while with no suspect.
+//!   Hayashibara and others (2004). So a quiet cluster evicts a frozen worker after 70 ms, and one
+//!   whose machines have recently stalled for 100 ms waits for 300 ms.
+//! - An *alarm* is a suspicion that reached ½ without backoff and then ended, by an eviction or by
+//!   itself. On an overloaded machine one worker after another is slow or misses a probe, and
+//!   evictions do not help. Checks with a factor of 1, such as silence, neither raise alarms nor
+//!   back off. Overlapping suspicions make one alarm. All alarms are forgotten once cuts have been
+//!   made for a while with no suspect.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,14 +37,14 @@ struct Alarm {
 pub(super) struct Suspicions {
     /// Since when each check has failed.
     since: BTreeMap<(u64, Fault), Duration>,
-    /// Those of them at ½ or more, without backoff.
+    /// The failed checks whose suspicion is at least ½ without backoff.
     suspects: BTreeMap<(u64, Fault), Duration>,
     /// The newest is first.
     alarms: Vec<Alarm>,
-    /// For how long cuts have flowed with no suspect.
+    /// For how long cuts have been made with no suspect.
     calm: Duration,
     last_cut: Duration,
-    /// When each silence began that may yet end by itself. It outlives an eviction.
+    /// The start of each silence that may still end by itself. Entries are kept after an eviction.
     silences: BTreeMap<u64, Duration>,
     /// As of `examined`.
     pub(super) noise: Duration,
@@ -52,7 +54,7 @@ pub(super) struct Suspicions {
 }
 
 impl Suspicions {
-    /// A new coordinator has yet to see that the machines are quiet.
+    /// A new coordinator assumes noise until it has seen that the machines are quiet.
     pub(super) fn new() -> Self {
         Self { noise: TUNING.detection.broken_link / 2, ..Self::default() }
     }
@@ -84,7 +86,7 @@ impl Suspicions {
         }
     }
 
-    /// A worker, or this coordinator, stood still for so long and then went on.
+    /// Records that a worker, or this coordinator, paused for `stall` and then continued.
     pub(super) fn note_stall(&mut self, stall: Duration) {
         // No timeout would have waited for a longer one, so that was a real fault.
         if stall < TUNING.detection.broken_link {
@@ -107,14 +109,15 @@ impl Suspicions {
         now.saturating_sub(self.since[&key]).div_duration_f32(timeout.after(alarms))
     }
 
-    /// A worker's own alarms do not count, or one whose fault flickers would never go.
+    /// A worker's own alarms are ignored, or a worker with an intermittent fault would never be
+    /// evicted.
     fn alarms_for(&self, (worker, fault): (u64, Fault)) -> usize {
         let alarms = self.alarms.iter().filter(|alarm| !alarm.workers.contains(&worker));
         if fault != Fault::CutFromLog {
             return alarms.count();
         }
-        // Commits wait for this check, so it takes a pattern: two alarms, of which neither was an
-        // eviction that cuts have followed.
+        // Commits wait for this check, so it backs off only after two alarms. An eviction that was
+        // followed by cuts does not qualify.
         alarms.filter(|it| !it.was_eviction || it.raised > self.last_cut).skip(1).count()
     }
 
@@ -139,8 +142,8 @@ impl Suspicions {
     }
 
     fn measure_noise(&mut self, now: Duration, health: &ClusterHealth<'_>) {
-        // Processes that are starting stall each other, so a young coordinator forgets sooner, unless
-        // stalls keep coming.
+        // Processes that are starting stall each other, so a new coordinator forgets noise sooner,
+        // unless stalls continue.
         let memory = (now / 2 + TUNING.detection.min_noise_memory * self.stalls)
             .clamp(TUNING.detection.min_noise_memory, TUNING.detection.memory);
         let elapsed = now - std::mem::replace(&mut self.examined, now);

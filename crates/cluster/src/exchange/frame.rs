@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ViewNumber;
 
-/// Names a step for ever, since a view attempts each epoch once. Later steps compare higher.
+/// Identifies a step uniquely, since a view attempts each epoch once. Later steps compare higher.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StepId {
     pub view: ViewNumber,
@@ -30,7 +30,7 @@ impl Hop {
     }
 }
 
-/// What one engine says to another in one step. Empty parcels do not travel.
+/// All messages from one engine to another in one step. Empty batches are not sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MessageBatch {
     pub from: WorkerIndex,
@@ -48,7 +48,8 @@ pub struct Frame<F> {
     pub message_batches: Vec<MessageBatch>,
 }
 
-/// Precedes the parcels' bytes, which are kept out of it so that decoding need not copy them.
+/// Precedes the bytes of the message batches, which are separate so that decoding need not copy
+/// them.
 #[derive(Serialize, Deserialize)]
 struct Head<F> {
     step: StepId,
@@ -68,7 +69,7 @@ impl<F: Serialize + DeserializeOwned> Frame<F> {
             .for_each(|message_batch| out.extend_from_slice(&message_batch.bytes));
     }
 
-    /// All but the parcels' bytes, which must follow in order.
+    /// Encodes everything except the bytes of the message batches, which must follow in order.
     pub fn encode_head(&self, out: &mut Vec<u8>) {
         let Self { step, hop, from, to, ref summary, ref message_batches } = *self;
         let lengths = message_batches.iter().map(|p| (p.from, p.to, p.bytes.len())).collect();

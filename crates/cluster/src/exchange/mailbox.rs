@@ -7,10 +7,11 @@ use epochwright_engine::{Epoch, WorkerIndex};
 use super::{Frame, Hop, StepId};
 use crate::ViewNumber;
 
-/// It outlives views, because a peer may read a new view, and begin, before this worker has.
+/// The mailbox outlives views, because a peer may read a new view and begin before this worker has
+/// read it.
 ///
-/// It is bounded: peers run at most a step ahead, and of the views not read yet only the newest is
-/// kept, since the others are over.
+/// Its size is bounded. Peers run at most one step ahead, and of the views that this worker has not
+/// read, only the newest is kept, since the others are over.
 pub(crate) struct Mailbox<F> {
     /// By step, hop, receiver and sender. A frame meant for an earlier process at this address has
     /// another receiver, and is never taken.

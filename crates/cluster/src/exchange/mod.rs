@@ -1,17 +1,17 @@
 //! The exchange: one step's all-to-all delivery, which is also its barrier.
 //!
-//! A step takes up to four hops ([`Routes`]). Each machine's hub collects its crew's parcels. It
-//! sends, to one relay in each column of the grid of hubs, those for that whole column. Each relay
-//! passes them up and down its column, and each hub hands its crew theirs. Up to 24 or 32
-//! machines are one row, so that a step crosses the network once. Facts ride on every frame and are
-//! merged along the way.
+//! A step takes up to four hops ([`Routes`]). Each machine's hub collects the message batches of
+//! its spokes. The hubs form a grid, and each hub sends all batches for a column to one relay in
+//! that column. Each relay distributes them within its column, and each hub passes them to its
+//! spokes. Up to 24 or 32 machines form one row, so a step then crosses the network once. Every
+//! frame also has a step summary, and summaries are merged along the way.
 //!
-//! - Every parcel reaches its worker, and every worker's facts are merged, exactly once.
+//! - Every message batch reaches its worker, and every worker's summary is merged, exactly once.
 //! - A step completes only after every worker has begun it, so no two are more than a step apart.
-//! - Hence a peer can only lack frames of the last two steps. Those are kept, and sent again when a
-//!   link comes back; the [`Mailbox`] ignores what it has had.
+//! - A peer can therefore lack only frames of the last two steps. Those are kept, and sent again
+//!   when a link comes back. The [`Mailbox`] ignores duplicates.
 //!
-//! Nothing here times out. A peer that stays silent is for the coordinators to remove.
+//! Nothing here times out. The coordinators remove a peer that stays silent.
 
 mod frame;
 mod mailbox;
@@ -26,7 +26,7 @@ pub use frame::{Frame, Hop, MessageBatch, StepId};
 pub(crate) use mailbox::Mailbox;
 pub use routes::Routes;
 
-/// Facts that can be combined in any order and grouping.
+/// A summary that can be merged in any order and grouping.
 pub(crate) trait Merge: Clone {
     fn merge(&mut self, other: &Self);
 }
@@ -46,7 +46,7 @@ pub(crate) struct Exchange<F> {
     sent: Vec<Frame<F>>,
 }
 
-/// A hop that lacks frames, with what this worker holds so far.
+/// A hop that is waiting for frames, with what this worker has received so far.
 struct Waiting<F> {
     step: StepId,
     hop: Hop,
@@ -59,7 +59,7 @@ impl<F: Merge> Exchange<F> {
         Self { routes, waiting: None, sent: Vec::new() }
     }
 
-    /// Begins a step, with one parcel for each worker.
+    /// Begins a step, with one message batch for each worker.
     pub(crate) fn begin_step(
         &mut self,
         step: StepId,
@@ -77,7 +77,7 @@ impl<F: Merge> Exchange<F> {
         let message_batches =
             message_batches.map(|(to, bytes)| MessageBatch { from, to, bytes }).collect();
         if step.step == 1 {
-            // A crew hears only from its hub, so this is how it learns that an epoch has begun.
+            // Spokes hear only from their hub, so this frame tells them that an epoch has begun.
             for &to in self.routes.senders(Hop::ToHub) {
                 let (hop, summary) = (Hop::ToHub, summary.clone());
                 let summons = Frame { step, hop, from, to, summary, message_batches: Vec::new() };
@@ -88,7 +88,7 @@ impl<F: Merge> Exchange<F> {
         self.forward(Waiting { step, hop: Hop::ToHub, message_batches, summary }, &mut send);
     }
 
-    /// Takes every hop but the last whose frames are all here, and passes their parcels on.
+    /// Completes every hop but the last whose frames have all arrived, and forwards their batches.
     pub(crate) fn relay(&mut self, mailbox: &mut Mailbox<F>, mut send: impl FnMut(Frame<F>)) {
         while let Some(hop) = self.waiting.as_ref().map(|held| held.hop)
             && let Some(next) = hop.next()
@@ -98,7 +98,7 @@ impl<F: Merge> Exchange<F> {
         }
     }
 
-    /// Completes the step, once the last hop's parcels are here.
+    /// Completes the step, once the last hop's frames have arrived.
     pub(crate) fn deliver(&mut self, mailbox: &mut Mailbox<F>) -> Option<Delivery<F>> {
         let held = self.receive(Hop::FromHub, mailbox)?;
         let mut message_batches = vec![Bytes::new(); self.routes.workers().into()];
@@ -119,7 +119,7 @@ impl<F: Merge> Exchange<F> {
         let mut held = self.waiting.take()?;
         for frame in frames {
             match hop {
-                // The hub has merged this worker's already.
+                // The hub has already merged this worker's summary.
                 Hop::FromHub => held.summary = frame.summary,
                 _ => held.summary.merge(&frame.summary),
             }
@@ -128,7 +128,7 @@ impl<F: Merge> Exchange<F> {
         Some(held)
     }
 
-    /// Sends one hop's frames, and keeps the parcels that need not move in it.
+    /// Sends one hop's frames, and keeps the batches that do not move in that hop.
     fn forward(&mut self, mut held: Waiting<F>, mut send: impl FnMut(Frame<F>)) {
         let (step, hop, from) = (held.step, held.hop, self.routes.me());
         let receivers = self.routes.receivers(hop);

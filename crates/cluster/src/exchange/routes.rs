@@ -1,8 +1,9 @@
 //! Who sends to whom in each hop of a step.
 //!
-//! Workers that share a machine form a *crew*, and the first of them is its *hub*. Only hubs talk
-//! across the network, and they stand in a grid. A worker that has a machine to itself is its own
-//! hub, and a few hubs are a grid of one row, so most clusters leave some of the four hops empty.
+//! The first worker on each machine is its *hub*, and the others are that hub's *spokes*. Only hubs
+//! send across the network, and they are arranged in a grid. A worker that is alone on its machine
+//! is its own hub, and a few hubs form a grid of one row, so most clusters skip some of the four
+//! hops.
 
 use epochwright_engine::WorkerIndex;
 
@@ -14,9 +15,9 @@ use crate::tuning::TUNING;
 #[derive(Clone, Debug)]
 pub struct Routes {
     me: WorkerIndex,
-    /// The number of each worker's crew.
+    /// For each worker, the number of its hub.
     hub_of: Vec<usize>,
-    /// By crew, which is also in ascending order.
+    /// The worker index of each hub, in ascending order.
     hubs: Vec<WorkerIndex>,
     grid: Grid,
     /// By hop, and in ascending order.
@@ -33,7 +34,7 @@ struct Grid {
 }
 
 impl Grid {
-    /// The place in the column of `to` that takes parcels from `from`.
+    /// The place in the column of `to` that receives batches from `from`.
     fn relay(self, from: usize, to: usize) -> usize {
         let relay = from - from % self.columns + to % self.columns;
         if relay < self.places { relay } else { relay - self.columns }
@@ -45,7 +46,8 @@ impl Routes {
         Self::new(&Vec::from_iter(view.members.iter().map(|member| member.host())), me)
     }
 
-    /// `machines` has each worker's. Those that share one must be next to each other to gain by it.
+    /// `machines` has each worker's machine. Workers share a hub only if they are adjacent in that
+    /// list.
     pub(crate) fn new(machines: &[impl PartialEq], me: WorkerIndex) -> Self {
         let has_network = machines.iter().any(|machine| *machine != machines[0]);
         let largest = if has_network { TUNING.exchange.max_workers_per_hub } else { 1 };
@@ -91,7 +93,7 @@ impl Routes {
         all
     }
 
-    /// This worker itself, if it is one.
+    /// This worker's hub, which may be the worker itself.
     pub(crate) fn hub(&self) -> WorkerIndex {
         self.hubs[self.hub_of[usize::from(self.me)]]
     }
@@ -101,7 +103,7 @@ impl Routes {
         self.receivers(Hop::FromHub)
     }
 
-    /// The neighbour that a parcel for `to` goes to first, unless `to` is this worker.
+    /// The first neighbour on the route to `to`, or `None` if `to` is this worker.
     pub(crate) fn toward(&self, to: WorkerIndex) -> Option<WorkerIndex> {
         let hops = [Hop::ToHub, Hop::Row, Hop::Column, Hop::FromHub];
         hops.into_iter().map(|hop| self.next(hop, to)).find(|next| *next != self.me)
@@ -123,7 +125,7 @@ impl Routes {
         &self.senders[hop as usize]
     }
 
-    /// Where a parcel for `to` that is here must be after `hop`.
+    /// Where a batch for `to` that is now at this worker must be after `hop`.
     pub(super) fn next(&self, hop: Hop, to: WorkerIndex) -> WorkerIndex {
         let [here, there] = [self.me, to].map(|worker| self.hub_of[usize::from(worker)]);
         match hop {

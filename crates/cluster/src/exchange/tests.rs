@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
-/// The workers whose facts were merged, each as often as it was.
+/// The workers whose summaries were merged, once for each merge.
 type Roll = Vec<WorkerIndex>;
 
 impl Merge for Roll {

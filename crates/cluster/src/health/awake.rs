@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::tuning::TUNING;
 
-/// Whoever wakes from a pause finds that everyone has been silent. Timing silence by this clock
-/// keeps them from blaming the others.
+/// A process that wakes from a pause finds that all its peers have been silent. Timing silence with
+/// this clock keeps it from blaming them.
 #[derive(Debug, Default)]
 pub(crate) struct AwakeClock {
     /// How long its owner means to sleep. Any gap between readings well beyond that is a pause.

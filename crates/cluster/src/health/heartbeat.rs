@@ -13,7 +13,8 @@ pub enum Activity {
     #[default]
     Spare,
     Loading,
-    /// It has no room for the partitions that this view gives it. Evicting it would not help.
+    /// It has too little memory for the partitions that this view gives it. Evicting it would not
+    /// help.
     OutOfMemory,
     Replaying,
     Running,
@@ -40,11 +41,11 @@ pub struct Condition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProbeReport {
     pub incarnation: u64,
-    /// Since the first ping that it has not answered, leaving out any pause of the prober itself.
+    /// The time since the first unanswered ping, without any pause of the prober itself.
     pub silence: Duration,
     /// Nothing listens at its address, or another process does.
     pub refused: bool,
-    /// The mean of the recent ones.
+    /// The mean of the recent round trips.
     pub round_trip: Option<Duration>,
 }
 
@@ -57,9 +58,10 @@ pub struct SelfCheck {
     pub progress: u64,
     /// Its engine has just spent most of its working time waiting for a CPU, or half its timers were late.
     pub starved: bool,
-    /// Wall time over CPU time in its last sprint: the same short loop on every worker.
+    /// Wall time divided by CPU time in its last CPU probe, a short loop that is the same on every
+    /// worker.
     pub cpu_probe_slowdown: Option<f32>,
-    /// To the nearest coordinator.
+    /// The round trip to the nearest coordinator.
     pub round_trip: Option<Duration>,
 }
 
@@ -67,21 +69,21 @@ pub struct SelfCheck {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Load {
     pub view: ViewNumber,
-    /// The share of the time that its engine was at work.
+    /// The fraction of the time that its engine was busy.
     pub busy: f32,
-    /// The work a second that its partitions made, if any.
+    /// The work per second of each partition that had any.
     pub work: Vec<(PartitionId, f32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub member: Member,
-    /// Counts up, so that one that was held up on an old connection can be ignored.
+    /// A sequence number, so that a heartbeat that was delayed on an old connection can be ignored.
     pub beat: u64,
     pub condition: Condition,
     pub self_check: SelfCheck,
     pub load: Load,
-    /// Of the members that it watches.
+    /// Reports on the members that this worker probes.
     pub peers: Vec<ProbeReport>,
 }
 

@@ -1,9 +1,9 @@
-//! A worker's half of failure detection: it gathers evidence, and judges nothing.
+//! The worker's half of failure detection. It gathers evidence, and decides nothing.
 //!
-//! The owner calls [`Liveness::tick`], which says when to ping each of [`Liveness::watched`] and when
-//! to send every coordinator a heartbeat. Both are rare until a step stalls. A silent worker stalls
-//! the steps of all the others, so all of its probers then ask at once. The owner also probes the log
-//! and the store, and reports what comes back. All times are from one monotonic clock.
+//! The owner calls [`Liveness::tick`], which says when to ping each of [`Liveness::watched`] and
+//! when to send every coordinator a heartbeat. Both are rare until a step stalls. A silent worker
+//! stalls the steps of all the others, so all of its probers then ping it at once. The owner also
+//! probes the log and the store, and reports the results. All times are from one monotonic clock.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -40,7 +40,7 @@ pub struct Tick {
     pub heartbeat: bool,
     /// Spin briefly on another thread, and then call [`Liveness::cpu_probe_finished`].
     pub cpu_probe: bool,
-    /// The peers, by incarnation, that have just stopped answering. The worker wants to know.
+    /// The peers, by incarnation, that have just stopped answering. Pass them to the worker.
     pub fallen_silent: Vec<u64>,
     /// Until the next tick.
     pub sleep: Duration,
@@ -117,7 +117,7 @@ impl Liveness {
         self.watches.values().map(|watch| &watch.member)
     }
 
-    /// It may also be called early.
+    /// Returns what to do now. It may be called before it is due.
     pub fn tick(&mut self, now: Duration, condition: Condition) -> Tick {
         let now = self.clock.read(now);
         if self.step.0 != (condition.epoch, condition.step) {
@@ -125,7 +125,7 @@ impl Liveness {
         }
         let in_step = (condition.step > 0).then_some(now - self.step.1);
         let unanswered = self.watches.values().filter_map(|it| Some(now - it.unanswered_since?));
-        // After a longer wait than this, no decision depends on haste.
+        // After a longer wait than this, frequent pings no longer speed up any decision.
         let wait =
             unanswered.chain(in_step).filter(|wait| *wait < TUNING.detection.broken_link).max();
 
@@ -158,9 +158,9 @@ impl Liveness {
         Tick { ping, heartbeat, cpu_probe, fallen_silent, sleep: self.clock.sleep }
     }
 
-    /// A worker sprints at its start, when it seems starved and when a coordinator asks. It repeats a slow
-    /// sprint soon, since an eviction takes several. After a quick one it rests three times as long,
-    /// unless it has only since then begun to seem starved.
+    /// A worker runs a CPU probe when it starts, when it appears starved and when a coordinator
+    /// asks. It repeats a slow probe soon, since an eviction needs several. After a fast probe it
+    /// waits three times as long, unless it has begun to appear starved since then.
     fn begin_cpu_probe(&mut self, now: Duration) -> bool {
         let was_slow = self.cpu_probe_slowdown > Some(TUNING.detection.slowdown);
         let seems_starved = self.seems_starved(now);
@@ -186,8 +186,8 @@ impl Liveness {
         }
     }
 
-    /// Nothing listens at the peer's address, or another process does. Returns whether that is
-    /// news, which is worth a heartbeat at once.
+    /// Records that nothing listens at the peer's address, or another process does. Returns whether
+    /// that is new, in which case a heartbeat should be sent at once.
     pub fn peer_refused(&mut self, incarnation: u64) -> bool {
         let watch = self.watches.get_mut(&incarnation);
         watch.is_some_and(|watch| !std::mem::replace(&mut watch.refused, true))
@@ -202,7 +202,7 @@ impl Liveness {
         self.reached.insert(service, self.clock.read(now));
     }
 
-    /// For how long the engine's thread has run, and waited for a CPU, since the last call.
+    /// Records how long the engine's thread has run, and waited for a CPU, since the last call.
     pub fn worked(&mut self, now: Duration, ran: Duration, waited: Duration) {
         if waited >= TUNING.detection.tick && ran + waited > ran.mul_f32(TUNING.detection.slowdown)
         {
@@ -210,7 +210,8 @@ impl Liveness {
         }
     }
 
-    /// A tick came this late. That shows a process that is often stopped, or has little to do.
+    /// Records how late a tick was. That reveals a process that is often stopped, even if it has
+    /// little to do.
     pub fn overslept(&mut self, now: Duration, by: Duration) {
         self.late_ticks = self.late_ticks << 1 | u8::from(by > TUNING.detection.late_timer);
         if self.late_ticks.count_ones() >= u8::BITS / 2 {
@@ -248,7 +249,8 @@ impl Liveness {
     }
 }
 
-/// The last four. So one pause is soon forgotten, and a peer that pauses again and again stays slow.
+/// The last four round trips. One pause is soon forgotten, but a peer that pauses repeatedly stays
+/// slow.
 #[derive(Debug, Default)]
 struct RoundTrips(VecDeque<Duration>);
 

@@ -1,22 +1,24 @@
-//! The cases against calls that hung or killed a worker.
+//! The quarantine: calls that are suspected of hanging or killing a worker.
 //!
-//! A first accusation proves nothing: the call may have run on guessed state, or on a sick machine.
-//! It only sends the call to trial, where it runs alone, on validated state, on another worker. The
-//! call is set aside if that worker sees it offend too. A worker that was killed cannot tell by
-//! whom, so it takes several such trials.
+//! A first crash report proves nothing, since the call may have run on guessed state or on a faulty
+//! machine. It only leads to an *isolated retry*: the call runs alone, on validated state, on
+//! another worker. If it hangs or crashes that worker too, it is set aside. A worker that was
+//! killed cannot tell what killed it, so that case takes several isolated retries.
 //!
-//! Each accusation and each trial stops the cluster. So with several cases, a view begins with a
-//! *respite*, in which nobody is tried. In a *storm* more bad calls are probably waiting in the input,
-//! so during the respite the functions of the accused are *doubted*: their calls get `retry`, but
-//! for a random share that doubles again and again. That blames nobody, and whatever the number of
-//! bad calls, others commit before the next one runs.
+//! Each crash stops the cluster for a moment. So when there are several suspects, a view begins
+//! with a *cool-down* without isolated retries. After several incidents more bad calls are probably
+//! waiting in the input, and a *circuit breaker* opens: during the cool-down, calls of the
+//! suspects' functions get `retry`, except for a random fraction that doubles repeatedly. No call
+//! is blamed for that, and however many bad calls there are, other calls commit before the next one
+//! runs.
 //!
-//! A worker that dies outside application code can accuse no call. That is left to the docket's
-//! [`Strikes`], which start a storm too if they do not help.
+//! A worker that dies outside application code cannot name a call. [`Strikes`] handle that case,
+//! and also open the breaker if they do not help.
 //!
-//! The docket is a function of the control log, and a view's rulings are those of the docket when
-//! the view counted, so its members agree on them without talking. No answer depends on a ruling
-//! being kept: what an epoch did with it is in that epoch's plan, and a lost one is made again.
+//! The quarantine is a function of the control log. A view's decisions are those of the quarantine
+//! when the view was accepted, so its members agree on them without communicating. No answer
+//! depends on a decision being kept: its effect on an epoch is in that epoch's plan, and a lost
+//! decision is made again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,11 +40,11 @@ pub enum CrashKind {
     OverMemoryLimit,
     /// It faulted, aborted or called `exit`.
     Crashed,
-    /// The process vanished while it ran, which may have been anyone's doing.
+    /// The process vanished while the call ran, which may have had any cause.
     Killed,
 }
 
-/// One worker's word on how it ended. Anyone may append it, any number of times.
+/// One worker's report of how it ended. Any process may append it, any number of times.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrashReport {
     pub request: RequestHash,
@@ -57,10 +59,10 @@ pub struct CrashReport {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quarantine {
     suspects: BTreeMap<RequestHash, Suspect>,
-    /// The closed cases that were proven, oldest first. A repeat starts to run before its ID is
-    /// checked, so without a ruling each would kill a worker again.
+    /// Former suspects that were set aside, oldest first. A repeated call starts to run before its
+    /// ID is checked, so without this list each repeat would kill a worker again.
     set_aside: Vec<RequestHash>,
-    /// Both are of the last accusation.
+    /// This and `was_hang` come from the last crash report.
     breaker_until: Epoch,
     was_hang: bool,
     pub(crate) strikes: Strikes,
@@ -68,7 +70,8 @@ pub struct Quarantine {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Suspect {
-    /// Of the last accusation. Each view can bring one, so a repeat adds no weight.
+    /// The worker and view of the last crash report. Only one is accepted from each view, so
+    /// repeats have no effect.
     reporter: String,
     view: ViewNumber,
     function: Option<FunctionId>,
@@ -78,20 +81,20 @@ struct Suspect {
     expires: Epoch,
 }
 
-/// One view's rulings.
+/// The quarantine's decisions for one view.
 #[derive(Clone, Debug, Default)]
 pub struct QuarantineDecisions {
     view: ViewNumber,
-    /// The last one before the view.
+    /// The last epoch before the view.
     epoch: Epoch,
-    /// Each with its last epoch.
+    /// Each decision, with the last epoch in which it applies.
     all: Vec<(RequestHash, QuarantineDecision, Epoch)>,
     cool_down: Duration,
     shed_functions: Vec<Option<FunctionId>>,
 }
 
 impl Quarantine {
-    /// Says whether the accusation counts. `epoch` is that of the last cut.
+    /// Returns whether the crash report is accepted. `epoch` is that of the last cut.
     pub(crate) fn accept(&mut self, crash_report: &CrashReport, epoch: Epoch) -> bool {
         let CrashReport { request, function, crash_kind, is_isolated_retry, worker, view } =
             crash_report;
@@ -121,8 +124,8 @@ impl Quarantine {
         true
     }
 
-    /// Strikes the requests of the attempts that are still open, unless a call is known to have
-    /// ended the view, or the next one only adds members.
+    /// Gives a strike to the requests of the screened batches that are still open, unless a call is
+    /// known to have ended the view, or the next view only adds members.
     pub(crate) fn end_view(&mut self, ended: &View, next: &View, open: ScreenedBatches) {
         let is_of_view = |suspect: &Suspect| suspect.view == ended.number;
         let is_certain = |suspect: &Suspect| !suspect.was_killed || suspect.isolated_kills > 0;
@@ -136,7 +139,7 @@ impl Quarantine {
         self.strikes.end_view(ended.number, (!is_explained).then(|| suspects.collect()));
     }
 
-    /// The cases that are still open at `epoch`.
+    /// The quarantine without the suspects that have expired by `epoch`.
     pub(crate) fn open_at(&self, epoch: Epoch) -> Self {
         let mut open = self.clone();
         let closed = open.suspects.extract_if(.., |_, suspect| epoch > suspect.expires);
@@ -147,7 +150,7 @@ impl Quarantine {
         open
     }
 
-    /// For a view that follows the cut of `epoch`.
+    /// The decisions for a view that follows the cut of `epoch`.
     pub(crate) fn decisions(&self, view: &View, epoch: Epoch) -> QuarantineDecisions {
         let decision = |suspect: &Suspect| {
             // The last worker runs the serial lane anyway.
@@ -208,7 +211,7 @@ impl QuarantineDecisions {
             .any(|(_, decision, _)| matches!(decision, QuarantineDecision::IsolatedRetry(_)))
     }
 
-    /// For a worker that has been running new epochs in this view for so long.
+    /// The cool-down for a worker that has been running new epochs in this view for `running_for`.
     pub fn cool_down(&self, epoch: Epoch, running_for: Duration) -> CoolDown {
         let epochs = epoch - self.epoch;
         if running_for >= self.cool_down || epochs >= TUNING.quarantine.cool_down_epochs {

@@ -1,17 +1,19 @@
 //! Input that kills workers outside application code, where no worker can name the call.
 //!
-//! Such input stays in the log, so it kills each view that takes over, soon after the recovery. The
-//! control log shows that, whatever the cause and even if every disk is lost: views end early, one
-//! after another. The next view then *screens* its input. A reader of the input log lists the requests
-//! that it is about to run in an [`ScreenedBatch`], reads that back, and closes it once they have run.
+//! Such input stays in the log, so it kills each new view soon after the recovery. The control log
+//! shows this, whatever the cause and even if every disk is lost: one view after another ends
+//! early. The next view then *screens* its input. Each reader of the input log lists the requests
+//! that it is about to run in a [`ScreenedBatch`], reads that record back, and closes it once they
+//! have run.
 //!
-//! A view that ends with an attempt open gives each of its requests a *strike*. Those are refused for
-//! a while, so that others commit, and are then attempted in smaller groups, and at last alone. The
-//! innocent finish on the way. A request that is struck alone is *quarantined*, for longer each time.
+//! If a view ends while a screened batch is open, each of its requests gets a *strike*. Those
+//! requests are refused for a while, so that others commit. They are then retried in smaller
+//! groups, and finally alone. Harmless requests finish along the way. A request that gets a strike
+//! while running alone is *quarantined*, for longer each time.
 //!
-//! A strike is never a verdict, because a worker may have died of something else. It only delays a
-//! request that no counted cut covers, with `retry` for an answer. Readers need not agree on strikes,
-//! since the epoch's plan records which calls were not admitted.
+//! A strike is never final, because the worker may have died of something else. It only delays a
+//! request that no accepted cut covers, and the client gets `retry`. Readers need not agree on
+//! strikes, since the epoch's plan records which calls were not admitted.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,8 +25,8 @@ use serde::{Deserialize, Serialize};
 use crate::tuning::TUNING;
 use crate::{CrashKind, CrashReport, ViewNumber};
 
-/// The requests that one worker is about to run. It replaces that worker's last, so an empty one
-/// closes it. It may be appended any number of times.
+/// The requests that one worker is about to run. It replaces that worker's previous screened batch,
+/// so an empty one closes that. It may be appended any number of times.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScreenedBatch {
     pub view: ViewNumber,
@@ -34,7 +36,7 @@ pub struct ScreenedBatch {
     pub requests: BTreeSet<RequestHash>,
 }
 
-/// Each member's newest attempt.
+/// Each member's newest screened batch.
 pub(crate) type ScreenedBatches = BTreeMap<WorkerIndex, ScreenedBatch>;
 
 /// Times are the cluster's, in microseconds.
@@ -53,16 +55,16 @@ pub(crate) struct Strikes {
 pub(crate) struct Struck {
     pub(crate) strikes: u8,
     strikes_alone: u8,
-    /// How many such requests one attempt may hold.
+    /// How many such requests one screened batch may hold.
     pub(crate) group: usize,
-    /// The view whose end gave it the last.
+    /// The view whose end caused the last strike.
     pub(crate) view: ViewNumber,
-    /// The time of the first cut after the last strike, so that a recovery is no part of the delay.
+    /// The time of the first cut after the last strike, so that the delay excludes the recovery.
     since: Option<u64>,
 }
 
 impl Struck {
-    /// The request was in an attempt of `size`, which `view` left open.
+    /// Adds a strike. The request was in a screened batch of `size` requests that `view` left open.
     fn strike(&mut self, view: ViewNumber, size: usize) {
         self.strikes_alone = self.strikes_alone.saturating_add(self.runs_alone().into());
         let size = if self.strikes == 0 { size } else { size.min(self.group) };
@@ -93,14 +95,15 @@ impl Struck {
 }
 
 impl Strikes {
-    /// Says whether the attempt counts. Only one worker at a time may run a request alone, or an
-    /// innocent one would share its strike. The log takes such requests out of the others' attempts.
+    /// Returns whether the screened batch is accepted. Only one worker at a time may run a request
+    /// alone, or a harmless request would share its strike. Such requests are removed from other
+    /// workers' batches.
     pub(crate) fn accept(&mut self, screened: &ScreenedBatch, open: &mut ScreenedBatches) -> bool {
         if open.get(&screened.worker).is_some_and(|last| last.number >= screened.number) {
             return false;
         }
-        // A call that has run is over, but a read is asked again and again. So it must be cleared, or
-        // it would be in an attempt at every later failure.
+        // A call runs once, but the same read is sent again and again. Its strikes must be cleared,
+        // or it would be in a screened batch at every later failure.
         for request in open.remove(&screened.worker).into_iter().flat_map(|last| last.requests) {
             if request.is_of_read() {
                 self.struck.remove(&request);
@@ -125,8 +128,8 @@ impl Strikes {
         (self.cuts, self.last_cut) = (self.cuts.saturating_add(1), time);
     }
 
-    /// `suspects` were in open attempts, of those sizes. They are `None` if the view's end has a known
-    /// reason.
+    /// `suspects` were in open screened batches of the given sizes. It is `None` if the view ended
+    /// for a known reason.
     pub(crate) fn end_view(
         &mut self,
         view: ViewNumber,
@@ -148,7 +151,8 @@ impl Strikes {
         }
     }
 
-    /// A call has been accused. If that is more than a guess, it explains the views that ended early.
+    /// Takes a crash report. If the report is more than a guess, it explains the views that ended
+    /// early.
     pub(crate) fn explain(&mut self, crash_report: &CrashReport) {
         self.struck.remove(&crash_report.request);
         if crash_report.crash_kind != CrashKind::Killed || crash_report.is_isolated_retry {
@@ -167,7 +171,8 @@ impl Strikes {
         self.struck.get(request)
     }
 
-    /// The worker's own measure of the wait also ends it, since the cluster's time can stand still.
+    /// Whether the request must still be refused. The worker's own measure, `waited`, can also end
+    /// the delay, since the cluster's time can stand still.
     pub(crate) fn refuses(&self, struck: &Struck, waited: Duration) -> bool {
         struck.age(self.last_cut).max(waited) < struck.delay()
     }

@@ -1,10 +1,11 @@
-//! Whom each worker pings. Nobody's list grows faster than the square root of the view.
+//! Chooses the peers that each worker pings. No list grows faster than the square root of the
+//! view's size.
 
 use crate::tuning::TUNING;
 use crate::{Member, Routes, View};
 
-/// A member watches its neighbours in the exchange. Those may all be on its own machine, and die
-/// with it, so each also has witnesses elsewhere.
+/// A member probes its neighbours in the exchange. Those may all be on its own machine and die with
+/// it, so each member also has probers on other machines.
 pub(crate) fn to_watch<'a>(view: &'a View, me: &'a Member) -> Vec<&'a Member> {
     let members = &view.members;
     let Some(index) = view.index_of(me) else { return sample(members, me).collect() };
@@ -15,7 +16,7 @@ pub(crate) fn to_watch<'a>(view: &'a View, me: &'a Member) -> Vec<&'a Member> {
     neighbours.chain(distant).map(|other| &members[other]).collect()
 }
 
-/// They are evenly spaced around the view.
+/// The probers of a member on other machines, evenly spaced around the view.
 fn remote_probers(members: &[Member], place: usize) -> impl Iterator<Item = &Member> {
     (1..=TUNING.detection.remote_probers).filter_map(move |nth| {
         let first = place + members.len() * nth / (TUNING.detection.remote_probers + 1);
@@ -25,8 +26,8 @@ fn remote_probers(members: &[Member], place: usize) -> impl Iterator<Item = &Mem
     })
 }
 
-/// The members that a spare must reach before it is admitted. It also watches its predecessor,
-/// so that after a restart of everything each member has a witness to its death.
+/// The members that a spare must reach before it is admitted. They include its predecessor, so that
+/// after a full restart some spare sees that each member has died.
 pub(crate) fn sample<'a>(
     members: &'a [Member],
     spare: &'a Member,

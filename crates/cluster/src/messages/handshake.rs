@@ -15,8 +15,9 @@ pub enum Handshake {
     /// The worker answers with frames of whole replies, [`TimingFrame`](crate::TimingFrame)s, and an
     /// empty frame after each [`KEEPALIVE`](Self::KEEPALIVE) of silence.
     Gateway(GatewayId),
-    /// From a gateway that cannot reach the member with this incarnation. The worker greets that
-    /// member in the gateway's name, answers with an empty frame, and passes on all that follows.
+    /// From a gateway that cannot reach the member with this incarnation. The worker connects to
+    /// that member in the gateway's name, answers with an empty frame, and relays everything that
+    /// follows.
     ReplyRelay(GatewayId, u64),
     /// The worker answers this frame, and each later one, with its incarnation.
     Probe,

@@ -7,8 +7,8 @@ use crate::ViewNumber;
 
 #[derive(Clone, Debug)]
 pub struct ReadBatch {
-    /// The newest view that the gateway knew. It sends its reads again when it learns of the next,
-    /// so a worker that is behind must not spend them on an earlier one.
+    /// The newest view that the gateway knew. The gateway sends its reads again when it learns of
+    /// the next view, so a worker that is behind must not run them in an earlier one.
     pub view: ViewNumber,
     pub batch: Batch,
 }

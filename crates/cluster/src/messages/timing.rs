@@ -6,7 +6,7 @@ use std::time::Duration;
 use epochwright_engine::{Epoch, Malformed};
 use serde::{Deserialize, Serialize};
 
-/// No frame of replies begins so, because a ticket's encoding ends within ten bytes.
+/// No frame of replies begins with these bytes, because a ticket's encoding ends within ten bytes.
 const MARK: [u8; 10] = [0xff; 10];
 
 /// A frame from a worker to a gateway. Its times are from the worker's monotonic clock.
@@ -36,7 +36,7 @@ pub struct EpochTimes<T> {
     pub steps: Vec<T>,
     /// When the engine had finished with the last step's messages.
     pub applied: T,
-    /// When the worker had read the cut, and let the replies go.
+    /// When the worker had read the cut and released the replies.
     pub confirmed: T,
 }
 

@@ -52,7 +52,7 @@ pub struct HotEntity {
     pub visits_per_second: f64,
 }
 
-/// One worker's way into one view.
+/// One worker's recovery into one view.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Recovery {
     pub view: ViewNumber,

@@ -8,7 +8,7 @@ use super::{Flow, KEPT, Tuning, Usage};
 /// What any call costs beyond its runs, in seconds.
 pub(super) const MIN_COST: f64 = 0.5e-6;
 
-/// Every worker has one, and all hear the same [`Usage`].
+/// Every worker has one, and all receive the same [`Usage`].
 pub struct EpochSizer {
     pub(super) tuning: Tuning,
     pub(super) shards: f64,
@@ -98,7 +98,7 @@ impl EpochSizer {
                 true => self.rate.max(finished / work),
                 false => finished / work.min(4.0 * spent),
             };
-            // One epoch may be slow by chance, and is forgiven up to half its rate.
+            // One epoch may be slow by chance, so the estimate may stay at up to twice its rate.
             (self.rate, self.last_rate) = (self.last_rate.clamp(rate, 2.0 * rate), rate);
             self.has_experience = true;
         }
@@ -143,7 +143,7 @@ impl EpochSizer {
         (new / self.shards).ceil().min(1e9) as usize
     }
 
-    /// For how long a verdict stands. It must outlast the epochs, however slow they are.
+    /// For how long a decision applies. It must outlast the epochs, however slow they are.
     pub(super) fn hold(&self) -> Duration {
         self.tuning.hold + 2 * self.last_epoch
     }

@@ -24,7 +24,8 @@ pub struct Usage {
     pub(super) refused: u64,
     /// The most flows of which one reader has lately shed calls.
     pub(super) shed_flows: usize,
-    /// The calls a second and the wait that workers with experience expect, for those with none.
+    /// The call rate and the wait that workers with measurements expect, for workers that have
+    /// none.
     pub(super) expected: Option<(u64, Duration)>,
     pub(super) costs: BTreeMap<Flow, Cost>,
 }

@@ -1,4 +1,4 @@
-//! Every time and threshold of failure detection.
+//! The times and thresholds of failure detection.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ impl Backoff {
     }
 }
 
-/// For how long a fault must last. A death is certain at once.
+/// For how long a fault must last before an eviction. `None` for a death, which is certain at once.
 pub(crate) fn timeout(fault: Fault) -> Option<Backoff> {
     let (base, factor, max) = match fault {
         Fault::Dead => return None,
@@ -29,7 +29,7 @@ pub(crate) fn timeout(fault: Fault) -> Option<Backoff> {
         Fault::CutFromLog => (ms(1500), 4, ms(6000)),
         Fault::CutFromStore => (ms(1500), 3, ms(12_000)),
         Fault::ManyCutFromStore | Fault::StuckLoading => (ms(30_000), 1, ms(30_000)),
-        // Longer than one stall stays in the mean of the pings, and than three sprints.
+        // Longer than one stall affects the mean of the pings, and longer than three CPU probes.
         Fault::Slow => (ms(900), 3, ms(12_000)),
     };
     Some(Backoff { base, factor, max })
@@ -55,15 +55,17 @@ impl Service {
 pub struct Detection {
     /// The mean time between a worker's pings, and between its heartbeats.
     pub(crate) interval: Duration,
-    /// The same in a stall, and the resolution of all timing.
+    /// The time between pings during a stall, and the resolution of all timing.
     pub(crate) tick: Duration,
     /// A step or a ping that has waited this long is reported at once.
     pub(crate) stall: Duration,
     /// Older evidence is ignored.
     pub(crate) fresh: Duration,
-    /// TCP backs off for up to minutes during a cut. A new connection notices its end at once.
+    /// How soon a silent connection is replaced. TCP backs off for up to minutes during a network
+    /// failure, while a new connection works as soon as it ends.
     pub reconnect: Duration,
-    /// Longer than TCP takes to repair two lost packets.
+    /// The timeout for a link between peers. It is longer than TCP takes to recover from two lost
+    /// packets.
     pub(crate) broken_link: Duration,
     /// Added to the timeout after an outage of the whole log, since its clients have backed off.
     pub(crate) after_outage: Duration,
@@ -82,9 +84,10 @@ pub struct Detection {
     pub(crate) slowdown: f32,
     /// Timers on an idle machine are less late than this.
     pub(crate) late_timer: Duration,
-    /// CPU time: several time slices of a scheduler, and over two periods' quota at a tenth of a CPU.
+    /// The CPU time of a CPU probe: several time slices of a scheduler, and more than two periods'
+    /// quota at a tenth of a CPU.
     pub cpu_probe: Duration,
-    /// From a slow sprint to the next. It also bounds their length.
+    /// The time from a slow CPU probe to the next. It also bounds their length.
     pub cpu_probe_interval: Duration,
     /// How many alarms are remembered: twice as many as take every timeout to its maximum, since
     /// some may not apply.

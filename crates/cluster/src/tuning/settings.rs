@@ -1,4 +1,4 @@
-//! Every period and bound of a worker.
+//! The periods and limits of a worker that can be set when it starts.
 
 use std::time::Duration;
 
@@ -33,20 +33,22 @@ pub struct Settings {
     pub record_bytes: usize,
     /// The time between checkpoints while there are changes. It is about what a recovery redoes.
     pub checkpoint_gap: Duration,
-    /// The same without changes, so that the empty cuts can be trimmed.
+    /// The time between checkpoints without changes, so that the empty cuts can be trimmed.
     pub idle_checkpoint_gap: Duration,
-    /// The same just before a planned change of view.
+    /// The time between checkpoints just before a planned view change.
     pub handover_gap: Duration,
-    /// That change waits for a moment at which the last checkpoint but one is this recent.
+    /// A planned view change waits until the second newest checkpoint is at most this old.
     pub handover_span: Duration,
-    /// How long news of a stored snapshot waits for an epoch to carry it, before it starts one.
+    /// How long a worker waits for an epoch in which to report its stored snapshot, before it
+    /// starts one.
     pub news_delay: Duration,
     /// No input is taken while any worker holds more than this for rollback and checkpoints.
     pub unsaved_bytes: usize,
-    /// Nor while the epochs since the last checkpoint took longer than this together, since a
-    /// recovery would take about as long. From a tenth of it on, trails are spilled to the log.
+    /// No input is taken either while the epochs since the last checkpoint took longer than this in
+    /// total, since a recovery would take about as long. From a tenth of it on, redo logs are
+    /// spilled.
     pub unsaved_time: Duration,
-    /// The most that is kept of one worker's writes since the checkpoint. Each worker keeps two.
+    /// The size limit of one redo log. Each worker keeps its own and a backup of another worker's.
     pub redo_log_bytes: usize,
     pub retention: Retention,
     /// How often the logs and the store are cleaned, each time up to the newest checkpoint of the
@@ -56,7 +58,7 @@ pub struct Settings {
     pub compaction_rate: f64,
     /// The memory for rows, replies and large values. Cold values are dropped to stay within it.
     pub state_bytes: usize,
-    /// How much of those is asked for from the store at a time.
+    /// The bytes of large values that are requested from the store at a time.
     pub fetch_bytes: usize,
     /// If the store answers no such request for this long, the calls that wait for it get `retry`.
     pub fetch_timeout: Duration,

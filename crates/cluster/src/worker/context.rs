@@ -28,7 +28,7 @@ pub(super) struct Context {
     pub(super) reads: ReadQueue,
     pub(super) redo_logs: RedoLogs,
     pub(super) planned_view: Option<PlannedView>,
-    /// When the last [`Drain`](crate::Drain) that binds this version lapses.
+    /// When the last [`Drain`](crate::Drain) that applies to this version expires.
     pub(super) draining_until: Duration,
     /// When this worker began to run new epochs in each of its recent views.
     pub(super) running_since: BTreeMap<ViewNumber, Duration>,

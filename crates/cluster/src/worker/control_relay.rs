@@ -1,14 +1,15 @@
-//! One quick reader of the control log on each machine.
+//! Relays control records, so that each machine needs only one fast reader of the control log.
 //!
-//! Each worker's fetch of a cut loads one broker, and crosses the network with the next epoch's frames. So
-//! a hub passes every record that it reads on to its crew, who then read the log only slowly.
+//! Every fetch of a cut loads one broker, and competes on the network with the next epoch's frames.
+//! So a hub forwards every record that it reads to its spokes, which then poll the log only slowly.
 //!
-//! The fence is unchanged. The record at an offset never changes, so it does not matter who brings
-//! it. A worker takes records only in the order of their offsets, and decides for itself which count.
-//! An evicted hub can therefore tell its crew nothing false, and cannot hide a view from them.
+//! Fencing still works. The record at an offset never changes, so it does not matter who delivers
+//! it. A worker takes records only in the order of their offsets, and decides for itself which are
+//! accepted. An evicted hub therefore cannot tell its spokes anything false, or hide a view from
+//! them.
 //!
-//! If a note is lost, the slow reader brings the record a little later. If a later note shows the gap,
-//! or the hub falls silent, the worker reads quickly again.
+//! If a message is lost, the slow reader delivers the record a little later. If a later message
+//! reveals the gap, or the hub falls silent, the worker switches to a fast reader.
 
 use bytes::Bytes;
 use epochwright_engine::WorkerIndex;
@@ -19,16 +20,17 @@ use crate::{Member, Routes};
 
 #[derive(Default)]
 pub(super) struct ControlRelay {
-    /// This hub's crew, by index and incarnation, for as long as it keeps links to them.
+    /// This hub's spokes, by index and incarnation, while it keeps links to them.
     spokes: Vec<(WorkerIndex, u64)>,
-    /// This worker's hub in the newest view, unless it is a hub or no member.
+    /// This worker's hub in the newest view. `None` if it is itself a hub, or not a member.
     hub: Option<Member>,
-    /// That reader lags behind the hub, so a trim that overtakes it may have taken nothing unread.
+    /// A slow reader lags behind the hub, so a trim that overtakes it may have removed nothing
+    /// unread.
     pub(super) reads_slowly: bool,
 }
 
 impl ControlRelay {
-    /// Takes the crew whose links have just been asked for.
+    /// Sets the spokes, whose links have just been requested.
     pub(super) fn serve(&mut self, spokes: impl IntoIterator<Item = (WorkerIndex, u64)>) {
         self.spokes = spokes.into_iter().collect();
     }
@@ -40,13 +42,13 @@ impl ControlRelay {
         }
     }
 
-    /// A hub has passed a record on, so its link is up. After a gap its notes are of no use, and a
-    /// slow reader might never close the gap while records keep coming.
+    /// A hub has forwarded a record, so its link is up. After a gap its messages are useless, and a
+    /// slow reader might never close the gap while records keep arriving.
     pub(super) fn heard(cx: &mut Context, offset: u64) {
         Self::read(cx, cx.relay.hub.is_some() && offset <= cx.history.next_offset());
     }
 
-    /// The view that evicts a hub must not wait for its crew's slow readers.
+    /// The view that evicts a hub must not wait for its spokes' slow readers.
     pub(super) fn peer_is_silent(cx: &mut Context, peer: u64) {
         if cx.relay.hub.as_ref().is_some_and(|hub| hub.incarnation == peer) {
             Self::read(cx, false);

@@ -1,9 +1,9 @@
-//! What a worker asks of the world. Effects are begun in order, and none may block.
+//! The IO that a worker asks its process to perform. Effects are started in order, and none may
+//! block.
 //!
-//! Readers, loads and saves ride out outages: they try again, a [`retry_pause`] apart, until they
-//! succeed, find damage or are cancelled.
-//!
-//! [`retry_pause`]: super::Settings::retry_pause
+//! Readers, loads and saves retry through outages, with a
+//! [`retry_pause`](super::Settings::retry_pause) between attempts, until they succeed, find damage
+//! or are cancelled.
 
 use std::time::Duration;
 
@@ -18,7 +18,8 @@ use crate::{Checkpoint, Load, Member, StepId, View, ViewNumber};
 pub enum Effect {
     /// Follow the control log from its first offset, in place of any earlier reader.
     OpenControl,
-    /// The same from an offset, with no `ControlOpened`. A slow reader may bring each record late.
+    /// Follow it from an offset, without a `ControlOpened` event. A slow reader may deliver each
+    /// record late.
     ReadControl {
         from: u64,
         slowly: bool,
@@ -43,7 +44,7 @@ pub enum Effect {
         shard: u16,
         record: Bytes,
     },
-    /// Read a shard up to its present end, for the sake of its spilled records.
+    /// Read a shard up to its current end, to find its spilled records.
     ReadSpilled {
         view: ViewNumber,
         shard: u16,
@@ -60,7 +61,7 @@ pub enum Effect {
     Link(Vec<(WorkerIndex, Member)>),
     /// Send a frame to its `to`, or drop it if that link is down.
     Send(PeerFrame),
-    /// The same for a note.
+    /// Send a message to its `to`, or drop it if that link is down.
     SendMessage(PeerMessage),
     Reply(Replies),
 
@@ -87,7 +88,8 @@ pub enum Effect {
         wanted: Absent,
         with_neighbours: bool,
     },
-    /// A load of partitions that it does not own yet. One preload or catch-up is out at a time.
+    /// Load partitions that the worker does not own yet. One preload or catch-up is in flight at a
+    /// time.
     Preload {
         ticket: u64,
         checkpoint: Checkpoint,
@@ -103,9 +105,9 @@ pub enum Effect {
     /// Cancel the shard readers, and all that `OpenSnapshots` began.
     LeaveView,
 
-    /// Delete what lies behind the horizon. If that fails, the next one makes up for it.
+    /// Delete everything before the trim point. If that fails, the next trim makes up for it.
     Trim(TrimPoint),
-    /// Free these, where it delays nothing.
+    /// Free these partitions on a thread where that delays nothing.
     Discard(Vec<Partition>),
     Observe(Observation),
     /// End the process, as it was told to.
@@ -118,7 +120,7 @@ pub struct TrimPoint {
     pub checkpoint: Checkpoint,
     /// The first offset to keep in the control log.
     pub control: u64,
-    /// The same, by shard.
+    /// The first offset to keep in each shard.
     pub shards: Vec<u64>,
 }
 
@@ -184,7 +186,7 @@ pub struct RecoveryTimes {
     pub load: Duration,
     pub loaded_partitions: usize,
     pub redone_epochs: u64,
-    /// The kept writes failed their check, so none was redone.
+    /// The redo logs failed their check, so nothing was redone.
     pub redo_refused: bool,
     /// It includes waiting for the peer with the longest load.
     pub replay: Duration,

@@ -1,5 +1,5 @@
-//! What the world tells a worker. Each event answers an [`Effect`](super::Effect), and may come
-//! arbitrarily late; it repeats enough of the effect for a late one to be recognised.
+//! The inputs of a worker's state machine. Most events answer an [`Effect`](super::Effect), and may
+//! arrive arbitrarily late. Each repeats enough of its effect that a late one can be recognised.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -49,12 +49,12 @@ pub enum Event {
         /// The [`Now::elapsed`] at which the reader had it. It is only for metrics.
         read_at: Duration,
     },
-    /// This answers no effect.
+    /// A preview from a gateway. It answers no effect.
     Preview {
         preview: Preview,
         read_at: Duration,
     },
-    /// Nor does this.
+    /// Reads from a gateway. They answer no effect.
     Reads(ReadBatch),
     /// The shard's next record is trimmed or damaged, and its reader has ended.
     InputLost {
@@ -80,7 +80,7 @@ pub enum Event {
     /// The peer with this incarnation has stopped answering pings, perhaps only for a moment.
     PeerSilent(u64),
 
-    /// The store is this cluster's, or why it is not.
+    /// The store belongs to this cluster, or the reason why it does not.
     Claimed(Result<Secret, String>),
     /// Some or all of the partitions of a load.
     Loaded {
@@ -108,12 +108,12 @@ pub enum Event {
         view: ViewNumber,
         epoch: Epoch,
     },
-    /// Some of what `ReplyLookup` asked for, with the replies that there are.
+    /// Some of the lookups of `LookUpReplies`, with the replies that were found.
     RepliesLookedUp {
         view: ViewNumber,
         answers: Vec<ReplyLookup>,
     },
-    /// It has changed. This answers no effect.
+    /// The memory pressure has changed. This answers no effect.
     Memory(Pressure),
     /// The same as `LoadFailed`, for opening, searching or compacting this view's snapshots.
     SnapshotsDamaged {

@@ -1,4 +1,4 @@
-//! The reasons for which a worker stops, where going on could give a wrong answer.
+//! The reasons why a worker stops. In each case, continuing could give a wrong answer.
 
 use epochwright_engine::{Epoch, Unreadable};
 

@@ -1,14 +1,16 @@
 //! What a worker does as its memory runs out.
 //!
-//! Large values that are safely in the store may stay in memory only as far as rows and replies leave
-//! room in [`Settings::state_bytes`](super::Settings). That is arithmetic, since the process's own
-//! size follows a drop late or never. Its size is the backstop, for what the arithmetic misses.
+//! Large values that are safely in the store may use only the part of
+//! [`Settings::state_bytes`](super::Settings) that rows and replies leave free. That part is
+//! calculated, because the process's size shrinks late or never when a value is dropped. The
+//! measured size is a second line of defence.
 //!
-//! Dying would hand its partitions to the others, who would then die too. So as the process nears its
-//! limit, the worker first drops every value that is not in use, and then has every worker refuse
-//! new calls. If memory still grows, as it does when a view gives it more rows than it can hold, it
-//! gives up its loads. The view cannot start then, and the worker says that it is
-//! [cramped](crate::Activity::OutOfMemory) until more workers join, or a later attempt fits.
+//! If the worker died, its partitions would go to the others, which would then die too. So as the
+//! process nears its limit, the worker first drops every value that is not in use, and then makes
+//! every worker refuse new calls. If memory still grows, for example because a view gives it more
+//! rows than it can hold, it cancels its loads. The view cannot start then, and the worker reports
+//! that it is [out of memory](crate::Activity::OutOfMemory) until more workers join, or a later
+//! attempt fits.
 
 use std::time::Duration;
 
@@ -34,7 +36,8 @@ pub enum Pressure {
 
 #[derive(Default)]
 pub(super) struct MemoryGuard {
-    /// Giving up a load frees memory, which is no reason to think that the load would now fit.
+    /// Cancelling a load frees memory, which does not mean that the load would now fit. So loads
+    /// pause.
     loads_paused_until: Option<Duration>,
 }
 
@@ -73,7 +76,7 @@ impl MemoryGuard {
     }
 }
 
-/// How much the large values that could be dropped may take.
+/// The memory that droppable large values may use.
 fn room_for_values(cx: &Context) -> usize {
     if cx.pressure > Pressure::Low {
         return 0;
@@ -85,19 +88,20 @@ fn room_for_values(cx: &Context) -> usize {
         .max(cx.settings.state_bytes / TUNING.worker.min_value_divisor)
 }
 
-/// Whether values that nobody has asked for would displace none. The last tenth is not for them, or
-/// each drop would invite more.
+/// Whether values that nobody requested can be cached without evicting others. They may not use the
+/// last tenth, or each eviction would make space for more of them.
 pub(super) fn has_room_for_values(cx: &Context) -> bool {
     cx.engine.cached_bytes() < room_for_values(cx) / 10 * 9
 }
 
-/// Drops some of the values for which there is no room.
+/// Drops some of the values that exceed their memory limit.
 pub(super) fn drop_values(cx: &mut Context, is_loading: bool) -> Wake {
     let before = cx.engine.cached_bytes();
     if !cx.engine.can_drop_values() {
         return None;
     }
-    // No epoch runs during a load, so a value that was spared would stay until the load is over.
+    // No epoch runs during a load, so a value that was kept as recently used would stay until the
+    // load ends.
     let spares_used = !is_loading && cx.pressure < Pressure::Short;
     let has_more = cx.engine.drop_values(room_for_values(cx), spares_used);
     let bytes = before.saturating_sub(cx.engine.cached_bytes());

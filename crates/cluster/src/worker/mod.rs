@@ -1,30 +1,31 @@
-//! A worker's state machine: events and time go in, effects come out.
+//! A worker's state machine: events and time go in, and effects come out.
 //!
-//! A worker follows the control log, and each view there that includes it takes it through the same
-//! phases, whether the view comes of a start, a failure or a change of size:
+//! A worker follows the control log. Each view that includes it takes it through the same phases,
+//! whether the view results from a start, a failure or a resize:
 //!
-//! 1. *Called*: it drops unconfirmed work, and asks for what it lacks of the newest checkpoint.
-//! 2. *Loading*: while that comes, it rolls the rest back in memory. Large values stay in the store
-//!    until they are read (`fetches`). If another version of the application stored them, it reads
-//!    each once, and makes sure that it can decode every field.
-//! 3. *Replaying*: it repeats the writes since then, as far as the members have kept them intact
-//!    (`redo`). With its peers it runs every later cut again, and checks each digest.
-//! 4. *Running*: they agree on new epochs, which worker 0 appends as cuts.
+//! 1. *Joining*: it drops unconfirmed work, and requests the partitions that it lacks from the
+//!    newest checkpoint.
+//! 2. *Loading*: while those arrive, it rolls the others back in memory. Large values stay in the
+//!    store until they are read (`fetches`). If another version of the application stored them, it
+//!    reads each once, and checks that it can decode every field.
+//! 3. *Replaying*: it repeats the writes since the checkpoint, as far as the redo logs are intact
+//!    (`redo`). It then runs every later cut again with its peers, and checks each digest.
+//! 4. *Running*: the members run new epochs, and worker 0 appends their cuts.
 //!
-//! The next view may come in any phase, and starts from the top. One that is planned is prepared
-//! for, so that the first three phases are short (`planned_view`). The invariants:
+//! The next view may arrive in any phase, and starts again from the first. Workers prepare for a
+//! planned view, so that the first three phases are short (`planned_view`). The invariants are:
 //!
-//! - Nothing of an epoch, neither a reply nor a snapshot, leaves until this worker has itself read
-//!   that epoch's cut as counted. An evicted worker therefore has nothing to say.
-//! - A log's first cut is made only once the store is marked as this cluster's. So any cut records
-//!   that, and only a log without one waits for the store.
+//! - Neither a reply nor a snapshot leaves until this worker has itself read that epoch's accepted
+//!   cut. An evicted worker therefore sends nothing.
+//! - A log's first cut is made only once the store is marked as this cluster's. So any cut proves
+//!   the mark, and only a log without a cut waits for the store.
 //! - A view attempts each epoch once. A worker never enters the same view twice.
-//! - Members of a view have read the same log up to it, so they agree, without talking, on the
-//!   checkpoint and on the cuts to replay.
-//! - Only what lies behind an announced checkpoint is deleted, which is safe from anyone, however
-//!   late.
+//! - The members of a view have read the same log up to it, so they agree on the checkpoint and on
+//!   the cuts to replay without communicating.
+//! - Only data before an announced checkpoint is deleted. That is safe for any worker to do,
+//!   however late.
 //!
-//! Left out: finding failures and choosing views, which the coordinators do.
+//! Left out: detecting failures and choosing views, which the coordinators do.
 
 mod checkpoint;
 mod context;
@@ -83,8 +84,8 @@ pub struct Worker {
     phase: Phase,
     /// The newest view that this worker has taken part in.
     entered: ViewNumber,
-    /// Something was missing in this view. That is fatal only if the view is still the newest,
-    /// because a newer one may rightly have deleted it.
+    /// Data was missing in this view. That is fatal only if the view is still the newest, because a
+    /// newer view may have deleted the data correctly.
     doubt: Option<(ViewNumber, Halt)>,
     claim: StoreClaim,
 }
@@ -153,7 +154,7 @@ impl Worker {
         self.context.planned_view.take_if(|planned_view| planned_view.is_forgotten(now.elapsed));
         let Self { context, phase, owned_partitions, preloads, memory_guard, .. } = self;
         let retry = memory_guard.advance(context, phase, owned_partitions, preloads);
-        // A view that has called gets its chance to claim the preload, before that is given up.
+        // A view that is being joined may claim the preload, so it is not abandoned yet.
         if !matches!(self.phase, Phase::Joining) && self.memory_guard.allows_preloads() {
             self.preloads.advance(&mut self.context, &mut self.owned_partitions);
         }

@@ -1,4 +1,4 @@
-//! What one worker tells another outside the steps. A note may be lost, and costs only time then.
+//! A message from one worker to another outside the steps. It may be lost, which only costs time.
 
 use bytes::Bytes;
 use epochwright_engine::{Malformed, WorkerIndex};
@@ -10,14 +10,15 @@ use crate::ViewNumber;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage {
     pub to: WorkerIndex,
-    /// The receiver's. Another process at its address ignores the note, as it may follow another log.
+    /// The receiver's incarnation. Another process at its address ignores the message, since it may
+    /// follow another log.
     pub(super) incarnation: u64,
     pub(super) payload: Payload,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Payload {
-    /// From a hub to its crew: the control log has this record.
+    /// From a hub to its spokes: the control log has this record.
     Control { offset: u64, bytes: Bytes },
     /// From the readers of shards to worker 0, by way of hubs.
     Logged { view: ViewNumber, inputs: Vec<Logged> },

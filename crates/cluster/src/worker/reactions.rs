@@ -117,7 +117,7 @@ impl Worker {
                     running.append_failed(cx, attempt);
                 }
             }
-            // The rest answer effects of a view that is over.
+            // The remaining events answer effects of a view that is over.
             _ => {}
         }
         Ok(())
@@ -154,7 +154,8 @@ impl Worker {
         }
         match cx.history.read(offset, bytes)? {
             Entry::View => {
-                // The epochs that counted just before it may be redone, which sends no replies.
+                // Epochs that were accepted just before the view may be redone, which sends no
+                // replies. So send theirs now.
                 if let Phase::Running(running) = &mut self.phase {
                     running.confirm(cx)?;
                 }

@@ -1,9 +1,10 @@
 //! One transaction in one epoch, at the worker that runs it.
 //!
 //! A run that lacks an entity cannot finish, but it shows what the transaction will need next time.
-//! Its writes go to a scratch pad, on which those behind it *scout*: the second buyer in a queue
-//! then asks for the second seat, and not for the first one too. One that finds its keys as it runs
-//! scouts a second time while the visits are being checked, so it finds two an epoch.
+//! Its writes go to a scratch area, on which later transactions make *dry runs*. The second buyer
+//! in a queue then asks for the second seat, and not for the first one too. A transaction that
+//! discovers its keys as it runs makes a second dry run while the visits are being checked, so it
+//! discovers two keys in each epoch.
 
 use std::collections::BTreeSet;
 
@@ -22,37 +23,39 @@ use crate::step::directives::Directive;
 #[derive(Debug, PartialEq)]
 pub(crate) enum Status {
     Ready,
-    /// In the optimistic lanes this holds only as long as its visits stand.
+    /// In the optimistic lanes this outcome holds only as long as the transaction's visits are
+    /// valid.
     Finished(Outcome),
     Deferred(Lane),
     Shed,
     SetAside,
-    /// This is a replay, and it ran out of stack the first time.
+    /// This is a replay, and the transaction ran out of stack in its first run.
     OutOfStack,
-    /// Its fate is not this worker's to tell: it was not admitted, or was handed over.
+    /// This worker does not report its outcome: it was not admitted, or was handed to another
+    /// worker.
     Elsewhere,
 }
 
 pub(crate) struct Attempt {
     pub(crate) transaction: Transaction,
     pub(crate) status: Status,
-    /// What it touched, where the next epoch or the plan may need that.
+    /// The entities that it touched, if the next epoch or the plan may need them.
     pub(crate) footprint: Footprint,
     /// It finished in the epoch that this one replays.
     pub(super) must_finish: bool,
     /// It may have hung or killed a worker, so it must not run on guessed state.
     pub(super) is_suspect: bool,
-    /// One of its runs lacked an entity, so it takes its place among those that scout.
+    /// One of its runs lacked an entity, so it is eligible for a second dry run.
     lacks: bool,
     second_dry_run: Option<SecondDryRun>,
 }
 
-/// What a second look has that the first had not.
+/// The extra input that a second dry run gets.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SecondDryRun {
     /// The root, as the serial lane has left it.
     AtRoot,
-    /// Also the entities that the first one lacked.
+    /// The root, and copies of the entities that the first run lacked.
     WithCopies,
 }
 
@@ -81,7 +84,8 @@ pub(super) struct MissingInput {
 }
 
 impl MissingInput {
-    /// `is_final` says of an entity whether its owner had no more to give.
+    /// Why the transaction is deferred. `is_final` tells whether an entity's owner has already sent
+    /// all that it has.
     pub(super) fn reason(&self, is_final: impl Fn(&EntityKey, CopyExtent) -> bool) -> DeferReason {
         match self {
             Self { is_too_large: true, .. } => DeferReason::TooLarge,
@@ -129,7 +133,7 @@ impl Attempt {
         self.footprint.iter().chain(root)
     }
 
-    /// Decides whether it scouts a second time in this epoch.
+    /// Decides whether the transaction gets a second dry run in this epoch.
     pub(super) fn plan_second_dry_run(&mut self, cx: &Context) -> Option<SecondDryRun> {
         let Status::Deferred(lane) = self.status else { return None };
         self.second_dry_run = match self.lacks && !self.is_suspect {
@@ -140,8 +144,8 @@ impl Attempt {
         self.second_dry_run
     }
 
-    /// The lane in which the next epoch needs copies of those. If it has aborted, the transactions
-    /// that were behind it will take its place.
+    /// The lane in which the next epoch needs copies of its entities. If it has aborted, the
+    /// transactions that were behind it will need them instead.
     pub(crate) fn wanted_in(&self) -> Option<Lane> {
         match self.status {
             Status::Deferred(lane) => Some(lane),
@@ -197,7 +201,8 @@ impl Attempt {
         self.footprint = Footprint::default();
         let may_dry_run = !self.is_suspect && scratch.rows.len() > 0;
         let kind = (self.transaction.root.hash(), self.transaction.function);
-        // Behind another like it, its real run would most likely only repeat that one's.
+        // After a similar transaction that lacked an entity, a real run would most likely lack the
+        // same one.
         let dry_runs_first = may_dry_run
             && !self.must_finish
             && scratch.lacking.contains(&kind)
@@ -225,7 +230,8 @@ impl Attempt {
         Err(missing)
     }
 
-    /// Runs it on the scratch pad, only to learn its footprint. Says whether it lacked nothing.
+    /// Runs the transaction on the scratch area, only to learn its footprint. Returns whether it
+    /// lacked nothing.
     pub(super) fn dry_run(
         &mut self,
         mode: RunMode,
@@ -245,7 +251,8 @@ impl Attempt {
         is_complete
     }
 
-    /// In a replay, scouts for one that the plan defers, so that the next epoch has its copies.
+    /// In a replay, makes a dry run of a transaction that the plan defers, so that the next epoch
+    /// has its copies.
     pub(super) fn dry_run_deferred(
         &mut self,
         mode: RunMode,
@@ -261,7 +268,7 @@ impl Attempt {
         }
     }
 
-    /// Keeps what a run that does not count has shown.
+    /// Records what a discarded run has shown about the transaction's needs.
     pub(super) fn learn(
         &mut self,
         run: Run,
@@ -285,7 +292,7 @@ impl Attempt {
     }
 }
 
-/// Has those of these attempts scout again that have asked to.
+/// Makes the second dry run of each of these attempts that has asked for one.
 pub(super) fn dry_run_again<'a>(
     attempts: impl Iterator<Item = &'a mut Attempt>,
     view: &mut impl View,

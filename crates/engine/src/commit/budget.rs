@@ -1,11 +1,13 @@
-//! Bounds the time and the memory that one step takes on one worker.
+//! Time budgets, which bound the time and the memory that one step takes on one worker.
 //!
-//! Every run and every check is charged to two accounts: its entity's, and its function's in its
-//! lane. Work for an account that is spent waits for a later epoch, or is shed if too much waits.
-//! So a slow entity holds up no other entity, a slow function no other function, and a backlog of
-//! one function not even its new calls. However many keys there are, a step is bounded by the
-//! functions' budgets. The oldest transaction always finds its accounts unspent. If its own visits
-//! then spend one, waiting cannot help, so it moves to the serial lane, where it is one run.
+//! Every run and every check is charged to two accounts: that of its entity, and that of its
+//! function in its lane. Work for an exhausted account waits for a later epoch, or is shed if too
+//! much is waiting. So a slow entity delays no other entity, a slow function delays no other
+//! function, and a function's backlog does not even delay its own new calls. However many keys
+//! there are, the functions' budgets bound a step.
+//!
+//! The oldest transaction always finds its accounts unused. If its own visits then exhaust one,
+//! waiting cannot help, so it moves to the serial lane, where it needs only one run.
 //!
 //! A function is never interrupted, so each account can be overdrawn by one call.
 
@@ -17,10 +19,10 @@ use crate::model::transaction::{Lane, Order};
 use crate::step::failure::Cause;
 use crate::tuning::TUNING;
 
-/// Who pays for a run or a check.
+/// Identifies the accounts that a run or a check is charged to.
 #[derive(Clone, Copy)]
 pub(crate) struct BudgetKey {
-    /// The hash of its key.
+    /// The hash of the entity's key.
     pub(crate) entity: u64,
     pub(crate) function: FunctionId,
     pub(crate) order: Order,
@@ -42,10 +44,11 @@ impl BudgetKey {
     }
 }
 
-/// Counts from the first charge.
+/// An account starts with its first charge.
 #[derive(Default)]
 struct Account {
-    /// Transactions pay in order, so while this one is paying, no other has.
+    /// The first transaction that was charged. Charges come in order, so while it runs, no other
+    /// has been charged.
     first: Option<Order>,
     spent: Duration,
     charged: u32,
@@ -65,11 +68,11 @@ impl Account {
 }
 
 pub(crate) struct Budget {
-    /// Few are ever charged.
+    /// Few accounts are ever charged, so a map is cheap.
     accounts: BTreeMap<Name, Account>,
     /// When the last run or check ended. Timing from there halves the reads of the clock.
     pub(super) since: Duration,
-    /// A replay has no choice of what to run.
+    /// False in a replay, which has no choice of what to run.
     is_enforced: bool,
 }
 
@@ -83,8 +86,8 @@ impl Budget {
         self.since = now;
     }
 
-    /// Charges the time since the last call, and the bytes that were made in it. Says whether that
-    /// alone was a function's whole budget.
+    /// Charges the time since the last call, and the bytes produced in that time. Returns whether
+    /// that alone exceeded a function's whole budget.
     pub(crate) fn charge(&mut self, budget_key: BudgetKey, now: Duration, bytes: usize) -> bool {
         let time = now - std::mem::replace(&mut self.since, now);
         if time <= TUNING.budget.free_time
@@ -110,14 +113,14 @@ impl Budget {
         cost > TUNING.budget.per_function
     }
 
-    /// Whether there is time for work that nothing depends on.
+    /// Whether the budget allows optional work.
     pub(crate) fn has_room(&self, budget_key: BudgetKey) -> bool {
         let is_spent =
             |(name, budget)| self.accounts.get(&name).is_some_and(|it| it.is_spent(budget));
         self.accounts.is_empty() || !budget_key.accounts().into_iter().any(is_spent)
     }
 
-    /// Turns a transaction away if one of its accounts is spent.
+    /// Refuses a transaction if one of its accounts is exhausted.
     pub(crate) fn admit(&mut self, budget_key: BudgetKey) -> Result<(), Cause> {
         if !self.is_enforced || self.has_room(budget_key) {
             return Ok(());

@@ -16,7 +16,7 @@ pub(crate) struct Copy<'a> {
     pub(super) right: Right,
     #[serde(borrow)]
     pub(crate) key: KeyRef<'a>,
-    /// A value that this covers, and the row lacks, is still in the store.
+    /// A large value that this extent covers and the row lacks is still in the store.
     pub(super) extent: CopyExtent,
     pub(super) row: PackedRow<'a>,
 }
@@ -50,7 +50,8 @@ impl Copies {
             );
             return;
         };
-        // It comes again with its large values or the right to write, and the lane may have written it meanwhile.
+        // A copy arrives again with its large values or the right to write, and the lane may have
+        // written it meanwhile.
         let Held { current, received: earlier, readers, .. } = self.table[at];
         let filled = self.row(current).clone().filled_from(self.row(received));
         let current = if current == earlier { received } else { self.add(filled) };
@@ -93,7 +94,7 @@ impl Copies {
         popular.map(|(key, held)| (key.as_ref(), held.extent))
     }
 
-    /// Whether its owner has sent all that it has for this need.
+    /// Whether the owner has sent all that it has within this extent.
     pub(super) fn has(&self, key: KeyRef, extent: CopyExtent) -> bool {
         self.table.find_ref(key).is_some_and(|at| self.table[at].extent >= extent)
     }

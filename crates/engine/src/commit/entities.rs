@@ -1,7 +1,8 @@
 //! The entities of one worker that an epoch has touched, and every state that they have had in it.
 //!
-//! States are numbered, and never change. So a visit that finds the number on which it last stood
-//! still stands, and a later pass runs only what a failure has disturbed.
+//! States are numbered, and never change. So a visit that finds the state number on which it was
+//! last validated is still valid, and a later pass runs only the visits that a failure has
+//! affected.
 
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
 use crate::model::row::{PackedRow, Row};
@@ -17,7 +18,7 @@ pub(super) struct Entity {
     base: RowId,
     /// As the serial lane left it.
     start: RowId,
-    /// As the visits so far leave it, in the present pass.
+    /// As the visits so far leave it, in the current pass.
     pub(super) current: RowId,
     pub(super) writers: Writers,
     pub(super) visits: u32,
@@ -82,7 +83,7 @@ impl Entities {
         at as EntityId
     }
 
-    /// A guess at whether the entity with this hash is open, which reads none of them.
+    /// A fast guess at whether the entity with this hash is open. It reads no entity.
     pub(super) fn may_have(&self, hash: u64) -> bool {
         self.table.may_have(hash)
     }
@@ -133,7 +134,7 @@ impl Entities {
         self.table.values_mut().for_each(|entity| entity.start = entity.current);
     }
 
-    /// Those that may have changed, as they were and as they are.
+    /// The entities that may have changed, each with its old and its new row.
     pub(super) fn rows(&self) -> impl Iterator<Item = (&EntityKey, &Row, &Row)> {
         let written = self.table.iter().filter(|(_, entity)| entity.is_written());
         written.map(|(key, entity)| (key, self.row(entity.base), self.row(entity.current)))

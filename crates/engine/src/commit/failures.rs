@@ -1,7 +1,8 @@
-//! The transactions whose visits did not stand, as every worker has heard of them.
+//! The transactions with invalid visits, as announced to every worker.
 //!
-//! Transactions with the same root form a *chain*, from the first that writes it. Each has read what
-//! the one before wrote, so when one fails all behind it are left out, and no step is needed to say so.
+//! Transactions with the same root form a *chain*, starting with the first that writes the root.
+//! Each has read what the previous one wrote, so when one fails, all later ones are left out. That
+//! needs no extra step.
 
 use hashbrown::HashTable;
 
@@ -23,7 +24,8 @@ impl Default for Failures {
 }
 
 impl Failures {
-    /// An abort must be noted only once, since two leave it open which came first.
+    /// Records a failure. An abort must be recorded only once, since with two it is unknown which
+    /// came first.
     pub(super) fn note(&mut self, failure: Failure) {
         self.note_alone(failure.order, failure.cause);
         let is_it = |other: &Failure| other.chain == failure.chain;
@@ -34,7 +36,7 @@ impl Failures {
         }
     }
 
-    /// Leaves the transaction's chain as it is.
+    /// Records a failure that does not affect the rest of the transaction's chain.
     pub(super) fn note_alone(&mut self, order: Order, cause: Cause) {
         let entry = self.by_order.entry(of_order(order), |it| it.0 == order, |it| of_order(it.0));
         entry
@@ -42,7 +44,7 @@ impl Failures {
             .or_insert((order, cause));
     }
 
-    /// What is known against a transaction that has visited other workers.
+    /// Why a transaction that has visited other workers is known to fail, if it is.
     pub(super) fn against(&self, order: Order, chain: Chain) -> Option<Cause> {
         let own = self.by_order.find(of_order(order), |it| it.0 == order).map(|it| it.1);
         let first = self.by_chain.find(of_chain(chain), |it| it.chain == chain);

@@ -1,19 +1,22 @@
-//! Visits that stand without being run, so that a hot entity costs its owner next to nothing.
+//! Visits that are valid without being run, so that a hot entity costs its owner almost nothing.
 //!
 //! A visit that only reads some fields and adds to others has [known accesses](crate::run::Access).
 //! Its sender puts it in a *group* with its other visits that use the same fields of that entity.
-//! The owner keeps a group packed for as long as two conditions hold of the entity's row:
+//! The owner keeps a group packed for as long as the entity's row meets two conditions:
 //!
-//! - each field that the group reads is as the epoch found it, and no group adds to it;
-//! - each field that it adds to has room for all groups' positive amounts, and for all negative ones.
+//! - each field that the group reads is unchanged in this epoch, and no group adds to it;
+//! - each field that it adds to stays in range with all groups' positive amounts, and with all
+//!   negative ones.
 //!
-//! Then every visit of the group stands, whichever others are left out and however they interleave,
-//! as under an escrow (O'Neil, 1986). The conditions are tested when a pass begins, and after each
-//! ordinary visit that changes the row. Once one fails, the group's later visits are *unpacked*, and
-//! are checked by running them like any others. So an overflow is always the function's own.
+//! Then every visit of the group is valid, whichever others are left out and however they
+//! interleave, as in escrow locking (O'Neil, 1986). The conditions are tested when a pass begins,
+//! and after each ordinary visit that changes the row. Once one fails, the group's later visits are
+//! *unpacked*, and are checked by running them like any others. So an overflow always happens in
+//! the function's own code.
 //!
-//! Amounts reach the row lazily: before an ordinary visit, those of the transactions before it, and
-//! the rest when the pass ends. So every function sees exactly the row of the serial order.
+//! Amounts are added to the row lazily. Before an ordinary visit, the row gets the amounts of all
+//! earlier transactions, and it gets the rest when the pass ends. So every function sees exactly
+//! the row of the serial order.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -54,12 +57,13 @@ pub(crate) struct PackedGroup<'a> {
     #[serde(with = "serde_bytes")]
     uses: &'a [u8],
     count: u32,
-    /// The most small fields, in bytes, with which every visit keeps within its allowance.
+    /// The largest size of the small fields, in bytes, at which every visit stays within its
+    /// allowance.
     room: u32,
     /// For each visit, in order: its order, its chain and eight bytes for each addition.
     #[serde(with = "serde_bytes")]
     amounts: &'a [u8],
-    /// The visitor and the trace of each, which are read only if it is unpacked.
+    /// The header and the trace of each visit. They are read only if the group is unpacked.
     #[serde(with = "serde_bytes")]
     visits: &'a [u8],
 }
@@ -157,7 +161,7 @@ struct Group {
     reads: SmallVec<[u32; 4]>,
     sums: SmallVec<[u32; 4]>,
     amounts: Range<usize>,
-    /// The first amounts that the present pass has yet to add.
+    /// The first amounts that the current pass has yet to add.
     next: usize,
     visits: Range<usize>,
     /// Its visits from here on have been unpacked.
@@ -181,10 +185,10 @@ struct Visited {
     groups: SmallVec<[Group; 1]>,
     reads: SmallVec<[FieldId; 4]>,
     sums: SmallVec<[Sum; 2]>,
-    /// The least of its groups'.
+    /// The minimum `room` of its groups.
     room: u32,
-    /// The row that the ordinary visit with each order last found. Finding the same again spares
-    /// that visit a check, which the last pass relies on.
+    /// By order, the row that each ordinary visit last found. A visit that finds the same row again
+    /// needs no check, which the last pass relies on.
     found: BTreeMap<Order, RowId>,
 }
 
@@ -276,7 +280,8 @@ impl Groups {
         }
     }
 
-    /// Unpacks the visits that the transaction with this order may have disturbed, by changing the row.
+    /// Unpacks the visits that may be invalid because the transaction with this order changed the
+    /// row.
     #[inline]
     pub(super) fn guard(
         &mut self,
@@ -396,7 +401,7 @@ impl Visited {
     }
 }
 
-/// Where an item is, or has been added.
+/// The index of the matching item, which is added if there is none.
 fn place<A: smallvec::Array>(
     all: &mut SmallVec<A>,
     is_it: impl Fn(&A::Item) -> bool,

@@ -1,7 +1,7 @@
-//! An owner's side of the copies: what it has been asked for, and what it has lent.
+//! The owner's side of copies: which have been requested, and which it has lent.
 //!
-//! Copies are asked for in an epoch's last step and sent in the next epoch's first, so they cost no
-//! step and show each entity exactly as that epoch finds it.
+//! Copies are requested in an epoch's last step and sent in the next epoch's first. So they cost no
+//! step, and show each entity exactly as that epoch finds it.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,7 @@ use crate::tuning::TUNING;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Borrower {
-    /// Which worker that is depends on the epoch.
+    /// The worker that runs this sublane, which depends on the epoch.
     Serial(Sublane),
     Retry(WorkerIndex),
 }
@@ -101,7 +101,7 @@ impl LoanBudget {
         Self(TUNING.commit.max_lent_bytes / usize::from(state.placement.workers))
     }
 
-    /// A copy with all that is needed, and with the rest too if that is short.
+    /// A copy with the requested extent, or with all large values if those are small.
     pub(super) fn copy<'a>(
         &mut self,
         lane: Lane,
@@ -140,8 +140,8 @@ pub(crate) enum Right {
 
 /// This worker's entities that the serial lane has in this epoch.
 ///
-/// Invariant: an entity that one worker may write is lent to no other. This alone keeps the shares
-/// of the lane apart, whatever the footprints said.
+/// Invariant: an entity that one worker may write is lent to no other. This alone keeps the
+/// sublanes independent, even if the footprints were wrong.
 #[derive(Default)]
 pub(crate) struct Lent(KeyMap<Loan>);
 

@@ -1,27 +1,30 @@
-//! The commit rule: run optimistically, check by running again, and defer what does not stand.
+//! The commit rule: run optimistically, check by running again, and defer what is not valid.
 //!
-//! The goal is the outcome of running an epoch's transactions one at a time, in [`Order`], in a
-//! small and fixed number of steps. A step makes every worker wait for the slowest, so a hard
-//! transaction may not ask for more of them. It is *deferred* to the next epoch instead.
+//! The goal is the outcome of running an epoch's transactions one at a time, in [`Order`], within a
+//! small and fixed number of steps. Each step makes every worker wait for the slowest, so a hard
+//! transaction may not add steps. It is *deferred* to the next epoch instead.
 //!
-//! **Run.** A transaction runs at the owner of its root. It assumes that a call whose result it does
-//! not use simply returns, and sends the callee's owner a trace of that *visit*.
+//! **Run.** A transaction runs at the owner of its root. It assumes that a call whose result it
+//! does not use simply returns, and sends the callee's owner a trace of that *visit*.
 //!
 //! **Check.** Each owner makes a *pass* over the visits to its entities, in order, and runs each on
-//! the state that the one before left. As in Aria (Lu et al., 2020), owners decide alone and all at
-//! once. As in transaction repair (Veldhuizen, 2014), a changed state is not yet a conflict: a visit
-//! *stands* if the entity would have said the same. So a thousand debits of one rich account all stand.
-//! Visits that only add to fields, or read some that nobody writes, stand in [groups] without a run.
-//! A visit that does not stand is announced to everyone, and in the next pass every owner leaves that
-//! transaction out. When a pass announces nothing, the outcome is the serial one, by induction over
-//! the order. Leaving one transaction out can fail another, so [`Policy`] makes that rare, and after
-//! `max_passes` everything from the first failure on is deferred at once.
+//! the state that the previous one left. As in Aria (Lu et al., 2020), owners decide independently
+//! and in parallel. As in transaction repair (Veldhuizen, 2014), a changed state is not necessarily
+//! a conflict: a visit is *valid* if the entity would have given the same answers. So a thousand
+//! debits of one rich account are all valid. Visits that only add to fields, or read fields that
+//! nobody writes, are validated in [groups] without a run.
 //!
-//! **Defer.** A deferred transaction goes before all new ones, with copies of the entities that it
-//! touched, much as after a reconnaissance query in Calvin (Thomson et al., 2012). At first it runs
-//! at its root again. If it keeps conflicting it moves to the [serial lane](serial), which runs
-//! ahead of everything else, and in the same steps. Transactions that might conflict there go to the
-//! same worker, and others to different ones: see [shares](crate::step::sublanes).
+//! An invalid visit is announced to all workers, and in the next pass every owner leaves that
+//! transaction out. When a pass announces nothing, the outcome is the serial one, by induction over
+//! the order. Leaving one transaction out can make another fail. [`Policy`] makes that rare, and
+//! after `max_passes` everything from the first failure on is deferred at once.
+//!
+//! **Defer.** A deferred transaction is ordered before all new ones, and gets copies of the
+//! entities that it touched, much as after a reconnaissance query in Calvin (Thomson et al., 2012).
+//! At first it runs at its root again. If it keeps conflicting it moves to the [serial
+//! lane](serial), which is ordered before everything else and runs in the same steps. Transactions
+//! that might conflict there go to the same worker, and others to different workers: see
+//! [sublanes](crate::step::sublanes).
 //!
 //! ```text
 //! step  new: Ada buys seat 1, Bob too       deferred: Cy's transfer, in the serial lane
@@ -34,9 +37,10 @@
 //!       would need visits of its own, so it is deferred. Nobody announces anything: the end
 //! ```
 //!
-//! Only the order matters to the outcome. Who is deferred may depend on placement and on clocks,
-//! since it goes into the [`Plan`](crate::Plan). A replay may defer nobody else, so it hands whatever
-//! it could not finish to one *serial worker*, which takes as many steps as that needs.
+//! Only the order affects the outcome. Which transactions are deferred may depend on placement and
+//! on clocks, since that choice is recorded in the [`Plan`](crate::Plan). A replay may defer no
+//! others, so it hands whatever it could not finish to one *serial worker*, which takes as many
+//! steps as it needs.
 
 mod attempt;
 mod budget;
@@ -87,20 +91,21 @@ pub(crate) enum Message<'a> {
     Group(PackedGroup<'a>),
     /// To the worker that ran a transaction: one of its visits aborts, with this code and message.
     Aborted(Order, &'a str, &'a str),
-    /// To an entity's owner: this share of the serial lane wants a copy now.
+    /// To an entity's owner: this sublane needs a copy now.
     Fetch(Sublane, CopyRequest<'a>),
-    /// To an entity's owner: this lane wants to scout on the entity as the next pass leaves it.
+    /// To an entity's owner: this lane wants the entity as the next pass leaves it, for a dry run.
     Peek(Lane, KeyRef<'a>),
     Copy(Copy<'a>),
-    /// From the serial lane: an entity as it leaves it.
+    /// From the serial lane to an entity's owner: the entity's new row.
     Return(KeyRef<'a>, PackedRow<'a>),
     /// To the serial worker, in a replay: a transaction that has yet to finish.
     Unfinished(PackedTransaction<'a>),
-    /// A parcel for [`closing`](crate::epoch::closing), which counts if every worker sends its own.
+    /// A message batch for [`closing`](crate::epoch::closing). It takes effect only if every worker
+    /// sends one.
     Offer(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
-/// The entities whose large values these parcels ask for.
+/// The entities whose large values these message batches request.
 pub(crate) fn large_fetches(
     message_batches: &[Bytes],
 ) -> impl Iterator<Item = (EntityKey, CopyExtent)> {
@@ -116,7 +121,7 @@ pub(crate) fn send_offer(to: WorkerIndex, message_batch: &[u8], outbox: &mut Out
     outbox.send(to, &Message::Offer(message_batch));
 }
 
-/// The offers among these parcels, by sender.
+/// The offers among these message batches, by sender.
 pub(crate) fn offers(message_batches: &[Bytes]) -> Vec<Bytes> {
     let mut offers = vec![Bytes::new(); message_batches.len()];
     for (offer, message_batch) in offers.iter_mut().zip(message_batches) {
@@ -134,7 +139,8 @@ pub(crate) struct Commit {
     entities: Entities,
     optimistic: Optimistic,
     serial: Serial,
-    /// The steps until deferred transactions scout again, on the state that the epoch leaves.
+    /// The steps until deferred transactions make their second dry run, on the state that the epoch
+    /// leaves.
     second_dry_run: Option<u8>,
 }
 
@@ -142,16 +148,16 @@ pub(crate) struct Commit {
 enum Phase {
     /// Visits wait for the serial lane, which comes before them.
     Running,
-    /// So many passes have been made.
+    /// This many passes have been made.
     Checking(u32),
     /// The serial worker finishes what a replay has left.
     Finishing,
 }
 
-/// What a worker has to say after a step.
+/// Whether a worker has anything to send or to do after a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum StepActivity {
-    /// If every worker says this, the epoch is over.
+    /// If every worker is idle, the epoch is over.
     Idle,
     Active,
 }
@@ -234,13 +240,13 @@ impl Commit {
             && !matches!(self.phase, Phase::Finishing)
     }
 
-    /// The transactions whose fate this worker decides, each lane in order.
+    /// The transactions whose outcome this worker reports, each lane in order.
     pub(crate) fn attempts(&mut self) -> impl Iterator<Item = &mut Attempt> {
         let all = self.serial.attempts().chain(self.optimistic.attempts());
         all.filter(|attempt| attempt.status != Status::Elsewhere)
     }
 
-    /// Each entity that the epoch has touched here, as it was and as it is.
+    /// Each entity that the epoch has touched here, with its old and its new row.
     pub(crate) fn rows(&self) -> impl Iterator<Item = (&EntityKey, &Row, &Row)> {
         self.entities.rows()
     }
@@ -250,7 +256,7 @@ impl Commit {
         self.optimistic.copies.popular()
     }
 
-    /// Adds the copies that other workers will probably gain by, although they have not asked.
+    /// Adds copies that other workers have not requested, but will probably benefit from.
     pub(crate) fn lend_unasked(&self, loans: &mut Loans) {
         for (to, key) in self.optimistic.worth_lending(&self.entities) {
             loans.ask(Borrower::Retry(to), CopyRequest::to_write(key.as_ref(), CopyExtent::Row));
@@ -311,7 +317,8 @@ impl Commit {
         let is_free = !cx.directives.is_replay() && !is_last;
         let rules = Rules {
             postpones: number == 1 && cx.policy.expects_failures(),
-            // The second pass is usually the last, and a visit that stands in it needs no caution.
+            // The second pass is usually the last, and a visit that is valid in it needs no strict
+            // check.
             is_strict: is_free && number != 2,
             reports_late_failures: is_free && number > 1,
         };

@@ -34,8 +34,8 @@ pub(crate) struct VisitHeader {
     pub(super) chain: Chain,
     /// Its run aborted, so it leaves every entity as it found it.
     pub(super) aborted: bool,
-    /// The size of each visit must fit in so many bits. Together they then keep the
-    /// transaction within its limit, although no worker has seen all of it.
+    /// The size of each visit must fit in this many bits. The visits together then stay within the
+    /// transaction's limit, although no worker sees all of them.
     pub(super) allowance: u8,
 }
 
@@ -57,9 +57,9 @@ pub(super) struct Visit {
     pub(super) may_write: bool,
     /// Empty for a root.
     pub(super) trace: Range<usize>,
-    /// Empty unless it does nothing else.
+    /// The visit's additions, or an empty range if it does anything else.
     pub(super) additions: Range<u32>,
-    /// The row on which it last stood, and the row that it then left.
+    /// The row on which the visit was last validated, and the row that it then left.
     pub(super) validated: Option<(RowId, RowId)>,
 }
 
@@ -68,7 +68,7 @@ pub(super) struct RemoteVisit {
     pub(super) header: VisitHeader,
     pub(super) from: WorkerIndex,
     pub(super) visit: Visit,
-    /// It stands only as long as it aborts like this.
+    /// If set, the visit is valid only as long as it aborts in this way.
     pub(super) abort: Option<Box<Abort>>,
 }
 
@@ -98,7 +98,7 @@ pub(super) struct LocalTransaction {
     pub(super) header: VisitHeader,
     /// Its latest run's visits to this worker's entities, the root first.
     pub(super) visits: Range<usize>,
-    /// Its visits to other workers. Without any, it can change its mind and tell nobody.
+    /// Its visits to other workers. Without any, its outcome can change without an announcement.
     pub(super) sent: Range<usize>,
 }
 
@@ -146,7 +146,7 @@ impl Arena {
         }
     }
 
-    /// Files a run's visits to this worker's entities, each as standing on the current row.
+    /// Records a run's visits to this worker's entities, each as valid on the current row.
     pub(super) fn file(
         &mut self,
         run: &mut Run,
@@ -194,7 +194,8 @@ pub(super) fn allowance(run: &Run) -> u8 {
     (each + 1).ilog2() as u8
 }
 
-/// A visit's accesses, if it may go in a group, and the room that its allowance leaves for small fields.
+/// A visit's accesses, if it may go in a group, and the bytes that its allowance leaves for small
+/// fields.
 fn for_group<'a>(
     key: &EntityKey,
     touch: &'a TouchedEntity,
@@ -221,7 +222,7 @@ fn view(entities: &mut Entities, copies: &Copies) -> impl View {
 #[derive(Default)]
 pub(super) struct Optimistic {
     pub(super) copies: Copies,
-    /// Both in order.
+    /// This list and `remote_visits` are both sorted by order.
     local: Vec<LocalTransaction>,
     remote_visits: Vec<RemoteVisit>,
     outgoing: Outgoing,
@@ -344,13 +345,13 @@ impl Optimistic {
         local.attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
     }
 
-    /// Scouts again for the transactions that have been sent more copies.
+    /// Makes the second dry runs of the transactions that have received more copies.
     pub(super) fn dry_run_again(&mut self, entities: &mut Entities, cx: &mut Context) {
         let view = &mut view(entities, &self.copies);
         dry_run_again(self.local.iter_mut().map(|local| &mut local.attempt), view, cx);
     }
 
-    /// Files other workers' visits, which all come in one step.
+    /// Records other workers' visits, which all arrive in one step.
     pub(super) fn receive(
         &mut self,
         visits: &[(WorkerIndex, PackedVisit)],
@@ -445,8 +446,9 @@ impl Optimistic {
         self.local.iter_mut().map(|local| &mut local.attempt)
     }
 
-    /// The hot entities that nobody wrote, each with a worker whose visits had to be run. With a copy
-    /// its next visits would go in a group, although it uses no result and so would never ask for one.
+    /// The hot entities that nobody wrote, each with a worker whose visits had to be run. With a
+    /// copy, that worker's next visits would go in a group. It uses no result, so it would never
+    /// request one.
     pub(super) fn worth_lending<'a>(
         &'a self,
         entities: &'a Entities,

@@ -1,7 +1,7 @@
 //! One worker's pass over its own transactions and other workers' visits, in order.
 //!
-//! Invariant: when a pass has announced and postponed nothing, every visit that was not left out has
-//! stood on the row that the visits before it leave.
+//! Invariant: when a pass has announced and postponed nothing, every visit that was not left out is
+//! valid on the row that the earlier visits leave.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,15 +27,16 @@ use crate::{Abort, FunctionId};
 
 #[derive(Clone, Copy)]
 pub(super) struct Rules {
-    /// Hot entities wait for the next pass, since failures elsewhere would have them checked twice.
+    /// Hot entities wait for the next pass, since failures elsewhere would make them be checked
+    /// twice.
     pub(super) postpones: bool,
-    /// The policy's strict functions are treated so.
+    /// Whether the policy's strict functions get the strict check.
     pub(super) is_strict: bool,
-    /// A failure is late, so its function is to become strict.
+    /// A failure in this pass is late, so its function should become strict.
     pub(super) reports_late_failures: bool,
 }
 
-/// What a pass finds of one visit.
+/// The result of checking one visit.
 enum VisitResult {
     Valid,
     Postponed,
@@ -57,7 +58,7 @@ pub(super) struct Pass<'a, 'b> {
 }
 
 impl<'a, 'b> Pass<'a, 'b> {
-    /// Says whether it has postponed anything.
+    /// Returns whether it has postponed anything.
     pub(super) fn make(
         rules: Rules,
         local: &mut [LocalTransaction],
@@ -175,7 +176,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             return self.defer_or_shed(local, cause, arena);
         }
         if matches!(local.attempt.status, Status::Finished(Ok(_))) {
-            // One that has visited nobody can change only if what it read does.
+            // A transaction without remote visits can change only if its inputs do.
             let writers = if local.sent.is_empty() { inputs } else { Writers::Of(chain) };
             for at in local.visits.clone() {
                 self.apply(order, &arena.visits[at].clone(), writers, arena);
@@ -183,8 +184,8 @@ impl<'a, 'b> Pass<'a, 'b> {
         }
     }
 
-    /// Whether a visit stands on the row that it now finds. `is_shared` says that its transaction
-    /// has visits on other workers.
+    /// Checks a visit on the row that it now finds. `is_shared` means that its transaction has
+    /// visits on other workers.
     fn examine(
         &mut self,
         header: &VisitHeader,
@@ -244,17 +245,17 @@ impl<'a, 'b> Pass<'a, 'b> {
         }
     }
 
-    /// Notes that a visit stands on the current row, and leaves this one.
+    /// Records that a visit is valid on the current row, and produces `row`.
     fn mark_valid(&mut self, visit: &mut Visit, row: Row) -> VisitResult {
         let before = self.entities[visit.entity].current;
-        // Leaving the same row as last time spares the visits behind it.
+        // If the visit produces the same row as last time, later visits need no new check.
         let mut known = [before].into_iter().chain(visit.validated.map(|(_, after)| after));
         let after = known.find(|id| *self.entities.row(*id) == row);
         visit.validated = Some((before, after.unwrap_or_else(|| self.entities.add(row))));
         VisitResult::Valid
     }
 
-    /// Runs a whole transaction again. It goes on if it would send the same visits, or none.
+    /// Runs a whole transaction again. That succeeds if it would send the same visits, or none.
     fn rerun(
         &mut self,
         local: &mut LocalTransaction,
@@ -299,7 +300,7 @@ impl<'a, 'b> Pass<'a, 'b> {
 
     fn apply(&mut self, order: Order, visit: &Visit, writers: Writers, arena: &mut Arena) {
         let entity = &mut self.entities[visit.entity];
-        // One that was postponed is taken for a write.
+        // A postponed visit is treated as a write.
         if visit.validated.is_none_or(|(before, after)| before != after) {
             entity.writers = entity.writers.and(writers);
         }
@@ -329,7 +330,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         let failure = Failure { order, chain, cause };
         self.cx.outbox.summary.failures.push(failure);
         if cause != Cause::Aborts {
-            // Those behind it in its chain need then be neither checked nor announced.
+            // Later transactions in its chain then need to be neither checked nor announced.
             self.failures.note(failure);
         }
         let late_failures = &mut self.cx.outbox.summary.late_failures;

@@ -1,10 +1,11 @@
-//! Every guess that the commit rule makes. None of them can change an outcome.
+//! The heuristics of the commit rule. None of them can change an outcome.
 //!
-//! **Strict functions.** A visit may stand only thanks to an earlier transaction that then fails,
-//! as a debit does after a deposit. It fails a pass late, and can take others with it. A function
-//! whose visits do that is treated *strictly* for a while: its visit is deferred in the first pass
-//! if an unsettled transaction wrote the entity before it. That is Aria's rule, which never fails
-//! late. A function that takes no notice of the state, such as a credit, never becomes strict.
+//! **Strict functions.** A visit may be valid only because of an earlier transaction that then
+//! fails, like a debit after a deposit. It then fails one pass late, and can make others fail. A
+//! function whose visits do that is treated as *strict* for a while: its visit is deferred in the
+//! first pass if a transaction that may still fail wrote the entity before it. That is Aria's rule,
+//! which never fails late. A function that ignores the state, such as a credit, never becomes
+//! strict.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,11 +20,11 @@ use crate::{Epoch, FunctionId, RequestHash};
 /// Why a transaction does not finish in this epoch.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum DeferReason {
-    /// It lacks copies, and had so many entities.
+    /// It lacks copies. `reach` is the number of entities that it had.
     Lacks {
         reach: u32,
     },
-    /// It needed no other worker at first, and does on the state that it now finds.
+    /// It needed no other worker in its first run, but does on the state that it now finds.
     Spreads,
     /// It lacks a large value that is still in the store.
     AwaitsStore,
@@ -39,9 +40,9 @@ pub(crate) struct Policy {
     /// The last epoch in which a first pass did not settle everything.
     last_failure: Option<Epoch>,
     strict: BTreeMap<FunctionId, Strictness>,
-    /// By hash, the roots that the serial lane has had lately.
+    /// By hash, the roots that the serial lane has had recently.
     followed: BTreeMap<u64, Following>,
-    /// By function, how many second looks in a row have found nothing.
+    /// By function, how many second dry runs in a row have found nothing.
     useless_peeks: BTreeMap<FunctionId, u64>,
     /// Requests of which one run here took a whole time budget.
     slow: BTreeSet<RequestHash>,
@@ -95,8 +96,8 @@ impl Policy {
         self.slow.insert(request);
     }
 
-    /// Whether a new call is to wait until its ID has been checked. Running a repeat is a waste, and
-    /// a client that gives up sooner than its call runs would never get the reply.
+    /// Whether a new call should wait until its ID has been checked. Running a slow repeat wastes
+    /// time, and a client whose timeout is shorter than the call would never get the reply.
     pub(super) fn is_slow_repeat(&self, transaction: &Transaction) -> bool {
         transaction.order.lane() == Lane::New && self.slow.contains(&transaction.request)
     }
@@ -110,8 +111,8 @@ impl Policy {
         self.last_failure == Some(self.epoch - 1)
     }
 
-    /// Whether a transaction fetches what it lacks, to scout a second time in its epoch. Most new
-    /// calls need only one look, but in the serial lane others would wait while it scouts.
+    /// Whether a transaction fetches what it lacks, for a second dry run in the same epoch. Most
+    /// new calls need only one, but in the serial lane other transactions would wait for it.
     pub(super) fn peeks(&self, transaction: &Transaction, lane: Lane) -> bool {
         let useless = self.useless_peeks.get(&transaction.function).copied().unwrap_or(0);
         let may_gain = useless < TUNING.commit.max_useless_peeks
@@ -119,13 +120,14 @@ impl Policy {
         transaction.order.age() > 0 || (lane == Lane::Serial && may_gain)
     }
 
-    /// `has_gained` says that the second look needed the result of an entity that the first had not.
+    /// `has_gained` means that the second dry run needed the result of an entity that the first did
+    /// not.
     pub(super) fn note_peek(&mut self, function: FunctionId, has_gained: bool) {
         let useless = self.useless_peeks.entry(function).or_default();
         *useless = if has_gained { 0 } else { *useless + 1 };
     }
 
-    /// Defers or sheds a transaction, and adds the setback to its record.
+    /// Defers or sheds a transaction, and adds the reason to its history.
     pub(super) fn decide(
         &mut self,
         transaction: &mut Transaction,
@@ -181,7 +183,8 @@ impl Policy {
         now > root.through
     }
 
-    /// Says, for each deferred transaction of one worker in turn, whether there is room for it.
+    /// Returns a function that says, for each deferred transaction in turn, whether it fits within
+    /// the memory limit.
     pub(crate) fn room() -> impl FnMut(&Transaction) -> bool {
         let mut bytes = 0;
         move |transaction| {

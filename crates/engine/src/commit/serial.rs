@@ -1,10 +1,10 @@
-//! One worker's [share](crate::step::sublanes) of the serial lane: it runs its transactions one after
-//! another, on copies, and sends the entities back. The lane comes first in the order, so what
-//! finishes here is final.
+//! One worker's [sublane](crate::step::sublanes) of the serial lane. It runs its transactions one
+//! after another, on copies, and sends the entities back. The lane comes first in the order, so
+//! what finishes here is final.
 //!
-//! A transaction that lacks a copy is deferred again, and the others pass it. Only one that has
-//! earned it, or that a replay must finish, holds the lane while its copies are fetched. That is a
-//! *round*, and adds two steps to the epoch.
+//! A transaction that lacks a copy is deferred again, and later ones overtake it. Only a
+//! transaction that has stalled repeatedly, or that a replay must finish, blocks the lane while its
+//! copies are fetched. That is a *round*, and adds two steps to the epoch.
 
 use super::attempt::{MissingInput, Scratch, dry_run_again};
 use super::budget::Budget;
@@ -27,7 +27,7 @@ pub(super) struct Serial {
     rounds: u32,
     /// Owners are reading its fetches in this step, and their copies come in the next.
     is_waiting: bool,
-    /// The transaction that held the lane in the last round.
+    /// The transaction that blocked the lane in the last round.
     holder: Option<Order>,
 }
 
@@ -52,7 +52,7 @@ impl Serial {
         !self.queue.is_empty()
     }
 
-    /// Scouts again for the transactions that have been sent more copies.
+    /// Makes the second dry runs of the transactions that have received more copies.
     pub(super) fn dry_run_again(&mut self, cx: &mut Context) {
         let view = &mut |key: &EntityKey, _: &State| self.copies.read(key);
         dry_run_again(self.done.iter_mut(), view, cx);
@@ -95,7 +95,7 @@ impl Serial {
             attempt.defer_or_shed(reason, cx);
             self.done.push(attempt);
         }
-        // Behind a long transaction, scouting again and again would find nothing new.
+        // Behind a long transaction, repeated dry runs would find nothing new.
         let holder = self.queue.first().map(|attempt| attempt.transaction.order);
         let dry_runs = std::mem::replace(&mut self.holder, holder) != holder || self.rounds < 4;
         for mut attempt in rest {
@@ -118,7 +118,7 @@ impl Serial {
         self.rounds += 1;
     }
 
-    /// Returns what it lacks, unless its fate is decided.
+    /// Runs the transaction, and returns what it lacks unless its status is decided.
     fn run(
         &mut self,
         attempt: &mut Attempt,
@@ -150,8 +150,8 @@ impl Serial {
         None
     }
 
-    /// Asks for what the lane lacks of a footprint. A value that was in the store is asked for
-    /// `again`, since in a replay its owner then waits for it.
+    /// Requests the part of a footprint that the lane lacks. A value that was in the store is
+    /// requested `again`, since in a replay its owner then waits for it.
     fn fetch(
         &self,
         attempt: &Attempt,

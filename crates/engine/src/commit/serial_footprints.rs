@@ -1,4 +1,5 @@
-//! What this worker's deferred transactions ask of the next [division](crate::step::sublanes) of the serial lane.
+//! The footprints of this worker's deferred transactions, from which the next epoch's serial lane
+//! is [divided](crate::step::sublanes).
 
 use bytes::Bytes;
 
@@ -7,7 +8,7 @@ use crate::model::encoding::append;
 use crate::model::transaction::Lane;
 use crate::step::sublanes::SerialFootprint;
 
-/// One worker's demands, encoded.
+/// One worker's serial footprints, encoded.
 #[derive(Default)]
 pub(crate) struct SerialFootprints {
     encoded: Vec<u8>,

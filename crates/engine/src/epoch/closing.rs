@@ -1,8 +1,8 @@
-//! How an epoch ends: every transaction's fate goes to the owner of its ID.
+//! The end of an epoch: every transaction's disposition goes to the owner of its ID.
 //!
-//! That takes no step of its own. A worker that has nothing else to say in a step *offers* its
-//! closing messages, and writes nothing yet. If every worker did, that step was the last. Otherwise
-//! the offers are ignored.
+//! That needs no step of its own. A worker that is idle in a step *offers* its closing messages,
+//! and writes nothing yet. If every worker made an offer, that step was the last. Otherwise the
+//! offers are ignored.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ pub(crate) enum Message<'a> {
 
 /// What the offers have brought to one worker.
 pub(crate) struct Closing<'a> {
-    /// Of its admitted calls.
+    /// The dispositions of the calls that this worker admitted.
     pub(crate) dispositions: Vec<(Order, Disposition<'a>)>,
     pub(crate) loans: Loans,
     pub(crate) sublanes: Sublanes,
@@ -113,7 +113,8 @@ fn ask_for_copies(attempt: &Attempt, lane: Lane, outbox: &mut OutboxBuilder, cx:
                 &Message::FetchFor(attempt.transaction.order.deferred(lane), copy_request),
             );
         } else if owner != cx.state.me || extent > CopyExtent::Row {
-            // Asking itself for a large value has a worker fetch it, if it is only in the store.
+            // A worker sends this to itself too if it needs a large value, so that the value is
+            // fetched from the store.
             outbox.send(owner, &Message::Fetch(key, extent));
         }
     }

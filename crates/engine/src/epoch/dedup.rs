@@ -1,11 +1,12 @@
-//! Exactly once: the work of the worker that owns a request's ID.
+//! Deduplication: the work of the worker that owns a request's ID, so that each ID runs exactly
+//! once.
 //!
 //! Every request goes to the owner of its ID. The first call with an ID is admitted. Every other is
 //! *cancelled*: it is already running at its root, so all workers are told to leave it out. These
-//! later attempts, and lookups, wait for the epoch to
-//! close, and are answered from the reply that was recorded for the ID. If that reply may have
-//! been evicted, they wait for the store instead: see [`lookup`](crate::epoch::reply_lookup). A request whose
-//! ID has [expired](crate::model::expiry) is only told so.
+//! later attempts, and lookups, wait for the epoch to close, and are answered from the reply that
+//! was recorded for the ID. If that reply may have been evicted, they wait for the store instead:
+//! see [`reply_lookup`](crate::epoch::reply_lookup). A request whose ID has
+//! [expired](crate::model::expiry) is answered with `id_expired`.
 
 use std::ops::Range;
 
@@ -52,7 +53,7 @@ pub(crate) struct Requests {
     replies: Answers,
 }
 
-/// What decides, in a first run, whether a call with no reply at hand is admitted.
+/// The inputs that decide, outside a replay, whether a call with no reply in memory is admitted.
 pub(crate) struct DedupOptions<'a> {
     pub(crate) lookups: &'a mut ReplyLookups,
     pub(crate) mistake_one_in: u64,

@@ -36,7 +36,7 @@ pub(crate) enum Message<'a> {
 
 /// What the step has brought to one worker.
 pub(crate) struct Dispatched<'a> {
-    /// Both in order.
+    /// This list and `transactions` are both sorted.
     pub(crate) arrivals: Vec<Arrival<'a>>,
     pub(crate) transactions: Vec<PackedTransaction<'a>>,
     pub(crate) copies: Vec<Copy<'a>>,

@@ -1,14 +1,14 @@
-//! Requests whose ID may be an old one, which only the store can tell.
+//! Cold reply lookups: requests whose ID may be an old one, which only the store can tell.
 //!
-//! Such a request is dropped from its epoch, and waits here while the store is asked. If there is a
-//! reply, the request gets it. If not, the ID is *cleared* and the gateway is told to send the call
-//! again, which then runs. So a stalled store delays these requests and no others, and they cost
+//! Such a request is dropped from its epoch, and waits here while the store is searched. If there
+//! is a reply, the request gets it. If not, the ID is *cleared* and the gateway is told to send the
+//! call again, which then runs. So a stalled store delays only these requests, and they cost
 //! nothing while they wait.
 //!
 //! None of this is part of the state, and a new view forgets it. Invariants:
 //!
-//! - No call is admitted while its ID is being asked about, so the store's answer cannot go stale.
-//! - A clearance ends when a call uses it.
+//! - No call is admitted while its ID is being looked up, so the store's answer cannot go stale.
+//! - An ID stops being cleared when a call uses it.
 //! - Answers leave with an epoch's replies, so an evicted worker's "not found" reaches nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,7 @@ use crate::model::waiter::{Answers, Waiter};
 use crate::tuning::TUNING;
 use crate::{Answer, PartitionId, Reservation};
 
-/// How much of what was answered or decoded a worker keeps in memory.
+/// The memory budgets for replies and decoded values.
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
     /// The budget for recent replies. Those that are in no announced checkpoint stay regardless.
@@ -28,8 +28,8 @@ pub struct Retention {
     pub repeat_bytes: usize,
     /// The budget for decoded large values, and for the values that they keep in memory.
     pub decoded_bytes: usize,
-    /// One ID in this many is taken for an old one without cause, so that a small simulation meets
-    /// what takes a real cluster millions of calls. Zero for none.
+    /// One ID in this many is treated as possibly old without cause, so that a small simulation
+    /// exercises what takes a real cluster millions of calls. Zero for none.
     pub mistake_one_in: u64,
 }
 
@@ -44,19 +44,19 @@ impl Default for Retention {
     }
 }
 
-/// A question for the store, which fills in `reply` if it has one.
+/// A lookup in the store, which fills in `reply` if it finds one.
 #[derive(Clone, Debug, Default)]
 pub struct ReplyLookup {
     pub partition: PartitionId,
     pub id: Vec<u8>,
     pub reply: Option<Vec<u8>>,
-    /// There was no room to look, so the lack of a reply says nothing.
+    /// There was no memory for the lookup, so a missing reply means nothing.
     pub is_deferred: bool,
     pub room: Reservation,
 }
 
 impl ReplyLookup {
-    /// Reserves memory for the search or its result, or else defers the question.
+    /// Reserves memory for the search or its result, or else defers the lookup.
     pub fn reserve(&mut self, bytes: usize) -> bool {
         self.is_deferred |= !self.room.resize(bytes);
         !self.is_deferred
@@ -113,7 +113,7 @@ impl ReplyLookups {
         }
     }
 
-    /// Passes on what the store has said since the last epoch. `time` is this one's.
+    /// Sends the results of the lookups that finished since the last epoch. `time` is this epoch's.
     pub(crate) fn settle(&mut self, time: u64, answers: &mut Answers) {
         for ReplyLookup { id, reply, is_deferred, .. } in self.answered.drain(..) {
             for waiter in self.waiting.remove(&id).expect("each question is answered once") {
@@ -127,7 +127,8 @@ impl ReplyLookups {
                 }
             }
             if reply.is_none() && !is_deferred {
-                // Only lookups, and calls that never came back, leave clearances behind.
+                // Only client lookups, and calls that were never sent again, leave cleared IDs
+                // behind.
                 if self.cleared.len() >= TUNING.replies.max_lookups {
                     self.cleared.clear();
                 }

@@ -49,7 +49,7 @@ pub trait Application: Send + Sync {
     /// Says what to fix if `arguments`, a JSON object, do not fit the function.
     fn check_arguments(&self, function: FunctionId, arguments: &[u8]) -> Result<(), String>;
 
-    /// Says which field cannot take all of `value`, and why. The ID is one of those in the schema.
+    /// Returns which field cannot take all of `value`, and why. The ID is one of those in the schema.
     fn check_field(&self, _entity: &str, _field: FieldId, _value: &[u8]) -> Result<(), String> {
         Ok(())
     }
@@ -148,11 +148,13 @@ pub struct Abort {
 pub(crate) const OUT_OF_STACK: (&str, &str) = ("too_deep", "a function ran out of stack");
 
 impl Abort {
-    /// For a function that has reached its limit on stack or recursion, even if it caught the error.
+    /// The abort of a function that has reached its limit on stack or recursion, even if it caught
+    /// the error.
     ///
-    /// That is a fact about the process, since filling a cache takes stack too. So this abort goes
-    /// into the [`Plan`](crate::Plan), and a replay gives it without running the transaction. The
-    /// others get more stack in a replay than they had, so none of them runs out.
+    /// Running out of stack depends on the process, since filling a cache takes stack too. So this
+    /// abort is recorded in the [`Plan`](crate::Plan), and a replay repeats it without running the
+    /// transaction. Other transactions get more stack in a replay than they had, so none of them
+    /// runs out.
     pub fn out_of_stack() -> Self {
         Self { code: OUT_OF_STACK.0.into(), message: OUT_OF_STACK.1.into() }
     }

@@ -6,7 +6,7 @@ use serde_json::{Map, Value};
 /// The engine itself never reads this.
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct Description {
-    /// Indexed by function ID. Of a function that is left out, nothing is known.
+    /// Indexed by function ID. Nothing is known about a function that is left out.
     pub functions: Vec<Signature>,
     /// The schemas of named types. Others refer to one as `#/components/schemas/NAME`.
     pub schemas: Map<String, Value>,

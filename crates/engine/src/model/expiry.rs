@@ -1,12 +1,12 @@
 //! Request IDs that expire: `until:<Unix seconds>:<anything>`.
 //!
-//! The ID itself says when it expires, so nothing need be remembered in order to reject it for ever.
-//! Only an epoch's time decides, which never goes back in the epochs that count.
+//! The ID itself says when it expires, so it can be rejected for ever without remembering anything.
+//! Only an epoch's time decides, and that never goes back in accepted epochs.
 //!
-//! - An epoch whose time has passed the ID's second admits no call with it, and defers none. So the
-//!   cut that lets `id_expired` out is the last in which that ID can take effect.
-//! - A reply is forgotten only by the time of a checkpoint whose cut has counted. An epoch that does
-//!   not count may have had a later time than the one that replaces it.
+//! - An epoch whose time has passed the ID's second neither admits nor defers a call with that ID.
+//!   So the cut that releases `id_expired` is the last in which the ID can take effect.
+//! - A reply is forgotten only according to the time of a checkpoint whose cut was accepted. An
+//!   epoch that is not accepted may have had a later time than the one that replaces it.
 
 use crate::model::kind;
 

@@ -6,8 +6,8 @@
 )]
 pub(crate) enum CopyExtent {
     Row,
-    /// Also each large value whose length fits in so many bits. So a copy is in proportion to what
-    /// the run read, and that to its size, whatever else the entity holds.
+    /// The row, and each large value whose length fits in this many bits. So the size of a copy is
+    /// proportional to what the run read, whatever else the entity holds.
     LargeFields(u8),
 }
 

@@ -18,8 +18,8 @@ pub(crate) struct EntityKey {
     bytes: SmallVec<[u8; INLINE_BYTES]>,
 }
 
-/// An [`EntityKey`] as it travels in messages, footprints and hints. It brings its hash along,
-/// because hashing is too dear to repeat at every stop.
+/// An [`EntityKey`] in messages, footprints and hints. It includes its hash, because hashing is too
+/// expensive to repeat on every worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KeyRef<'a> {
     #[serde(with = "serde_bytes")]
@@ -131,7 +131,7 @@ impl<V> KeyMap<V> {
         self.index.find(hash, |&at| is_it(&self.entries[at as usize])).map(|&at| at as usize)
     }
 
-    /// Wrong now and then, either way.
+    /// A fast guess, which can be wrong in either direction.
     pub(crate) fn may_have(&self, hash: u64) -> bool {
         self.index.find(hash, |_| true).is_some()
     }

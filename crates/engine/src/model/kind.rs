@@ -5,12 +5,13 @@ pub const ENTITY: u8 = b'e';
 /// Followed by an entity's key and a field's ID. The value is that large field.
 /// Each has a block of its own in the store, so that an index lists every key.
 pub const FIELD: u8 = b'f';
-/// Followed by the same. The value is the summary of that large field.
+/// Followed by an entity's key and a field's ID. The value is that large field's length and hash.
 pub const VALUE_ID: u8 = b'h';
-/// The value is all the carried transactions. It is one entry, which each write replaces.
+/// The value is all the deferred transactions. It is one entry, which each write replaces.
 pub const DEFERRED: u8 = b'p';
 /// Followed by a request ID. The value is its call's fingerprint and its answer.
 /// It is written once, and never deleted.
 pub const REPLY: u8 = b'r';
-/// The same for an ID that [expires](crate::model::expiry). It is dropped then, with no mark of deletion.
+/// Like [`REPLY`], for an ID that [expires](crate::model::expiry). It is then dropped without a
+/// tombstone.
 pub const EXPIRING: u8 = b'u';

@@ -1,4 +1,5 @@
-//! What the engine cannot do for itself about application code: time it, and outlive it.
+//! The hooks through which a worker times application code and survives its crashes, which the
+//! engine cannot do itself.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,7 +41,7 @@ impl RequestHash {
         Self(self.0 | Self::READ_MARK)
     }
 
-    /// It is true of one ID in four billion too.
+    /// Whether it stands for a read. This is also true of one request ID in four billion.
     pub fn is_of_read(self) -> bool {
         self == self.of_read()
     }
@@ -57,7 +58,7 @@ pub struct Running {
     pub request: RequestHash,
     /// The one that its client called. An owner that checks a visit does not know it.
     pub function: Option<FunctionId>,
-    /// It has been accused, so it runs alone, on validated state.
+    /// The request is in quarantine, so it runs alone, on validated state.
     pub suspect: bool,
     /// It is a suspect outside a replay, so it can still be set aside.
     pub is_isolated_retry: bool,
@@ -72,17 +73,17 @@ pub enum QuarantineDecision {
     SetAside,
 }
 
-/// What one worker holds back from a new epoch, so that others commit between bad calls. Workers
-/// need not agree on it, since what it leads to is in the epoch's plan.
+/// The calls that one worker keeps out of a new epoch, so that others commit between bad calls.
+/// Workers need not agree on it, since its effects are recorded in the epoch's plan.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CoolDown {
-    /// Suspects are carried, not tried.
+    /// Suspects are deferred, and get no isolated retry yet.
     pub postpones_retries: bool,
-    /// Calls of these functions draw lots. `None` stands for every function.
+    /// The functions whose calls the circuit breaker sheds. `None` stands for every function.
     pub shed_functions: Vec<Option<FunctionId>>,
-    /// One in two to the power of this wins. The rest are shed, unless they are suspects.
+    /// One such call in two to the power of this runs. The rest are shed, unless they are suspects.
     pub shed_exponent: u32,
-    /// While it stays the same, so does each request's lot, however often that is sent.
+    /// With the same seed a request always gets the same decision, however often it is sent.
     pub seed: u64,
 }
 
@@ -98,7 +99,7 @@ impl CoolDown {
     }
 }
 
-/// Why the reader of a request keeps it out of a new epoch. The owner of its ID only says so.
+/// Why a reader keeps a request out of a new epoch. The owner of its ID only sends the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     SendAgain,
@@ -121,8 +122,8 @@ pub trait Monitor: Send {
 
     fn leave(&self) {}
 
-    /// A call has its final answer, on the owner of its ID. Both are encoded. The simulator learns
-    /// so of calls that no client will hear of, because their IDs expire first.
+    /// Called on the owner of a call's ID when the call has its final answer. Both are encoded. The
+    /// simulator uses it to learn of calls whose IDs expire before any client hears the answer.
     fn finished(&self, _id: &[u8], _call: &[u8], _answer: &[u8]) {}
 
     /// One run in this many is made twice, to catch non-deterministic code. Zero for none.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// A fixed hash range of entities and of request IDs.
 pub type PartitionId = u32;
 
-/// A worker's place among the members of the present view.
+/// A worker's place among the members of the current view.
 pub type WorkerIndex = u16;
 
 /// The owner of every partition.
@@ -25,7 +25,7 @@ impl Placement {
         ((middle * self.owners.len() as u64) >> 32) as PartitionId
     }
 
-    /// Deals the partitions out in turn.
+    /// Assigns the partitions round-robin.
     pub fn even(partitions: u32, workers: u16) -> Self {
         let owners = (0..partitions).map(|p| (p % u32::from(workers)) as WorkerIndex).collect();
         Self { workers, owners }

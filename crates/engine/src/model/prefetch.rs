@@ -1,4 +1,4 @@
-//! Asking for memory ahead of its use, without waiting for it as a read would.
+//! Prefetching: loads memory into the CPU cache ahead of its use, without waiting for it.
 
 const LINE_BYTES: usize = 64;
 
@@ -7,7 +7,7 @@ const LINE_BYTES: usize = 64;
 pub(crate) fn prefetch<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     #[allow(unsafe_code)]
-    // SAFETY: every such processor has the instruction, and it neither faults nor changes anything.
+    // SAFETY: every x86-64 CPU has the instruction, and it neither faults nor changes anything.
     unsafe {
         std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
     }
@@ -20,13 +20,13 @@ pub(crate) fn prefetch<T>(address: *const T) {
     _ = address;
 }
 
-/// Enough for a usual row or reply that begins there.
+/// Prefetches enough for a typical row or reply at this address.
 #[inline(always)]
 pub(crate) fn prefetch_entry(address: *const u8) {
     (0..3).for_each(|line| prefetch(address.wrapping_add(line * LINE_BYTES)));
 }
 
-/// Where the next bytes will be appended.
+/// Prefetches the memory where the next bytes will be appended.
 #[inline(always)]
 pub(crate) fn prefetch_end(buffer: &[u8]) {
     prefetch_entry(buffer.as_ptr_range().end);

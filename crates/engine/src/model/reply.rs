@@ -12,7 +12,8 @@ pub struct Position {
 }
 
 impl Position {
-    /// That of a read: behind all of the epoch's transactions, and still exact as a JSON number.
+    /// The position of a read: after all of the epoch's transactions, and still exact as a JSON
+    /// number.
     pub fn after(epoch: Epoch) -> Self {
         Self { epoch, rank: 1 << 52 }
     }
@@ -43,8 +44,8 @@ pub enum Answer<'a> {
     Shed,
     /// It was dropped without effect, because a worker is near its memory limit.
     ShortOfMemory,
-    /// For the gateway alone: it was dropped while its ID was checked, or there was no room for its
-    /// reply. Another attempt should fare better.
+    /// Only for the gateway: the call was dropped while its ID was checked, or there was no memory
+    /// for its reply. The gateway should send it again.
     SendAgain,
     /// It was dropped without effect, because workers keep failing and it may be the cause.
     Quarantined,
@@ -77,8 +78,8 @@ pub struct Reply<'a> {
 }
 
 impl<'a> Reply<'a> {
-    /// Answers no request. A worker repeats it while it has no room for its partitions, and so no
-    /// epoch can run.
+    /// Answers no request. A worker repeats it while it has too little memory for its partitions,
+    /// so that no epoch can run.
     pub const OUT_OF_MEMORY: Self = Self { ticket: u64::MAX, answer: Answer::ShortOfMemory };
 
     pub fn write(&self, replies: &mut Vec<u8>) {

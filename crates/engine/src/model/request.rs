@@ -169,7 +169,7 @@ impl Batch {
         self.part.len()
     }
 
-    /// Keeps the first so many requests, and returns the others.
+    /// Keeps the first `requests` requests, and returns the others.
     pub fn split_off(&mut self, requests: usize) -> Self {
         let kept: usize = self.encoded().take(requests).map(|(_, bytes)| bytes.len()).sum();
         let rest = self.with_part(self.part.start + kept..self.part.end);

@@ -1,9 +1,9 @@
 //! A limit on the memory for copies of stored replies.
 //!
-//! A request of a few bytes can ask for a reply of megabytes, so the size of the input bounds nothing.
-//! Each copy therefore owns a [`Reservation`], which it gives back when it is dropped. That covers
-//! every place where it may wait: an unconfirmed epoch, a queue, another thread. A request that finds
-//! no room is told to come again, so no outcome depends on the limit.
+//! A request of a few bytes can ask for a reply of megabytes, so the size of the input bounds
+//! nothing. Each copy therefore owns a [`Reservation`], which it releases when it is dropped. That
+//! covers every place where the copy may wait: an unconfirmed epoch, a queue or another thread. A
+//! request that gets no reservation is told to retry, so no outcome depends on the limit.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;

@@ -71,7 +71,7 @@ impl Row {
         }
     }
 
-    /// Whether a field is the same in both. It may err towards "no".
+    /// Whether a field is the same in both rows. It may return false for equal fields.
     pub(crate) fn has_same(&self, field: FieldId, other: &Self) -> bool {
         self.small[self.place_of(field)] == other.small[other.place_of(field)]
             && self.large(field) == other.large(field)

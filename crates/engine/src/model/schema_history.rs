@@ -18,8 +18,9 @@ pub struct SchemaHistory {
 }
 
 impl SchemaHistory {
-    /// The history once `application` has taken over. It must have vetted the whole state, so what
-    /// it neither has nor drops has no data, and is forgotten.
+    /// The history after `application` has taken over. The application must have checked the schema
+    /// of the whole state. A name that it neither declares nor drops then has no data, and is
+    /// forgotten.
     #[must_use]
     pub fn with(&self, application: &dyn Application) -> Self {
         let mut types = merge(&self.types, application.schema());

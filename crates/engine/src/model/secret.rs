@@ -24,18 +24,18 @@ impl Secret {
         Self(random.to_le_bytes())
     }
 
-    /// Only for the store's copy.
+    /// The raw bits, only for the copy in the store.
     pub fn reveal(self) -> u128 {
         u128::from_le_bytes(self.0)
     }
 
-    /// For choosing a place, where the bytes are compared afterwards.
+    /// A 64-bit hash, for tables and partitions, where the bytes are compared afterwards.
     #[inline]
     pub fn hash(&self, bytes: &[u8]) -> u64 {
         sip::SipHasher13::new_with_key(&self.0).hash(bytes)
     }
 
-    /// For standing in for the bytes.
+    /// A 128-bit hash, which is compared instead of the bytes.
     #[inline]
     pub(crate) fn identify(&self, bytes: &[u8]) -> u128 {
         sip128::SipHasher13::new_with_key(&self.0).hash(bytes).as_u128()

@@ -28,11 +28,11 @@ pub(super) enum Message<'a> {
     },
     /// The answer. It has no row if the owner no longer has that state.
     Copy { read: ReadId, key: KeyRef<'a>, extent: CopyExtent, row: Option<PackedRow<'a>> },
-    /// A read that has been accused, to the worker that is to try it.
+    /// A suspect read, sent to the worker that runs its isolated retry.
     IsolatedRetry { gateway: GatewayId, ticket: u64, transaction: PackedTransaction<'a> },
 }
 
-/// Puts messages in front of a parcel, which stays as it is if there are none.
+/// Puts messages in front of a message batch, which is unchanged if there are none.
 pub(super) fn enclose(messages: &[u8], message_batch: &mut Bytes) {
     if !messages.is_empty() {
         let mut both = Vec::with_capacity(16 + messages.len() + message_batch.len());

@@ -1,12 +1,14 @@
 //! Reads: functions that run on the state between two epochs, and are neither logged nor stored.
 //!
-//! Entities are written only when an epoch closes. So while epoch 8 runs, every worker still has the
-//! state that epoch 7 left, and a read can run on it while the worker waits for a step. Its position is
-//! the end of epoch 7. Its reply leaves with those of epoch 8, so only if that cut counts.
+//! Entities are written only when an epoch closes. So while epoch 8 runs, every worker still has
+//! the state that epoch 7 left, and a read can run on it while the worker waits for a step. Its
+//! position is the end of epoch 7. Its reply leaves with those of epoch 8, and so only if that cut
+//! is accepted.
 //!
 //! A read that needs another worker's entity is *pinned* to the state that it began on. It fetches
-//! copies as of that state in the parcels of later steps, and runs again when they have come. Owners
-//! keep [what they overwrite](versions) meanwhile. So a read never conflicts, and never starts over.
+//! copies of that state in the messages of later steps, and runs again when they have arrived.
+//! Owners keep [what they overwrite](versions) meanwhile. So a read never conflicts, and never
+//! starts over.
 //!
 //! ```text
 //! epoch 8, step 1   report.total runs, lacks two wallets, and is pinned to epoch 7
@@ -17,12 +19,13 @@
 //!
 //! Invariants:
 //!
-//! - Reads change nothing that an epoch produces. Their messages are put into parcels after the commit
-//!   rule has filled them and taken out before it reads them, so they never add a step.
-//! - Nothing here outlives a view. Gateways send again what has no reply.
+//! - Reads change nothing that an epoch produces. Their messages are added to the message batches
+//!   after the commit rule has filled those, and removed before it reads them, so they never add a
+//!   step.
+//! - Nothing here outlives a view. Gateways resend the reads that have no reply.
 //!
-//! Left out: when a read may begin, which is what makes it fresh. [`Engine::read`](crate::Engine::read)
-//! has the rule.
+//! Left out: when a read may begin, which is what makes it fresh.
+//! [`Engine::read`](crate::Engine::read) has the rule.
 
 mod messages;
 mod read;
@@ -58,8 +61,9 @@ use crate::{
     Secret, Stamp, WorkerIndex,
 };
 
-/// Stands for a read where a call has its ID: in accusations, rulings and strikes. A read may be sent
-/// again under any label, so it goes by what it asks. No ruling outlasts the version or the hour.
+/// Identifies a read in crash reports, quarantine decisions and strikes, as its ID does a call. A
+/// read may be sent again under any label, so the hash covers what it asks. The hash also changes
+/// with the application's version and every hour, which ends any decision about it.
 pub(crate) fn identify(
     secret: &Secret,
     version: u64,
@@ -73,7 +77,7 @@ pub(crate) fn identify(
 
 /// One worker's reads, and what it does for those of the others.
 pub(crate) struct Reads {
-    /// The state that the worker has now, and the rulings of the epoch that left it.
+    /// The worker's current state, and the directives of the epoch that left it.
     present: Option<(Snapshot, Directives)>,
     /// Numbers the reads.
     next_id: ReadId,
@@ -82,18 +86,18 @@ pub(crate) struct Reads {
     /// Those of them that can run again now, and those that wait for the next epoch.
     ready: Vec<ReadId>,
     postponed: Vec<ReadId>,
-    /// Reads to send to the worker that is to try them.
+    /// Suspect reads to send to the worker that runs their isolated retry.
     isolated_retries: Vec<(WorkerIndex, Read)>,
     /// What other workers' reads have asked for, and has not been sent.
     fetches: VecDeque<(WorkerIndex, ReadId, Epoch, EntityKey, CopyExtent)>,
     /// The entities whose large values were asked for in this epoch, and in the last.
     wanted: [KeyMap<CopyExtent>; 2],
     versions: Versions,
-    /// Of the whole cluster, as of the last step.
+    /// The pins of the whole cluster, as of the last step.
     pins: Pins,
-    /// One for each epoch, and apart from that of calls.
+    /// The reads' time budget for this epoch, separate from that of calls.
     budget: Budget,
-    /// Apart from those of calls, which steer the plan.
+    /// Separate from the guesses of calls, which affect the plan.
     guesses: Guesses,
     answers: Answers,
     /// How many have had an answer since the last epoch.
@@ -130,7 +134,7 @@ impl Reads {
         }
     }
 
-    /// Whether any read needs another epoch, if only to let its reply out.
+    /// Whether any read needs another epoch, even just to release its reply.
     pub(crate) fn is_busy(&self) -> bool {
         self.answered > 0 || self.has_unfinished()
     }

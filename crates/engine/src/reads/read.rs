@@ -57,7 +57,7 @@ impl Read {
         }
     }
 
-    /// Any later state will do as well.
+    /// Starts the read again, without its snapshot. Any later state is as valid.
     pub(super) fn restarted(self) -> Self {
         Self { waits: self.waits, ..Self::new(self.waiter, self.transaction) }
     }
@@ -130,7 +130,7 @@ impl Read {
         }
     }
 
-    /// Takes an owner's answer. Says whether that was the last.
+    /// Takes an owner's answer. Returns whether that was the last.
     pub(super) fn receive(&mut self, key: KeyRef, extent: CopyExtent, row: Option<Row>) -> bool {
         self.is_lost |= row.is_none();
         if let Some(row) = row {

@@ -1,11 +1,11 @@
-//! What a visit does to its entity's fields, if that is only to read some and add to others.
+//! A visit's field accesses, if it only reads some fields and adds to others.
 //!
-//! Such a visit stands on any row in which the fields that it read have the same values and its sums
-//! fit. So its owner need not run it: see [`groups`](crate::commit::groups).
+//! Such a visit is valid on any row in which the fields that it read have the same values and its
+//! sums fit. So the entity's owner need not run it: see [`groups`](crate::commit::groups).
 //!
 //! A function that reads nothing can even run without its entity, which is called running *blind*.
-//! There is no telling beforehand whether it will read, and stopping it is slow. So a function that
-//! could not run blind is tried less and less often.
+//! It is not known beforehand whether a function will read, and stopping it is slow. So a function
+//! that could not run blind is tried less and less often.
 
 use super::decoded::Decoded;
 use crate::model::row::Row;
@@ -76,7 +76,7 @@ pub(crate) fn add_all(row: &Row, additions: &[Access]) -> Option<Row> {
 /// How one function's blind runs have gone.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Backoff {
-    /// So many calls go by before the next try.
+    /// How many calls to skip before the next try.
     left: u32,
     span: u32,
 }

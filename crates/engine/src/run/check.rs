@@ -24,7 +24,7 @@ pub(crate) struct Checked {
     pub(crate) verdict: Verdict,
     /// As it was when the verdict became clear.
     pub(crate) copy: WorkingCopy,
-    /// As for a [`Run`](super::Run), but without what the trace holds.
+    /// The size as for a [`Run`](super::Run), without the contents of the trace.
     pub(crate) size: usize,
     pub(crate) output: usize,
     /// If so, another check on the same state may differ.
@@ -77,7 +77,7 @@ struct Check<'a> {
     size: usize,
     output: usize,
     is_out_of_stack: bool,
-    /// Once there is one, the functions that are still running are only unwound.
+    /// Once there is a verdict, the functions that are still running are only unwound.
     verdict: Option<Verdict>,
 }
 
@@ -132,7 +132,7 @@ impl<'a> Check<'a> {
 
 impl Scope for Check<'_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
-        // The value is still in the store, so whatever the trace has from here on is unfounded.
+        // The value is still in the store, so the rest of the trace cannot be confirmed.
         if matches!(self.copy.row.get(field), Value::Elsewhere) && self.next().is_some() {
             self.verdict = Some(Verdict::Different);
         }

@@ -1,4 +1,4 @@
-//! Decoded forms of the large fields that were used lately.
+//! Decoded forms of the large fields that were used recently.
 
 use std::any::Any;
 use std::collections::BTreeMap;

@@ -41,7 +41,7 @@ pub(crate) struct TouchedEntity {
     pub(crate) lacks_value: bool,
     /// A caller used one of its results.
     pub(crate) is_read: bool,
-    /// One of the functions that were called on it is not known only to read.
+    /// Some function that was called on the entity may write.
     has_writer: Hint,
     /// The first that was called on it.
     pub(crate) function: FunctionId,
@@ -51,7 +51,7 @@ pub(crate) struct TouchedEntity {
     pub(crate) accesses: Accesses,
 }
 
-/// It comes from what the worker has learned, so two runs that differ only in this are the same.
+/// A value that comes from what the worker has learned. Two runs that differ only in it are equal.
 #[derive(Debug)]
 struct Hint(bool);
 
@@ -105,7 +105,7 @@ impl Run {
     }
 }
 
-/// The memory of runs that are over, which is still in the processor's cache for the next.
+/// The buffers of finished runs, which are reused because they are still in the CPU cache.
 #[derive(Default)]
 pub(super) struct Buffers {
     touches: KeyMap<TouchedEntity>,
@@ -170,7 +170,7 @@ struct Execution<'a, 'b> {
     depth: u32,
     calls: u32,
     guesses: u32,
-    /// The first in program order, which is the one that counts.
+    /// The first stop in program order, which decides the outcome.
     stop: Option<Stop>,
 }
 
@@ -197,7 +197,8 @@ impl Execution<'_, '_> {
         self.stop.get_or_insert(stop).clone()
     }
 
-    /// An optimistic run has not seen all of its transaction, so only another may abort it here.
+    /// Adds to the transaction's size. An optimistic run has not seen the whole transaction, so it
+    /// stops at the limit, and only an exact run aborts.
     fn grow(&mut self, bytes: usize) -> Result<(), Stop> {
         self.run.size += bytes;
         match self.mode {

@@ -1,9 +1,10 @@
-//! What a run that lacks an entity assumes about it, in order to find out what else it will need.
+//! What a run assumes about an entity that it lacks, in order to find out what else it will need.
 //!
-//! It guesses that a function returns what it returned earlier on this worker. A loop over wrong
-//! guesses may never end, so a run gets only so many: enough to make twice the calls that its function
-//! has lately needed, and more for each call that it could really make. So a plain loop of independent
-//! calls finds all its entities in one run, once this worker has seen that function finish.
+//! The run guesses that a function returns what it last returned on this worker. A loop over wrong
+//! guesses may never end, so the number of guesses is limited. A run gets enough for twice the
+//! calls that its function has recently needed, and more for each real call. So a plain loop of
+//! independent calls finds all its entities in one run, once this worker has seen that function
+//! finish.
 
 use crate::tuning::TUNING;
 use crate::{FunctionId, Json};
@@ -14,7 +15,7 @@ pub(crate) struct Guesses(Vec<FunctionHistory>);
 #[derive(Clone, Default)]
 struct FunctionHistory {
     result: Option<Json>,
-    /// The calls of the longest transaction that has lately begun with it.
+    /// The calls of the longest transaction that has recently begun with it.
     calls: f32,
     /// Whether it has ever written its entity, once it has returned here.
     writes: Option<bool>,
@@ -48,13 +49,13 @@ impl Guesses {
         self.0.get(usize::from(function.0)).is_none_or(|it| it.writes != Some(false))
     }
 
-    /// A transaction of this function has come to its end, if only on guesses.
+    /// Records that a transaction of this function has reached its end, possibly on guesses.
     pub(super) fn note_end(&mut self, function: FunctionId, calls: u32) {
         let (usual, calls) = (&mut self.0[usize::from(function.0)].calls, calls as f32);
         *usual = calls.max(*usual + (calls - *usual) * TUNING.run.call_count_decay);
     }
 
-    /// How many guesses a transaction of this function may make, after so many real calls.
+    /// How many guesses a transaction of this function may make after `real_calls`.
     pub(super) fn limit(&self, function: FunctionId, real_calls: u32) -> u32 {
         let usual = self.0[usize::from(function.0)].calls as u32;
         ((1 + real_calls) * TUNING.run.guesses_per_call).max(2 * usual)

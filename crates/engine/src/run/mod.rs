@@ -41,13 +41,13 @@ use crate::{
 
 /// The limits on a transaction. Passing one is a final abort, with the code given here.
 pub mod limits {
-    /// `bad_key`, which an empty key gets too. A client may use 1 KiB; this leaves room for keys
+    /// `bad_key`, which an empty key gets too. A client may use 1 KiB, and the rest is for keys
     /// that functions derive from those.
     pub const KEY_BYTES: usize = 8 << 10;
     /// Calls within calls: `too_deep`.
     pub const DEPTH: u32 = 256;
-    /// A replay gives a function this many times its usual stack. The function has fitted once, and
-    /// so has the filling of any cache that it found full.
+    /// A replay gives a function this many times its usual stack. That covers the function itself,
+    /// and the filling of any cache that was already full in its first run.
     pub const REPLAY_STACK_FACTOR: usize = 2;
     /// `too_many_calls`.
     pub const CALLS: u32 = 1_000_000;
@@ -108,7 +108,7 @@ impl Runner {
         self.buffers = Buffers::default();
     }
 
-    /// Has `run` see another time and other guesses than the running epoch does.
+    /// Calls `run` with a different stamp and different guesses from the running epoch's.
     pub(crate) fn with<T>(
         &mut self,
         stamp: Stamp,
@@ -128,7 +128,7 @@ impl Runner {
         self.buffers.take_back(run)
     }
 
-    /// Runs a whole transaction. Only a suspect runs in the careful manner.
+    /// Runs a whole transaction. Only a suspect runs with [`RunMode::NoGuessing`].
     pub(crate) fn run(
         &mut self,
         transaction: &Transaction,
@@ -138,7 +138,8 @@ impl Runner {
     ) -> Run {
         let Transaction { request, function, .. } = *transaction;
         let suspect = mode == RunMode::NoGuessing;
-        // A second run must find exactly what the first one found. A suspect's would be timed too.
+        // A second run must see exactly the same entities. A suspect is not run twice, since both
+        // runs would count towards its time limit.
         let mut found = (!suspect && self.repeats()).then(KeyMap::default);
         self.monitor.enter(Running {
             request,
@@ -163,7 +164,7 @@ impl Runner {
         run
     }
 
-    /// Asks whether an entity whose state is `row` would say what `trace` says.
+    /// Checks whether an entity whose state is `row` would behave as `trace` records.
     pub(crate) fn check(
         &mut self,
         key: &EntityKey,
@@ -236,7 +237,7 @@ pub(crate) fn random(stamp: Stamp, request: RequestHash, entity: u64, draw: u64)
     Secret::new(request.0).hash([stamp.seed, entity, draw].map(u64::to_le_bytes).as_flattened())
 }
 
-/// For a function that returns `Pending` although nothing was, having kept one from another run.
+/// The abort of a function that returns a `Pending` that it kept from another run.
 fn stray_pending() -> Stop {
     Stop::abort("panic", "the function returned an error that came from another call")
 }

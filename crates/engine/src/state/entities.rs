@@ -27,7 +27,8 @@ pub(super) struct Entities {
     pages: Vec<PackedPage>,
     packed_bytes: usize,
     overflow: Overflow,
-    /// Loaded, and not to be found by key until [`index_loaded`](Self::index_loaded) is called.
+    /// Loaded entities, which cannot be found by key until [`index_loaded`](Self::index_loaded) is
+    /// called.
     unindexed: Records,
 }
 
@@ -63,8 +64,8 @@ impl Entities {
         }
     }
 
-    /// Returns false if the entity is known to have been written before in `generation`. A record
-    /// has no room to tell.
+    /// Returns false if the entity is known to have been written before in `generation`. A packed
+    /// record does not store that.
     pub(super) fn write(&mut self, key: &EntityKey, row: &Row, generation: u32) -> bool {
         let (hash, at) = (key.hash(), page_for(key.hash(), self.pages.len()));
         let page = &mut self.pages[at];
@@ -109,7 +110,8 @@ impl Entities {
         }
     }
 
-    /// Deals what was loaded out to as many shelves as it needs, and then indexes each of them once.
+    /// Distributes the loaded entities over as many pages as they need, and then indexes each page
+    /// once.
     pub(super) fn index_loaded(&mut self) {
         if self.unindexed.count() == 0 {
             return;
@@ -179,9 +181,9 @@ impl Entities {
     }
 }
 
-/// Pulls entities into the processor's cache, and for those that `are_written` also the place where
-/// one would go that is new or has changed in size. Finding one takes three dependent reads of memory;
-/// in loops this short, those of many entities overlap.
+/// Prefetches entities into the CPU cache. If they `are_written`, it also prefetches the place for
+/// a new or resized record. Finding an entity takes three dependent memory reads, and these short
+/// loops let the reads for many entities overlap.
 pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Entities, u64)>, are_written: bool) {
     let wanted = wanted.map(|(all, hash)| (all.page(hash), &all.overflow, hash));
     let wanted = SmallVec::<[_; TUNING.state.prefetch_batch]>::from_iter(

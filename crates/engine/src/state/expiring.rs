@@ -24,7 +24,8 @@ pub(super) fn key(second: Second, hash: u64) -> u64 {
 #[derive(Default)]
 pub(super) struct ExpiringIds {
     keys: BTreeSet<u64>,
-    /// A key for each further ID that has it, so that taking one back leaves the others.
+    /// One more copy of a key for each further ID that has it, so that removing one ID leaves the
+    /// others.
     collisions: Vec<u64>,
 }
 

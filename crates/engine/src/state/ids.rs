@@ -1,12 +1,12 @@
 //! Every request ID that one partition has answered, in three bytes each.
 //!
-//! An ID's hash picks a page, and the page keeps 24 more bits of it. The whole cluster has about a
-//! million pages, however many partitions share them. So a new ID is mistaken for one of `n` others
-//! with a chance of `n` in 2^44: six in a million after a hundred million calls.
+//! An ID's hash selects a bucket, which keeps 24 more bits of the hash. The whole cluster has about
+//! a million buckets, however many partitions share them. So a new ID is mistaken for one of `n`
+//! others with a chance of `n` in 2^44: six in a million after a hundred million calls.
 //!
-//! A new ID goes into its page's *head*, which the search for it has just read. The rest of the page
-//! is sorted, and lies end to end with its neighbours in a *volume*. When a head is full, all the
-//! heads of that volume are merged into it.
+//! A new ID goes into its bucket's *header*, which the search for it has just read. The rest of the
+//! bucket is sorted, and is stored next to its neighbours in a *block*. When a header is full, all
+//! the headers of that block are merged into the block.
 
 use std::ops::{Index, Range};
 
@@ -18,7 +18,7 @@ use crate::tuning::TUNING;
 use crate::{RequestHash, Secret};
 
 const CLUSTER_BUCKETS: usize = 1 << 20;
-/// An [`IdHash`] has 16 bits to pick a page with.
+/// An [`IdHash`] has 16 bits that select a bucket.
 const MAX_BUCKETS: usize = 1 << 16;
 const BLOCK_BUCKETS: usize = 32;
 
@@ -41,7 +41,7 @@ const VACANT: Remainder = [u8::MAX; 3];
 #[derive(Clone, Copy)]
 #[repr(align(32))]
 struct Header {
-    /// Where the page is in its volume.
+    /// The bucket's range in its block.
     start: u32,
     end: u32,
     newest: [Remainder; 8],
@@ -62,9 +62,9 @@ impl Header {
     }
 }
 
-/// IDs with one hash are kept once each, so that taking one back leaves the others.
+/// Each ID has its own entry even if hashes collide, so that removing one ID leaves the others.
 pub(super) struct Ids {
-    /// None until there is an ID, and then a power of two.
+    /// Empty until there is an ID. The length is then a power of two.
     headers: Box<[Header]>,
     blocks: Box<[Remainders]>,
     planned_buckets: usize,
@@ -78,7 +78,7 @@ impl Default for Ids {
 }
 
 impl Ids {
-    /// Says how many partitions the cluster has. It makes no difference once there is an ID.
+    /// Returns how many partitions the cluster has. It makes no difference once there is an ID.
     pub(super) fn share_among(&mut self, partitions: usize) {
         self.planned_buckets =
             (CLUSTER_BUCKETS / partitions.next_power_of_two()).clamp(1, MAX_BUCKETS);
@@ -181,8 +181,8 @@ impl Ids {
     }
 }
 
-/// Pulls into the processor's cache what searches for these IDs will read: first the heads and the
-/// volumes, then the lists of chunks, and then both sides of the likely place in each page.
+/// Prefetches what searches for these IDs will read: first the headers and the blocks, then the
+/// lists of chunks, and then both sides of the likely place in each bucket.
 pub(super) fn warm<'a>(wanted: impl Iterator<Item = (&'a Ids, IdHash)>) {
     const REACH: usize = 10;
     let buckets = wanted.filter_map(|(ids, hash)| ids.bucket(hash));
@@ -206,7 +206,7 @@ fn find(block: &Remainders, bucket: Range<usize>, wanted: Remainder) -> Option<u
     Some(place(block, bucket.clone(), wanted)).filter(|at| *at < bucket.end && block[*at] == wanted)
 }
 
-/// The first place in a sorted page whose remainder is not below `wanted`.
+/// The first index in a sorted bucket whose remainder is not below `wanted`.
 fn place(
     block: &impl Index<usize, Output = Remainder>,
     bucket: Range<usize>,

@@ -1,12 +1,13 @@
 //! What a worker owns between epochs: for each partition its entities, the replies to its request
-//! IDs, and its transactions that are carried over to the next epoch.
+//! IDs, and its transactions that are deferred to the next epoch.
 //!
-//! Entities and replies are written only when an epoch closes. Each write is also noted twice: forwards, for the
-//! next checkpoint, and backwards, so that a survivor can return to an earlier one without a reload.
+//! Entities and replies are written only when an epoch closes. Each write is also recorded twice:
+//! as a change for the next checkpoint, and as an undo entry, so that a surviving worker can return
+//! to an earlier checkpoint without loading it.
 //!
 //! Replies beyond a budget are evicted, once they are in an announced checkpoint. Three bytes of
-//! every ID's hash stay, enough to know that a call is new, or when to ask the store. Of an ID that
-//! has expired nothing stays.
+//! every ID's hash stay in memory, which is enough to know that a call is new, or that the store
+//! must be searched. Nothing stays of an expired ID.
 
 pub(crate) mod admitted;
 pub(crate) mod changes;
@@ -106,17 +107,17 @@ impl State {
         self.partition(key.hash()).read(key)
     }
 
-    /// Pulls the entities with these hashes into the processor's cache.
+    /// Prefetches the entities with these hashes into the CPU cache.
     pub(crate) fn warm(&self, hashes: impl Iterator<Item = u64>) {
         entities::warm(hashes.map(|hash| (&self.partition(hash).entities, hash)), false);
     }
 
-    /// The same for what says whether these request IDs are new.
+    /// Prefetches the memory that says whether these request IDs are new.
     pub(crate) fn warm_ids(&self, hashes: impl Iterator<Item = u64>) {
         ids::warm(hashes.map(|hash| (&self.partition(hash).ids, ids::shorten(hash))));
     }
 
-    /// The same for all that recording their replies writes to.
+    /// Prefetches the memory that recording these IDs' replies will write.
     pub(crate) fn warm_replies(&self, hashes: impl Iterator<Item = u64>) {
         for hash in hashes {
             let partition = self.partition(hash);
@@ -126,7 +127,7 @@ impl State {
         }
     }
 
-    /// Takes entities as they were and as they are, and writes those that have changed.
+    /// Takes each entity's old and new row, and writes those that have changed.
     pub(crate) fn write<'a>(
         &mut self,
         entities: impl Iterator<Item = (&'a EntityKey, &'a Row, &'a Row)>,

@@ -1,5 +1,5 @@
-//! The entities that are on no shelf. Each has an allocation of its own, and is big enough for that
-//! not to matter.
+//! The entities that do not fit in a packed page. Each has its own allocation, whose overhead is
+//! small for its size.
 
 use std::sync::Arc;
 
@@ -35,7 +35,7 @@ impl Entity {
         Row { large: self.large.clone(), ..Row::of_small(self.parts().1) }
     }
 
-    /// Of the key and the small fields.
+    /// The length of the key and the small fields.
     fn small_bytes(&self) -> usize {
         self.bytes.len() - size_of::<u16>()
     }

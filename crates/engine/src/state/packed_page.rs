@@ -1,7 +1,7 @@
-//! A few thousand small entities, with an index of four bytes a slot.
+//! A packed page: a few thousand small entities, with an index of four bytes for each slot.
 //!
-//! A slot has no room for a whole hash, so the index can only be made again from the records. That
-//! is why a shelf is small: doing so, or closing the gaps between records, pauses nobody for long.
+//! A slot is too small for a whole hash, so the index can be rebuilt only from the records. A page
+//! is small so that rebuilding it, or closing the gaps between records, causes no long pause.
 
 use super::records::{CHUNK_BYTES, MIN_RECORD_BYTES, Place, Record, Records};
 use crate::Secret;
@@ -15,7 +15,7 @@ struct Slot(u32);
 impl Slot {
     const PLACE_BITS: u32 = 24;
     const EMPTY: Self = Self(0);
-    /// It has no place, but a search goes on past it.
+    /// The slot of a removed record. A search continues past it.
     const VACATED: Self = Self(1 << Self::PLACE_BITS);
 
     fn new(hash: u64, place: Place) -> Self {
@@ -97,7 +97,7 @@ impl PackedPage {
         Some(self.records.bytes(place))
     }
 
-    /// Adds or replaces a record. Returns false, having done nothing, if the shelf is full.
+    /// Adds or replaces a record. Returns false, having done nothing, if the page is full.
     pub(super) fn put(&mut self, secret: &Secret, hash: u64, record: Record) -> bool {
         let at = match self.find(hash, record.key) {
             Ok((_, place)) if self.records.get(place).len() == record.len() => {
@@ -183,7 +183,8 @@ fn search(
     Err(at)
 }
 
-/// By bits above those that pick the shelf, and below those that pick the partition.
+/// The first slot to probe. It uses hash bits above those that select the page, and below those
+/// that select the partition.
 fn home(slots: &[Slot], hash: u64) -> usize {
     ((u64::from((hash >> 8) as u32) * slots.len() as u64) >> 32) as usize
 }

@@ -56,7 +56,7 @@ impl Records {
         self.count
     }
 
-    /// No record's place is this far.
+    /// An upper bound on the places of all records.
     pub(super) fn end(&self) -> Place {
         self.end
     }
@@ -139,7 +139,8 @@ impl Records {
         chunks.flat_map(|(start, chunk)| live(chunk).map(move |(at, record)| (start + at, record)))
     }
 
-    /// Frees each chunk as soon as it has been read, so that moving records takes little more room.
+    /// Frees each chunk as soon as it has been read, so that moving records takes little extra
+    /// memory.
     pub(super) fn drain(self, mut take: impl FnMut(Record)) {
         for chunk in self.chunks {
             live(&chunk).for_each(|(_, record)| take(record));

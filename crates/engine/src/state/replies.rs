@@ -44,7 +44,7 @@ struct Index {
 
 struct Place {
     hash: u32,
-    /// From the start of the index, counted from 1, which leaves room to mark a slot as empty.
+    /// The offset from the start of the index, counted from 1 so that zero can mark an empty slot.
     offset: NonZeroU32,
 }
 

@@ -1,9 +1,9 @@
-//! The hash table of a partition's loose entities, and of its replies.
+//! The hash table of a partition's overflow entities, and of its replies.
 //!
-//! It probes linearly, so that an entry's place in memory follows from its hash alone, present or
-//! not. An epoch can then pull in all the places that it needs at once, where a general table would
-//! wait for one cache miss after another. The size need not be a power of two, so tables that fill
-//! at the same rate can be made to grow at different times.
+//! It probes linearly, so an entry's place in memory follows from its hash alone, whether or not it
+//! is present. An epoch can then prefetch all the places that it needs at once, where a general
+//! table would wait for one cache miss after another. The size need not be a power of two, so
+//! tables that fill at the same rate can be made to grow at different times.
 
 use crate::model::prefetch::prefetch;
 use crate::tuning::TUNING;
@@ -25,7 +25,7 @@ impl<T: Hashed> Table<T> {
         Self { slots: empty(TUNING.state.min_slots + spread as usize), len: 0 }
     }
 
-    /// One that takes so many entries before it grows.
+    /// A table that holds this many entries before it grows.
     pub(super) fn holding(entries: usize) -> Self {
         Self { slots: empty(TUNING.state.min_slots + entries * 4 / 3), len: 0 }
     }

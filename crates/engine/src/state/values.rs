@@ -8,9 +8,10 @@ use crate::model::large::Large;
 use crate::{Absent, Found};
 
 impl State {
-    /// The values of one of this worker's entities that `extent` covers, and that are not in memory.
-    /// The others count as read. Otherwise one that is covered but never read would be dropped and
-    /// fetched in turns, and could keep the one that is needed from ever being asked for.
+    /// The values of one of this worker's entities that `extent` covers and that are not in memory.
+    /// The covered values in memory are marked as read. Otherwise a value that is covered but never
+    /// read would be dropped and fetched repeatedly, and could keep the needed one from ever being
+    /// requested.
     pub(crate) fn absent(&self, key: &EntityKey, extent: CopyExtent) -> Vec<Absent> {
         if extent == CopyExtent::Row {
             return Vec::new();

@@ -1,9 +1,9 @@
-//! How much work each partition makes, so that placement can follow it.
+//! How much work each partition causes, so that placement can balance it.
 //!
-//! Work is counted, not timed: a clock would cost more, and would blame a partition for a crowded
-//! machine.
+//! Work is counted and not timed. A clock would cost more, and would blame a partition for a
+//! crowded machine.
 
-/// Each with its rough cost, next to the others.
+/// The kinds of work, each with its rough relative cost.
 #[derive(Clone, Copy)]
 pub(crate) enum Work {
     /// Checking a visit to one of its entities.

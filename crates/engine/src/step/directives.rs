@@ -35,11 +35,12 @@ pub(crate) struct Directives {
     decisions: BTreeMap<RequestHash, QuarantineDecision>,
     cool_down: CoolDown,
     hints: Hints,
-    /// This is a replay that may also run the calls that it defers, to learn what they need. Their
-    /// first run may not have run them, so it does not while input is suspected of killing workers.
+    /// This replay makes dry runs of the calls that it defers, to learn what they need. The
+    /// original epoch may not have run them, so this is off while input is suspected of killing
+    /// workers.
     pub(crate) dry_runs_deferred: bool,
-    /// The worker that runs the serial lane, or its first share. A replay or a trial may have to
-    /// fetch any entity, so then the lane is not divided.
+    /// The worker that runs the serial lane, or its first sublane. A replay or an isolated retry
+    /// may have to fetch any entity, so the lane is then not divided.
     pub(crate) serial_worker: WorkerIndex,
     pub(crate) sublanes: Sublanes,
     workers: u16,
@@ -52,7 +53,7 @@ impl Directives {
                 QuarantineDecision::IsolatedRetry(worker) => Some(*worker),
                 QuarantineDecision::SetAside => None,
             });
-        // Trials on different workers take turns.
+        // Isolated retries on different workers take turns.
         let turn = epoch_input.epoch as usize % isolated_retries.clone().count().max(1);
         let (replay, hints) = epoch_input.replay.as_ref().map(Plan::decode).unzip();
         let may_divide = replay.is_none() && isolated_retries.clone().count() == 0;
@@ -84,7 +85,7 @@ impl Directives {
         self.replay.is_some()
     }
 
-    /// Empty but in a replay.
+    /// The plan's hints. There are none outside a replay.
     pub(crate) fn hints(&self) -> impl Iterator<Item = CopyRequest<'_>> {
         self.hints.0.iter()
     }

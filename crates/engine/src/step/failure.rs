@@ -4,25 +4,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::transaction::Order;
 
-/// Part of a hash. Chains that share one only leave out more than they must.
+/// Identifies a chain by part of a hash. A collision only defers more transactions than necessary.
 pub(crate) type Chain = [u8; 4];
 
-/// Of several, the last in this order counts.
+/// If a transaction fails for several causes, the last in this order applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Cause {
-    /// A visit aborts. That is the transaction's outcome, as long as its other visits stand.
+    /// A visit aborts. That is the transaction's outcome, as long as its other visits are valid.
     Aborts,
     /// An earlier transaction of its chain has aborted.
     Behind,
-    /// An entity would have said something else.
+    /// An entity would have answered differently.
     Conflict,
-    /// A time budget is spent.
+    /// A time budget is exhausted.
     Busy,
-    /// The transaction's own visits have spent a time budget.
+    /// The transaction's own visits have exhausted a time budget.
     TooLong,
-    /// A strict function came after an unsettled write.
+    /// A strict function ran after a write that may still fail.
     Exposed,
-    /// A time budget is spent, and too much is waiting for it.
+    /// A time budget is exhausted, and too much work is waiting for it.
     Overloaded,
 }
 

@@ -20,7 +20,7 @@ use crate::{
     Batch, CoolDown, FunctionId, GatewayId, Plan, QuarantineDecision, Refusals, RequestHash, Sample,
 };
 
-/// One worker's share of an epoch's input.
+/// One worker's part of an epoch's input.
 #[derive(Debug, Default)]
 pub struct EpochInput {
     pub epoch: Epoch,
@@ -48,7 +48,7 @@ pub struct StepSummary {
     pub(crate) stamp: Option<Stamp>,
     /// The calls that were not admitted.
     pub(crate) cancelled: Vec<Order>,
-    /// The transactions whose visits did not stand.
+    /// The transactions with invalid visits.
     pub(crate) failures: Vec<Failure>,
     /// The functions that failed late.
     pub(crate) late_failures: Vec<FunctionId>,
@@ -62,13 +62,14 @@ pub struct StepSummary {
     pub(crate) store_is_late: bool,
     /// The epochs whose state some read still needs.
     pub(crate) pins: Pins,
-    /// How many workers had nothing to say. What follows is of their offers.
+    /// How many workers were idle. The remaining fields summarize their offers.
     pub(crate) quiet: u16,
     pub(crate) digest: u64,
     pub(crate) finished: u64,
     pub(crate) deferred: u64,
     pub(crate) max_epochs: u32,
-    /// What the next epoch's serial lane will touch, from which every worker divides it alike.
+    /// What the next epoch's serial lane will touch. Every worker divides the lane in the same way
+    /// from this.
     pub(crate) serial_footprints: Vec<Bytes>,
 }
 
@@ -78,7 +79,7 @@ impl StepSummary {
         self.stamp.iter_mut().for_each(|stamp| stamp.time = stamp.time.max(time));
     }
 
-    /// Order and grouping do not matter, but each worker's facts must be merged exactly once.
+    /// Order and grouping do not matter, but each worker's summary must be merged exactly once.
     pub fn merge(&mut self, other: &Self) {
         self.stamp = self.stamp.or(other.stamp);
         self.cancelled.extend(&other.cancelled);
@@ -98,7 +99,7 @@ impl StepSummary {
     }
 }
 
-/// All that a worker says in one step.
+/// Everything that a worker sends in one step.
 #[derive(Debug)]
 pub struct Outbox {
     /// One for each worker, this one included. Many are empty.
@@ -106,12 +107,12 @@ pub struct Outbox {
     pub summary: StepSummary,
 }
 
-/// All that a worker hears in one step.
+/// Everything that a worker receives in one step.
 #[derive(Debug)]
 pub struct Inbox {
     /// By sender.
     pub message_batches: Vec<Bytes>,
-    /// Every worker's facts, merged.
+    /// Every worker's summary, merged.
     pub summary: StepSummary,
 }
 
@@ -135,7 +136,7 @@ pub struct EpochReport {
     pub deferred: u64,
     /// The most epochs that a transaction finished in this one took, in the whole cluster.
     pub max_epochs: u32,
-    /// Encoded [`Reply`](crate::Reply)s. They must not leave before the epoch's cut counts.
+    /// Encoded [`Reply`](crate::Reply)s. They must not be sent before the epoch's cut is accepted.
     pub replies: Vec<(GatewayId, Bytes)>,
     pub stats: EpochStats,
 }

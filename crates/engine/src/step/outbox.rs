@@ -1,4 +1,4 @@
-//! Filling a step's parcels, and reading them.
+//! Writing a step's message batches, and reading them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -7,7 +7,8 @@ use crate::model::encoding::{append, read_all};
 use crate::tuning::TUNING;
 use crate::{Outbox, StepSummary, WorkerIndex};
 
-/// An outbox that is being filled. What a parcel holds depends on the phase, which all workers share.
+/// An outbox that is being filled. The type of the messages depends on the phase, which all workers
+/// share.
 pub(crate) struct OutboxBuilder {
     message_batches: Vec<Vec<u8>>,
     pub(crate) summary: StepSummary,
@@ -48,7 +49,7 @@ pub(crate) fn messages<'a, M: Deserialize<'a>>(
         .flat_map(|(from, message_batch)| read_all(message_batch).map(move |item| (from, item)))
 }
 
-/// A guess at how much room to reserve.
+/// An estimate of the number of messages, for reserving capacity.
 pub(crate) fn likely_messages(message_batches: &[Bytes]) -> usize {
     message_batches.iter().map(|message_batch| message_batch.len().min(1 << 20) / 48).sum()
 }

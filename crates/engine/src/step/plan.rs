@@ -1,10 +1,12 @@
-//! The transactions that did not simply run in their epoch.
+//! The plan: the transactions that did not simply run in their epoch.
 //!
-//! An epoch's outcome is a serial run of its transactions in their [`Order`], but for these. Making
-//! such an exception may depend on clocks and on placement, so each is logged, and a replay is told.
+//! Apart from these exceptions, an epoch's outcome is a serial run of its transactions in their
+//! [`Order`]. An exception may depend on clocks and on placement, so each is logged, and a replay
+//! follows it.
 //!
-//! A plan also has hints, which cannot change the outcome: the entities that long transactions took
-//! many epochs to find. A replay that starts in the middle would need a round for each.
+//! A plan also has hints, which cannot change the outcome. They list the entities that long
+//! transactions took many epochs to find. A replay that starts in the middle would otherwise need a
+//! round for each.
 
 use std::collections::BTreeMap;
 

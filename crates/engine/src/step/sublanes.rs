@@ -1,13 +1,13 @@
 //! How the serial lane is divided among workers.
 //!
 //! Two of its transactions are connected if one may write an entity that the other touches. Each
-//! connected component goes to one worker, and all that a worker gets is its *share*. Shares have no
-//! written entity in common, so running them side by side equals running the whole lane in order.
-//! Strife (Prasaad et al., 2020) divides a batch in the same way.
+//! connected component goes to one worker, and all that a worker gets is its *sublane*. Sublanes
+//! have no written entity in common, so running them in parallel equals running the whole lane in
+//! order. Strife (Prasaad et al., 2020) divides a batch in the same way.
 //!
-//! Footprints go to everyone in an epoch's last step, as hashes, and each worker finds the same
-//! components. So this costs no step. Footprints are only guesses, and the outcome does not rest on
-//! them: see [`Lent`](crate::commit::Lent).
+//! Footprints go to every worker in an epoch's last step, as hashes, and each worker finds the same
+//! components. So this costs no step. Footprints are only guesses, and the outcome does not depend
+//! on them: see [`Lent`](crate::commit::Lent).
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -19,15 +19,15 @@ use serde::{Deserialize, Serialize};
 use crate::model::encoding::read_all;
 use crate::model::transaction::Order;
 
-/// Shares are numbered from the largest component on.
+/// Sublanes are numbered from the largest component on.
 pub(crate) type Sublane = u16;
 
 /// What a transaction will need of the next epoch's serial lane.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SerialFootprint<'a> {
-    /// Its place there.
+    /// The transaction's order in that lane.
     pub(crate) order: Order,
-    /// It may have to fetch any entity, so no other share may hold one.
+    /// It may have to fetch any entity, so no other sublane may hold one.
     pub(crate) needs_whole_lane: bool,
     /// For each entity, four bytes of its hash. The lowest bit is set if it may be written.
     #[serde(with = "serde_bytes")]
@@ -42,7 +42,7 @@ impl SerialFootprint<'_> {
     }
 }
 
-/// The share of each transaction, in order. It is empty if one worker runs them all.
+/// The sublane of each transaction, in order. It is empty if one worker runs them all.
 #[derive(Default)]
 pub(crate) struct Sublanes(Vec<(Order, Sublane)>);
 
@@ -66,7 +66,7 @@ impl Sublanes {
         if firsts.len() == 1 {
             return Self::default();
         }
-        // Each component, from the largest, goes to the share that has least so far.
+        // Each component, largest first, goes to the sublane with the least work so far.
         firsts.sort_by_key(|first| Reverse(sizes[*first]));
         let mut loads = BinaryHeap::from_iter((0..workers).map(|sublane| Reverse((0, sublane))));
         let mut sublanes = vec![0; serial_footprints.len()];
@@ -92,7 +92,7 @@ impl Sublanes {
     }
 }
 
-/// For each demand, the index of the first one in its component.
+/// For each footprint, the index of the first footprint in its component.
 fn components(serial_footprints: &[SerialFootprint]) -> Vec<usize> {
     let hash = |entity: u32| u64::from(entity).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let mut writers =

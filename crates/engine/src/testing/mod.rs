@@ -1,4 +1,4 @@
-//! Random applications, and a serial oracle to judge the engine by.
+//! Random applications, and a serial oracle to check the engine against.
 
 mod oracle;
 mod random_application;

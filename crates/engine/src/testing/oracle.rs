@@ -42,7 +42,7 @@ impl Oracle {
         Ok(())
     }
 
-    /// The same for a read of the present state. It reached its worker at the cluster's time `arrived`.
+    /// The same for a read of the current state. It reached its worker at the cluster's time `arrived`.
     pub fn check_read(
         &self,
         call: Call,

@@ -42,7 +42,7 @@ enum Statement {
     Fill(FieldId),
     /// Deletes the entity, for one value in so many.
     Delete(u64),
-    /// Aborts, or now and then panics, for one value in so many.
+    /// Aborts, or sometimes panics, for one value in this many.
     Refuse(u64),
     Draw,
     /// Calls on the caller's own key, or on one that the value chooses.
@@ -98,7 +98,7 @@ impl RandomApplication {
         Self::of_statements(seed, statement)
     }
 
-    /// One that has hubs, and mostly adds to integers or reads them.
+    /// An application with hot entities, which mostly adds to integers or reads them.
     pub fn with_counters(seed: u64) -> Self {
         Self { has_hot_entities: true, ..Self::of_statements(seed, counting_statement) }
     }

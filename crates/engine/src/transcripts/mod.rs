@@ -1,13 +1,13 @@
 //! The commit rule step by step, as transcripts. `UPDATE_GOLDENFILES=1` rewrites their output.
 //!
 //! There are three workers, and an entity is on the one that ends its name: `ada1` is on worker 1.
-//! Worker 2 runs the serial lane, or its first share.
+//! Worker 2 runs the serial lane, or its first sublane.
 //!
 //! | command | meaning |
 //! |---|---|
 //! | `set NAME=NUMBER..` | give entities their numbers, in an epoch that is not shown |
 //! | `call ID ENTITY FUNCTION [ARGUMENT..]` | add a call to the next epoch's input |
-//! | `epoch` | run an epoch, and print what the workers say, but for calls and fates on their way |
+//! | `epoch` | run an epoch, and print what the workers send, except calls and dispositions |
 //! | `epoch checks` | the same, and count the visits that owners run |
 //! | `replay` | run every epoch again, with entities placed by their first letter, and print their steps |
 

@@ -1,14 +1,15 @@
-//! Shares of equal weight, where partitions weigh differently.
+//! Placement that gives workers equal load, when partitions have different weights.
 //!
-//! Partitions without a holder go, heaviest first, to whoever has least. Then those who may take
-//! more take from whoever has most, each time the partition that best evens the two out, so that few
-//! move. Orphans of about the usual weight are then as good as each other, so each heir gets
-//! neighbours among them, which load in fewer requests.
+//! Partitions without an owner go, heaviest first, to the worker with the least load. Then the
+//! workers that may gain partitions take them from the worker with the most load. Each move takes
+//! the partition that best evens out the two, so few partitions move. Ownerless partitions of about
+//! the median weight are interchangeable, so each worker gets adjacent ones, which load in fewer
+//! requests.
 
 use crate::tuning::TUNING;
 use epochwright_engine::{Placement, WorkerIndex};
 
-/// Who may be given a partition that has a holder.
+/// Which workers may be given a partition that already has an owner.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Takers {
     Newcomers,
@@ -18,7 +19,7 @@ pub(crate) enum Takers {
 #[derive(Clone, Default)]
 struct Assignment {
     weight: f64,
-    /// With their weights, lightest first.
+    /// Weights and IDs, lightest first.
     partitions: Vec<(f64, usize)>,
 }
 
@@ -67,7 +68,7 @@ pub(crate) fn deal(
         .zip(usual)
         .for_each(|(successor, orphan)| assignments[successor].add(orphan));
 
-    // Every move lowers the sum of the squares of the shares' weights, so this ends.
+    // Every move lowers the sum of the squares of the workers' weights, so the loop ends.
     let slack = TUNING.placement.slack * weights.iter().sum::<f64>() / workers as f64;
     while let Some(taker) = lightest(&assignments, &may_take) {
         let offers = (0..workers).filter_map(|giver| {
@@ -97,7 +98,8 @@ impl Assignment {
         self.partitions.remove(place)
     }
 
-    /// The place of the partition to give to someone who has `gap` less, if any is worth moving.
+    /// The index of the partition to give to a worker with `gap` less weight, if any is worth
+    /// moving.
     fn offer(&self, gap: f64, slack: f64) -> Option<usize> {
         let place = self.lighter_than(gap / 2.0).saturating_sub(1);
         self.partitions.get(place).filter(|(weight, _)| weight + slack < gap).map(|_| place)

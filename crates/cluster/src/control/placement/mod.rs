@@ -1,13 +1,13 @@
-//! Who gets which partitions when the members change.
+//! Assigns partitions to workers when the members change.
 //!
-//! Each member has a quota. It keeps what it had, up to that quota, and whatever is left over is
-//! dealt to those below theirs. So nothing moves that need not, and a dead worker's partitions are
-//! loaded by as many survivors as possible at once. Only `quotas` knows what a fair share is.
-//! Each taker gets neighbours, whose snapshots lie side by side and so share requests to the store.
+//! Each member has a quota. It keeps its partitions up to that quota, and the rest go to members
+//! that are below theirs. So no partition moves needlessly, and as many survivors as possible load
+//! a dead worker's partitions in parallel. Only `quotas` decides what is fair. Each worker gets
+//! adjacent partitions, whose snapshots are stored together and so need fewer requests.
 //!
-//! That goes by counts, and `by_load` by weights.
+//! This module balances partition counts, and `by_load` balances weights.
 //!
-//! Ownership follows a worker's name, so a restarted worker keeps its predecessor's partitions.
+//! Ownership follows a worker's name, so a restarted worker keeps the partitions that it had.
 
 mod by_load;
 
@@ -35,7 +35,7 @@ pub fn next_view(
     })
 }
 
-/// `weights` are by partition, and above 0.
+/// `weights` has one positive weight for each partition.
 pub(crate) fn next_view_by_load(
     previous: &View,
     members: Vec<Member>,
@@ -81,7 +81,7 @@ fn arrange(members: &mut [Member], before: &[Member]) {
     members.sort_by_cached_key(|member| hosts.iter().position(|first| first == member.host()));
 }
 
-/// Equal counts. The odd partitions stay with those who hold most.
+/// Equal counts. The remaining partitions stay with the workers that already have most.
 fn quotas(holders: &[Option<usize>], workers: usize) -> Vec<usize> {
     let mut held = vec![0_usize; workers];
     holders.iter().flatten().for_each(|holder| held[*holder] += 1);

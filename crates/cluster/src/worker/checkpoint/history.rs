@@ -16,7 +16,7 @@ pub(crate) struct History {
     cuts: VecDeque<AcceptedCut>,
 }
 
-/// A cut that was read from the control log and counted. Nothing else can make one.
+/// A cut that was read from the control log and accepted. Only this module can make one.
 pub(crate) struct AcceptedCut(Cut);
 
 impl AcceptedCut {
@@ -41,13 +41,14 @@ impl History {
 
     pub(crate) fn read(&mut self, offset: u64, bytes: &[u8]) -> Result<Entry, Halt> {
         if offset != self.next_offset {
-            // From a reader that has been replaced or overtaken, or from a hub that is ahead.
+            // The record is from a reader that has been replaced or overtaken, or from a hub that
+            // is ahead.
             return Ok(Entry::Other);
         }
         self.next_offset += 1;
         let record = ControlRecord::decode(bytes)
             .map_err(|error| Halt::ControlLog(format!("{error}, at offset {offset}")))?;
-        // Several records count at once only while catching up, when entries are ignored.
+        // Several records are accepted at once only while catching up, when entries are ignored.
         let mut entry = Entry::Other;
         self.log.read(offset, &record, |_, accepted| entry = Self::keep(&mut self.cuts, accepted));
         Ok(entry)
@@ -113,8 +114,9 @@ impl History {
         self.cuts.get(epoch.checked_sub(self.cuts.front()?.0.epoch)? as usize)
     }
 
-    /// The control log keeps the checkpoint's own cut, for its offsets. A view has one checkpoint
-    /// in flight at most, so the anchor that the announcement names is not after that cut.
+    /// The control log keeps the checkpoint's own cut, for its offsets. A view has at most one
+    /// checkpoint in flight, so the checkpoint cut that the announcement names is not after that
+    /// cut.
     pub(crate) fn trim_point(&self) -> Option<TrimPoint> {
         let checkpoint = self.checkpoint()?.clone();
         let shards = self.accepted(checkpoint.epoch)?.0.ends.clone();

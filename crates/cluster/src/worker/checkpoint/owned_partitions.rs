@@ -1,4 +1,5 @@
-//! Which checkpoint the engine's partitions can return to, and which partitions are on their way.
+//! Tracks which checkpoint the engine's partitions can roll back to, and which partitions are being
+//! loaded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,9 +20,9 @@ pub(crate) struct OwnedPartitions {
     loading: BTreeSet<PartitionId>,
     /// The owned partitions that the engine lacks.
     lacking: BTreeSet<PartitionId>,
-    /// The owned partitions that another version stored, and this one has yet to read through.
+    /// The owned partitions that another version stored, and whose schema has not been checked yet.
     unchecked_partitions: Vec<PartitionId>,
-    /// The large values of the partition that is being read through, which have yet to be fetched.
+    /// The large values that must still be fetched for the partition that is being checked.
     unchecked: BTreeMap<Arc<[u8]>, Absent>,
 }
 
@@ -34,7 +35,7 @@ impl OwnedPartitions {
         self.lacking.len()
     }
 
-    /// Whether partitions are lacking, and none is on its way.
+    /// Whether partitions are missing and none is being loaded.
     pub(crate) fn has_given_up(&self) -> bool {
         !self.lacking.is_empty() && self.loading.is_empty()
     }
@@ -81,14 +82,14 @@ impl OwnedPartitions {
         }
     }
 
-    /// Follows `join`, once its loads are under way.
+    /// Call this after `join`, once the loads have started.
     pub(crate) fn roll_back(&self, cx: &mut Context) {
         let base = self.base.expect("a view has been joined");
         cx.engine.roll_back(base);
     }
 
-    /// Keeps what the last view that was entered lacks. If another has come since, joining
-    /// that one sorts it out.
+    /// Installs the partitions that the last joined view lacks. If a newer view has arrived,
+    /// joining it will correct the set.
     pub(crate) fn install(&mut self, cx: &mut Context, from: Epoch, partitions: Vec<Partition>) {
         let mut unwanted = Vec::new();
         for partition in partitions {
@@ -103,8 +104,8 @@ impl OwnedPartitions {
         discard(cx, unwanted);
     }
 
-    /// Vets one partition, once none is lacking. Returns false if none was left. No cut is made
-    /// without every member, so a version that fails here has written nothing.
+    /// Checks the schema of one partition, once all are loaded. Returns false if none was left. A
+    /// cut needs every member, so a version that fails here has written nothing.
     pub(crate) fn check_next_schema(
         &mut self,
         cx: &Context,
@@ -125,7 +126,7 @@ impl OwnedPartitions {
         &self.unchecked
     }
 
-    /// Vets those of these values that were waiting for it.
+    /// Checks those of these values that the schema check was waiting for.
     pub(crate) fn check_fetched_schemas(
         &mut self,
         cx: &Context,
@@ -167,7 +168,7 @@ impl OwnedPartitions {
         discard(cx, all);
     }
 
-    /// Returns whether there were any.
+    /// Cancels all loads, and returns whether there were any.
     pub(crate) fn cancel_loads(&mut self, cx: &mut Context) -> bool {
         let any = !std::mem::take(&mut self.loading).is_empty();
         cx.effects.extend(any.then_some(Effect::CancelLoads));

@@ -1,13 +1,14 @@
-//! What the epochs since the checkpoint wrote, kept in memory so that a recovery need not run them.
+//! The redo log: the writes of the epochs since the checkpoint, kept in memory so that a recovery
+//! need not run those epochs.
 //!
-//! A worker notes each epoch's writes as a *leg* of its *trail*. In the next epoch's first step it
-//! sends that leg to its *keeper*, who so has a copy of the trail when its author dies.
-//! While checkpoints are late the trail grows long, and so would a replay. It is then also
+//! A worker records each epoch's writes as one entry. In the next epoch's first step it sends the
+//! entry to its *backup*, which therefore has a copy of the log if the author dies. While
+//! checkpoints are late the log grows long, and so would a replay. It is then also
 //! [spilled](super::spill) to the input log.
 //!
-//! - A leg is made before its epoch's cut counts. It is used only if the cut that counted is of the
-//!   same view, which attempted that epoch once.
-//! - No answer depends on a trail. Where one is lost, has a gap or fails its [`Digest`], the epochs
+//! - An entry is made before its epoch's cut is accepted. It is used only if the accepted cut is
+//!   from the same view, which attempted that epoch once.
+//! - No answer depends on a redo log. If one is lost, has a gap or fails its [`Digest`], the epochs
 //!   are replayed.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,7 +27,7 @@ use crate::{Checkpoint, View, ViewNumber};
 pub(crate) struct RedoEntry {
     pub(crate) epoch: Epoch,
     pub(crate) writes: Writes,
-    /// From [`Digest::of_entry`], when they were made.
+    /// The result of [`Digest::of_entry`] when the writes were made.
     pub(crate) digest: u64,
     /// About how long a replay of it would take.
     pub(crate) took: Duration,
@@ -37,7 +38,7 @@ impl RedoEntry {
         size_of::<Self>() + self.writes.bytes()
     }
 
-    /// Puts a leg, or none, in front of an engine's parcel.
+    /// Puts an entry, or a marker for none, in front of an engine's message batch.
     pub(crate) fn enclose(entry: Option<&Self>, message_batch: &mut Bytes) {
         let mut both = Vec::with_capacity(1 + entry.map_or(0, Self::bytes) + message_batch.len());
         postcard::to_io(&entry, &mut both).expect("a vector takes any write");
@@ -53,9 +54,9 @@ impl RedoEntry {
     }
 }
 
-/// Hashes the writes of one attempt at an epoch. Their author keys it with the epoch's report, and
-/// whoever redoes them with the cut that counted. Hashes are added up, so that writes can be dealt
-/// out to other workers and still be checked.
+/// Hashes the writes of one attempt at an epoch. Their author keys the hash with the epoch's
+/// report, and the worker that redoes them keys it with the accepted cut. Hashes are summed, so
+/// writes can be divided among other workers and still be checked.
 #[derive(Clone, Copy)]
 pub(crate) struct Digest(u64);
 
@@ -69,7 +70,8 @@ impl Digest {
         parts.fold(self.of_author(author), u64::wrapping_add)
     }
 
-    /// So that a leg is missed, and a wrong one noticed, even if it has no writes.
+    /// The author's term in the sum. It reveals a missing or wrong entry even if that has no
+    /// writes.
     pub(crate) fn of_author(self, author: WorkerIndex) -> u64 {
         xxh3_64_with_seed(&author.to_le_bytes(), !self.0)
     }
@@ -79,22 +81,24 @@ impl Digest {
     }
 }
 
-/// Half way round the view, which is on another machine if there are several. A view of one has none.
+/// The worker that keeps a copy of `author`'s redo log. It is halfway round the view, and so on
+/// another machine if there are several. A view of one worker has no backup.
 pub(crate) fn backup(view: &View, author: WorkerIndex) -> Option<WorkerIndex> {
     let workers = view.placement.workers;
     (workers > 1).then(|| (author + workers / 2) % workers)
 }
 
-/// The worker whose trail `backup` keeps.
+/// The worker whose redo log `backup` keeps.
 pub(crate) fn primary(view: &View, backup: WorkerIndex) -> Option<WorkerIndex> {
     let workers = view.placement.workers;
     (workers > 1).then(|| (backup + workers - workers / 2) % workers)
 }
 
-/// A trail's author, by its place in a view.
+/// A redo log's author, identified by its index in a view.
 pub(crate) type Author = (ViewNumber, WorkerIndex);
 
-/// This worker's own trail and its ward's, from the checkpoint's view and from the present one.
+/// This worker's own redo log and its copy of its primary's, for the checkpoint's view and for the
+/// current one.
 pub(crate) struct RedoLogs {
     by_author: BTreeMap<Author, RedoLog>,
     max_bytes: usize,
@@ -106,7 +110,7 @@ struct RedoLog {
     entries: VecDeque<RedoEntry>,
     bytes: usize,
     took: Duration,
-    /// The last leg that was spilled.
+    /// The epoch of the last entry that was spilled.
     spilled: Epoch,
 }
 
@@ -122,7 +126,8 @@ impl RedoLogs {
         Self { by_author: BTreeMap::new(), max_bytes }
     }
 
-    /// A leg that does not fit leaves a gap, until a checkpoint has passed it. A repeat is ignored.
+    /// Appends an entry. One that does not fit leaves a gap until a checkpoint has passed it. A
+    /// duplicate is ignored.
     pub(crate) fn extend(&mut self, author: Author, entry: RedoEntry) {
         let redo_log = self.by_author.entry(author).or_default();
         let is_new = redo_log.entries.back().is_none_or(|last| last.epoch < entry.epoch);
@@ -133,12 +138,12 @@ impl RedoLogs {
         }
     }
 
-    /// What to send to the keeper after `epoch`.
+    /// The entry to send to the backup after `epoch`.
     pub(crate) fn news(&self, author: Author, epoch: Epoch) -> Option<&RedoEntry> {
         self.by_author.get(&author)?.entries.back().filter(|entry| entry.epoch == epoch)
     }
 
-    /// The next legs to spill, if the trail's epochs took over `long`. They reach no further than
+    /// The next entries to spill, if the log's epochs took longer than `long`. They end at
     /// `confirmed`, and fit in `room` bytes unless there is only one.
     pub(crate) fn take_unspilled(
         &mut self,
@@ -161,7 +166,7 @@ impl RedoLogs {
         taken
     }
 
-    /// Gives up the ends of long trails, since a replay needs no memory.
+    /// Frees memory by dropping the ends of long redo logs. Those epochs can be replayed instead.
     pub(crate) fn make_room(&mut self) {
         for redo_log in self.by_author.values_mut() {
             while redo_log.bytes > self.max_bytes / TUNING.worker.low_memory_redo_divisor
@@ -172,7 +177,7 @@ impl RedoLogs {
         }
     }
 
-    /// Forgets all that cannot lead on from this checkpoint, or from a later one of its view.
+    /// Drops all entries that cannot follow this checkpoint, or a later one of its view.
     pub(crate) fn release(&mut self, checkpoint: Option<&Checkpoint>) {
         let Some(checkpoint) = checkpoint else { return self.by_author.clear() };
         self.by_author.retain(|(view, _), _| *view == checkpoint.view.number);
@@ -185,7 +190,7 @@ impl RedoLogs {
         }
     }
 
-    /// The legs that lead from the newest checkpoint through epochs that counted.
+    /// The consecutive entries after the newest checkpoint whose epochs were accepted.
     pub(crate) fn usable(&self, author: Author, history: &History) -> Vec<&RedoEntry> {
         let counts = |epoch| history.accepted(epoch).is_some_and(|it| it.cut().view == author.0);
         let all = self.by_author.get(&author).into_iter().flat_map(|redo_log| &redo_log.entries);

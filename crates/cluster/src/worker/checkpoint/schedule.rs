@@ -1,8 +1,9 @@
-//! The life of a checkpoint, as each worker sees it. One is in flight at a time:
+//! When checkpoints are taken, and their stages on each worker. One is in flight at a time:
 //!
-//! 1. Worker 0 puts it on an epoch's agenda, and everyone takes it when that epoch ends.
-//! 2. Each stores its snapshot, once the epoch is confirmed, and says so on every later agenda.
-//! 3. The cut of the first epoch in which all have said so announces it.
+//! 1. Worker 0 requests it in an epoch's status, and every worker takes it when that epoch ends.
+//! 2. Each worker stores its snapshot once the epoch is confirmed, and reports that in every later
+//!    status.
+//! 3. The cut of the first epoch in which all workers have reported announces the checkpoint.
 
 use std::time::Duration;
 
@@ -15,16 +16,16 @@ use crate::worker::epoch::status::EpochStatus;
 #[derive(Default)]
 pub(crate) struct CheckpointSchedule {
     flight: Option<(Epoch, Part)>,
-    /// When the last one of this view was taken. The first is due at once, so that a second failure
-    /// need not replay the same epochs.
+    /// When this view's last checkpoint was taken. The first is due at once, so that a second
+    /// failure need not replay the same epochs.
     last_taken: Option<Duration>,
     taken_before: Option<Duration>,
     changed: bool,
     epochs_since: u32,
-    /// What the epochs took that the checkpoint in flight covers, and what those after it took.
+    /// The time taken by the epochs in the checkpoint in flight, and by those after it.
     time_in_flight: Duration,
     time_since: Duration,
-    /// A planned change of view, or a hold, is waiting for a young checkpoint.
+    /// A planned view change, or a drain, is waiting for a recent checkpoint.
     pub(crate) hurried: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
     pub(crate) pressed: bool,
@@ -79,7 +80,7 @@ impl CheckpointSchedule {
         self.taken_before = self.last_taken.replace(now);
     }
 
-    /// The time since the last checkpoint but one was taken.
+    /// The time since the second newest checkpoint was taken.
     pub(crate) fn span(&self, now: Duration) -> Duration {
         self.taken_before.map_or(Duration::MAX, |taken| now - taken)
     }
@@ -94,14 +95,14 @@ impl CheckpointSchedule {
         matches!(self.flight, Some((_, Part::Saved)))
     }
 
-    /// Whether this worker's part is stored, for an agenda.
+    /// Whether this worker's snapshot is stored, for the epoch status.
     pub(crate) fn tell(&mut self) -> bool {
         let Some((_, part @ (Part::Saved | Part::Told))) = &mut self.flight else { return false };
         *part = Part::Told;
         true
     }
 
-    /// The checkpoint that an epoch with this agenda announces.
+    /// The checkpoint that an epoch with this status announces.
     pub(crate) fn completed(&mut self, status: &EpochStatus, workers: u16) -> Option<Epoch> {
         let (epoch, _) = self.flight.take_if(|_| status.saved == workers)?;
         self.time_in_flight = Duration::ZERO;

@@ -1,16 +1,17 @@
-//! Spilling a long redo log to the input log, so that it outlives every worker.
+//! Spills a long redo log to the input log, so that it survives the loss of every worker.
 //!
-//! While the store is down, commits go on and the [redo logs](super::redo_log) grow. A replay of those
-//! epochs takes as long as they took to run, and a redo about a sixth of that. The input log must be up
-//! for as long as anything commits. So a worker whose redo log has grown long appends it to one shard,
-//! from its start. If a recovery finds both the author and its backup gone, that shard's reader looks
-//! there and supplies what it finds.
+//! While the store is down, commits continue and the [redo logs](super::redo_log) grow. Replaying
+//! those epochs takes as long as running them did, and a redo about a sixth of that. The input log
+//! must be up whenever anything commits. So a worker whose redo log has grown long appends it, from
+//! its start, to one shard. If a recovery finds both the author and its backup gone, that shard's
+//! reader looks for the entries there and sends them to the new owners.
 //!
-//! - Only entries of confirmed epochs are spilled. They lie after the checkpoint's input, and so are
-//!   trimmed with the input and no sooner.
-//! - One append is in flight at a time, and is repeated until it succeeds. So the first copy of each
-//!   entry is in order.
-//! - No answer depends on a spilled record. Readers of input skip it, and a redo checks its digests.
+//! - Only entries of confirmed epochs are spilled. They lie after the checkpoint's input, and so
+//!   are trimmed with the input and no sooner.
+//! - One append is in flight at a time, and is repeated until it succeeds. So the first copies of
+//!   the entries are in order.
+//! - No answer depends on a spilled record. Readers of input skip it, and a redo checks its
+//!   digests.
 
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ use crate::worker::{Context, Effect};
 const TAG: u8 = 0x80;
 const HEADER_BYTES: usize = 1 + 8;
 
-/// The writing end, in one view.
+/// Writes spilled records, in one view.
 #[derive(Default)]
 pub(crate) struct Spiller {
     is_appending: bool,

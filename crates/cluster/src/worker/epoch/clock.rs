@@ -1,11 +1,12 @@
-//! The cluster's time: the median of the machines' clocks, and never less than the epoch before.
+//! The cluster's time: the median of the machines' clocks, and never less than in the previous
+//! epoch.
 //!
-//! In an epoch's first step every worker tells all the others what its clock says. A machine's time
-//! is the median of its workers' clocks, so a machine has one vote however many workers it runs.
-//! While most machines are right, the median lies between two right clocks.
+//! In an epoch's first step every worker sends its clock to all the others. A machine's time is the
+//! median of its workers' clocks, so a machine has one vote however many workers it runs. While
+//! most machines are right, the median lies between two right clocks.
 //!
-//! Of two middle values the earlier counts. A time that is behind catches up, but one that has
-//! jumped ahead has expired request IDs for good.
+//! Of two middle values the earlier is used. A time that is behind catches up, but one that has
+//! jumped ahead has expired request IDs permanently.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! The fence. An epoch's replies and snapshot can be had only in exchange for its counted cut.
+//! Fencing. An epoch's replies and snapshot can be obtained only by presenting its accepted cut.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use epochwright_engine::{Changes, Epoch, GatewayId, PartitionId};
 use crate::worker::checkpoint::history::AcceptedCut;
 use crate::worker::{Effect, Halt};
 
-/// What an epoch produced. Until its cut counts, the epoch may yet turn out never to have happened.
+/// The results of an epoch. Until its cut is accepted, the epoch may still be rolled back.
 pub(crate) struct Unconfirmed {
     epoch: Epoch,
     digest: u64,
@@ -89,7 +89,7 @@ impl Snapshot {
         self.epoch
     }
 
-    /// For how long storing it can be put off, before calls are refused for want of it.
+    /// How long storing the snapshot can be delayed before calls are refused.
     pub fn leeway(&self) -> Duration {
         self.taken.leeway
     }

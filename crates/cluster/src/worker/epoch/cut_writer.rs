@@ -1,10 +1,10 @@
-//! Worker 0's duties: to stamp each epoch, append its cut, and clean up behind checkpoints.
+//! Worker 0's extra work: it stamps each epoch, appends its cut, and trims behind checkpoints.
 //!
 //! A cut is a draft until the readers have reported where its input is in the log.
 //!
-//! Appends are pipelined. If one fails, those after it name a cut that may be missing, and then do
-//! not count; so all unconfirmed cuts are appended again, in order. A cut that had counted after
-//! all no longer names the last one, and its repeat is ignored.
+//! Appends are pipelined. If one fails, the later ones name a cut that may be missing, and are then
+//! not accepted. So all unconfirmed cuts are appended again, in order. If a cut had been accepted
+//! after all, its duplicate no longer names the last cut, and is ignored.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -34,10 +34,10 @@ pub(crate) struct CutWriter {
     /// Counts the rounds of appends, so that one outage causes one more round and not many.
     attempt: u32,
     retry_at: Option<Duration>,
-    /// What to retire next, and when. The delay spares readers that are a little behind.
+    /// The next trim, and its time. The delay protects readers that are a little behind.
     next_trim: Option<(TrimPoint, Duration)>,
-    /// Preloads follow every checkpoint from the one that was newest when they began, so the store
-    /// is cleaned only up to this one, until then. They need nothing of the logs.
+    /// The store is cleaned only up to this checkpoint, until this time, because preloads need
+    /// every checkpoint since they began. They need nothing from the logs.
     spared: Option<(Checkpoint, Duration)>,
     /// A cut was too large for the log. Only a new view can run its epoch again, with less input.
     pub(crate) has_given_up: bool,
@@ -46,7 +46,7 @@ pub(crate) struct CutWriter {
 /// A cut that lacks its input and its place in the chain.
 struct Draft {
     cut: Cut,
-    /// Those that gave it input.
+    /// The shards that gave it input.
     shards: Vec<u16>,
     handover: Option<Handover>,
 }
@@ -73,7 +73,7 @@ impl CutWriter {
         }
     }
 
-    /// It has the last epoch's time, which the workers' clocks then [advance](super::clock).
+    /// A stamp with the last epoch's time, which the workers' clocks then [advance](super::clock).
     pub(crate) fn stamp(&self, cx: &Context, epoch: Epoch) -> Stamp {
         let name = [self.view.to_le_bytes(), epoch.to_le_bytes()];
         Stamp { time: self.time, seed: xxh3_64_with_seed(name.as_flattened(), cx.identity.seed) }
@@ -110,7 +110,8 @@ impl CutWriter {
         self.drafts.push_back(Draft { cut, shards: status.shards.clone(), handover: None });
     }
 
-    /// Has a view go with the newest draft. If its append fails, the next announcement is the next chance.
+    /// Attaches a view to the newest draft. If its append fails, the next announcement is the next
+    /// chance.
     pub(crate) fn hand_over(&mut self, handover: Handover) {
         self.drafts.back_mut().expect("a cut was just drafted").handover = Some(handover);
     }

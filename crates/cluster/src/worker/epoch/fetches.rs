@@ -1,13 +1,14 @@
 //! Fetches the large values that transactions are waiting for.
 //!
-//! Nothing is fetched in the background, so an heir's network and the store carry only what is read.
-//! A transaction that waits is deferred, and asks again at the end of every epoch. The queue is
+//! Nothing is fetched in the background, so the network and the store transfer only what is read. A
+//! transaction that waits is deferred, and asks again at the end of every epoch. The queue is
 //! replaced each time, so it never holds values whose callers have gone.
 //!
-//! Each value is a request of its own, and only so many bytes are asked for at a time. A few long values
-//! fill that window, so a slow request gives up its place in it, or all others would wait behind it.
+//! Each value is a separate request, and a window limits the bytes in flight. A few long values can
+//! fill that window, so a slow request gives up its place. Otherwise all others would wait behind
+//! it.
 //!
-//! What is absent is known to the partitions alone, so a new view just starts again.
+//! Only the partitions record which values are absent, so a new view simply starts again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -33,9 +34,9 @@ impl Fetches {
         self.queue = values.into();
     }
 
-    /// Takes one epoch's share of what deferred transactions wait for. A value that has come stays for
-    /// some epochs, so fetching faster than those run would take memory without bound. So would
-    /// the replies that values turn into, which is why a worker that is full fetches none.
+    /// Queues one window of the values that deferred transactions wait for. A fetched value stays
+    /// for several epochs, so fetching faster than epochs run would take unbounded memory. So would
+    /// the replies made from those values, which is why a worker whose memory is full fetches none.
     pub(crate) fn epoch_finished(&mut self, cx: &Context) {
         let mut bytes = 0;
         let fits = |wanted: &Absent| {
@@ -67,7 +68,8 @@ impl Fetches {
         }
     }
 
-    /// `unchecked` is there while the schema is checked, and has the values that are still needed.
+    /// During a schema check, `unchecked` has the values that it still needs. Otherwise it is
+    /// empty.
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,

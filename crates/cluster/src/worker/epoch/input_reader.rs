@@ -1,18 +1,19 @@
 //! The shards that this worker reads, and the input that they give to epochs.
 //!
-//! An epoch takes records that have come from the log, and [`Preview`]s of records that are still
-//! being appended. So the append and the epoch overlap. Once the reader has found all of an epoch's
-//! records in its shard, it reports their offsets to worker 0, who appends no cut without them.
+//! An epoch takes records from the log, and [`Preview`]s of records that are still being appended,
+//! so the append and the epoch overlap. Once the reader has found all of an epoch's records in its
+//! shard, it reports their offsets to worker 0, which needs them for the cut.
 //!
-//! - A cut names only records that are in the log, or holds them, so nothing is answered before its input is durable.
+//! - A cut either names a record that is in the log or contains it, so nothing is answered before
+//!   its input is durable.
 //! - An epoch may take a preview ahead of an older record. A cut therefore lists its records, and
 //!   its `ends` stop at the first record that has not run.
-//! - An epoch may take only a part of a record. The cut names that part, and the rest waits.
-//! - A new view reads on from those ends, and may run a record again. That is safe because an ID
-//!   runs once.
-//! - A shard may stall, or a gateway may die before its append, and every later epoch's replies would
-//!   wait. So the reader reports a late record whole, and the cut holds it. If it lands in the shard
-//!   after all, it is taken again as a repeat.
+//! - An epoch may take only part of a record. The cut names that part, and the rest waits.
+//! - A new view continues reading from those ends, and may run a record again. That is safe because
+//!   each request ID runs only once.
+//! - A shard may stall, or a gateway may die before its append, and the replies of all later epochs
+//!   would then wait. So the reader reports a late record in full, and the cut contains it. If it
+//!   reaches the shard after all, it is treated as a repeat.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,9 +45,9 @@ pub(crate) struct InputReader {
     shards: Vec<Shard>,
     /// This worker's part of the running epoch, or of the last.
     pub(crate) usage: Usage,
-    /// The reports for epochs whose cuts have not counted yet.
+    /// The reports for epochs whose cuts have not been accepted yet.
     reports: VecDeque<Logged>,
-    /// When to send them again, since a note may be lost.
+    /// When to send the reports again, since a message may be lost.
     report_at: Duration,
 }
 
@@ -95,7 +96,7 @@ impl InputReader {
         self.shards.iter().any(Shard::awaits_record)
     }
 
-    /// Takes a new epoch's share of each shard, and says which of its calls are shed.
+    /// Takes a new epoch's input from each shard, and returns it with the calls that are shed.
     pub(crate) fn take_share(&mut self, cx: &mut Context) -> (Input, Refusals) {
         let (mut input, mut refusals) = (Input::new(), Refusals::new());
         for shard in self.shards.iter_mut().filter(|shard| !shard.is_empty()) {
@@ -107,7 +108,8 @@ impl InputReader {
         (input, refusals)
     }
 
-    /// Gives the newest share to `epoch`, and returns its shards. It may have waited to be screened.
+    /// Assigns the newest input to `epoch`, and returns its shards. The input may have waited to be
+    /// screened.
     pub(crate) fn give(&mut self, epoch: Epoch, share: &Input) -> Vec<u16> {
         let numbers = Vec::from_iter(share.iter().map(|(number, _)| *number));
         let giving = self.shards.iter_mut().filter(|shard| numbers.contains(&shard.number));
@@ -131,7 +133,7 @@ impl InputReader {
         is_here.then(|| taken.collect())
     }
 
-    /// What worker 0 should be told now, which is nothing or all that it may lack.
+    /// The reports to send to worker 0 now: either none, or all that it may lack.
     pub(crate) fn report(&mut self, cx: &mut Context) -> Vec<Logged> {
         let (now, accepted) = (cx.now.elapsed, cx.history.last_cut().map_or(0, |cut| cut.epoch));
         self.reports.retain(|logged| logged.epoch > accepted);

@@ -10,8 +10,8 @@ use crate::worker::{Context, Effect, Observation};
 pub(crate) struct LoadMeter {
     since: Duration,
     worked: Duration,
-    /// Since the last epoch began. It leaves out reads, or a flood of them would make epochs take
-    /// ever fewer calls. They count as a wait instead, which makes epochs larger.
+    /// The work since the last epoch began. It excludes reads, or heavy read traffic would make
+    /// epochs take ever fewer calls. Reads count as waiting instead, which makes epochs larger.
     pub(crate) epoch_work: Duration,
     /// The time that is added next was spent on reads.
     pub(crate) is_reading: bool,
@@ -34,7 +34,7 @@ impl LoadMeter {
         (cx.meter.since, cx.meter.worked) = (cx.now.elapsed, Duration::ZERO);
     }
 
-    /// Returns the thousandths of its time that this worker has lately been busy.
+    /// Returns the thousandths of its time that this worker has recently been busy.
     pub(crate) fn read(cx: &mut Context) -> u32 {
         let (meter, now) = (&mut cx.meter, cx.now.elapsed);
         if now - meter.since >= TUNING.worker.load_window {

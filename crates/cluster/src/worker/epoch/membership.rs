@@ -1,4 +1,4 @@
-//! A worker's place in one view: it turns the engine and the exchange, step by step, through an
+//! A worker's membership of one view. It drives the engine and the exchange through the steps of an
 //! epoch, whether new or replayed.
 
 use std::time::Duration;
@@ -31,12 +31,12 @@ pub(crate) struct Membership {
     epoch: Epoch,
     /// The step of the next epoch that is being exchanged, or 0 between epochs.
     step: u32,
-    /// Everyone's agenda, once the first step is through.
+    /// The merged status of all workers, once the first step is complete.
     status: EpochStatus,
 }
 
 pub(crate) enum StepOutcome {
-    /// For frames, or for the store.
+    /// Waiting for frames, or for the store.
     Waiting,
     Stepped,
     Finished(Box<EpochReport>, EpochStatus),
@@ -68,7 +68,8 @@ impl Membership {
         }
     }
 
-    /// Begins a step of the members' own, before any epoch. Those are the steps of epoch 0.
+    /// Begins a step that the members use for recovery, before any epoch. Such steps belong to
+    /// epoch 0.
     pub(crate) fn begin_recovery_step(
         &mut self,
         cx: &mut Context,
@@ -83,20 +84,20 @@ impl Membership {
         });
     }
 
-    /// That step's parcels, once they have all come.
+    /// Returns that step's message batches, once all have arrived.
     pub(crate) fn finish_recovery_step(&mut self, cx: &mut Context) -> Option<Vec<Bytes>> {
         self.exchange.relay(&mut cx.mailbox, |frame| cx.effects.push_back(Effect::Send(frame)));
         self.exchange.deliver(&mut cx.mailbox).map(|delivery| delivery.message_batches)
     }
 
-    /// Opens the shards where `epoch` left them, to begin with the next.
+    /// Opens the shards where `epoch` left them, in order to run the next epoch.
     pub(crate) fn start_after(&mut self, cx: &mut Context, epoch: Epoch) {
         let ends = cx.ends_after(epoch).expect("cuts are kept from the checkpoint on");
         (self.epoch, self.input_reader) =
             (epoch, InputReader::open(cx, &self.view, self.me, &ends));
     }
 
-    /// Adds the epoch that has just finished to this worker's trail.
+    /// Adds the epoch that has just finished to this worker's redo log.
     pub(crate) fn append_redo_entry(&self, cx: &mut Context, report: &EpochReport, took: Duration) {
         let writes = cx.engine.take_writes();
         let digest = Digest::new(self.view.number, self.epoch, report.digest);
@@ -134,8 +135,8 @@ impl Membership {
         cx.effects.push_back(Effect::Observe(began));
     }
 
-    /// Says whether there were frames to pass on. Other workers wait for those, so they should leave
-    /// before the engine runs.
+    /// Forwards frames, and returns whether there were any. Other workers wait for them, so they
+    /// should leave before the engine runs.
     pub(crate) fn relay(&mut self, cx: &mut Context) -> bool {
         let queued = cx.effects.len();
         self.exchange.relay(&mut cx.mailbox, |frame| cx.effects.push_back(Effect::Send(frame)));
@@ -210,8 +211,8 @@ impl Membership {
     }
 }
 
-/// Of workers with different versions, those that would change it stop. The epoch cannot finish
-/// without them, and the others carry on in the next view.
+/// If workers run different versions, those that differ from the established version stop. The
+/// epoch cannot finish without them, and the others continue in the next view.
 fn check_versions(cx: &Context, status: &EpochStatus) -> Result<(), Halt> {
     let established = cx.history.last_cut().map(|cut| &cut.application);
     if status.applications.len() > 1

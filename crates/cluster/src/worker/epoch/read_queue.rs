@@ -1,13 +1,14 @@
 //! The reads that have arrived, and when each may begin.
 //!
-//! A read must see every transaction that was answered before it was sent. This worker cannot know
-//! that from its own state: the step that it is waiting for may have been an epoch's last, whose cut
-//! and replies are out already. And it may have been evicted long ago. So a read is *sealed* by the next
-//! step that this worker sends, and only then runs. That epoch's cut needs this step, so it is appended
-//! after the read arrived. The reply waits for it, and an evicted worker's never leaves.
+//! A read must see every transaction that was answered before the read was sent. This worker cannot
+//! know that from its own state. The step that it is waiting for may have been an epoch's last,
+//! whose cut and replies are already out, or the worker may have been evicted long ago. So a read
+//! is *sealed* by the next step that this worker sends, and runs only after that. The epoch's cut
+//! needs this step, so the cut is appended after the read arrived. The read's reply waits for that
+//! cut, so an evicted worker never sends one.
 //!
-//! Between epochs every read is as good as sealed, since the next epoch cannot end without this worker.
-//! No clock has a part in this argument.
+//! Between epochs every read can be treated as sealed, since the next epoch cannot end without this
+//! worker. The argument does not depend on any clock.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,9 +1,9 @@
-//! New epochs: when one starts, what goes into it, and what becomes of its results.
+//! New epochs: when one starts, what goes into it, and what happens to its results.
 //!
-//! No worker leads. Whoever has a reason starts the next epoch, and the others join when they see
-//! its first frame. Reasons are input, reads, carried transactions, old replies from the store, news
-//! about a checkpoint, and a hold that has not yet brought the view to rest. While input streams
-//! in, everyone starts unasked, since the first frame would take up to two hops to tell them.
+//! There is no leader. Any worker with a reason starts the next epoch, and the others join when
+//! they see its first frame. The reasons are input, reads, deferred transactions, finished cold
+//! reply lookups, progress of a checkpoint, and a drain that has not finished. Under steady input
+//! every worker starts by itself, since the first frame would take up to two hops to reach it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,19 +37,21 @@ pub(crate) struct Running {
     unconfirmed: VecDeque<(Unconfirmed, Duration)>,
     /// The size of their replies.
     unconfirmed_bytes: usize,
-    /// When the respite for bad calls begins. After a long replay that is put off, and so is all input,
+    /// When the cool-down begins. After a long replay the cool-down and all input are delayed,
     /// until the view has a checkpoint or has waited for one as long as the replay took.
     began: Duration,
     last_start: Duration,
-    /// How long an epoch has lately waited for its cut.
+    /// How long an epoch has recently waited for its cut.
     usual_wait: Duration,
     /// The transactions that the last epoch left to the next, in the whole cluster.
     deferred: u64,
-    /// They are enough to show in the p99, so the next epoch should not wait for the log.
+    /// Enough calls were deferred to affect the p99 latency, so the next epoch should not wait for
+    /// the log.
     is_hurried: bool,
     /// The last epoch was long and several shards gave it input, so more has probably come since.
     streaming: bool,
-    /// Whether this worker, and whether any, said in the last epoch that it is full.
+    /// Whether this worker, and whether any worker, reported too much unsaved state in the last
+    /// epoch.
     said_full: bool,
     anyone_full: bool,
     /// What the last epoch's cut said.
@@ -147,7 +149,8 @@ impl Running {
         Ok([retry, late, listing, self.execute(cx)?].into_iter().flatten().min())
     }
 
-    /// Lets out the results of the epochs whose cuts have been read. Says whether there were any.
+    /// Releases the results of the epochs whose cuts have been read. Returns whether there were
+    /// any.
     pub(crate) fn confirm(&mut self, cx: &mut Context) -> Result<bool, Halt> {
         let before = self.unconfirmed.len();
         while let Some(accepted) =
@@ -298,7 +301,8 @@ impl Running {
             }
             cut_writer.append_complete(cx);
         }
-        // The empty epochs that a full cluster needs for its checkpoint must not keep it full.
+        // The empty epochs that complete a checkpoint must not add to the unsaved time that blocks
+        // input.
         let has_worked = !self.anyone_full || self.deferred > 0;
         let work =
             (now - self.last_start).min(TUNING.worker.max_epoch_work) * u32::from(has_worked);

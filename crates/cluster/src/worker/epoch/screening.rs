@@ -1,8 +1,9 @@
-//! A reader's part in [`strikes`](crate::health::strikes): which requests it refuses, and which it lists in
-//! an attempt before they run. While no view has ended early, input passes through untouched.
+//! A reader's part in [`strikes`](crate::health::strikes): which requests it refuses, and which it
+//! lists in a screened batch before they run. While no view has ended early, input passes through
+//! unchanged.
 //!
-//! A read can kill a worker as well as a call can. Those that are in doubt join the next share, as if
-//! they were one more shard.
+//! A read can kill a worker just as a call can. Reads that need screening join the next epoch's
+//! input, as if they came from one more shard.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use crate::tuning::TUNING;
 use crate::worker::{Context, Effect, Wake};
 use crate::{ControlRecord, ScreenedBatch, ViewNumber};
 
-/// The shard of reads.
+/// The shard number that stands for reads.
 const READS: u16 = u16::MAX;
 
 /// What this worker gives to one epoch.
@@ -45,9 +46,9 @@ type Place = (u16, usize);
 
 enum Stage {
     Closed,
-    /// The share waits until its attempt has been read back.
+    /// The input waits until its screened batch has been read back.
     Listed(ScreenedInput, Vec<(Place, RequestHash)>),
-    /// Until the cut of this epoch counts.
+    /// Running, until the cut of this epoch is accepted.
     Running(Epoch),
     Watched {
         ran: Epoch,
@@ -57,13 +58,13 @@ enum Stage {
 
 pub(crate) struct Screening {
     stage: Stage,
-    /// The epoch that the last attempt began in, and when.
+    /// The epoch in which the last screened batch began to run, and the time.
     began: (Epoch, Duration),
-    /// The newest, and when it is to be appended if the log does not have it by then.
+    /// The newest screened batch, and when to append it if the log does not have it by then.
     screened: ScreenedBatch,
     append_at: Duration,
     reported: BTreeSet<RequestHash>,
-    /// For the next share.
+    /// Reads that wait to be screened with the next input.
     reads: Vec<Batch>,
 }
 
@@ -112,7 +113,7 @@ impl Screening {
         }
     }
 
-    /// Moves the attempt on. `finished` is the last epoch.
+    /// Moves the screened batch to its next stage. `finished` is the last epoch.
     pub(crate) fn advance(&mut self, cx: &mut Context, finished: Epoch) -> Wake {
         let accepted = cx.history.last_cut().map_or(0, |cut| cut.epoch);
         match self.stage {
@@ -145,7 +146,7 @@ impl Screening {
         Some(self.append_at)
     }
 
-    /// Whether an epoch must run, even without input, before the attempt can be closed.
+    /// Whether an epoch must run, even without input, before the screened batch can be closed.
     pub(crate) fn needs_epoch(&self, finished: Epoch) -> bool {
         match self.stage {
             Stage::Running(epoch) | Stage::Watched { until: epoch, .. } => finished < epoch,
@@ -166,7 +167,7 @@ impl Screening {
         }
     }
 
-    /// Begins a batch of reads, or keeps it for the next share if any of them is in doubt.
+    /// Begins a batch of reads, or keeps it for the next input if any of them needs screening.
     pub(crate) fn read(&mut self, cx: &mut Context, batch: Batch, running_for: Duration) {
         let strikes = cx.history.log().strikes();
         let is_struck = |read: Request| strikes.of(&hash(cx, READS, &read)).is_some();
@@ -181,7 +182,7 @@ impl Screening {
         }
     }
 
-    /// The next epoch's share. It is empty if the input must be listed first.
+    /// The next epoch's input. It is empty if the input must be listed first.
     pub(crate) fn take(
         &mut self,
         cx: &mut Context,
@@ -211,7 +212,8 @@ impl Screening {
         ScreenedInput::default()
     }
 
-    /// Notes the share's refusals, and returns the requests that may run only in an attempt.
+    /// Records the input's refusals, and returns the requests that may run only in a screened
+    /// batch.
     fn classify(
         &mut self,
         cx: &Context,
@@ -283,7 +285,7 @@ impl Screening {
         self.append_at = Duration::ZERO;
     }
 
-    /// The newest attempt, as the log has granted it.
+    /// The newest screened batch, as the control log has accepted it.
     fn logged<'a>(&self, cx: &'a Context) -> Option<&'a ScreenedBatch> {
         cx.history
             .log()
@@ -292,8 +294,8 @@ impl Screening {
     }
 }
 
-/// While input is suspected of killing workers, a replay does only what the state needs, and
-/// answers nobody. Gateways send again what they lack, and that can be screened.
+/// While input is suspected of killing workers, a replay does only what the state needs, and sends
+/// no replies. Gateways resend the unanswered calls, which can then be screened.
 pub(crate) fn silences_replay(cx: &Context) -> bool {
     screens_all(cx, Duration::ZERO) || cx.history.log().strikes().len() > 0
 }
@@ -311,7 +313,7 @@ fn waited(cx: &Context, struck: &Struck) -> Duration {
     first.map_or(Duration::ZERO, |(_, since)| cx.now.elapsed - *since)
 }
 
-/// For a view that has been taking input for so long.
+/// Whether a view that has been taking input for `running_for` still screens all of it.
 fn screens_all(cx: &Context, running_for: Duration) -> bool {
     cx.history.log().strikes().screens() && running_for < cx.settings.screening
 }

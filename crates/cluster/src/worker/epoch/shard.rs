@@ -169,7 +169,7 @@ impl Shard {
         assert!(given_to.replace(epoch).is_none(), "a share was given to two epochs");
     }
 
-    /// Says whether a cut's records are here, and reads on if they are not.
+    /// Returns whether a cut's records are here, and reads on if they are not.
     pub(crate) fn reach(&mut self, cx: &mut Context, records: &[InputRecord], end: u64) -> bool {
         let mut offsets = records.iter().filter_map(InputRecord::offset);
         let is_here = end <= self.next && offsets.all(|offset| offset < self.next);

@@ -1,4 +1,4 @@
-//! What workers tell each other in an epoch's first step, beside the engine's own facts.
+//! What workers tell each other in an epoch's first step, besides the engine's step summary.
 
 use std::collections::BTreeSet;
 
@@ -29,17 +29,17 @@ pub(crate) struct EpochStatus {
     pub(crate) applications: BTreeSet<u64>,
     /// How many workers have stored their part of the checkpoint in flight.
     pub(crate) saved: u16,
-    /// The most earlier epochs whose replies any one worker still holds.
+    /// The largest number of earlier epochs whose replies one worker still holds.
     pub(crate) unconfirmed: u64,
-    /// How many workers are under a hold, and so give no input.
+    /// How many workers are draining, and so give no input.
     pub(crate) draining: u16,
-    /// The sum of the workers' meters.
+    /// The sum of the workers' busy time, in thousandths.
     pub(crate) busy_permille: u32,
     /// Some worker holds too much unsaved state, so the next epoch takes no input.
     pub(crate) full: bool,
     /// Some worker has requests that wait for the store.
     pub(crate) has_reply_lookups: bool,
-    /// Of the epoch before.
+    /// The usage of the previous epoch.
     pub(crate) usage: Option<Box<Usage>>,
 }
 

@@ -25,7 +25,7 @@ pub(super) struct Loading {
     pub(super) redo: Redo,
     began: Duration,
     has_rolled_back: bool,
-    /// Known only when time is next given.
+    /// When the rollback ended. It is known only at the next call, which brings the time.
     rolled_back: Option<Duration>,
     partitions: usize,
 }
@@ -64,7 +64,8 @@ impl Loading {
         owned_partitions: &mut OwnedPartitions,
     ) -> Result<(Phase, Wake), Halt> {
         let now = cx.now.elapsed;
-        // Agreeing opens the shards. They are read while the partitions roll back and load.
+        // Agreeing on the redo opens the shards, which are then read while the partitions roll back
+        // and load.
         let queued = cx.effects.len();
         if !self.redo.agree(cx, &mut self.membership) && owned_partitions.lacking() > 0 {
             return Ok((Phase::Loading(self), None));
@@ -98,7 +99,7 @@ impl Loading {
     }
 }
 
-/// Checks, before any is replayed, that the cuts after the checkpoint are this worker's to replay.
+/// Checks, before any replay, that this worker can replay the cuts after the checkpoint.
 fn check_replayable(cx: &Context) -> Result<(), Halt> {
     let (base, shards) = (cx.history.base(), cx.identity.shards);
     if cx.ends_after(base).is_none() {
@@ -189,7 +190,7 @@ impl Replaying {
     fn finish_epoch(&mut self, cx: &mut Context, report: EpochReport) -> Result<(), Halt> {
         let epoch = self.membership.epoch();
         let accepted = cx.history.accepted(epoch).expect("cuts are kept from the checkpoint on");
-        // An epoch with no input still runs what the checkpoint carried.
+        // An epoch with no input still runs the deferred calls in the checkpoint.
         if accepted.cut().application != cx.application
             && report.stats.runs > 0
             && !is_waived(cx, epoch)

@@ -1,18 +1,21 @@
-//! A planned change of view, as a worker sees it.
+//! A planned view change, as a worker sees it.
 //!
-//! It ends in the same recovery as any other change. What makes it short is that there is little to
-//! load and little to redo:
+//! It ends in the same recovery as any other view change. That recovery is short because there is
+//! little to load and little to redo:
 //!
-//! 1. A coordinator logs an [`Intent`]. The old view runs on, and puts off cleaning the store.
-//! 2. Future owners `preload` their partitions, and follow each later checkpoint.
-//! 3. When all have said so, the coordinator marks the intent ready. Members-to-be open their shards.
-//! 4. Worker 0 takes checkpoints in quick succession. Right behind the cut that announces a young
-//!    one, it appends the view. A view that adds workers soon stops waiting for a young one. It
-//!    then goes just ahead of an announcement, when the preloads have had longest to catch up, and
-//!    the redo is longer instead. If no checkpoint comes at all, a coordinator appends it.
+//! 1. A coordinator appends an [`Intent`]. The old view keeps running, and postpones cleaning the
+//!    store.
+//! 2. Future owners `preload` their partitions, and apply each later checkpoint.
+//! 3. When all have reported that, the coordinator marks the intent ready. Future members open
+//!    their shards.
+//! 4. Worker 0 takes checkpoints in quick succession. It appends the view just after a cut that
+//!    announces a recent one. A view that adds workers soon stops waiting for a recent checkpoint.
+//!    It is then appended just before an announcement, when the preloads have had longest to catch
+//!    up, and the redo is longer instead. If no checkpoint completes at all, a coordinator appends
+//!    the view.
 //!
-//! So the pause is one small delta, and a redo of about the time that it takes to store one. A
-//! failure at any point brings its own view, and the intent is forgotten.
+//! So the pause consists of loading one small delta, and a redo of about the time that it takes to
+//! store one. A failure at any point causes its own view, and the intent is forgotten.
 
 use std::time::Duration;
 
@@ -34,7 +37,7 @@ pub(crate) struct PlannedView {
 
 /// A planned view, and where it goes in relation to the cut that announces a checkpoint.
 pub(crate) enum Handover {
-    /// That cut will not count, unless the view's append fails.
+    /// The view goes first, so that cut is not accepted unless the view's append fails.
     Ahead(View),
     Behind(View),
 }
@@ -65,22 +68,22 @@ impl PlannedView {
         now - self.last_read >= TUNING.views.planned_view_ttl
     }
 
-    /// For how long only a young checkpoint has been missing.
+    /// For how long the view has been waiting only for a recent checkpoint.
     pub(crate) fn ready_for(&self, now: Duration) -> Option<Duration> {
         self.ready_since
             .filter(|_| now - self.last_read < TUNING.views.intent_ttl)
             .map(|since| now - since)
     }
 
-    /// The view to append with an announcement, given the time since the checkpoint before it was
-    /// taken: what changed in that time is either loaded or replayed in the pause.
+    /// The view to append with an announcement, if any. `span` is the time since the previous
+    /// checkpoint was taken. The changes of that time must be loaded or replayed during the pause.
     pub(crate) fn due(cx: &Context, span: Duration) -> Option<Handover> {
         let planned_view = cx.planned_view.as_ref()?;
         let waited = planned_view.ready_for(cx.now.elapsed)?;
         let is_young =
             span <= cx.settings.handover_span + waited.mul_f64(TUNING.views.handover_relaxation);
         let is_growth = planned_view.view.adds_to(&cx.history.view()?.members);
-        // Only the view that took a checkpoint has redo logs that lead on from it.
+        // Only the view that took a checkpoint has redo logs that continue from it.
         let can_redo =
             cx.history.checkpoint().is_some_and(|it| it.view.number == cx.history.view_number());
         let handover = if can_redo && !is_young { Handover::Ahead } else { Handover::Behind };

@@ -1,8 +1,8 @@
-//! Partitions that this worker is about to gain, kept close behind their present owners.
+//! Loads the partitions that this worker is about to gain, and keeps them nearly up to date.
 //!
-//! They are loaded from one checkpoint, without their large values, and then given the changes of
-//! every later one, in order. They stay outside the engine until a view claims them. Nothing here is
-//! needed: after any trouble they are thrown away, and loaded again.
+//! They are loaded from one checkpoint, without their large values, and then receive the changes of
+//! every later checkpoint in order. They stay outside the engine until a view claims them. A
+//! preload is only an optimization: after any error it is discarded and started again.
 
 use std::collections::BTreeSet;
 
@@ -24,22 +24,22 @@ pub(crate) struct Preloads {
 
 struct Preload {
     ids: Vec<PartitionId>,
-    /// `None` while the store is at work on them.
+    /// `None` while a load or catch-up is in flight.
     partitions: Option<Vec<Partition>>,
-    /// Where that work leaves them.
+    /// The checkpoint that the partitions are at once that has finished.
     at: Checkpoint,
     /// Every checkpoint announced since.
     behind: Vec<Checkpoint>,
-    /// How many that was when the store last finished.
+    /// The length of `behind` when the last load or catch-up finished.
     last_lag: usize,
-    /// Waiting longer would bring them no closer.
+    /// Waiting longer would not bring the partitions closer to the newest checkpoint.
     is_close: bool,
-    /// The holdings count on them, as of the last checkpoint here.
+    /// A view is waiting for these partitions, as of the last checkpoint listed here.
     is_claimed: bool,
 }
 
 impl Preloads {
-    /// The fingerprint of the standing intent, if this worker is ready for it.
+    /// The fingerprint of the current intent, if this worker is ready for it.
     pub(crate) fn prepared(&self, cx: &Context) -> Option<u64> {
         let planned_view = cx.planned_view.as_ref()?;
         let is_close = |preload: &Preload| preload.is_close && preload.ids == planned_view.gains;
@@ -47,15 +47,15 @@ impl Preloads {
         is_ready.then_some(planned_view.fingerprint)
     }
 
-    /// Must be told of every announcement, or else be abandoned.
+    /// Call this for every announcement, or else abandon the preload.
     pub(crate) fn announced(&mut self, cx: &Context) {
         if let Some(preload) = self.current.as_mut().filter(|preload| !preload.is_claimed) {
             preload.behind.extend(cx.history.checkpoint().cloned());
         }
     }
 
-    /// Offers the preload to a new view. Returns the partitions that will now be installed without
-    /// being asked for. One that is still far behind is slower than a new load, which is not paced.
+    /// Offers the preload to a new view, and returns the partitions that it will install. A preload
+    /// that is far behind is not used: a new load is faster, because it has no rate limit.
     pub(crate) fn claim(&mut self, lacking: &BTreeSet<PartitionId>) -> &[PartitionId] {
         match &mut self.current {
             Some(it)

@@ -1,15 +1,16 @@
-//! The short way from the checkpoint towards the end of the log: writes are repeated, and not calls.
+//! Redo: the fast way from the checkpoint towards the end of the log. It repeats writes instead of
+//! calls.
 //!
-//! Each [trail](crate::worker::checkpoint::redo_log) of the checkpoint's view has one *supplier* in the new view: its
-//! author, or else its keeper, or else the reader of the shard to which it may have been
-//! [spilled](crate::worker::checkpoint::spill). In one step every member sends every other a *supply*: the writes to
-//! that member's partitions, and how far they reach. All redo up to the least reach, and replay from
-//! there.
+//! Each [redo log](crate::worker::checkpoint::redo_log) of the checkpoint's view has one sender in
+//! the new view: its author, or else its backup, or else the reader of the shard to which it may
+//! have been [spilled](crate::worker::checkpoint::spill). In one step every member sends every
+//! other a [`RedoBatch`], with the writes to that member's partitions and the last epoch that they
+//! cover. All members redo up to the earliest of those epochs, and replay from there.
 //!
-//! Nothing is redone before it is checked. In a second step each member tells all the difference
-//! between the [digests](Digest) of the legs that it supplied and of the writes that it received.
-//! The differences cancel out only if every write of every counted epoch has reached its owner
-//! unchanged. If they do not, all replay from the checkpoint.
+//! Nothing is redone before it is checked. In a second step each member broadcasts the difference
+//! between the [digests](Digest) of the entries that it sent and of the writes that it received.
+//! The differences cancel out only if every write of every accepted epoch has reached its owner
+//! unchanged. Otherwise all members replay from the checkpoint.
 //!
 //! Left out: replies, which gateways ask for again.
 
@@ -33,7 +34,7 @@ pub(crate) struct Redo {
     /// For each partition that has yet to be redone, its writes in order.
     pending: BTreeMap<PartitionId, Vec<Bytes>>,
     pub(crate) epochs: u64,
-    /// About how long a replay of them would have taken.
+    /// About how long a replay of the redone epochs would have taken.
     pub(crate) spared: Duration,
     /// The writes failed their check.
     pub(crate) is_refused: bool,
@@ -41,12 +42,12 @@ pub(crate) struct Redo {
 
 #[derive(Default)]
 enum Stage {
-    /// Reading these shards, for spilled trails of these authors.
+    /// Reading these shards, to find the spilled redo logs of these authors.
     Reading {
         shards: BTreeSet<u16>,
         authors: Vec<Author>,
     },
-    /// With the digests of the legs that this member supplies.
+    /// Sending redo batches. It holds the digests of the entries that this member sent.
     Sending(Vec<(Epoch, u64)>),
     Checking,
     #[default]
@@ -120,7 +121,7 @@ impl Redo {
         }
     }
 
-    /// Takes each step once it is here, and says whether it is known where the replay starts.
+    /// Completes each step that has arrived, and returns whether the start of the replay is known.
     pub(crate) fn agree(&mut self, cx: &mut Context, membership: &mut Membership) -> bool {
         self.send_batches(cx, membership);
         if matches!(self.stage, Stage::Reading { .. }) {
@@ -148,7 +149,8 @@ impl Redo {
         true
     }
 
-    /// Returns this member's difference, unless there is nothing to redo.
+    /// Takes the redo batches, and returns this member's digest difference. `None` if there is
+    /// nothing to redo.
     fn accept(
         &mut self,
         cx: &Context,
@@ -171,7 +173,7 @@ impl Redo {
 
         let sent = sent.iter().filter(|(epoch, _)| digests.contains_key(epoch));
         let mut difference: Wrapping<u64> = sent.map(|(_, digest)| Wrapping(*digest)).sum();
-        // Each author's own share of the digests is taken away once, by one of the members.
+        // Each author's term in the digests is subtracted once, by one of the members.
         for author in
             (membership.me..checkpoint.view.placement.workers).step_by(message_batches.len())
         {
@@ -206,8 +208,8 @@ impl Redo {
         }
     }
 
-    /// Redoes the partitions that have come into the engine, which must have rolled back.
-    /// Says whether any was pending.
+    /// Redoes the partitions that are installed in the engine, which must have rolled back. Returns
+    /// whether any partition was pending.
     pub(crate) fn apply(&mut self, cx: &mut Context) -> bool {
         if self.pending.is_empty() || !matches!(self.stage, Stage::Agreed) {
             return false;
@@ -221,10 +223,10 @@ impl Redo {
     }
 }
 
-/// One for each member.
+/// One encoded redo batch for each member.
 fn redo_batches(cx: &Context, view: &View, redo_logs: &[Vec<&RedoEntry>]) -> Vec<Bytes> {
     let base = cx.history.base();
-    // What another version wrote would not have been vetted.
+    // Writes of another version would bypass the schema check, so they are not redone.
     let reach = if cx.inherits() { base } else { Epoch::MAX };
     let blank = RedoBatch { reach, took: Duration::ZERO, writes: Vec::new() };
     let common = redo_logs.iter().fold(blank, |batch, entries| RedoBatch {
@@ -235,7 +237,7 @@ fn redo_batches(cx: &Context, view: &View, redo_logs: &[Vec<&RedoEntry>]) -> Vec
     let mut redo_batches = vec![common; view.members.len()];
     for entry in redo_logs.iter().flatten() {
         for (id, part) in entry.writes.by_partition() {
-            // The check will miss a part whose ID was damaged.
+            // A part whose ID was damaged is skipped, and the digest check then fails.
             let Some(owner) = view.placement.owners.get(id as usize) else { continue };
             let batch = &mut redo_batches[usize::from(*owner)];
             batch.writes.push((entry.epoch, id, serde_bytes::Bytes::new(part)));

@@ -1,5 +1,6 @@
-//! A worker that has been told to stop stays until a view has released it, but not for ever: there
-//! may be nobody to take over. To stop sooner is only a failure like any other.
+//! Graceful shutdown. A worker that has been told to stop stays until a view releases it. The wait
+//! is limited, since there may be no worker to take over. Stopping sooner is just an ordinary
+//! failure.
 
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ pub(crate) struct Shutdown {
 }
 
 impl Shutdown {
-    /// Also for each intent that would release it.
+    /// Starts the wait. Each intent that would release the worker starts it again.
     pub(crate) fn requested(now: Duration) -> Self {
         Self { requested_at: now, recovered: now }
     }

@@ -190,7 +190,7 @@ impl World {
         }
     }
 
-    /// Says whether the worker did anything.
+    /// Returns whether the worker did anything.
     fn next_step(&mut self, name: &str) -> bool {
         let Some(node) = self.nodes.get_mut(name).filter(|node| !node.frozen) else { return false };
         if !self.held.contains(name) {

@@ -58,7 +58,7 @@ impl ValueCache {
         }
     }
 
-    /// Drops some values, if they take more than `keep` bytes. Says whether it stopped early, and
+    /// Drops some values, if they take more than `keep` bytes. Returns whether it stopped early, and
     /// could drop more at once.
     pub(crate) fn shrink(
         &mut self,
@@ -68,7 +68,8 @@ impl ValueCache {
     ) -> bool {
         for _ in 0..TUNING.state.max_examined_values {
             let is_over = self.bytes() > keep;
-            // With memory to spare the queue still turns, or overwritten entries would pile up.
+            // The queue is processed even when memory is plentiful, or overwritten entries would
+            // pile up.
             let is_due = is_over || self.queue.len() > 2 * self.meter.values();
             let is_old = |(_, since): &mut (_, u64)| {
                 is_due && *since + TUNING.state.min_cached_epochs <= self.now

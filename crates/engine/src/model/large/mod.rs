@@ -125,7 +125,7 @@ impl Large {
         *bytes as usize
     }
 
-    /// The same whether or not the value is in memory. Only the entity's owner may ask.
+    /// The value's ID, whether or not it is in memory. Only the entity's owner may call this.
     pub(crate) fn value_id(&self) -> ValueId {
         let Self::Held(bytes, cell) = self else {
             unreachable!("an owner's rows leave nothing out")
@@ -181,7 +181,7 @@ impl PartialEq for Large {
 
 /// A large value that is only in the store.
 ///
-/// While the present state [has it](crate::Engine::still_lacks), it has not changed since the newest
+/// While the current state [has it](crate::Engine::still_lacks), it has not changed since the newest
 /// announced checkpoint. So that checkpoint and every later one has it under its key.
 #[derive(Clone, Debug)]
 pub struct Absent {

@@ -1,4 +1,4 @@
-//! One partition: its contents, and the way back to a checkpoint.
+//! One partition: its contents, and the undo entries that lead back to a checkpoint.
 
 mod entries;
 mod redo;
@@ -26,7 +26,7 @@ use crate::tuning::TUNING;
 use crate::{Changes, Epoch, PartitionId, RequestHash, Secret};
 
 /// The memory that a large value takes even while it is absent: its cell, its entity's slot and
-/// lists, and its place in the directory of the store.
+/// lists, and its entry in the snapshots' value index.
 const BYTES_PER_VALUE: usize = 320;
 
 /// What is needed to return to the state at one checkpoint, from the state at the next.
@@ -47,7 +47,7 @@ struct Undo {
     deferred: Vec<Admitted>,
 }
 
-/// One partition's entities, replies and carried transactions. It can be built on any thread.
+/// One partition's entities, replies and deferred transactions. It can be built on any thread.
 pub struct Partition {
     id: PartitionId,
     pub(super) entities: Entities,
@@ -213,7 +213,7 @@ impl Partition {
         }
     }
 
-    /// Readies it for an engine, in a cluster of so many partitions.
+    /// Prepares the partition for an engine, in a cluster with this number of partitions.
     pub(super) fn begin(&mut self, partitions: usize) {
         self.entities.index_loaded();
         self.ids.share_among(partitions);
@@ -234,7 +234,7 @@ impl Partition {
         std::mem::take(&mut self.changes)
     }
 
-    /// Makes the present state one that a rollback can return to.
+    /// Makes the current state one that a rollback can return to.
     fn begin_undo(&mut self, epoch: Epoch, time: u64) {
         self.generation += 1;
         self.undo.push_back(Undo {
@@ -293,7 +293,8 @@ impl Partition {
         let rows = Vec::from_iter(entries.map(|(key, small, has_large)| {
             (self.entities.key(key), small, has_large.then(|| large.next()).flatten())
         }));
-        // What the writes appended comes off first. Otherwise it would leave gaps to close.
+        // The records that the writes appended are removed first. Otherwise they would leave gaps
+        // to close.
         for is_restoring in [false, true] {
             for batch in rows.rchunks(TUNING.state.prefetch_batch) {
                 entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())), true);

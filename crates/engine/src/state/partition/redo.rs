@@ -51,7 +51,7 @@ impl Partition {
                     replies.push((self.hash_id(id), id, reply))
                 }
                 ([DEFERRED], calls) => deferred = calls,
-                // Writing the value notes its summary again.
+                // Writing the value records its ID again.
                 ([VALUE_ID, ..], _) => {}
                 _ => unreachable!("an epoch writes nothing else"),
             }
