@@ -50,6 +50,7 @@ pub use model::encoding::append;
 pub use model::field::FieldId;
 pub use model::integer::IntegerField;
 pub use model::large::{Absent, Found};
+pub use model::map::{Entries, Span};
 pub use model::monitor::{
     CoolDown, Monitor, QuarantineDecision, Refusal, Refusals, RequestHash, Running, Unmonitored,
 };

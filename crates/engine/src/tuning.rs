@@ -19,6 +19,7 @@ pub(crate) struct Tuning {
     pub(crate) reads: Reads,
     pub(crate) replies: Replies,
     pub(crate) state: State,
+    pub(crate) maps: Maps,
     /// A transaction is shed after it has waited this many epochs for the store, which is a second
     /// or more. A read gets as many waits of any kind.
     pub(crate) max_store_waits: u32,
@@ -93,6 +94,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         min_cached_epochs: 4,
         max_examined_values: 512,
     },
+    maps: Maps { leaf_bytes: 512, branch_children: 16, read_ahead_factor: 7 },
     max_store_waits: 512,
 };
 
@@ -154,7 +156,7 @@ pub(crate) struct Commit {
     pub(crate) reach_for_hints: u32,
     /// The bytes of large values that a worker lends in one step. Borrowers share it equally, so no
     /// worker receives more either. A transaction that gets no copy ends up in the serial lane's
-    /// rounds, which are not limited.
+    /// rounds, which are not limited. It lends as many bytes again of the entries of sorted maps.
     pub(crate) max_lent_bytes: usize,
     /// An entity whose large values total no more than this is lent whole, which may save an epoch.
     pub(crate) lend_whole_bytes: usize,
@@ -272,4 +274,19 @@ pub(crate) struct State {
     pub(crate) min_cached_epochs: u64,
     /// How many cached values are examined at a time, so that eviction does not delay a step.
     pub(crate) max_examined_values: usize,
+}
+
+/// Sorted maps.
+pub(crate) struct Maps {
+    /// The most that a leaf holds, unless it is one longer entry. A write copies a leaf and a lookup
+    /// scans one, so longer leaves are slower. Each costs about 50 bytes, so shorter ones take more
+    /// memory. A map of this size is always copied whole, which may save its transaction an epoch.
+    pub(crate) leaf_bytes: usize,
+    /// The most children of a branch. Copying a branch raises the reference count of each child, and
+    /// each of those may be a cache miss.
+    pub(crate) branch_children: usize,
+    /// A run that lacks a range asks for this many more entries for each that its ranges have
+    /// returned. The rounds of a loop that pops from another worker's map then grow only with the
+    /// logarithm of its length.
+    pub(crate) read_ahead_factor: u32,
 }

@@ -22,6 +22,8 @@ const COUNTING: u64 = 20_000;
 /// From this seed on, there are no isolated retries, so the serial lane is divided among the
 /// workers.
 const DIVIDED: u64 = 30_000;
+/// From this one on, applications use sorted maps, and those with even seeds have calls on trial.
+const MAPS: u64 = 40_000;
 /// From this one on, functions also delete their entities.
 const DELETING: u64 = 90_000;
 
@@ -75,6 +77,7 @@ fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Locks
 fn record(seed: u64, workers: u16) -> History {
     let (random, max_calls) = match seed {
         DELETING.. => (Arc::new(RandomApplication::with_deletions(seed)), 150),
+        MAPS.. => (Arc::new(RandomApplication::with_maps(seed)), 60),
         ..CROWDED | DIVIDED.. => (Arc::new(RandomApplication::new(seed)), 60),
         CROWDED..COUNTING => (Arc::new(RandomApplication::with_hot_entities(seed)), 400),
         _ => (Arc::new(RandomApplication::with_counters(seed)), 200),
@@ -108,8 +111,13 @@ fn record(seed: u64, workers: u16) -> History {
         }
         let batches = writers.into_iter().map(|w| vec![Batch::verify(w.finish().into()).unwrap()]);
         let stamp = Stamp { time: cluster.epoch, seed: rng.roll() };
-        let suspects = (0..if seed < DIVIDED { 3 } else { 0 })
-            .map(|_| RequestHash::of(&Secret::PUBLIC, format!("r{}", rng.below(200))));
+        let suspects =
+            (0..if seed < DIVIDED || (MAPS..DELETING).contains(&seed) && seed.is_multiple_of(2) {
+                3
+            } else {
+                0
+            })
+                .map(|_| RequestHash::of(&Secret::PUBLIC, format!("r{}", rng.below(200))));
         let decisions = suspects
             .map(|request| (request, QuarantineDecision::IsolatedRetry(workers / 2)))
             .collect();
@@ -127,7 +135,8 @@ fn record(seed: u64, workers: u16) -> History {
 fn replies_are_those_of_a_serial_run_in_position_order() {
     let seeds =
         [0..1000, CROWDED..CROWDED + 400, COUNTING..COUNTING + 1000, DIVIDED..DIVIDED + 1000];
-    for seed in seeds.into_iter().flatten().chain(DELETING..DELETING + 600) {
+    for seed in seeds.into_iter().flatten().chain(DELETING..DELETING + 600).chain(MAPS..MAPS + 600)
+    {
         let history = record(seed, 1 + seed as u16 % 8);
         let replies: BTreeMap<_, _> = (history.epochs.iter())
             .flat_map(|(_, outcome)| outcome.replies.values())
@@ -208,7 +217,7 @@ fn reads_see_the_state_at_their_position_and_change_no_epoch() {
     let mut checked = 0;
     // An erratic clock would run the calls differently, since reads look at it too.
     let seeds = (0..400).chain(CROWDED..CROWDED + 50).chain(COUNTING..COUNTING + 100);
-    for seed in seeds.chain(DELETING..DELETING + 100) {
+    for seed in seeds.chain(DELETING..DELETING + 100).chain(MAPS..MAPS + 150) {
         let (seed, workers) = (seed / 5 * 5 + 2 + seed % 3, 1 + seed as u16 % 8);
         let history = record(seed, workers);
         let reads = read_beside(&history, seed, workers);
@@ -276,7 +285,11 @@ fn checking_an_id_runs_nothing_and_finds_a_first_attempt_in_the_same_epoch() {
 #[test]
 fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
     let with_hot_entities = (CROWDED + 400..CROWDED + 500).chain(COUNTING + 1000..COUNTING + 1200);
-    for seed in (1000..1300).chain(with_hot_entities).chain(DELETING + 600..DELETING + 700) {
+    for seed in (1000..1300)
+        .chain(with_hot_entities)
+        .chain(DELETING + 600..DELETING + 700)
+        .chain(MAPS + 600..MAPS + 750)
+    {
         let history = record(seed, [1, 3, 8][seed as usize % 3]);
         for workers in [1, 3, 8] {
             let mut cluster = cluster(&history.application, workers, seed + 1);
@@ -323,7 +336,7 @@ impl Store {
 
 #[test]
 fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
-    for seed in (2000..2100).chain(DELETING + 700..DELETING + 800) {
+    for seed in (2000..2100).chain(DELETING + 700..DELETING + 800).chain(MAPS + 800..MAPS + 900) {
         let history = record(seed, 3);
         let mut survivors = cluster(&history.application, 3, seed);
         let (mut announced, mut unannounced) = (Store::new(), Store::new());
@@ -354,7 +367,7 @@ fn a_rollback_and_a_restore_both_return_to_the_checkpoint() {
 fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
     const BASE: Epoch = 2;
     let mut absent = 0;
-    for seed in (3000..3200).chain(DELETING + 800..DELETING + 900) {
+    for seed in (3000..3200).chain(DELETING + 800..DELETING + 900).chain(MAPS + 900..MAPS + 1000) {
         let history = record(seed, 3);
         let (before, after) = history.epochs.split_at(BASE as usize);
         let (mut authors, mut base) = (cluster(&history.application, 3, seed), Store::new());

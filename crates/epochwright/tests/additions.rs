@@ -10,7 +10,8 @@ use std::sync::Arc;
 use epochwright::testing::Kit;
 use epochwright::{Result, abort, application, entity, functions, value};
 use epochwright_engine::{
-    Application, FieldId, FunctionId, IntegerField, Invocation, Json, Scope, Stop, Stored,
+    Application, Entries, FieldId, FunctionId, IntegerField, Invocation, Json, Scope, Span, Stop,
+    Stored,
 };
 
 /// Adding keeps the greater.
@@ -208,6 +209,22 @@ impl Scope for Adder {
 
     fn delete(&mut self) {
         unreachable!()
+    }
+
+    fn read_entries(&mut self, _: Span<'_>) -> Result<Entries, Stop> {
+        unreachable!("there are no sorted maps here")
+    }
+
+    fn count_entries(&mut self, _: FieldId) -> Result<usize, Stop> {
+        unreachable!("there are no sorted maps here")
+    }
+
+    fn put_entry(&mut self, _: FieldId, _: &[u8], _: Option<&[u8]>) -> Result<(), Stop> {
+        unreachable!("there are no sorted maps here")
+    }
+
+    fn clear_entries(&mut self, _: FieldId) -> Result<(), Stop> {
+        unreachable!("there are no sorted maps here")
     }
 
     fn call(&mut self, _: Invocation<'_>) -> Result<Json, Stop> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use epochwright::{Application, Result, all, application, entity, functions};
 use epochwright_engine::{
-    Application as _, FieldId, FunctionId, Invocation, Json, Scope, Stop, Stored,
+    Application as _, Entries, FieldId, FunctionId, Invocation, Json, Scope, Span, Stop, Stored,
 };
 
 #[entity]
@@ -124,6 +124,22 @@ impl Scope for Notes {
 
     fn delete(&mut self) {
         unreachable!()
+    }
+
+    fn read_entries(&mut self, _: Span<'_>) -> Result<Entries, Stop> {
+        unreachable!("there are no sorted maps here")
+    }
+
+    fn count_entries(&mut self, _: FieldId) -> Result<usize, Stop> {
+        unreachable!("there are no sorted maps here")
+    }
+
+    fn put_entry(&mut self, _: FieldId, _: &[u8], _: Option<&[u8]>) -> Result<(), Stop> {
+        unreachable!("there are no sorted maps here")
+    }
+
+    fn clear_entries(&mut self, _: FieldId) -> Result<(), Stop> {
+        unreachable!("there are no sorted maps here")
     }
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {

@@ -5,7 +5,9 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use epochwright_engine::{Application, FieldId, FunctionId, Invocation, Json, Scope, Stop, Stored};
+use epochwright_engine::{
+    Application, Entries, FieldId, FunctionId, Invocation, Json, Scope, Span, Stop, Stored,
+};
 
 #[global_allocator]
 static ALLOCATOR: epochwright::glue::Allocator = epochwright::glue::Allocator;
@@ -38,6 +40,22 @@ impl Scope for Fixture {
 
     fn delete(&mut self) {
         unreachable!()
+    }
+
+    fn read_entries(&mut self, _: Span<'_>) -> Result<Entries, Stop> {
+        unreachable!("there are no sorted maps here")
+    }
+
+    fn count_entries(&mut self, _: FieldId) -> Result<usize, Stop> {
+        unreachable!("there are no sorted maps here")
+    }
+
+    fn put_entry(&mut self, _: FieldId, _: &[u8], _: Option<&[u8]>) -> Result<(), Stop> {
+        unreachable!("there are no sorted maps here")
+    }
+
+    fn clear_entries(&mut self, _: FieldId) -> Result<(), Stop> {
+        unreachable!("there are no sorted maps here")
     }
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {

@@ -281,9 +281,11 @@ impl Attempt {
         if let Some(scratch) = scratch {
             run.writes().for_each(|(key, row)| scratch.rows.set(key, row.clone()));
         }
-        let reach = run.touches.iter().filter(|(_, touch)| touch.copy.is_some()).count();
-        missing.reach = missing.reach.max(reach as u32);
-        missing.has_guessed |= run.touches.iter().any(|(_, it)| it.is_read && it.copy.is_none());
+        let touches = || run.touches.iter().map(|(_, touch)| touch);
+        let reach = touches().map(|it| u32::from(it.copy.is_some()) + it.map_reads.answered);
+        missing.reach = missing.reach.max(reach.sum());
+        missing.has_guessed |=
+            touches().any(|it| it.is_read && it.copy.is_none() || it.map_reads.has_gap);
         missing.is_too_large |= run.is_too_large() && self.transaction.order.lane() != Lane::Serial;
         if let Some((key, touch)) = run.touches.iter().find(|(_, touch)| touch.lacks_value) {
             missing.value = Some((key.clone(), touch.extent));

@@ -42,20 +42,24 @@ pub(super) struct Copies {
 
 impl Copies {
     pub(super) fn receive(&mut self, &Copy { key, right, extent, ref row, .. }: &Copy) {
-        let received = self.add(row.unpack());
+        let row = row.unpack();
         let Some(at) = self.table.find_ref(key) else {
+            let received = self.add(row);
             self.table.push(
                 key.to_key(),
                 Held { right, extent, received, current: received, readers: 0 },
             );
             return;
         };
-        // A copy arrives again with its large values or the right to write, and the lane may have
-        // written it meanwhile.
-        let Held { current, received: earlier, readers, .. } = self.table[at];
-        let filled = self.row(current).clone().filled_from(self.row(received));
-        let current = if current == earlier { received } else { self.add(filled) };
-        self.table[at] = Held { right, extent, received, current, readers };
+        // A copy arrives again with large values, entries or the right to write, and the lane may
+        // have written it meanwhile.
+        let Held { current, received: earlier, readers, extent: earlier_extent, .. } =
+            self.table[at];
+        let mut fill = |version| self.add(self.row(version).clone().filled_from(&row));
+        let received = fill(earlier);
+        let current = if current == earlier { received } else { fill(current) };
+        self.table[at] =
+            Held { right, extent: extent.max(earlier_extent), received, current, readers };
     }
 
     pub(super) fn version(&self, key: &EntityKey) -> Option<Version> {
@@ -103,8 +107,18 @@ impl Copies {
         self.table.find_ref(key).is_some_and(|at| self.table[at].right == Right::Write)
     }
 
-    pub(super) fn satisfies(&self, CopyRequest { key, extent, may_write }: CopyRequest) -> bool {
+    /// Whether it has all but the spans.
+    pub(super) fn satisfies(
+        &self,
+        CopyRequest { key, extent, may_write, .. }: CopyRequest,
+    ) -> bool {
         self.has(key, extent) && (!may_write || self.may_write(key))
+    }
+
+    /// The encoded spans that its owner has yet to send.
+    pub(super) fn missing_spans(&self, CopyRequest { key, spans, .. }: CopyRequest) -> Vec<u8> {
+        let maps = self.table.find_ref(key).map(|at| self.row(self.table[at].current).maps());
+        spans.filter(|span| !maps.is_some_and(|maps| maps.has_start_of(span)))
     }
 
     /// Those that were written, without the large values that their owners have.

@@ -119,7 +119,7 @@ impl Entities {
     /// Takes an entity back from the serial lane.
     pub(super) fn replace(&mut self, key: KeyRef, row: &PackedRow, state: &State) {
         let id = self.open(key, state);
-        let row = self.add(row.unpack().filled_from(self.row(self[id].start)));
+        let row = self.add(row.unpack_onto(self.row(self[id].start)));
         (self[id].start, self[id].current) = (row, row);
     }
 

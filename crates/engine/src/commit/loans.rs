@@ -8,16 +8,17 @@ use std::collections::BTreeMap;
 use super::Message;
 use super::copies::Copy;
 use super::entities::Entities;
-use crate::WorkerIndex;
 use crate::commit::Context;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
+use crate::model::map::Spans;
 use crate::model::row::Row;
 use crate::model::transaction::{Lane, Transaction};
 use crate::run::CopyRequest;
 use crate::state::State;
 use crate::step::sublanes::{Sublane, Sublanes};
 use crate::tuning::TUNING;
+use crate::{WorkerIndex, limits};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Borrower {
@@ -26,25 +27,35 @@ pub(crate) enum Borrower {
     Retry(WorkerIndex),
 }
 
-/// What an owner has been asked for: how much of each entity, and whether it may be written.
+/// What an owner has been asked for.
 #[derive(Default)]
-pub(crate) struct Loans(BTreeMap<Borrower, KeyMap<(CopyExtent, bool)>>);
+pub(crate) struct Loans(BTreeMap<Borrower, KeyMap<Asked>>);
+
+/// All that one borrower has asked of one entity.
+struct Asked {
+    extent: CopyExtent,
+    spans: Vec<u8>,
+    may_write: bool,
+}
 
 impl Loans {
     pub(crate) fn ask(
         &mut self,
         borrower: Borrower,
-        CopyRequest { key, extent, may_write }: CopyRequest,
+        CopyRequest { key, extent, spans, may_write }: CopyRequest,
     ) {
-        let asked = self.0.entry(borrower).or_default();
-        match asked.find_ref(key) {
-            Some(at) => asked[at] = (asked[at].0.max(extent), asked[at].1 | may_write),
-            None => drop(asked.push(key.to_key(), (extent, may_write))),
-        }
+        let all = self.0.entry(borrower).or_default();
+        let at = all.find_ref(key);
+        let at = at.unwrap_or_else(|| {
+            all.push(key.to_key(), Asked { extent, spans: Vec::new(), may_write })
+        });
+        let asked = &mut all[at];
+        (asked.extent, asked.may_write) = (asked.extent.max(extent), asked.may_write | may_write);
+        asked.spans.extend_from_slice(spans.0);
     }
 
     pub(crate) fn extents(&self) -> impl Iterator<Item = (&EntityKey, CopyExtent)> {
-        self.0.values().flat_map(|asked| asked.iter().map(|(key, (extent, _))| (key, *extent)))
+        self.0.values().flat_map(|asked| asked.iter().map(|(key, asked)| (key, asked.extent)))
     }
 
     /// Sends them all, as the last epoch left them.
@@ -57,7 +68,8 @@ impl Loans {
                 Borrower::Retry(worker) => (Lane::Retry, worker),
             };
             let mut room = LoanBudget::new(cx.state);
-            for (at, &(ref key, (extent, may_write))) in asked.iter().enumerate() {
+            for (at, &(ref key, Asked { extent, ref spans, may_write })) in asked.iter().enumerate()
+            {
                 if at.is_multiple_of(TUNING.state.prefetch_batch) {
                     let next = at..asked.len().min(at + TUNING.state.prefetch_batch);
                     cx.state.warm(next.map(|at| asked.key(at).hash()));
@@ -68,9 +80,12 @@ impl Loans {
                 };
                 let Some(right) = right else { continue };
                 let row = cx.state.read(key);
-                let extent =
-                    if bytes_for(extent, &row) <= room.0 { extent } else { CopyExtent::Row };
-                send(cx, to, room.copy(lane, right, key, extent, &row));
+                let extent = if bytes_for(extent, &row) <= room.value_bytes {
+                    extent
+                } else {
+                    CopyExtent::Row
+                };
+                send(cx, to, room.copy(lane, right, key, (extent, Spans(spans)), &row));
             }
         }
     }
@@ -82,23 +97,28 @@ impl Loans {
                 unreachable!("only that lane fetches")
             };
             let (to, mut room) = (cx.directives.worker_of(sublane), LoanBudget::new(cx.state));
-            for &(ref key, (extent, may_write)) in asked.iter() {
+            room.entry_bytes = limits::TRANSACTION_BYTES;
+            for &(ref key, Asked { extent, ref spans, may_write }) in asked.iter() {
                 if let Some(right) = cx.lent.grant(key, to, may_write, &cx.directives.sublanes) {
                     let row = entities.start(key.as_ref(), cx.state);
-                    cx.outbox
-                        .send(to, &Message::Copy(room.copy(Lane::Serial, right, key, extent, row)));
+                    let copy = room.copy(Lane::Serial, right, key, (extent, Spans(spans)), row);
+                    cx.outbox.send(to, &Message::Copy(copy));
                 }
             }
         }
     }
 }
 
-/// How many more bytes of large values may go to one borrower.
-pub(super) struct LoanBudget(usize);
+/// How many more bytes of large values may go to one borrower, and of entries.
+pub(super) struct LoanBudget {
+    value_bytes: usize,
+    entry_bytes: usize,
+}
 
 impl LoanBudget {
     pub(super) fn new(state: &State) -> Self {
-        Self(TUNING.commit.max_lent_bytes / usize::from(state.placement.workers))
+        let bytes = TUNING.commit.max_lent_bytes / usize::from(state.placement.workers);
+        Self { value_bytes: bytes, entry_bytes: bytes }
     }
 
     /// A copy with the requested extent, or with all large values if those are small.
@@ -107,20 +127,16 @@ impl LoanBudget {
         lane: Lane,
         right: Right,
         key: &'a EntityKey,
-        extent: CopyExtent,
+        (extent, spans): (CopyExtent, Spans),
         row: &'a Row,
     ) -> Copy<'a> {
         let is_whole =
-            bytes_for(CopyExtent::ALL, row) <= TUNING.commit.lend_whole_bytes.min(self.0);
+            bytes_for(CopyExtent::ALL, row) <= TUNING.commit.lend_whole_bytes.min(self.value_bytes);
         let sent = if is_whole { CopyExtent::ALL } else { extent };
-        self.0 = self.0.saturating_sub(bytes_for(sent, row));
-        Copy {
-            lane,
-            right,
-            key: key.as_ref(),
-            extent,
-            row: row.pack(|_, it| sent.covers(it.bytes())),
-        }
+        self.value_bytes = self.value_bytes.saturating_sub(bytes_for(sent, row));
+        let row = row.pack(sent, spans, self.entry_bytes);
+        self.entry_bytes = self.entry_bytes.saturating_sub(row.entry_bytes());
+        Copy { lane, right, key: key.as_ref(), extent, row }
     }
 }
 

@@ -76,9 +76,10 @@ pub(crate) use serial_footprints::SerialFootprints;
 
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
+use crate::model::map::Spans;
 use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::{Lane, Order, PackedTransaction};
-use crate::run::CopyRequest;
+use crate::run::{CopyRequest, Footprint};
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
 use crate::step::sublanes::Sublane;
 use crate::tuning::TUNING;
@@ -94,7 +95,7 @@ pub(crate) enum Message<'a> {
     /// To an entity's owner: this sublane needs a copy now.
     Fetch(Sublane, CopyRequest<'a>),
     /// To an entity's owner: this lane wants the entity as the next pass leaves it, for a dry run.
-    Peek(Lane, KeyRef<'a>),
+    Peek(Lane, KeyRef<'a>, Spans<'a>),
     Copy(Copy<'a>),
     /// From the serial lane to an entity's owner: the entity's new row.
     Return(KeyRef<'a>, PackedRow<'a>),
@@ -215,12 +216,10 @@ impl Commit {
             Phase::Checking(passes) => self.pass(passes + 1, summary, cx),
         }
         let mut room = LoanBudget::new(cx.state);
-        for (from, lane, key) in peeks {
+        for (from, lane, key, spans) in peeks {
             let (key, row) = (key.to_key(), self.entities.current(key, cx.state));
-            cx.outbox.send(
-                from,
-                &Message::Copy(room.copy(lane, Right::Read, &key, CopyExtent::Row, row)),
-            );
+            let copy = room.copy(lane, Right::Read, &key, (CopyExtent::Row, spans), row);
+            cx.outbox.send(from, &Message::Copy(copy));
         }
         self.second_dry_run = self.second_dry_run.map(|steps| steps.saturating_sub(1));
         if self.second_dry_run.take_if(|steps| *steps == 0 && !waits).is_some() {
@@ -272,28 +271,32 @@ impl Commit {
     }
 
     fn prepare_second_dry_run(&mut self, cx: &mut Context) {
-        let (mut wanted, mut is_stale) = (Vec::new(), false);
+        let (mut wanted, mut is_stale) = ([Footprint::default(), Footprint::default()], false);
         for attempt in self.attempts() {
             let (dry_run, lane) =
                 (attempt.plan_second_dry_run(cx), attempt.transaction.order.lane());
             is_stale |= dry_run.is_some() && cx.lent.has_root_of(&attempt.transaction);
             if dry_run == Some(SecondDryRun::WithCopies) {
-                wanted.extend(
-                    attempt.copy_requests().map(|copy_request| (lane, copy_request.key.to_key())),
-                );
+                attempt
+                    .copy_requests()
+                    .for_each(|it| wanted[usize::from(lane == Lane::Serial)].push(it));
             }
         }
         self.second_dry_run = is_stale.then_some(1);
-        let mut asked = [KeyMap::default(), KeyMap::default()];
-        for (lane, key) in wanted {
-            let is_own = lane != Lane::Serial && cx.state.owns(&key);
-            let asked = &mut asked[usize::from(lane == Lane::Serial)];
-            if !is_own
-                && !self.copies(lane).has(key.as_ref(), CopyExtent::Row)
-                && asked.find(&key).is_none()
-            {
-                asked.push(key.clone(), ());
-                cx.outbox.send(cx.state.owner(key.hash()), &Message::Peek(lane, key.as_ref()));
+        for (lane, wanted) in [Lane::Retry, Lane::Serial].into_iter().zip(wanted) {
+            let (copies, mut asked) = (self.copies(lane), KeyMap::<Vec<u8>>::default());
+            let is_own =
+                |key: KeyRef| lane != Lane::Serial && cx.state.owner(key.hash()) == cx.state.me;
+            for copy_request in wanted.iter().filter(|copy_request| !is_own(copy_request.key)) {
+                let spans = copies.missing_spans(copy_request);
+                if !spans.is_empty() || !copies.has(copy_request.key, CopyExtent::Row) {
+                    let at = asked.find_or_push(&copy_request.key.to_key(), Vec::new);
+                    asked[at].extend(spans);
+                }
+            }
+            for (key, spans) in asked.iter() {
+                let peek = Message::Peek(lane, key.as_ref(), Spans(spans));
+                cx.outbox.send(cx.state.owner(key.hash()), &peek);
                 self.second_dry_run = Some(2);
             }
         }
@@ -359,7 +362,7 @@ impl Commit {
         &mut self,
         message_batches: &'a [Bytes],
         cx: &mut Context,
-    ) -> Vec<(WorkerIndex, Lane, KeyRef<'a>)> {
+    ) -> Vec<(WorkerIndex, Lane, KeyRef<'a>, Spans<'a>)> {
         let mut peeks = Vec::new();
         let (mut visits, mut groups, mut loans) = (Vec::new(), Vec::new(), Loans::default());
         for (from, message) in messages(message_batches) {
@@ -377,7 +380,7 @@ impl Commit {
                 Message::Fetch(sublane, copy_request) => {
                     loans.ask(Borrower::Serial(sublane), copy_request)
                 }
-                Message::Peek(lane, key) => peeks.push((from, lane, key)),
+                Message::Peek(lane, key, spans) => peeks.push((from, lane, key, spans)),
                 Message::Copy(copy) => self.copies(copy.lane).receive(&copy),
                 Message::Return(key, row) => self.entities.replace(key, &row, cx.state),
                 Message::Unfinished(packed) => self.serial.enqueue(&packed, cx),

@@ -19,6 +19,7 @@ use crate::commit::Context;
 use crate::model::encoding::{append, read_all};
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyRef};
+use crate::model::map::Spans;
 use crate::model::transaction::{Lane, Order, PackedTransaction};
 use crate::run::{Access, CopyRequest, Run, RunMode, TouchedEntity, first_function, limits};
 use crate::state::{State, Work};
@@ -54,6 +55,8 @@ pub(super) struct Visit {
     pub(super) entity: EntityId,
     pub(super) function: FunctionId,
     pub(super) extent: CopyExtent,
+    /// What it read of sorted maps, if its transaction ran here.
+    spans: Range<u32>,
     pub(super) may_write: bool,
     /// Empty for a root.
     pub(super) trace: Range<usize>,
@@ -83,6 +86,7 @@ impl RemoteVisit {
             entity,
             function,
             extent: CopyExtent::Row,
+            spans: 0..0,
             may_write: true,
             trace,
             additions: 0..0,
@@ -108,6 +112,7 @@ pub(super) struct Sent<'a> {
     #[serde(borrow)]
     pub(super) key: KeyRef<'a>,
     pub(super) extent: CopyExtent,
+    spans: Spans<'a>,
     may_write: bool,
     /// The copy on which it ran.
     pub(super) copy: Option<Version>,
@@ -121,6 +126,7 @@ pub(super) struct Arena {
     pub(super) visits: Vec<Visit>,
     pub(super) traces: Vec<u8>,
     pub(super) additions: Vec<Access>,
+    spans: Vec<u8>,
     sent: Vec<u8>,
 }
 
@@ -134,15 +140,15 @@ impl Arena {
 
     /// Adds the entities of its latest run to a transaction's footprint.
     pub(super) fn add_footprint(&self, local: &mut LocalTransaction, entities: &Entities) {
-        for &Visit { entity, extent, may_write, .. } in &self.visits[local.visits.clone()] {
-            local.attempt.footprint.push(CopyRequest {
-                key: entities.key(entity).as_ref(),
-                extent,
-                may_write,
-            });
+        for &Visit { entity, extent, ref spans, may_write, .. } in
+            &self.visits[local.visits.clone()]
+        {
+            let key = entities.key(entity).as_ref();
+            let spans = Spans(&self.spans[spans.start as usize..spans.end as usize]);
+            local.attempt.footprint.push(CopyRequest { key, extent, spans, may_write });
         }
-        for Sent { key, extent, may_write, .. } in self.sent(local) {
-            local.attempt.footprint.push(CopyRequest { key, extent, may_write });
+        for Sent { key, extent, spans, may_write, .. } in self.sent(local) {
+            local.attempt.footprint.push(CopyRequest { key, extent, spans, may_write });
         }
     }
 
@@ -169,10 +175,14 @@ impl Arena {
             self.additions.extend(touch.accesses.known().filter(adds).unwrap_or_default());
             let (additions, validated) =
                 (first..self.additions.len() as u32, Some((before, after)));
+            let first = self.spans.len() as u32;
+            self.spans.extend_from_slice(touch.map_reads.spans().0);
+            let spans = first..self.spans.len() as u32;
             self.visits.push(Visit {
                 entity,
                 function,
                 extent,
+                spans,
                 may_write,
                 trace,
                 additions,
@@ -325,7 +335,11 @@ impl Optimistic {
         for (key, touch) in run.touches.iter().filter(|(key, _)| !cx.state.owns(key)) {
             let (extent, may_write, trace) = (touch.extent, touch.may_write(), &touch.trace[..]);
             let copy = touch.copy.as_ref().and_then(|_| copies.version(key));
-            append(&mut arena.sent, &Sent { key: key.as_ref(), extent, may_write, copy, trace });
+            let spans = touch.map_reads.spans();
+            append(
+                &mut arena.sent,
+                &Sent { key: key.as_ref(), extent, spans, may_write, copy, trace },
+            );
             let mut is_read = touch.is_read;
             if let Some((accesses, room)) = for_group(key, touch, local.header.allowance, copies) {
                 is_read |= accesses.iter().any(|access| matches!(access, Access::Read(_)));

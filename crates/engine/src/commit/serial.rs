@@ -14,6 +14,7 @@ use super::{Attempt, Message, Status};
 use crate::commit::Context;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
+use crate::model::map::Spans;
 use crate::model::transaction::{Order, PackedTransaction};
 use crate::run::{CopyRequest, RunMode};
 use crate::state::State;
@@ -160,18 +161,26 @@ impl Serial {
         cx: &mut Context,
     ) {
         let sublane = cx.directives.sublanes.of(attempt.transaction.order);
-        let lacking =
-            attempt.copy_requests().filter(|copy_request| !self.copies.satisfies(*copy_request));
-        let again = again.map(|(key, extent)| CopyRequest {
-            key: key.as_ref(),
-            extent: *extent,
-            may_write: false,
+        let copy_requests = attempt
+            .copy_requests()
+            .map(|copy_request| (copy_request, self.copies.missing_spans(copy_request)));
+        let lacking = copy_requests.filter(|(copy_request, spans)| {
+            !self.copies.satisfies(*copy_request) || !spans.is_empty()
         });
-        for copy_request @ CopyRequest { key, extent, may_write } in lacking.chain(again) {
+        let again = again.map(|(key, extent)| {
+            (
+                CopyRequest { may_write: false, ..CopyRequest::to_write(key.as_ref(), *extent) },
+                Vec::new(),
+            )
+        });
+        for (copy_request @ CopyRequest { key, extent, may_write, .. }, spans) in
+            lacking.chain(again)
+        {
             let known = asked.find_ref(key).map(|at| asked[at]);
             let both = known.map_or((extent, may_write), |it| (it.0.max(extent), it.1 | may_write));
-            if known != Some(both) {
+            if known != Some(both) || !spans.is_empty() {
                 asked.set(&key.to_key(), both);
+                let copy_request = CopyRequest { spans: Spans(&spans), ..copy_request };
                 cx.outbox.send(cx.state.owner(key.hash()), &Message::Fetch(sublane, copy_request));
             }
         }

@@ -15,6 +15,7 @@ use crate::model::application::OUT_OF_STACK;
 use crate::model::encoding::append;
 use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
+use crate::model::map::Spans;
 use crate::model::transaction::{Lane, Order, Transaction};
 use crate::run::{CopyRequest, Footprint};
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
@@ -27,7 +28,7 @@ pub(crate) enum Message<'a> {
     /// To the owner of the request's ID.
     Disposition(Order, #[serde(borrow)] Disposition<'a>),
     /// To an entity's owner: the next epoch needs a copy, in the sender's lane for retries.
-    Fetch(KeyRef<'a>, CopyExtent),
+    Fetch(KeyRef<'a>, CopyExtent, Spans<'a>),
     /// The same, for the transaction that will have this place in the serial lane.
     FetchFor(Order, CopyRequest<'a>),
     /// To worker 0, which logs the plan.
@@ -92,7 +93,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
         }
     }
     for (key, extent) in commit.popular() {
-        outbox.send(cx.state.owner(key.hash()), &Message::Fetch(key, extent));
+        outbox.send(cx.state.owner(key.hash()), &Message::Fetch(key, extent, Spans::default()));
     }
     outbox.summary.serial_footprints.extend(serial_footprints.finish());
     let Outbox { message_batches, summary } = outbox.finish();
@@ -105,7 +106,7 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
 }
 
 fn ask_for_copies(attempt: &Attempt, lane: Lane, outbox: &mut OutboxBuilder, cx: &Context) {
-    for copy_request @ CopyRequest { key, extent, .. } in attempt.copy_requests() {
+    for copy_request @ CopyRequest { key, extent, spans, .. } in attempt.copy_requests() {
         let owner = cx.state.owner(key.hash());
         if lane == Lane::Serial {
             outbox.send(
@@ -115,7 +116,7 @@ fn ask_for_copies(attempt: &Attempt, lane: Lane, outbox: &mut OutboxBuilder, cx:
         } else if owner != cx.state.me || extent > CopyExtent::Row {
             // A worker sends this to itself too if it needs a large value, so that the value is
             // fetched from the store.
-            outbox.send(owner, &Message::Fetch(key, extent));
+            outbox.send(owner, &Message::Fetch(key, extent, spans));
         }
     }
 }
@@ -133,9 +134,8 @@ pub(crate) fn receive<'a>(
     for (from, message) in messages(offers) {
         match message {
             Message::Disposition(order, disposition) => dispositions.push((order, disposition)),
-            Message::Fetch(key, extent) => {
-                loans.ask(Borrower::Retry(from), CopyRequest::to_write(key, extent))
-            }
+            Message::Fetch(key, extent, spans) => loans
+                .ask(Borrower::Retry(from), CopyRequest { key, extent, spans, may_write: true }),
             Message::FetchFor(order, copy_request) => {
                 loans.ask(Borrower::Serial(sublanes.of(order)), copy_request)
             }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::field::FieldId;
-use crate::{Description, IntegerField, TypeSchema};
+use crate::{Description, Entries, IntegerField, Span, TypeSchema};
 
 /// JSON text. Most arguments and results are short enough to need no allocation.
 pub type Json = SmallVec<[u8; 64]>;
@@ -54,6 +54,17 @@ pub trait Application: Send + Sync {
         Ok(())
     }
 
+    /// The same for one entry of a field that was stored as a sorted map.
+    fn check_entry(
+        &self,
+        _entity: &str,
+        _field: FieldId,
+        _key: &[u8],
+        _value: &[u8],
+    ) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Runs a function. It may panic: the engine catches that.
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop>;
 }
@@ -93,6 +104,20 @@ pub trait Scope {
 
     /// Deletes the running entity. It is then like one that was never written, and may be written again.
     fn delete(&mut self);
+
+    /// Entries of one of the running entity's sorted maps, in the span's direction.
+    ///
+    /// If they are on another worker, the run cannot finish. It then gets [`Stop::Pending`] or a guess.
+    fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop>;
+
+    /// How many entries a sorted map has.
+    fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop>;
+
+    /// Sets an entry of a sorted map, or removes it. This never has to wait for the old entry.
+    fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop>;
+
+    /// Removes all the entries of a sorted map.
+    fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop>;
 
     /// Calls another function, as part of the same transaction.
     ///

@@ -7,6 +7,9 @@ pub const ENTITY: u8 = b'e';
 pub const FIELD: u8 = b'f';
 /// Followed by an entity's key and a field's ID. The value is that large field's length and hash.
 pub const VALUE_ID: u8 = b'h';
+/// Followed by an entity's key with its length, a field's ID and a key of that sorted map. The value is
+/// that entry's.
+pub const ENTRY: u8 = b'm';
 /// The value is all the deferred transactions. It is one entry, which each write replaces.
 pub const DEFERRED: u8 = b'p';
 /// Followed by a request ID. The value is its call's fingerprint and its answer.

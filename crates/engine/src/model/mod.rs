@@ -10,6 +10,7 @@ pub(crate) mod integer;
 pub(crate) mod key;
 pub mod kind;
 pub(crate) mod large;
+pub(crate) mod map;
 pub(crate) mod monitor;
 pub(crate) mod placement;
 pub(crate) mod prefetch;

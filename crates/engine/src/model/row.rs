@@ -7,15 +7,22 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::FieldId;
+use crate::model::extent::CopyExtent;
 use crate::model::large::{Large, ValueId};
+use crate::model::map::{Change, Maps, PackedMap, Spans};
 
 /// A longer value is kept beside the row and shared between its copies.
 const SMALL_BYTES: usize = u8::MAX as usize;
 /// A small field's ID and length.
 const HEADER_BYTES: usize = 5;
 
-/// In order of field.
-pub(crate) type LargeFields = Vec<(FieldId, Large)>;
+/// The fields that a row's copies share until one of them is written. It is never empty.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct LargeFields {
+    /// In order of field.
+    pub(crate) values: Vec<(FieldId, Large)>,
+    pub(crate) maps: Maps,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Row {
@@ -103,10 +110,44 @@ impl Row {
             Err(_) if value.is_none() => return,
             Err(at) => at..at,
         };
-        let fields = Arc::make_mut(self.large.get_or_insert_default());
-        fields.reserve_exact(1 - place.len());
-        fields.splice(place, value.map(|value| (field, value)));
-        if fields.is_empty() {
+        self.edit_large(|LargeFields { values, .. }| {
+            values.reserve_exact(1 - place.len());
+            values.splice(place, value.map(|value| (field, value)));
+        });
+    }
+
+    pub(crate) fn maps(&self) -> &Maps {
+        static NONE: Maps = Maps::new();
+        self.large.as_ref().map_or(&NONE, |large| &large.maps)
+    }
+
+    pub(crate) fn edit_maps(&mut self, edit: impl FnOnce(&mut Maps)) {
+        self.edit_large(|large| edit(&mut large.maps));
+    }
+
+    /// The same row with other sorted maps.
+    pub(crate) fn with_maps(mut self, maps: &Maps) -> Self {
+        if !(maps.is_empty() && self.maps().is_empty()) {
+            self.edit_maps(|own| own.clone_from(maps));
+        }
+        self
+    }
+
+    /// The entries of its sorted maps that differ from `old`'s, in order of field and key.
+    pub(crate) fn entry_changes<'a>(
+        &'a self,
+        old: &'a Self,
+    ) -> impl Iterator<Item = (FieldId, Change<'a>)> {
+        (!self.shares_large_fields(old))
+            .then(|| self.maps().changes(old.maps()))
+            .into_iter()
+            .flatten()
+    }
+
+    fn edit_large(&mut self, edit: impl FnOnce(&mut LargeFields)) {
+        let large = Arc::make_mut(self.large.get_or_insert_default());
+        edit(large);
+        if large.values.is_empty() && large.maps.is_empty() {
             self.large = None;
         }
     }
@@ -122,7 +163,7 @@ impl Row {
     }
 
     pub(crate) fn large_fields(&self) -> &[(FieldId, Large)] {
-        self.large.as_deref().map_or(&[], Vec::as_slice)
+        self.large.as_deref().map_or(&[], |large| &large.values)
     }
 
     pub(crate) fn large(&self, field: FieldId) -> Option<&Large> {
@@ -155,25 +196,57 @@ impl Row {
             let value_id = new.map(Large::value_id).map(ValueId::encode).unwrap_or_default();
             digest = Some(xxh3_64_with_seed(&value_id, seed));
         }
+        if !self.shares_large_fields(old) {
+            for (field, Change { key, new, .. }) in self.maps().changes(old.maps()) {
+                let seed = xxh3_64_with_seed(key, digest.unwrap_or(seed) ^ u64::from(field.0));
+                digest = Some(new.map_or(seed, |value| xxh3_64_with_seed(value, seed)));
+            }
+        }
         digest.unwrap_or(0)
     }
 
-    /// Leaves out the large values that it shares with `known`.
+    /// Leaves out the large values and the entries that it shares with `known`.
     pub(crate) fn pack_since(&self, known: &Self) -> PackedRow<'_> {
-        self.pack(|id, new| !known.large(id).is_some_and(|old| old.shares_cell(new)))
+        let is_new = |id, new: &Large| !known.large(id).is_some_and(|old| old.shares_cell(new));
+        let has_written = !self.shares_large_fields(known);
+        let maps = has_written.then(|| self.maps().pack_since(known.maps()));
+        self.pack_with(is_new, maps.unwrap_or_default())
     }
 
-    /// Has only the large values that it `includes`, and that are in memory.
-    pub(crate) fn pack(&self, includes: impl Fn(FieldId, &Large) -> bool) -> PackedRow<'_> {
+    /// A copy for another worker. It has the large values that `extent` covers and that are in memory,
+    /// and the entries of `spans`, up to about `entry_bytes` of them.
+    pub(crate) fn pack(
+        &self,
+        extent: CopyExtent,
+        spans: Spans,
+        entry_bytes: usize,
+    ) -> PackedRow<'_> {
+        let maps = (!self.maps().is_empty()).then(|| self.maps().pack(spans, entry_bytes));
+        self.pack_with(|_, large| extent.covers(large.bytes()), maps.unwrap_or_default())
+    }
+
+    fn pack_with(
+        &self,
+        includes: impl Fn(FieldId, &Large) -> bool,
+        maps: Vec<PackedMap>,
+    ) -> PackedRow<'_> {
         let large = self.large_fields().iter().map(|(field, large)| {
             let sent = includes(*field, large).then(|| large.read()).flatten();
             (*field, large.bytes() as u32, sent.map(PackedValue))
         });
-        PackedRow { small: &self.small, large: large.collect() }
+        PackedRow { small: &self.small, large: large.collect(), maps }
+    }
+
+    /// Takes the large values and the entries that it lacks from a later copy of the same state.
+    pub(crate) fn filled_from(mut self, later: &Self) -> Self {
+        if !self.maps().is_empty() {
+            self.edit_maps(|maps| maps.fill_from(later.maps()));
+        }
+        self.with_values_from(later)
     }
 
     /// Takes the large values that were left out from `known`, where it has them.
-    pub(crate) fn filled_from(mut self, known: &Self) -> Self {
+    fn with_values_from(mut self, known: &Self) -> Self {
         for (field, value) in known.large_fields() {
             if let Some(Large::Elsewhere(_)) = self.large(*field) {
                 self.set_large(*field, Some(value.clone()));
@@ -203,6 +276,7 @@ pub(crate) struct PackedRow<'a> {
     #[serde(with = "serde_bytes")]
     small: &'a [u8],
     large: Vec<(FieldId, u32, Option<PackedValue>)>,
+    maps: Vec<PackedMap>,
 }
 
 #[derive(Debug)]
@@ -221,12 +295,29 @@ impl<'de> Deserialize<'de> for PackedValue {
 }
 
 impl PackedRow<'_> {
+    /// The length of the entries that it carries.
+    pub(crate) fn entry_bytes(&self) -> usize {
+        self.maps.iter().map(PackedMap::bytes).sum()
+    }
+
+    /// For one that was made by [`Row::pack`].
     pub(crate) fn unpack(&self) -> Row {
+        self.unpack_with(Maps::new())
+    }
+
+    /// For one that was made by [`Row::pack_since`] a copy of `known`.
+    pub(crate) fn unpack_onto(&self, known: &Row) -> Row {
+        self.unpack_with(known.maps().clone()).with_values_from(known)
+    }
+
+    fn unpack_with(&self, mut maps: Maps) -> Row {
+        self.maps.iter().for_each(|map| maps.unpack(map));
         let large = self.large.iter().map(|(field, bytes, value)| match value {
             Some(PackedValue(value)) => (*field, Large::new(value.clone())),
             None => (*field, Large::Elsewhere(*bytes)),
         });
-        let large = (!self.large.is_empty()).then(|| Arc::new(large.collect()));
+        let has_any = !self.large.is_empty() || !maps.is_empty();
+        let large = has_any.then(|| Arc::new(LargeFields { values: large.collect(), maps }));
         Row { small: SmallVec::from_slice(self.small), large }
     }
 }

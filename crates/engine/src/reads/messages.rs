@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::model::encoding::append;
 use crate::model::extent::CopyExtent;
 use crate::model::key::KeyRef;
+use crate::model::map::Spans;
 use crate::model::row::PackedRow;
 use crate::model::transaction::PackedTransaction;
 use crate::{Epoch, GatewayId};
@@ -25,6 +26,7 @@ pub(super) enum Message<'a> {
         #[serde(borrow)]
         key: KeyRef<'a>,
         extent: CopyExtent,
+        spans: Spans<'a>,
     },
     /// The answer. It has no row if the owner no longer has that state.
     Copy { read: ReadId, key: KeyRef<'a>, extent: CopyExtent, row: Option<PackedRow<'a>> },

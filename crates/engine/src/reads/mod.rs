@@ -45,8 +45,9 @@ use crate::commit::{Budget, BudgetKey};
 use crate::model::encoding::read_all;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
+use crate::model::map::Spans;
 use crate::model::request::{CheckedCall, split};
-use crate::model::row::Row;
+use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::{DeferralHistory, Order, PackedTransaction};
 use crate::model::waiter::{Answers, Waiter};
 use crate::run::{Guesses, RunMode, Runner};
@@ -89,7 +90,7 @@ pub(crate) struct Reads {
     /// Suspect reads to send to the worker that runs their isolated retry.
     isolated_retries: Vec<(WorkerIndex, Read)>,
     /// What other workers' reads have asked for, and has not been sent.
-    fetches: VecDeque<(WorkerIndex, ReadId, Epoch, EntityKey, CopyExtent)>,
+    fetches: VecDeque<(WorkerIndex, ReadId, Epoch, EntityKey, CopyExtent, Vec<u8>)>,
     /// The entities whose large values were asked for in this epoch, and in the last.
     wanted: [KeyMap<CopyExtent>; 2],
     versions: Versions,
@@ -301,12 +302,12 @@ impl Reads {
 
     fn hear(&mut self, from: WorkerIndex, message: Message) {
         match message {
-            Message::Fetch { read, epoch, key, extent } => {
-                self.fetches.push_back((from, read, epoch, key.to_key(), extent));
+            Message::Fetch { read, epoch, key, extent, spans } => {
+                self.fetches.push_back((from, read, epoch, key.to_key(), extent, spans.0.into()));
             }
             Message::Copy { read: id, key, extent, row } => {
                 let Some(mut read) = self.take(id) else { return };
-                if read.receive(key, extent, row.map(|row| row.unpack())) {
+                if read.receive(key, extent, row) {
                     self.ready.push(id);
                 }
                 self.keep(read);
@@ -340,11 +341,14 @@ impl Reads {
         }
         let mut sent = 0;
         while sent < TUNING.reads.max_sent_bytes
-            && let Some((to, read, epoch, key, extent)) = self.fetches.pop_front()
+            && let Some((to, read, epoch, key, extent, spans)) = self.fetches.pop_front()
         {
             let row = self.lend(&key, extent, epoch, present.epoch, cx.state);
             sent += row.as_ref().map_or(0, |row| read::bytes(row, extent));
-            let row = row.as_ref().map(|row| row.pack(|_, large| extent.covers(large.bytes())));
+            let row = row
+                .as_ref()
+                .map(|row| row.pack(extent, Spans(&spans), TUNING.reads.max_sent_bytes));
+            sent += row.as_ref().map_or(0, PackedRow::entry_bytes);
             builder.send(to, &Message::Copy { read, key: key.as_ref(), extent, row });
         }
         for (message_batch, ours) in
@@ -373,7 +377,7 @@ impl Reads {
         let at = self.wanted[0].find_or_push(key, || extent);
         self.wanted[0][at] = extent.max(self.wanted[0][at]);
         // The store has only what has not been overwritten.
-        (row.large == state.read(key).large).then_some(row)
+        (row.large_fields() == state.read(key).large_fields()).then_some(row)
     }
 
     /// Keeps what the closing epoch is about to overwrite, if any read may ask for it.

@@ -3,13 +3,14 @@
 use super::messages::{Message, ReadId};
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
-use crate::model::row::Row;
+use crate::model::map::Spans;
+use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::Transaction;
 use crate::model::waiter::Waiter;
 use crate::run::{Run, RunMode, Runner};
 use crate::state::State;
 use crate::tuning::TUNING;
-use crate::{Epoch, Stamp, limits};
+use crate::{Epoch, Span, Stamp, limits};
 
 /// The state that an epoch left, with that epoch's time and seed.
 #[derive(Clone, Copy)]
@@ -27,7 +28,7 @@ pub(super) struct Read {
     copies: KeyMap<(Row, CopyExtent)>,
     copied_bytes: usize,
     /// The copies that it has yet to ask for, and how many are on their way.
-    wants: Vec<(EntityKey, CopyExtent)>,
+    wants: Vec<(EntityKey, CopyExtent, Vec<u8>)>,
     awaited: usize,
     /// Some owner no longer has its snapshot.
     is_lost: bool,
@@ -107,11 +108,15 @@ impl Read {
         } else if self.is_lost {
             return Step::Restart;
         }
-        let lacking =
-            run.touches.iter().filter(|(_, touch)| touch.copy.is_none() || touch.lacks_value);
-        self.wants = lacking.map(|(key, touch)| (key.clone(), touch.extent)).collect();
-        let was_sent = |(key, extent): &(EntityKey, CopyExtent)| {
-            self.copies.get(key).is_some_and(|it| it.1 >= *extent)
+        let lacking = run.touches.iter().filter(|(_, touch)| touch.is_incomplete());
+        let wants = lacking.map(|(key, touch)| {
+            let maps = self.copies.get(key).map(|(row, _)| row.maps());
+            let is_missing = |span: &Span| !maps.is_some_and(|maps| maps.has_start_of(span));
+            (key.clone(), touch.extent, touch.map_reads.spans().filter(is_missing))
+        });
+        self.wants = wants.collect();
+        let was_sent = |(key, extent, spans): &(EntityKey, CopyExtent, Vec<u8>)| {
+            spans.is_empty() && self.copies.get(key).is_some_and(|it| it.1 >= *extent)
         };
         let awaits_store = self.wants.iter().all(was_sent);
         if self.wants.is_empty() || awaits_store && (store_is_late || self.waits_too_long()) {
@@ -123,19 +128,31 @@ impl Read {
     /// Asks for what it wants, and pins it to the `present` state unless it is pinned.
     pub(super) fn fetch(&mut self, present: Snapshot, mut send: impl FnMut(&EntityKey, &Message)) {
         let read = self.id();
-        for (key, extent) in std::mem::take(&mut self.wants) {
+        for (key, extent, spans) in std::mem::take(&mut self.wants) {
             let epoch = self.snapshot.get_or_insert(present).epoch;
-            send(&key, &Message::Fetch { read, epoch, key: key.as_ref(), extent });
+            send(
+                &key,
+                &Message::Fetch { read, epoch, key: key.as_ref(), extent, spans: Spans(&spans) },
+            );
             self.awaited += 1;
         }
     }
 
     /// Takes an owner's answer. Returns whether that was the last.
-    pub(super) fn receive(&mut self, key: KeyRef, extent: CopyExtent, row: Option<Row>) -> bool {
+    pub(super) fn receive(
+        &mut self,
+        key: KeyRef,
+        extent: CopyExtent,
+        row: Option<PackedRow>,
+    ) -> bool {
         self.is_lost |= row.is_none();
-        if let Some(row) = row {
-            let key = key.to_key();
-            self.copied_bytes += bytes(&row, extent);
+        if let Some(packed) = row {
+            let (key, mut row) = (key.to_key(), packed.unpack());
+            if let Some((earlier, _)) = self.copies.get(&key) {
+                let filled = earlier.clone().filled_from(&row);
+                row = row.with_maps(filled.maps());
+            }
+            self.copied_bytes += bytes(&row, extent) + packed.entry_bytes();
             self.copied_bytes -=
                 self.copies.get(&key).map_or(0, |(row, extent)| bytes(row, *extent));
             self.copies.set(&key, (row, extent));
@@ -145,7 +162,7 @@ impl Read {
     }
 }
 
-/// The size of a copy, much as a transaction's limit counts it.
+/// The size of a copy without its entries, much as a transaction's limit counts it.
 pub(super) fn bytes(row: &Row, extent: CopyExtent) -> usize {
     let lengths = row.large_fields().iter().map(|(_, large)| large.bytes());
     limits::ENTITY_BYTES + row.small.len() + lengths.filter(|it| extent.covers(*it)).sum::<usize>()

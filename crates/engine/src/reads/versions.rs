@@ -68,6 +68,10 @@ impl Versions {
                     size_of::<(EntityKey, Row)>() + old.small.len() + replaced.sum::<usize>();
                 old.clone()
             });
+            // The kept row shares the rest of its maps with the present one.
+            let replaced = new.entry_changes(old).map(|(_, it)| it.old.map_or(0, <[u8]>::len));
+            let leaves = replaced.map(|bytes| bytes + TUNING.maps.leaf_bytes).sum::<usize>();
+            generation.bytes += leaves.min(old.maps().bytes());
         }
         let mut bytes: usize = self.generations.iter().map(|generation| generation.bytes).sum();
         while let Some(dropped) =

@@ -11,7 +11,8 @@ use super::decoded::Decoded;
 use crate::model::row::Row;
 use crate::tuning::TUNING;
 use crate::{
-    Application, FieldId, IntegerField, Invocation, Json, RequestHash, Scope, Stamp, Stop, Stored,
+    Application, Entries, FieldId, IntegerField, Invocation, Json, RequestHash, Scope, Span, Stamp,
+    Stop, Stored,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,10 +117,32 @@ pub(super) struct Blind<'a> {
     pub(super) stack_factor: usize,
 }
 
-impl Scope for Blind<'_> {
-    fn read(&mut self, _: FieldId) -> Result<Option<Stored<'_>>, Stop> {
+impl Blind<'_> {
+    fn needs_entity<T>(&mut self) -> Result<T, Stop> {
         self.accesses.give_up();
         Err(Stop::Pending)
+    }
+}
+
+impl Scope for Blind<'_> {
+    fn read(&mut self, _: FieldId) -> Result<Option<Stored<'_>>, Stop> {
+        self.needs_entity()
+    }
+
+    fn read_entries(&mut self, _: Span<'_>) -> Result<Entries, Stop> {
+        self.needs_entity()
+    }
+
+    fn count_entries(&mut self, _: FieldId) -> Result<usize, Stop> {
+        self.needs_entity()
+    }
+
+    fn put_entry(&mut self, _: FieldId, _: &[u8], _: Option<&[u8]>) -> Result<(), Stop> {
+        self.needs_entity()
+    }
+
+    fn clear_entries(&mut self, _: FieldId) -> Result<(), Stop> {
+        self.needs_entity()
     }
 
     fn remember(&mut self, _: FieldId, _: Decoded) {}

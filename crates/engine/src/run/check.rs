@@ -1,13 +1,15 @@
 //! Running one entity's part of a transaction again, with its calls answered from the trace.
 
-use super::Runner;
 use super::decoded::{Decoded, DecodedFields};
 use super::entity::WorkingCopy;
 use super::trace::Event;
+use super::{Runner, limits, maps};
 use crate::model::key::EntityKey;
+use crate::model::map::Tree;
 use crate::model::row::{Row, Value};
 use crate::{
-    Abort, Application, FieldId, Invocation, Json, RequestHash, Scope, Stamp, Stop, Stored,
+    Abort, Application, Entries, FieldId, Invocation, Json, RequestHash, Scope, Span, Stamp, Stop,
+    Stored,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -113,6 +115,23 @@ impl<'a> Check<'a> {
         }
     }
 
+    /// Uses a sorted map. `operation` also returns what that adds to the transaction's size.
+    fn use_map<T>(
+        &mut self,
+        operation: impl FnOnce(&mut WorkingCopy) -> Result<(T, usize), Stop>,
+    ) -> Result<T, Stop> {
+        if self.size > limits::TRANSACTION_BYTES {
+            self.verdict.get_or_insert(Verdict::Different);
+        }
+        if self.verdict.is_some() {
+            return Err(Stop::Pending);
+        }
+        let (result, bytes) =
+            operation(&mut self.copy).inspect_err(|stop| self.exit(&Err(stop.clone())))?;
+        self.size += bytes;
+        Ok(result)
+    }
+
     /// Runs the functions that the trace enters, up to the answer to the running function's call.
     fn until_answer(&mut self) -> Option<Json> {
         loop {
@@ -158,6 +177,28 @@ impl Scope for Check<'_> {
         if self.verdict.is_none() {
             self.copy.delete();
         }
+    }
+
+    fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {
+        self.use_map(|copy| {
+            let entries = copy.scan(span)?.entries;
+            let bytes = maps::weigh(span, &entries);
+            Ok((entries, bytes))
+        })
+    }
+
+    fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop> {
+        let len = self.copy.row.maps().len(field).expect("an owner has every entry");
+        self.use_map(|_| Ok((len, limits::MAP_OPERATION_BYTES)))
+    }
+
+    fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
+        self.output += key.len() + value.map_or(0, <[u8]>::len);
+        self.use_map(|copy| Ok(((), copy.put_entry(field, key, value)?)))
+    }
+
+    fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
+        self.use_map(|copy| Ok(((), copy.edit_maps(|maps| maps.replace(field, Tree::default())))))
     }
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {

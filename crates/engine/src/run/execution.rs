@@ -3,16 +3,18 @@
 use super::access::{Access, Accesses, Blind};
 use super::decoded::Decoded;
 use super::entity::WorkingCopy;
+use super::maps::{self, MapReads};
 use super::trace::Event;
 use super::{Outcome, Runner, limits, too_large};
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::large::Large;
+use crate::model::map::{Spans, Tree};
 use crate::model::row::{Row, Value};
 use crate::model::transaction::Transaction;
 use crate::{
-    Application, FieldId, FunctionId, IntegerField, Invocation, Json, RequestHash, Scope, Stop,
-    Stored,
+    Application, Entries, FieldId, FunctionId, IntegerField, Invocation, Json, RequestHash, Scope,
+    Span, Stop, Stored,
 };
 
 /// Where a run finds its entities.
@@ -39,6 +41,7 @@ pub(crate) struct TouchedEntity {
     pub(crate) extent: CopyExtent,
     /// It read a large value that the copy lacks.
     pub(crate) lacks_value: bool,
+    pub(crate) map_reads: MapReads,
     /// A caller used one of its results.
     pub(crate) is_read: bool,
     /// Some function that was called on the entity may write.
@@ -62,6 +65,11 @@ impl PartialEq for Hint {
 }
 
 impl TouchedEntity {
+    /// Whether it lacks the entity, or a part of it that it read.
+    pub(crate) fn is_incomplete(&self) -> bool {
+        self.copy.is_none() || self.lacks_value || self.map_reads.has_gap
+    }
+
     /// Whether another run of its transaction would probably write it.
     pub(crate) fn may_write(&self) -> bool {
         self.has_writer.0 || self.written().is_some()
@@ -143,6 +151,7 @@ pub(super) fn run(
         current: 0,
         depth: 0,
         calls: 0,
+        map_reads: 0,
         guesses: 0,
         stop: None,
     };
@@ -169,6 +178,8 @@ struct Execution<'a, 'b> {
     current: usize,
     depth: u32,
     calls: u32,
+    map_reads: u32,
+    /// For calls and for reads of maps together.
     guesses: u32,
     /// The first stop in program order, which decides the outcome.
     stop: Option<Stop>,
@@ -242,6 +253,7 @@ impl Execution<'_, '_> {
                 copy,
                 extent: CopyExtent::Row,
                 lacks_value: false,
+                map_reads: MapReads::default(),
                 is_read: false,
                 has_writer: Hint(false),
                 function,
@@ -260,17 +272,21 @@ impl Execution<'_, '_> {
         let caller = std::mem::replace(&mut self.current, callee);
         self.depth += 1;
         let revision = self.revision();
+        let earlier_spans = self.run.touches[callee].map_reads.spans().0.len();
         let returned = super::invoke(self.application, invocation, self);
         let (returned, has_written) = (self.exit(returned), self.revision() != revision);
         (self.current, self.depth) = (caller, self.depth - 1);
-        if returned == Err(Stop::Pending) && self.depth > 0 && self.run.touches[callee].lacks_value
-        {
+        let touch = &self.run.touches[callee];
+        if let spans @ [_, ..] = &touch.map_reads.spans().0[earlier_spans..] {
+            self.runner.guesses.note_spans(function, Spans(spans));
+        }
+        if returned == Err(Stop::Pending) && self.depth > 0 && touch.is_incomplete() {
             return self.guess(invocation);
         }
         let result = returned?;
         self.runner.guesses.note_return(function, has_written);
         if self.depth == 0 {
-            self.runner.guesses.note_end(function, self.calls);
+            self.runner.guesses.note_end(function, self.calls + self.map_reads);
         } else if result_used {
             self.runner.guesses.note_result(function, &result);
         }
@@ -284,6 +300,7 @@ impl Execution<'_, '_> {
         invocation: Invocation,
         entry: &Event,
     ) -> Result<Json, Stop> {
+        self.run.touches[callee].map_reads.expect(self.runner.guesses.spans(invocation.function));
         if self.mode == RunMode::Optimistic && !invocation.result_used {
             self.record(callee, entry);
             self.record(callee, &Event::Return(&[]));
@@ -302,10 +319,30 @@ impl Execution<'_, '_> {
         if !invocation.result_used {
             return Ok(Json::new());
         }
+        self.take_guess()?;
+        self.runner.guesses.result(invocation.function).ok_or(Stop::Pending)
+    }
+
+    /// Fails if the run has made all the guesses that it may.
+    fn take_guess(&mut self) -> Result<(), Stop> {
         self.guesses += 1;
-        let (guesses, root) = (&self.runner.guesses, self.run.touches[0].function);
-        let may_guess = self.guesses <= guesses.limit(root, self.calls - self.guesses);
-        may_guess.then(|| guesses.result(invocation.function)).flatten().ok_or(Stop::Pending)
+        let real = (self.calls + self.map_reads).saturating_sub(self.guesses);
+        let limit = self.runner.guesses.limit(self.run.touches[0].function, real);
+        if self.guesses <= limit { Ok(()) } else { Err(Stop::Pending) }
+    }
+
+    /// The running entity's excerpt lacks some entries. Fails unless the run may go on with a guess.
+    fn guess_entries(&mut self) -> Result<(), Stop> {
+        match self.keep(Stop::Pending) {
+            Stop::Pending if self.mode != RunMode::NoGuessing => self.take_guess(),
+            stop => Err(stop),
+        }
+    }
+
+    /// Ends the running function with an abort of the engine's own.
+    fn fail(&mut self, abort: Stop) -> Stop {
+        let abort = self.exit(Err(abort)).expect_err("it was given an abort");
+        self.keep(abort)
     }
 
     fn run_blind(&mut self, callee: usize, invocation: Invocation) {
@@ -377,6 +414,58 @@ impl Scope for Execution<'_, '_> {
     fn delete(&mut self) {
         self.run.touches[self.current].accesses.give_up();
         self.copy().delete();
+    }
+
+    fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {
+        let TouchedEntity { copy, accesses, map_reads, function, .. } =
+            &mut self.run.touches[self.current];
+        let (copy, function) = (copy.as_ref().expect("a running entity"), *function);
+        accesses.give_up();
+        let scan = match copy.scan(span) {
+            Ok(scan) => scan,
+            Err(abort) => return Err(self.fail(abort)),
+        };
+        map_reads.note(span, &scan, copy.row.maps().is_excerpt(span.field));
+        let (has_gap, mut entries) = (scan.missing.is_some(), scan.entries);
+        self.map_reads += 1;
+        // The gap comes first, or an abort for size would depend on how much the excerpt has.
+        if has_gap {
+            self.guess_entries()?;
+        }
+        self.grow(maps::weigh(span, &entries))?;
+        match span.is_one_key() {
+            true if has_gap => entries = self.runner.guesses.lookup(function, span),
+            true => self.runner.guesses.note_lookup(function, span.field, &entries),
+            false => {}
+        }
+        Ok(entries)
+    }
+
+    fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop> {
+        self.grow(limits::MAP_OPERATION_BYTES)?;
+        let TouchedEntity { copy, accesses, map_reads, .. } = &mut self.run.touches[self.current];
+        accesses.give_up();
+        match copy.as_ref().expect("a running entity").row.maps().len(field) {
+            Ok(len) => Ok(len),
+            Err(unread) => {
+                for (key, _) in unread.iter() {
+                    map_reads.note_gap(Span::of_key(field, &[key, &[0]].concat()));
+                }
+                Err(self.keep(Stop::Pending))
+            }
+        }
+    }
+
+    fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
+        self.run.touches[self.current].accesses.give_up();
+        let bytes = self.copy().put_entry(field, key, value).map_err(|abort| self.fail(abort))?;
+        self.produce(bytes)
+    }
+
+    fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
+        self.run.touches[self.current].accesses.give_up();
+        let bytes = self.copy().edit_maps(|maps| maps.replace(field, Tree::default()));
+        self.produce(bytes)
     }
 
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {

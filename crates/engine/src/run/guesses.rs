@@ -5,9 +5,13 @@
 //! calls that its function has recently needed, and more for each real call. So a plain loop of
 //! independent calls finds all its entities in one run, once this worker has seen that function
 //! finish.
+//!
+//! Entries of sorted maps are guessed likewise: a lookup finds what the function's last one found. And a
+//! function that read from an end of a map, as one that pops from a queue does, will do so again.
 
+use crate::model::map::Spans;
 use crate::tuning::TUNING;
-use crate::{FunctionId, Json};
+use crate::{Entries, FieldId, FunctionId, Json, Span};
 
 /// By function.
 pub(crate) struct Guesses(Vec<FunctionHistory>);
@@ -19,6 +23,10 @@ struct FunctionHistory {
     calls: f32,
     /// Whether it has ever written its entity, once it has returned here.
     writes: Option<bool>,
+    /// For each map in which it has looked up a key: the value, if there was one.
+    lookups: Vec<(FieldId, Option<Json>)>,
+    /// The spans at the ends of maps that it read when it last read any map.
+    ends: Vec<u8>,
 }
 
 impl Guesses {
@@ -43,6 +51,31 @@ impl Guesses {
 
     pub(super) fn note_return(&mut self, function: FunctionId, has_written: bool) {
         *self.0[usize::from(function.0)].writes.get_or_insert_default() |= has_written;
+    }
+
+    pub(super) fn note_lookup(&mut self, function: FunctionId, field: FieldId, found: &Entries) {
+        let lookups = &mut self.0[usize::from(function.0)].lookups;
+        if found.packed().len() <= TUNING.run.cheap_result_bytes {
+            lookups.retain(|(other, _)| *other != field);
+            lookups.push((field, found.iter().next().map(|(_, value)| Json::from_slice(value))));
+        }
+    }
+
+    /// For the span of one key.
+    pub(super) fn lookup(&self, function: FunctionId, span: Span) -> Entries {
+        let (lookups, mut guess) = (&self.0[usize::from(function.0)].lookups, Entries::default());
+        if let Some((_, Some(value))) = lookups.iter().find(|(field, _)| *field == span.field) {
+            guess.push(span.low, value);
+        }
+        guess
+    }
+
+    pub(super) fn note_spans(&mut self, function: FunctionId, spans: Spans) {
+        self.0[usize::from(function.0)].ends = spans.filter(|span| span.is_at_an_end());
+    }
+
+    pub(super) fn spans(&self, function: FunctionId) -> Spans<'_> {
+        Spans(self.0.get(usize::from(function.0)).map_or(&[], |it| &it.ends))
     }
 
     pub(super) fn may_write(&self, function: FunctionId) -> bool {

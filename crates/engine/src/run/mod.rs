@@ -13,6 +13,7 @@ mod entity;
 mod execution;
 mod footprint;
 mod guesses;
+mod maps;
 pub(crate) mod sample;
 pub(crate) mod schema_check;
 mod trace;
@@ -53,12 +54,20 @@ pub mod limits {
     pub const CALLS: u32 = 1_000_000;
     /// One encoded field: `state_too_large`.
     pub const FIELD_BYTES: usize = 16 << 20;
+    /// One encoded key of a sorted map, and one value: `entry_too_large`.
+    pub const ENTRY_KEY_BYTES: usize = 4 << 10;
+    pub const ENTRY_VALUE_BYTES: usize = 1 << 20;
+    /// The entries that one range may ask for, and the bytes that it may return: `range_too_large`.
+    pub const RANGE_ENTRIES: u32 = 10_000;
+    pub const RANGE_BYTES: usize = 16 << 20;
     /// Arguments or a result, as JSON: `arguments_too_large`, `result_too_large`.
     pub const VALUE_BYTES: usize = 4 << 20;
     /// `transaction_too_large`: the keys, arguments and results of all its calls, the large fields
-    /// that it reads or writes, and for each entity its small fields and [`ENTITY_BYTES`].
+    /// and the entries that it reads or writes, [`MAP_OPERATION_BYTES`] for each use of a sorted map,
+    /// and for each entity its small fields and [`ENTITY_BYTES`].
     pub const TRANSACTION_BYTES: usize = 64 << 20;
     pub const ENTITY_BYTES: usize = 128;
+    pub const MAP_OPERATION_BYTES: usize = 64;
     /// An abort's code and its message are each cut to this length.
     pub const MESSAGE_BYTES: usize = 4096;
 }

@@ -38,6 +38,14 @@ pub fn check_schema(
         for (id, value) in row.small_fields() {
             readers.check(&key, id, value)?;
         }
+        for (id, tree) in row.maps().trees() {
+            let Some(reader) = readers.reader(&key, id)? else { continue };
+            for (entry, value) in tree.iter() {
+                on_row();
+                let checked = application.check_entry(reader, id, entry, value);
+                checked.map_err(|problem| readers.unreadable(&key, id, problem))?;
+            }
+        }
         for (id, large) in row.large_fields() {
             match large.value() {
                 Some(value) => readers.check(&key, *id, &value)?,

@@ -14,12 +14,14 @@ use smallvec::SmallVec;
 
 use super::overflow::{LargeTotal, Overflow};
 use super::packed_page::PackedPage;
+use super::record_form;
 use super::records::{Record, Records};
-use crate::Secret;
 use crate::model::key::EntityKey;
+use crate::model::map::{Entries, Tree};
 use crate::model::prefetch::{prefetch, prefetch_entry};
 use crate::model::row::Row;
 use crate::tuning::TUNING;
+use crate::{FieldId, Secret};
 
 pub(super) struct Entities {
     pub(super) secret: Secret,
@@ -30,6 +32,8 @@ pub(super) struct Entities {
     /// Loaded entities, which cannot be found by key until [`index_loaded`](Self::index_loaded) is
     /// called.
     unindexed: Records,
+    /// The same for the entries so far of the sorted map that is being loaded.
+    loading_map: Option<(EntityKey, FieldId, Entries)>,
 }
 
 impl Entities {
@@ -40,6 +44,7 @@ impl Entities {
             packed_bytes: 0,
             overflow: Overflow::new(stagger),
             unindexed: Records::default(),
+            loading_map: None,
         }
     }
 
@@ -59,7 +64,7 @@ impl Entities {
 
     pub(super) fn read(&self, key: &EntityKey) -> Row {
         match self.page(key.hash()).get(key.hash(), key.bytes()) {
-            Some(small) => Row::of_small(small),
+            Some(fields) => record_form::decode(fields),
             None => self.overflow.read(key).unwrap_or_default(),
         }
     }
@@ -70,8 +75,8 @@ impl Entities {
         let (hash, at) = (key.hash(), page_for(key.hash(), self.pages.len()));
         let page = &mut self.pages[at];
         self.packed_bytes -= page.records().live_bytes();
-        let record = Record::new(key.bytes(), &row.small)
-            .filter(|_| row.large.is_none() && !row.small.is_empty());
+        let fields = record_form::encode(row);
+        let record = fields.as_deref().and_then(|fields| Record::new(key.bytes(), fields));
         let first = if record.is_some_and(|record| page.put(&self.secret, hash, record)) {
             self.overflow.remove(key);
             true
@@ -104,15 +109,35 @@ impl Entities {
 
     /// Adds an entity that is not here, as one of many. It only copies the bytes.
     pub(super) fn load(&mut self, key: &[u8], small: &[u8]) {
-        match Record::new(key, small).filter(|_| self.packed_bytes == 0 && !small.is_empty()) {
+        let is_plain = !small.is_empty() && !record_form::has_entries(small);
+        match Record::new(key, small).filter(|_| self.packed_bytes == 0 && is_plain) {
             Some(record) => _ = self.unindexed.push(record),
             None => _ = self.write(&self.key(key), &Row::of_small(small), 0),
         }
     }
 
+    /// Adds an entry. The entries of one map come together and in order, so its tree is built at once.
+    pub(super) fn load_entry(&mut self, key: &EntityKey, field: FieldId, entry: (&[u8], &[u8])) {
+        if self.loading_map.as_ref().is_none_or(|it| (&it.0, it.1) != (key, field)) {
+            self.index_loaded();
+        }
+        let empty = || (key.clone(), field, Entries::default());
+        self.loading_map.get_or_insert_with(empty).2.push(entry.0, entry.1);
+    }
+
+    /// Makes all that was loaded findable.
+    pub(super) fn index_loaded(&mut self) {
+        self.index_records();
+        if let Some((key, field, entries)) = self.loading_map.take() {
+            let mut row = self.read(&key);
+            row.edit_maps(|maps| maps.replace(field, Tree::from_packed(entries.packed())));
+            self.write(&key, &row, 0);
+        }
+    }
+
     /// Distributes the loaded entities over as many pages as they need, and then indexes each page
     /// once.
-    pub(super) fn index_loaded(&mut self) {
+    fn index_records(&mut self) {
         if self.unindexed.count() == 0 {
             return;
         }
@@ -136,8 +161,9 @@ impl Entities {
     }
 
     pub(super) fn rows(&self) -> impl Iterator<Item = (EntityKey, Row)> {
+        assert!(self.loading_map.is_none(), "a partition was read in the middle of a load");
         let records = self.pages.iter().map(PackedPage::records).chain([&self.unindexed]);
-        let row = |(_, Record { key, small })| (self.key(key), Row::of_small(small));
+        let row = |(_, Record { key, small })| (self.key(key), record_form::decode(small));
         records.flat_map(Records::iter).map(row).chain(self.overflow.rows(self.secret))
     }
 
@@ -214,7 +240,6 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
-    use crate::FieldId;
     use crate::testing::SeededRng;
 
     fn assert_holds(entities: &Entities, model: &BTreeMap<Vec<u8>, Row>) {

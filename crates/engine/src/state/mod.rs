@@ -17,6 +17,7 @@ mod ids;
 mod overflow;
 mod packed_page;
 mod partition;
+mod record_form;
 mod records;
 mod remainders;
 mod replies;

@@ -46,6 +46,8 @@ impl Entity {
 pub(super) struct LargeTotal {
     pub(super) count: usize,
     pub(super) bytes: usize,
+    /// The length of the entries of sorted maps.
+    entry_bytes: usize,
 }
 
 impl LargeTotal {
@@ -53,12 +55,14 @@ impl LargeTotal {
         if old.as_ref().map(Arc::as_ptr) == new.as_ref().map(Arc::as_ptr) {
             return;
         }
-        for (_, large) in new.iter().flat_map(|fields| fields.iter()) {
+        for (_, large) in new.iter().flat_map(|fields| &fields.values) {
             (self.count, self.bytes) = (self.count + 1, self.bytes + large.bytes());
         }
-        for (_, large) in old.iter().flat_map(|fields| fields.iter()) {
+        for (_, large) in old.iter().flat_map(|fields| &fields.values) {
             (self.count, self.bytes) = (self.count - 1, self.bytes - large.bytes());
         }
+        let [before, after] = [&*old, new].map(|it| it.as_ref().map_or(0, |it| it.maps.bytes()));
+        self.entry_bytes = self.entry_bytes + after - before;
         old.clone_from(new);
     }
 }
@@ -75,7 +79,7 @@ impl Overflow {
     }
 
     pub(super) fn live_bytes(&self) -> usize {
-        self.small_bytes + self.large.bytes
+        self.small_bytes + self.large.bytes + self.large.entry_bytes
     }
 
     pub(super) fn read(&self, key: &EntityKey) -> Option<Row> {

@@ -2,6 +2,7 @@
 
 mod oracle;
 mod random_application;
+mod random_maps;
 
 pub use oracle::Oracle;
 pub use random_application::{OwnedCall, RandomApplication, SeededRng};

@@ -6,12 +6,21 @@ use std::sync::Arc;
 
 use crate::run::{self, Catalog};
 use crate::{
-    Answer, Application, Call, FieldId, Invocation, Json, RequestHash, Scope, Secret, Stamp, Stop,
-    Stored,
+    Answer, Application, Call, Entries, FieldId, Invocation, Json, RequestHash, Scope, Secret,
+    Span, Stamp, Stop, Stored,
 };
 
 /// A field of a deleted entity is `None`.
-type Fields = BTreeMap<(Vec<u8>, FieldId), Option<Vec<u8>>>;
+type Fields = BTreeMap<(Vec<u8>, FieldId), Option<Value>>;
+
+#[derive(Clone)]
+enum Value {
+    Plain(Vec<u8>),
+    /// A transaction that writes it copies all of it.
+    Map(Map),
+}
+
+type Map = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// It shares with the engine only the naming of entities, random numbers and panics. It knows none
 /// of the engine's limits.
@@ -112,19 +121,67 @@ impl Serial<'_> {
     fn place(&self, field: FieldId) -> (Vec<u8>, FieldId) {
         (self.stack.last().expect("a running entity").bytes().to_vec(), field)
     }
+
+    fn value(&self, field: FieldId) -> Option<&Value> {
+        let place = self.place(field);
+        self.written.get(&place).or(self.oracle.fields.get(&place))?.as_ref()
+    }
+
+    fn map(&self, field: FieldId) -> &Map {
+        static EMPTY: Map = Map::new();
+        if let Some(Value::Map(map)) = self.value(field) { map } else { &EMPTY }
+    }
+
+    fn edit_map(&mut self, field: FieldId, edit: impl FnOnce(&mut Map)) -> Result<(), Stop> {
+        let mut map = match self.written.remove(&self.place(field)) {
+            Some(Some(Value::Map(map))) => map,
+            Some(_) => Map::new(),
+            None => self.map(field).clone(),
+        };
+        edit(&mut map);
+        self.written.insert(self.place(field), Some(Value::Map(map)));
+        self.revision += 1;
+        Ok(())
+    }
 }
 
 impl Scope for Serial<'_> {
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
-        let place = self.place(field);
-        let value = self.written.get(&place).or(self.oracle.fields.get(&place));
-        Ok(value.and_then(Option::as_deref).map(Stored::Small))
+        let Some(Value::Plain(bytes)) = self.value(field) else { return Ok(None) };
+        Ok(Some(Stored::Small(bytes)))
+    }
+
+    fn read_entries(&mut self, span: Span<'_>) -> Result<Entries, Stop> {
+        let Span { field, low, high, is_descending, limit } = span;
+        let is_inside = |key: &[u8]| low <= key && high.is_none_or(|high| key < high);
+        let mut inside = Vec::from_iter(self.map(field).iter().filter(|(key, _)| is_inside(key)));
+        if is_descending {
+            inside.reverse();
+        }
+        let mut entries = Entries::default();
+        inside.iter().take(limit as usize).for_each(|(key, value)| entries.push(key, value));
+        Ok(entries)
+    }
+
+    fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop> {
+        Ok(self.map(field).len())
+    }
+
+    fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
+        self.edit_map(field, |map| match value {
+            Some(value) => _ = map.insert(key.into(), value.into()),
+            None => _ = map.remove(key),
+        })
+    }
+
+    fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {
+        self.edit_map(field, Map::clear)
     }
 
     fn remember(&mut self, _: FieldId, _: Arc<dyn Any + Send + Sync>) {}
 
     fn write(&mut self, field: FieldId, value: &[u8]) {
-        self.written.insert(self.place(field), Some(value.to_vec()));
+        self.written.insert(self.place(field), Some(Value::Plain(value.to_vec())));
         self.revision += 1;
     }
 

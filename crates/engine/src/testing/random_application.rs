@@ -2,6 +2,7 @@
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::random_maps::MapStatement;
 use crate::{
     Application, Call, FieldId, Function, FunctionId, IntegerField, Invocation, Json, Scope, Stop,
     Stored,
@@ -54,6 +55,7 @@ enum Statement {
     },
     /// Makes several independent calls, going on past those that are pending.
     FanOut(FunctionId),
+    Map(MapStatement),
 }
 
 const TYPES: u64 = 2;
@@ -112,6 +114,20 @@ impl RandomApplication {
             |rng| deletion(rng).unwrap_or_else(|| statement(rng))
         };
         Self { has_hot_entities, ..Self::of_statements(seed, statement) }
+    }
+
+    /// One in which half the statements use sorted maps.
+    pub fn with_maps(seed: u64) -> Self {
+        let mut application = Self::of_statements(seed, |rng| match rng.below(20) {
+            0..10 => Statement::Map(MapStatement::draw(rng)),
+            10 => deletion(rng).unwrap_or_else(|| statement(rng)),
+            _ => statement(rng),
+        });
+        for audit in &mut application.bodies[..TYPES as usize] {
+            audit.extend(MapStatement::audit().map(Statement::Map));
+        }
+        // With more keys the maps would stay so small that they are always copied whole.
+        Self { keys: application.keys.min(12), ..application }
     }
 
     fn of_statements(seed: u64, statement: fn(&mut SeededRng) -> Statement) -> Self {
@@ -319,6 +335,7 @@ impl Application for RandomApplication {
                         value = mix(value, &result?);
                     }
                 }
+                Statement::Map(statement) => value = statement.run(value, scope)?,
                 Statement::Refuse(_) | Statement::Call { .. } | Statement::FanOut(_) => {}
             }
         }

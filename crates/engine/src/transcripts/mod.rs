@@ -140,7 +140,7 @@ impl Script {
                 let names = it.headers().map(|header| &self.names[&header.order]);
                 Some(format!("sends {} a group: {}", name(it.key), names.format(", ")))
             }
-            Message::Fetch(_, run::CopyRequest { key, .. }) | Message::Peek(_, key) => {
+            Message::Fetch(_, run::CopyRequest { key, .. }) | Message::Peek(_, key, _) => {
                 Some(format!("asks for {}", name(key)))
             }
             Message::Copy(copy) => Some(format!("copies {} to w{to}", name(copy.key))),

@@ -3,8 +3,9 @@
 use smallvec::SmallVec;
 
 use super::Partition;
+use super::maps::EntryKey;
 use crate::model::key::EntityKey;
-use crate::model::kind::{DEFERRED, ENTITY, EXPIRING, FIELD, REPLY, VALUE_ID};
+use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, REPLY, VALUE_ID};
 use crate::model::large::{Large, ValueId};
 use crate::model::row::Row;
 use crate::{Absent, FieldId, Malformed, Secret};
@@ -15,6 +16,9 @@ impl Partition {
     pub fn restore(&mut self, key: &[u8], value: &[u8]) -> Result<(), Malformed> {
         if let [ENTITY, key @ ..] = key {
             self.entities.load(key, value);
+            return Ok(());
+        } else if let [ENTRY, rest @ ..] = key {
+            self.restore_entry(EntryKey::parse(rest)?, value);
             return Ok(());
         }
         self.entities.index_loaded();
@@ -65,6 +69,7 @@ impl Partition {
                 let value_id = value_id.map(ValueId::decode).transpose()?;
                 edit(key, &|row| row.set_large(field, value_id.map(Large::in_store)));
             }
+            ([ENTRY, rest @ ..], value) => self.set_entries([(EntryKey::parse(rest)?, value)]),
             ([DEFERRED], None) => self.deferred.clear(),
             (key, Some(value)) => self.restore(key, value)?,
             (_, None) => return Err(Malformed("snapshot key")),

@@ -1,6 +1,7 @@
 //! One partition: its contents, and the undo entries that lead back to a checkpoint.
 
 mod entries;
+mod maps;
 mod redo;
 
 use std::collections::VecDeque;
@@ -10,6 +11,7 @@ use serde_bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::entries::{field_key, split_field_key};
+use self::maps::EntryKey;
 use super::entities::{self, Entities};
 use super::expiring::{self, ExpiringHash, ExpiringIds};
 use super::ids::{self, IdHash, Ids, shorten};
@@ -19,6 +21,7 @@ use crate::model::expiry;
 use crate::model::key::EntityKey;
 use crate::model::kind::DEFERRED;
 use crate::model::large::{Cell, Meter, ValueCache};
+use crate::model::map::Maps;
 use crate::model::prefetch::prefetch_end;
 use crate::model::row::{LargeFields, Row};
 use crate::state::admitted::Admitted;
@@ -38,7 +41,10 @@ struct Undo {
     /// The entities that have been written since, each as it was before that write: its key, its
     /// small fields, and whether it has an entry in `large`.
     rows: Vec<u8>,
+    /// Without sorted maps. Keeping one would keep a whole leaf for each entry that is written.
     large: Vec<Arc<LargeFields>>,
+    /// The entries of sorted maps that have been written since, each with the value that it had.
+    entries: Vec<u8>,
     /// The large values that have been written since. The next checkpoint stores them.
     written: Vec<Weak<Cell>>,
     /// The size of the small changes that the next checkpoint has taken to the store.
@@ -51,6 +57,8 @@ struct Undo {
 pub struct Partition {
     id: PartitionId,
     pub(super) entities: Entities,
+    /// How many entries their sorted maps have.
+    map_entries: usize,
     pub(super) replies: Replies,
     pub(super) ids: Ids,
     expiring: ExpiringIds,
@@ -71,6 +79,7 @@ impl Partition {
         Self {
             id,
             entities: Entities::new(id, secret),
+            map_entries: 0,
             replies: Replies::default(),
             ids: Ids::default(),
             expiring: ExpiringIds::default(),
@@ -152,9 +161,10 @@ impl Partition {
     pub(crate) fn write(&mut self, key: &EntityKey, old: &Row, new: &Row) {
         let undo = self.undo.back_mut().expect("an installed partition");
         if self.entities.write(key, new, self.generation) {
-            let row = (Bytes::new(key.bytes()), Bytes::new(&old.small), old.large.is_some());
+            let large = old.large.as_ref().and_then(|_| old.clone().with_maps(&Maps::new()).large);
+            let row = (Bytes::new(key.bytes()), Bytes::new(&old.small), large.is_some());
             append(&mut undo.rows, &row);
-            undo.large.extend(old.large.clone());
+            undo.large.extend(large);
         }
         if !new.shares_large_fields(old) {
             for (field, large) in new.large_fields() {
@@ -162,6 +172,7 @@ impl Partition {
                     undo.written.push(large.note_written(&self.unsaved_values));
                 }
             }
+            self.log_entries(key, old, new);
         }
         self.note_change(key, old, new);
     }
@@ -242,6 +253,7 @@ impl Partition {
             time,
             rows: Vec::new(),
             large: Vec::new(),
+            entries: Vec::new(),
             written: Vec::new(),
             taken_bytes: 0,
             replies: self.replies.end(),
@@ -288,6 +300,10 @@ impl Partition {
     }
 
     fn undo_writes(&mut self, undone: &[Undo]) {
+        let entries = undone.iter().flat_map(|undo| read_all(&undo.entries));
+        let entries = entries.map(|(key, old)| (EntryKey::parse(key).expect("it was logged"), old));
+        self.set_entries(Vec::from_iter(entries).into_iter().rev());
+        let has_maps = self.map_entries > 0;
         let mut large = undone.iter().flat_map(|undo| &undo.large);
         let entries = undone.iter().flat_map(|undo| read_all::<(&[u8], &[u8], bool)>(&undo.rows));
         let rows = Vec::from_iter(entries.map(|(key, small, has_large)| {
@@ -299,10 +315,11 @@ impl Partition {
             for batch in rows.rchunks(TUNING.state.prefetch_batch) {
                 entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())), true);
                 for (key, small, large) in batch.iter().rev() {
+                    let now = if has_maps { self.entities.read(key) } else { Row::default() };
                     if is_restoring {
                         let row = Row { large: large.cloned(), ..Row::of_small(small) };
-                        self.entities.write(key, &row, 0);
-                    } else {
+                        self.entities.write(key, &row.with_maps(now.maps()), 0);
+                    } else if now.maps().is_empty() {
                         self.entities.remove_if_last(key);
                     }
                 }
@@ -311,10 +328,9 @@ impl Partition {
     }
 
     pub(crate) fn unsaved_bytes(&self) -> usize {
-        let undo = self
-            .undo
-            .iter()
-            .map(|undo| undo.rows.len() + size_of_val(&undo.written[..]) + undo.taken_bytes);
+        let undo = self.undo.iter().map(|undo| {
+            undo.rows.len() + undo.entries.len() + size_of_val(&undo.written[..]) + undo.taken_bytes
+        });
         self.changes.small_bytes() + self.unsaved_values.bytes() + undo.sum::<usize>()
     }
 

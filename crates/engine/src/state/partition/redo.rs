@@ -7,10 +7,11 @@ use smallvec::SmallVec;
 
 use super::Partition;
 use super::entries::split_field_key;
+use super::maps::EntryKey;
 use crate::FieldId;
 use crate::model::encoding::{append, read_all};
 use crate::model::key::EntityKey;
-use crate::model::kind::{DEFERRED, ENTITY, EXPIRING, FIELD, REPLY, VALUE_ID};
+use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, REPLY, VALUE_ID};
 use crate::model::large::Large;
 use crate::state::admitted::Admitted;
 use crate::state::entities;
@@ -39,6 +40,7 @@ impl Partition {
 
     pub(crate) fn redo(&mut self, parts: &[&[u8]]) {
         let (mut rows, mut replies, mut deferred) = (Vec::new(), Vec::new(), None);
+        let mut entries = Vec::new();
         for entry in parts.iter().flat_map(|part| read_all::<(&[u8], Option<&[u8]>)>(part)) {
             match entry {
                 ([ENTITY, key @ ..], small) => rows.push((self.entities.key(key), None, small)),
@@ -46,6 +48,9 @@ impl Partition {
                     let (key, field) =
                         split_field_key(&self.entities.secret, rest).expect("a key from an engine");
                     rows.push((key, Some(field), large));
+                }
+                ([ENTRY, rest @ ..], value) => {
+                    entries.push((EntryKey::parse(rest).expect("a key from an engine"), value));
                 }
                 ([REPLY | EXPIRING, id @ ..], Some(reply)) => {
                     replies.push((self.hash_id(id), id, reply))
@@ -63,6 +68,7 @@ impl Partition {
             entities::warm(batch.iter().map(|(key, ..)| (&self.entities, key.hash())), true);
             batch.iter().for_each(|(key, field, value)| self.rewrite(key, *field, *value));
         }
+        self.redo_entries(entries);
         for batch in replies.chunks(TUNING.state.prefetch_batch) {
             ids::warm(batch.iter().map(|(hash, ..)| (&self.ids, shorten(*hash))));
             batch.iter().for_each(|(hash, id, reply)| self.record_reply(*hash, id, reply));

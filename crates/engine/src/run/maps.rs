@@ -1,0 +1,119 @@
+//! A function's use of its entity's sorted maps.
+//!
+//! A run notes each span that it reads, so that a later run on another worker gets those entries. Where
+//! an excerpt lacks some, the run also notes the gap, and goes on with a guess. So a loop over many keys
+//! finds them all in one run, as a loop over many entities does.
+
+use super::entity::WorkingCopy;
+use super::limits;
+use crate::model::encoding::append;
+use crate::model::map::{Maps, Scan, SpanRequest, Spans};
+use crate::tuning::TUNING;
+use crate::{Entries, FieldId, Span, Stop};
+
+impl WorkingCopy {
+    pub(super) fn scan<'a>(&'a self, span: Span<'a>) -> Result<Scan<'a>, Stop> {
+        // A bound may be a key followed by a zero.
+        check_key(span.low.len().max(span.high.map_or(0, <[u8]>::len)).saturating_sub(1))?;
+        if span.limit > limits::RANGE_ENTRIES {
+            let message = format!("a range needs a limit of at most {}", limits::RANGE_ENTRIES);
+            return Err(Stop::abort("range_too_large", message));
+        }
+        let scan = self.row.maps().scan(span, limits::RANGE_BYTES);
+        if scan.entries.packed().len() > limits::RANGE_BYTES {
+            let message = format!("a range may return at most {} bytes", limits::RANGE_BYTES);
+            return Err(Stop::abort("range_too_large", message));
+        }
+        Ok(scan)
+    }
+
+    /// Returns what it adds to the transaction's size.
+    pub(super) fn put_entry(
+        &mut self,
+        field: FieldId,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<usize, Stop> {
+        let (bytes, limit) = (value.map_or(0, <[u8]>::len), limits::ENTRY_VALUE_BYTES);
+        check_key(key.len())?;
+        if bytes > limit {
+            let message = format!("a sorted map's value may have {limit} bytes, not {bytes}");
+            return Err(Stop::abort("entry_too_large", message));
+        }
+        Ok(self.edit_maps(|maps| maps.put(field, key, value)) + key.len() + bytes)
+    }
+
+    /// The same for any other write.
+    pub(super) fn edit_maps(&mut self, edit: impl FnOnce(&mut Maps)) -> usize {
+        self.row.edit_maps(edit);
+        self.revision += 1;
+        limits::MAP_OPERATION_BYTES
+    }
+}
+
+/// What a read adds to the transaction's size.
+pub(super) fn weigh(span: Span, entries: &Entries) -> usize {
+    let bounds = span.low.len() + span.high.map_or(0, <[u8]>::len);
+    limits::MAP_OPERATION_BYTES + bounds + entries.packed().len()
+}
+
+fn check_key(bytes: usize) -> Result<(), Stop> {
+    let limit = limits::ENTRY_KEY_BYTES;
+    if bytes > limit {
+        return Err(Stop::abort(
+            "entry_too_large",
+            format!("a sorted map's key may have {limit} bytes"),
+        ));
+    }
+    Ok(())
+}
+
+/// What one run has read of one entity's maps.
+#[derive(Debug, Default)]
+pub(crate) struct MapReads {
+    requests: Vec<u8>,
+    /// The entries that its ranges have returned.
+    scanned: u32,
+    /// The reads that an excerpt could answer.
+    pub(crate) answered: u32,
+    /// Some read came to a gap in an excerpt.
+    pub(crate) has_gap: bool,
+}
+
+/// They include guesses, so two runs that differ only in these are the same.
+impl PartialEq for MapReads {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl MapReads {
+    pub(crate) fn spans(&self) -> Spans<'_> {
+        Spans(&self.requests)
+    }
+
+    pub(super) fn note(&mut self, span: Span, scan: &Scan, is_excerpt: bool) {
+        if scan.missing != Some(span) {
+            append(&mut self.requests, &SpanRequest { span, read_ahead: 0 });
+        }
+        if !span.is_one_key() {
+            self.scanned += scan.entries.len() as u32;
+        }
+        match scan.missing {
+            Some(gap) => self.note_gap(gap),
+            None => self.answered += u32::from(is_excerpt),
+        }
+    }
+
+    pub(super) fn note_gap(&mut self, span: Span) {
+        let read_ahead =
+            if span.is_one_key() { 0 } else { self.scanned * TUNING.maps.read_ahead_factor };
+        append(&mut self.requests, &SpanRequest { span, read_ahead });
+        self.has_gap = true;
+    }
+
+    /// Adds what a function would probably have read, had the run had its entity.
+    pub(super) fn expect(&mut self, spans: Spans) {
+        self.requests.extend_from_slice(spans.0);
+    }
+}

@@ -1,0 +1,106 @@
+//! The entries of sorted maps, as they are checkpointed, loaded, redone and undone.
+//!
+//! All four go by entry, and name it by its key in a snapshot. That key begins with the entity's key and
+//! its length, so the entries of one map are together and in order.
+
+use itertools::Itertools;
+use serde_bytes::Bytes;
+
+use super::Partition;
+use crate::model::encoding::append;
+use crate::model::key::EntityKey;
+use crate::model::kind::ENTRY;
+use crate::model::map::Change;
+use crate::model::row::Row;
+use crate::{FieldId, Malformed};
+
+/// An entry's key in a snapshot, taken apart.
+#[derive(Clone, Copy)]
+pub(super) struct EntryKey<'a> {
+    entity: &'a [u8],
+    field: FieldId,
+    key: &'a [u8],
+}
+
+/// An entry, with a value to give it.
+pub(super) type EntryWrite<'a> = (EntryKey<'a>, Option<&'a [u8]>);
+
+impl<'a> EntryKey<'a> {
+    /// Takes what follows the kind.
+    pub(super) fn parse(rest: &'a [u8]) -> Result<Self, Malformed> {
+        let ((entity, field), key) =
+            postcard::take_from_bytes(rest).map_err(|_| Malformed("snapshot key"))?;
+        Ok(Self { entity, field: FieldId(u32::from_be_bytes(field)), key })
+    }
+
+    /// Appends what follows the kind.
+    fn write(self, out: &mut Vec<u8>) {
+        append(out, &(Bytes::new(self.entity), self.field.0.to_be_bytes()));
+        out.extend_from_slice(self.key);
+    }
+}
+
+impl Partition {
+    /// Sees every change to an entry: of an epoch, a redo, a rollback, a load or a later checkpoint.
+    fn note_entry(&mut self, _entity: &EntityKey, _field: FieldId, change: Change) {
+        self.map_entries += usize::from(change.new.is_some());
+        self.map_entries -= usize::from(change.old.is_some());
+    }
+
+    /// Notes the entries that a write changes, for the next checkpoint and for a rollback.
+    pub(super) fn log_entries(&mut self, entity: &EntityKey, old: &Row, new: &Row) {
+        let mut stored = Vec::new();
+        for (field, change) in new.entry_changes(old) {
+            stored.clear();
+            stored.push(ENTRY);
+            EntryKey { entity: entity.bytes(), field, key: change.key }.write(&mut stored);
+            match change.new {
+                Some(value) => self.changes.put(&stored, value),
+                None => self.changes.delete(&stored),
+            }
+            let undo = &mut self.undo.back_mut().expect("an installed partition").entries;
+            append(undo, &(Bytes::new(&stored[1..]), change.old.map(Bytes::new)));
+            self.note_entry(entity, field, change);
+        }
+    }
+
+    /// Takes one live entry of a snapshot.
+    pub(super) fn restore_entry(
+        &mut self,
+        EntryKey { entity, field, key }: EntryKey,
+        value: &[u8],
+    ) {
+        let entity = self.entities.key(entity);
+        self.entities.load_entry(&entity, field, (key, value));
+        self.note_entry(&entity, field, Change { key, old: None, new: Some(value) });
+    }
+
+    /// Makes these writes in order, as an epoch would.
+    pub(super) fn redo_entries<'a>(&mut self, writes: impl IntoIterator<Item = EntryWrite<'a>>) {
+        self.edit_entries(writes, Self::write);
+    }
+
+    /// The same, but neither a checkpoint nor a rollback learns of them.
+    pub(super) fn set_entries<'a>(&mut self, writes: impl IntoIterator<Item = EntryWrite<'a>>) {
+        self.edit_entries(writes, |partition, entity, old, new| {
+            partition.entities.write(entity, new, 0);
+            for (field, change) in new.entry_changes(old) {
+                partition.note_entry(entity, field, change);
+            }
+        });
+    }
+
+    fn edit_entries<'a>(
+        &mut self,
+        writes: impl IntoIterator<Item = EntryWrite<'a>>,
+        write: impl Fn(&mut Self, &EntityKey, &Row, &Row),
+    ) {
+        for (entity, writes) in &writes.into_iter().chunk_by(|(entry, _)| entry.entity) {
+            let entity = self.entities.key(entity);
+            let old = self.read(&entity);
+            let mut new = old.clone();
+            new.edit_maps(|maps| writes.for_each(|(it, value)| maps.put(it.field, it.key, value)));
+            write(self, &entity, &old, &new);
+        }
+    }
+}
