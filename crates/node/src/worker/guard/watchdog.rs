@@ -95,14 +95,14 @@ fn watch(guard: &CallGuard, stat: &File) -> (Running, CrashKind) {
 /// process ID stays the same, so no supervisor is needed.
 fn report_and_restart(guard: Arc<CallGuard>, running: Running, crash_kind: CrashKind) {
     let crash_report = guard.slot.crash_report(running, crash_kind, &guard.worker);
-    let (done, accused) = mpsc::channel();
+    let (done, reported) = mpsc::channel();
     // Report on a new thread, because the call may hold any lock.
     let reporter = Arc::clone(&guard);
     let _ = thread::Builder::new().spawn(move || {
         reporter.runtime.block_on(report_crash(&*reporter.log, crash_report));
         done.send(())
     });
-    let _ = accused.recv_timeout(TUNING.guard.report_timeout);
+    let _ = reported.recv_timeout(TUNING.guard.report_timeout);
     guard.crash_marker.leave();
     replace_process()
 }

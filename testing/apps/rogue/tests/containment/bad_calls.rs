@@ -92,9 +92,10 @@ fn other_calls_commit_while_hundreds_hang() {
     let rig = Rig::start(3);
     let spin = |n| line(&format!("bad-{n}"), &format!("{n}"), "commit", json!({"vice": "spin"}));
     let (bad, is_over) = (Vec::from_iter((0..300).map(spin)), AtomicBool::new(false));
-    let accused = || {
-        let logs = workers_that_logged(&rig, "accused").into_iter().map(|name| rig.log(&name));
-        logs.map(|log| log.matches("accused").count()).sum::<usize>()
+    let reported = || {
+        let logs =
+            workers_that_logged(&rig, "reported the call").into_iter().map(|name| rig.log(&name));
+        logs.map(|log| log.matches("reported the call").count()).sum::<usize>()
     };
     thread::scope(|scope| {
         let rogue = rig.client.clone();
@@ -106,7 +107,7 @@ fn other_calls_commit_while_hundreds_hang() {
             }
         });
         let (mut count, mut longest) = (0, Duration::ZERO);
-        while accused() < 9 {
+        while reported() < 9 {
             let sent = Instant::now();
             count += 1;
             assert_eq!(rig.client.call(&format!("good-{count}"), "good", "add")["result"], count);

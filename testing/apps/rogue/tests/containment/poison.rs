@@ -66,7 +66,7 @@ fn is_quarantined(workers: usize) {
     let log = logs(&rig);
     let mut quarantines = log.lines().filter(|line| line.contains("quarantined a request"));
     assert!(quarantines.all(|line| line.contains(r#"id="bad" call="rogue/kbad/commit""#)), "{log}");
-    assert!(!log.contains("accused"), "{log}");
+    assert!(!log.contains("reported the call"), "{log}");
 
     rig.cluster.kill_everything().unwrap();
     rig.cluster.start_again(&options).unwrap();
