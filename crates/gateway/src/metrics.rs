@@ -1,5 +1,8 @@
 //! The gateway's Prometheus metrics. `docs/operations/metrics.md` describes each.
 
+#[cfg(test)]
+mod documented;
+
 use hyper::StatusCode;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -57,6 +60,12 @@ impl Metrics {
     }
 
     pub(crate) fn render(&self, backpressure: &Backpressure, status: &Status) -> String {
+        let mut text = String::new();
+        encode(&mut text, &self.registry(backpressure, status)).expect("a string takes any write");
+        text
+    }
+
+    fn registry(&self, backpressure: &Backpressure, status: &Status) -> Registry {
         let mut registry = Registry::with_prefix("epochwright");
         for (name, help, value) in [
             ("epoch", "The newest epoch in the control log", status.epoch),
@@ -119,9 +128,20 @@ impl Metrics {
         ] {
             gateway.register(name, help, ConstGauge::new(value as u64));
         }
+        registry
+    }
+}
 
-        let mut text = String::new();
-        encode(&mut text, &registry).expect("a string takes any write");
-        text
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_metric_is_documented() {
+        let metrics = Metrics::new();
+        metrics.resent("overdue", 1);
+        let backpressure = Backpressure::new(std::time::Instant::now());
+        let registry = metrics.registry(&backpressure, &Status::of(&Default::default()));
+        documented::assert_documented(&registry, "Gateway");
     }
 }

@@ -171,8 +171,8 @@ impl Cluster {
                 return tokio::try_join!(taken_over, relaunched).map(drop);
             }
             println!(
-                "The workers are at rest, and calls are waiting. Kill every worker, and then start \
-                 them with this version. To let them carry on instead, end this command."
+                "The workers have quiesced, and calls are waiting. Kill every worker, and then start \
+                 them with this version. To let them continue instead, end this command."
             );
             taken_over.await.inspect(|()| println!("Now replace the gateways, one at a time."))
         };

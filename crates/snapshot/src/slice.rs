@@ -96,10 +96,10 @@ impl Snapshots {
         // A small segment is read once, along with its index, instead of in a tiny piece for each
         // slice. But if compaction has fallen behind, a stack can have more small segments than fit
         // in memory.
-        let mut room = self.tuning.held_slices * limit;
+        let mut budget = self.tuning.held_slices * limit;
         let extent = |s: &Segment| {
-            let is_held = s.bytes() < (limit / 8).min(room);
-            room -= if is_held { s.bytes() } else { 0 };
+            let is_held = s.bytes() < (limit / 8).min(budget);
+            budget -= if is_held { s.bytes() } else { 0 };
             if is_held { s.whole() } else { s.index() }
         };
         let extents: Vec<_> = segments.iter().map(extent).collect();

@@ -72,7 +72,7 @@ impl Evidence {
     pub(crate) fn judge(&self, deaths: &[String]) -> Vec<Promise> {
         let Self { replayed, duplicates, delayed, rounds, log_outages, rejoins, .. } = self;
         let wait = match self.worst_wait {
-            Duration::MAX => "for ever".to_owned(),
+            Duration::MAX => "forever".to_owned(),
             wait => format!("{wait:.1?}"),
         };
         let promise = |promise, kept, evidence| Promise { promise, kept, evidence };

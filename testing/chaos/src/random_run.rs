@@ -52,7 +52,7 @@ pub(crate) fn run(
         let waits: Option<Vec<_>> = reports.iter().map(|report| round.worst_wait(report)).collect();
         json!({
             "at_s": reports[0].seconds_into_load(round.first_harm.before),
-            "harms": round.injections.iter().map(Injection::to_string).collect::<Vec<_>>(),
+            "faults": round.injections.iter().map(Injection::to_string).collect::<Vec<_>>(),
             "survivable": round.is_survivable,
             "worst_wait_ms": waits.into_iter().flatten().max().map(|wait| wait.as_millis()),
         })

@@ -95,7 +95,7 @@ enum Part {
     SingleHttp2,
     /// Goodput and latency of each --workload, at twice and ten times its capacity, or at most @RATE
     Overload,
-    /// Transfers alone, beside a floor flooded at @RATE, and beside very long transactions
+    /// Transfers alone, beside a floor overloaded at @RATE, and beside very long transactions
     Bystanders,
     /// 100 calls a second, and none
     Light,
@@ -269,11 +269,11 @@ impl Figures {
         Ok(())
     }
 
-    fn bystanders(&self, rig: &Rig, flood: u64) -> anyhow::Result<()> {
+    fn bystanders(&self, rig: &Rig, rate: u64) -> anyhow::Result<()> {
         let alone = rig.bench(BYSTANDERS, self.seconds)?;
         println!("alone: {alone}");
-        let flood = format!("floor --fans 10k --defer-refused --rate {flood}");
-        for neighbour in ["reports --rate 5", &flood] {
+        let overload = format!("floor --fans 10k --defer-refused --rate {rate}");
+        for neighbour in ["reports --rate 5", &overload] {
             let _neighbour = rig.disturb(neighbour, self.seconds + CALM_SECONDS)?;
             let run = rig.bench(BYSTANDERS, self.seconds)?;
             println!("beside {neighbour}, p99 x{:.2}: {run}", run.p99_ms() / alone.p99_ms());

@@ -89,8 +89,8 @@ pub(super) fn read(worker: &Process) -> Option<Figures> {
         let (name, value) = line.strip_prefix("epochwright_worker_")?.rsplit_once(' ')?;
         Some((name.to_owned(), value.parse().ok()?))
     });
-    let processor = cpu_seconds(worker.pid).map(|time| (CPU_SECONDS.into(), time));
-    Some(figures.chain(processor).collect())
+    let cpu = cpu_seconds(worker.pid).map(|time| (CPU_SECONDS.into(), time));
+    Some(figures.chain(cpu).collect())
 }
 
 fn cpu_seconds(pid: u32) -> Option<f64> {

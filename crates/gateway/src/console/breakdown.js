@@ -46,7 +46,7 @@ function bar(title, all, figure, longest) {
 }
 
 /** The workers whose frames came last, by how long the others waited for them alone. */
-function closers(before, after) {
+function stragglers(before, after) {
   const waits = new Map();
   for (const [sign, members] of [[1, after], [-1, before]]) {
     for (const { worker_stats } of members) {
@@ -77,6 +77,6 @@ export function showBreakdown(latency, members) {
   byId("bars").replaceChildren(...bars);
   const keys = all.map(({ name, colour, mean }) => element("span", { className: `key ${colour}` }, `${name} ${duration(mean)}`));
   byId("stages").replaceChildren(...(keys.length ? keys : ["No calls."]));
-  const last = closers(readings[0].members, now.members);
-  byId("closers").textContent = last.length ? `Last to finish a step: ${last.join(", ")}` : "";
+  const last = stragglers(readings[0].members, now.members);
+  byId("stragglers").textContent = last.length ? `Last to finish a step: ${last.join(", ")}` : "";
 }

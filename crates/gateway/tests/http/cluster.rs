@@ -127,7 +127,7 @@ impl State {
     }
 
     /// The keys `never` and `shed` get no answer and `Shed`, and `large` gets a result of 1 MiB.
-    /// `flooded` is overloaded.
+    /// `hot` is overloaded.
     fn answer(&mut self, request: &Request<'_>, replies: &mut Vec<u8>) {
         let mut reply =
             |answer: Answer<'_>| Reply { ticket: request.ticket, answer }.write(replies);
@@ -138,7 +138,7 @@ impl State {
         match request.action.call().map(|call| call.key) {
             Some("never") => return,
             Some("shed") => return reply(Answer::Shed),
-            Some(key @ "flooded") => {
+            Some(key @ "hot") => {
                 return reply(Answer::Overloaded(Flows::of("echo", key, "say").entity));
             }
             None if request.id == "running" => return reply(Answer::Unfinished),

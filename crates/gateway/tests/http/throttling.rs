@@ -10,7 +10,7 @@ async fn a_flow_that_a_worker_sheds_is_kept_from_the_log_and_no_other_is() {
     assert_eq!(client.metric("throttled_flows").await, 0);
     let appended = async || client.metric("appended_calls_total").await;
     let is_throttled = async || {
-        let keys = (0..6000).map(|id| line(id, if id % 10 == 0 { "calm" } else { "flooded" }));
+        let keys = (0..6000).map(|id| line(id, if id % 10 == 0 { "calm" } else { "hot" }));
         let (before, replies) = (appended().await, client.batch(String::from_iter(keys)).await);
         assert_eq!(replies.lines().len(), 6000);
         for reply in replies.lines() {

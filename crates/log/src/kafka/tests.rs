@@ -13,7 +13,7 @@ use crate::Stream;
 use crate::tuning::TUNING;
 
 /// A client forgets the brokers that the cluster no longer lists. If the rest then go down, and only
-/// a forgotten one returns, the client waits for ever.
+/// a forgotten one returns, the client waits forever.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: waits for each client to be given up"]
 async fn clients_that_are_stuck_after_all_brokers_were_down_are_replaced() {

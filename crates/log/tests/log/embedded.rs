@@ -40,7 +40,7 @@ fn segments(dir: &TempDir) -> Vec<PathBuf> {
     segments
 }
 
-async fn auth_error(dir: &TempDir) -> String {
+async fn start_error(dir: &TempDir) -> String {
     Server::start(ANY_PORT, dir.path(), 1).await.err().expect("it started").to_string()
 }
 
@@ -75,7 +75,7 @@ async fn damage_to_any_acknowledged_byte_stops_the_server() {
             flipped[at] ^= 0x10;
             for damaged in [&flipped[..], &intact[..at]] {
                 fs::write(path, damaged).unwrap();
-                assert!(auth_error(&dir).await.contains("is damaged"));
+                assert!(start_error(&dir).await.contains("is damaged"));
                 assert_eq!(fs::read(path).unwrap(), damaged, "the evidence was changed");
             }
         }
@@ -91,7 +91,7 @@ async fn a_missing_segment_stops_the_server_unless_it_was_trimmed() {
     let aside = dir.path().join("aside");
     for segment in segments(&dir) {
         fs::rename(&segment, &aside).unwrap();
-        assert!(auth_error(&dir).await.contains("missing"));
+        assert!(start_error(&dir).await.contains("missing"));
         fs::rename(&aside, &segment).unwrap();
     }
     let server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
@@ -119,7 +119,7 @@ async fn a_reader_notices_damage_under_a_running_server() {
 async fn a_folder_has_one_server() {
     let dir = tempdir().unwrap();
     let _server = Server::start(ANY_PORT, dir.path(), 1).await.unwrap();
-    assert!(auth_error(&dir).await.contains("another log server"));
+    assert!(start_error(&dir).await.contains("another log server"));
 }
 
 /// Until a child process execs, it holds every file and socket of its parent.
@@ -139,7 +139,7 @@ async fn a_server_starts_again_at_once_while_other_threads_start_programs() {
     }
     fs::write(dir.path().join("identity"), "nonsense").unwrap();
     for _ in 0..2000 {
-        assert!(auth_error(&dir).await.contains("is damaged"));
+        assert!(start_error(&dir).await.contains("is damaged"));
     }
 }
 
@@ -159,14 +159,14 @@ async fn a_log_that_was_rolled_back_serves_nobody_once_a_client_has_seen_more() 
     let (dir, listen) = (log_with([numbered(0)]).await, free_address());
     let old = fs::read(&segments(&dir)[0]).unwrap();
     let server = Server::start(&listen, dir.path(), 1).await.unwrap();
-    let witness = connect(&server.address()).await.unwrap();
-    assert_eq!(witness.append(Stream::Control, numbered(1)).await, Ok(1));
+    let earlier_client = connect(&server.address()).await.unwrap();
+    assert_eq!(earlier_client.append(Stream::Control, numbered(1)).await, Ok(1));
     server.stop().await;
 
     fs::write(&segments(&dir)[0], old).unwrap();
     let server = Server::start(&listen, dir.path(), 1).await.unwrap();
     let newcomer = connect(&server.address()).await.unwrap();
-    assert!(matches!(witness.bounds(Stream::Shard(0)).await, Err(LogError::Corrupt(_))));
+    assert!(matches!(earlier_client.bounds(Stream::Shard(0)).await, Err(LogError::Corrupt(_))));
     assert!(newcomer.append(Stream::Control, numbered(2)).await.is_err());
     server.stop().await;
 

@@ -34,7 +34,7 @@ async fn conforms_and_refuses_unsafe_topics() {
         .set("cleanup.policy", "compact");
     cluster.admin().create_topics([&wide, &careless], &AdminOptions::new()).await.unwrap();
     assert_eq!(connect(&cluster.address("wide")).await.unwrap().shards(), 12);
-    let auth_error = connect(&cluster.address("careless")).await.err().unwrap().to_string();
+    let error = connect(&cluster.address("careless")).await.err().unwrap().to_string();
     for advice in [
         "3 replicas",
         "min.insync.replicas=2",
@@ -45,7 +45,7 @@ async fn conforms_and_refuses_unsafe_topics() {
         "cleanup.policy=delete",
         "max.message.bytes=",
     ] {
-        assert!(auth_error.contains(advice), "{advice} is not in: {auth_error}");
+        assert!(error.contains(advice), "{advice} is not in: {error}");
     }
 }
 

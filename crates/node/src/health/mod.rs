@@ -183,7 +183,7 @@ impl Shared {
                 let this = Arc::clone(&self);
                 tokio::task::spawn_blocking(move || {
                     let slowdown = cpu::cpu_probe();
-                    tracing::debug!(slowdown, "sprinted");
+                    tracing::debug!(slowdown, "ran a CPU probe");
                     this.liveness.lock().cpu_probe_finished(slowdown);
                     this.urgent_update.notify_one();
                 });

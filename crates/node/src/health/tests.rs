@@ -12,7 +12,7 @@ use super::*;
 
 /// Dropping it closes its sockets, as a kill would.
 struct FakeWorker {
-    pulse: HealthReporter,
+    health: HealthReporter,
     accepting: JoinSet<()>,
 }
 
@@ -21,14 +21,15 @@ impl FakeWorker {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let member = Member { name: name.into(), incarnation: rand::random(), address };
-        let pulse = HealthReporter::start(member, Links::default(), coordinators.to_vec()).unwrap();
+        let health =
+            HealthReporter::start(member, Links::default(), coordinators.to_vec()).unwrap();
         let log = Arc::clone(log);
-        pulse.watch(Service::Log, move || {
+        health.watch(Service::Log, move || {
             let log = Arc::clone(&log);
             async move { log.probe().await.is_ok() }
         });
-        pulse.watch(Service::Store, || async { true });
-        let (mut accepting, answerer) = (JoinSet::new(), pulse.clone());
+        health.watch(Service::Store, || async { true });
+        let (mut accepting, answerer) = (JoinSet::new(), health.clone());
         accepting.spawn(async move {
             loop {
                 let link = Links::default().accept(listener.accept().await.unwrap().0).await;
@@ -38,7 +39,7 @@ impl FakeWorker {
                 }
             }
         });
-        Self { pulse, accepting }
+        Self { health, accepting }
     }
 }
 
@@ -53,9 +54,9 @@ async fn a_dead_worker_is_evicted_although_another_coordinator_is_frozen() {
     let settings = Settings { partitions: 12, secret: Secret::PUBLIC, expected_workers: Some(3) };
     tokio::spawn(crate::coordinator::serve(listener, Links::default(), Arc::clone(&log), settings));
 
-    let mut patients = Vec::new();
+    let mut workers = Vec::new();
     for name in ["a", "b", "c"] {
-        patients.push(FakeWorker::start(name, &coordinators, &log).await);
+        workers.push(FakeWorker::start(name, &coordinators, &log).await);
     }
     let (mut control, mut records) = (ControlLog::default(), log.read(Stream::Control, 0));
     for expected in [&["a", "b", "c"][..], &["a", "b"], &["a"]] {
@@ -66,12 +67,12 @@ async fn a_dead_worker_is_evicted_although_another_coordinator_is_frozen() {
         }
         let view = control.view().unwrap();
         assert!(view.members.iter().map(|member| &member.name).eq(expected), "{view:?}");
-        for FakeWorker { pulse, .. } in &patients {
-            pulse.set_view(view);
+        for FakeWorker { health, .. } in &workers {
+            health.set_view(view);
             let activity = Activity::Running;
-            pulse.report(Condition { view: view.number, activity, ..Condition::default() });
+            health.report(Condition { view: view.number, activity, ..Condition::default() });
         }
         sleep(Duration::from_millis(500)).await;
-        patients.pop().unwrap().accepting.shutdown().await;
+        workers.pop().unwrap().accepting.shutdown().await;
     }
 }

@@ -19,7 +19,7 @@ pub(super) async fn write(link: &mut Link, body: &[u8]) -> io::Result<()> {
 pub(super) async fn read_handshake(link: &mut Link) -> io::Result<Handshake> {
     let length = link.read_u32().await?;
     if length > HANDSHAKE_BYTES {
-        return Err(io::Error::other("its first frame is too long to be a greeting"));
+        return Err(io::Error::other("the first frame is too long to be a handshake"));
     }
     let mut frame = vec![0; length as usize];
     link.read_exact(&mut frame).await?;

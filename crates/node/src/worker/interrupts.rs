@@ -71,18 +71,18 @@ fn overloaded(mut ticks: Vec<Ticks>) -> Vec<usize> {
 mod tests {
     use super::*;
 
-    fn swamped_of(processors: usize, soft_ticks: fn(usize) -> u32) -> Vec<usize> {
+    fn overloaded_of(cpus: usize, soft_ticks: fn(usize) -> u32) -> Vec<usize> {
         let line = |n| format!("cpu{n} 9000 0 900 9000 90 1 {} 9 0 0\n", soft_ticks(n));
-        let lines = String::from_iter((0..processors).map(line));
+        let lines = String::from_iter((0..cpus).map(line));
         overloaded(parse(&format!("cpu  9 9 9 9 9 9999 9999 9 0 0\n{lines}intr 9 9\n")))
     }
 
     #[test]
     fn only_a_few_that_stand_out_on_a_large_machine_are_avoided() {
-        assert_eq!(swamped_of(32, |n| if n == 7 { 500 } else { 40 }), [7]);
-        assert_eq!(swamped_of(32, |n| if n < 5 { 500 + n as u32 } else { 40 }), [4, 3]);
-        assert!(swamped_of(8, |n| if n == 7 { 500 } else { 40 }).is_empty());
-        assert!(swamped_of(32, |n| 500 + n as u32).is_empty());
-        assert!(swamped_of(32, |n| if n == 7 { 5 } else { 0 }).is_empty());
+        assert_eq!(overloaded_of(32, |n| if n == 7 { 500 } else { 40 }), [7]);
+        assert_eq!(overloaded_of(32, |n| if n < 5 { 500 + n as u32 } else { 40 }), [4, 3]);
+        assert!(overloaded_of(8, |n| if n == 7 { 500 } else { 40 }).is_empty());
+        assert!(overloaded_of(32, |n| 500 + n as u32).is_empty());
+        assert!(overloaded_of(32, |n| if n == 7 { 5 } else { 0 }).is_empty());
     }
 }

@@ -1,5 +1,9 @@
 //! A worker's Prometheus metrics. `docs/operations/metrics.md` describes each.
 
+#[cfg(test)]
+#[path = "../../../gateway/src/metrics/documented.rs"]
+mod documented;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
@@ -98,7 +102,7 @@ impl Default for Metrics {
                 "Previewed records that were copied into a cut because their append was late",
             ),
             runs: new(r, "runs", "Runs of whole transactions, discarded ones included"),
-            serial: new(r, "serial", "Transactions that ran in the serial fallback"),
+            serial: new(r, "serial", "Transactions that finished in the serial lane"),
             finished: new(
                 r,
                 "finished",
@@ -284,5 +288,21 @@ impl Metrics {
         let mut text = String::new();
         encode(&mut text, &self.0.registry).expect("a string takes any write");
         text
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_metric_is_documented() {
+        let metrics = Metrics::default();
+        let (stats, took) = (Default::default(), Duration::ZERO);
+        metrics.record(&Observation::Epoch { epoch: 1, stats, took, unsaved_bytes: 0 });
+        metrics.record(&Observation::Recovered(Default::default()));
+        metrics.record_straggler(&Straggler { step: 1, peer: "a", margin: took });
+        metrics.diverged("a.b");
+        documented::assert_documented(&metrics.0.registry, "Worker");
     }
 }

@@ -21,7 +21,7 @@ struct Reader {
     spans: Mutex<BTreeMap<String, Bytes>>,
     requests: AtomicU64,
     /// Corrupts or drops an answer, given its number and its bytes.
-    harm: fn(u64, Bytes) -> Option<Bytes>,
+    corrupt: fn(u64, Bytes) -> Option<Bytes>,
 }
 
 #[async_trait]
@@ -32,12 +32,12 @@ impl SharedReaders for Reader {
         if !spans.contains_key(&key) {
             spans.insert(key.clone(), self.store.get(&read.object, read.span.clone()).await.ok()?);
         }
-        (self.harm)(self.requests.fetch_add(1, Ordering::Relaxed), read.cut(&spans[&key]))
+        (self.corrupt)(self.requests.fetch_add(1, Ordering::Relaxed), read.cut(&spans[&key]))
     }
 }
 
 /// Loads each partition of the only worker by itself, and counts the store's requests.
-fn divide(harm: fn(u64, Bytes) -> Option<Bytes>) -> Result<u64, Error> {
+fn divide(corrupt: fn(u64, Bytes) -> Option<Bytes>) -> Result<u64, Error> {
     let mut cluster = Cluster::new(Tuning::default(), Placement::even(NEW_OWNERS, 1));
     for round in 0..30_u8 {
         for partition in 0..NEW_OWNERS as usize {
@@ -48,7 +48,7 @@ fn divide(harm: fn(u64, Bytes) -> Option<Bytes>) -> Result<u64, Error> {
     }
     *cluster.store.traffic.lock() = Traffic::default();
     let (store, (spans, requests)) = (cluster.store.clone(), Default::default());
-    let reader = Arc::new(Reader { store, spans, requests, harm });
+    let reader = Arc::new(Reader { store, spans, requests, corrupt });
     let newest = cluster.announced.last().unwrap();
     for id in 0..NEW_OWNERS {
         let snapshots = block_on(cluster.snapshots.sharing(newest, &[id], reader.clone()))?;

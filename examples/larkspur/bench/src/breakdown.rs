@@ -281,7 +281,7 @@ impl<'a> Workers<'a> {
             })
         });
         let mut stragglers = Vec::from_iter(stragglers);
-        stragglers.sort_by_key(|closer| Reverse((closer.share * closer.margin_ms * 1e6) as u64));
+        stragglers.sort_by_key(|it| Reverse((it.share * it.margin_ms * 1e6) as u64));
         stragglers.truncate(STRAGGLERS);
         stragglers
     }

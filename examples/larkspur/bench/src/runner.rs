@@ -226,7 +226,7 @@ impl<'a, 'w> Runner<'a, 'w> {
     }
 
     fn ensure_all_is_well(&self) -> anyhow::Result<()> {
-        let last_error = self.watcher.last_trouble.as_deref().unwrap_or("no reply");
+        let last_error = self.watcher.last_error.as_deref().unwrap_or("no reply");
         ensure!(
             self.all_is_well(),
             "the set-up failed ({last_error}); is a Larkspur cluster running there?"
@@ -292,7 +292,7 @@ impl<'a, 'w> Runner<'a, 'w> {
                 };
                 let threads: Vec<_> = (0..send_loops).map(start).collect();
                 let kept =
-                    threads.into_iter().map(|thread| thread.join().expect("a lane panicked"));
+                    threads.into_iter().map(|thread| thread.join().expect("a send loop panicked"));
                 kept.collect::<Result<Vec<_>, _>>()
             })
         };

@@ -17,7 +17,7 @@ pub(crate) struct Watcher<'a> {
     phase: Phase,
     phase_start: Micros,
     pub halted_at: Option<Micros>,
-    pub last_trouble: Option<String>,
+    pub last_error: Option<String>,
 }
 
 impl<'a> Watcher<'a> {
@@ -26,7 +26,7 @@ impl<'a> Watcher<'a> {
         watch: &'a mut dyn FnMut(&Progress) -> ControlFlow<()>,
     ) -> Self {
         let phase = Phase::SetUp;
-        Self { sender, watch, phase, phase_start: 0, halted_at: None, last_trouble: None }
+        Self { sender, watch, phase, phase_start: 0, halted_at: None, last_error: None }
     }
 
     pub(crate) fn begin(&mut self, phase: Phase, start: Micros) {
@@ -82,6 +82,6 @@ impl<'a> Watcher<'a> {
             tally.halt();
             self.halted_at.get_or_insert(now);
         }
-        self.last_trouble = progress.last_error.or(self.last_trouble.take());
+        self.last_error = progress.last_error.or(self.last_error.take());
     }
 }

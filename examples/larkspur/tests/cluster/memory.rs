@@ -37,8 +37,8 @@ fn a_worker_short_of_memory_refuses_new_calls_and_finds_old_replies_in_the_store
 
     cluster.kill("worker-0").unwrap();
     let command = &cluster.manifest().process("worker-0").unwrap().command;
-    let cramped = ["--memory-limit", "1"];
-    let mut worker = Command::new(&command[0]).args(&command[1..]).args(cramped).spawn().unwrap();
+    let low_limit = ["--memory-limit", "1"];
+    let mut worker = Command::new(&command[0]).args(&command[1..]).args(low_limit).spawn().unwrap();
     assert_eq!(sorted(client.batch(&deposits(1))), first);
     assert!(client.batch(&deposits(2)).iter().all(|reply| reply["error"]["code"] == "id_reused"));
     assert_eq!(client.get("/v1/requests/old-0").body, first[0]);
@@ -106,8 +106,8 @@ fn a_worker_whose_partitions_do_not_fit_stays_within_its_limit_and_the_gateway_s
 
     cluster.kill("worker-0").unwrap();
     let command = &cluster.manifest().process("worker-0").unwrap().command;
-    let cramped = ["--memory-limit".into(), LIMIT_MIB.to_string()];
-    let mut worker = Command::new(&command[0]).args(&command[1..]).args(cramped).spawn().unwrap();
+    let low_limit = ["--memory-limit".into(), LIMIT_MIB.to_string()];
+    let mut worker = Command::new(&command[0]).args(&command[1..]).args(low_limit).spawn().unwrap();
     let read = format!("wallet/{}/get", key(7));
     let refusal = eventually("a refusal for want of memory", || {
         client.call_once("new", &read, "").filter(|reply| reply.error() == (503, "overloaded"))
@@ -156,7 +156,7 @@ fn values_three_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kil
         let report = run.join().unwrap().unwrap();
         assert!(report.passed(), "{report}");
     }
-    let heir = peak("worker-0");
-    println!("the workers took {victim} and {heir} MiB");
-    assert!(victim.max(heir) < LIMIT_MIB);
+    let successor = peak("worker-0");
+    println!("the workers took {victim} and {successor} MiB");
+    assert!(victim.max(successor) < LIMIT_MIB);
 }

@@ -127,7 +127,7 @@ fn a_kafka_node_whose_sidecar_is_killed_crashes_and_can_come_back() {
         cluster.kill_sidecar("log-1").unwrap();
         let deadline = Instant::now() + Duration::from_secs(30);
         while cluster.pid("log-1").is_ok() {
-            assert!(Instant::now() < deadline, "the daemon outlived its companion");
+            assert!(Instant::now() < deadline, "the daemon outlived its sidecar");
             std::thread::sleep(Duration::from_millis(20));
         }
         cluster.revive("log-1").unwrap();

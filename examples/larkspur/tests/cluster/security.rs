@@ -85,12 +85,12 @@ fn a_cluster_with_credentials_sells_and_shuts_strangers_out() {
     );
 
     // Without credentials, a worker would answer this with its statistics.
-    let greeting = Handshake::WorkerStats.encode();
-    let greeting = [&(greeting.len() as u32).to_be_bytes()[..], &greeting].concat();
+    let handshake = Handshake::WorkerStats.encode();
+    let handshake = [&(handshake.len() as u32).to_be_bytes()[..], &handshake].concat();
     for node in &cluster.manifest().processes {
         let listen = node.command.iter().skip_while(|word| *word != "--listen").nth(1).unwrap();
         let (mut socket, mut answer) = (TcpStream::connect(listen).unwrap(), Vec::new());
-        socket.write_all(&greeting).unwrap();
+        socket.write_all(&handshake).unwrap();
         socket.read_to_end(&mut answer).unwrap();
         assert_eq!(answer[..3], [21, 3, 3], "{} must answer with a TLS alert", node.name);
     }

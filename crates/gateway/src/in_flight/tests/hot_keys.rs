@@ -54,7 +54,7 @@ fn served(keys: [fn() -> Key; 2], load: impl Fn(usize) -> [usize; 2]) -> usize {
 
 #[test]
 fn an_overloaded_key_at_one_gateway_is_throttled_at_another() {
-    assert!(served([with_bystanders; 2], |_| [0, 300]) > 160, "that alone is no flood");
+    assert!(served([with_bystanders; 2], |_| [0, 300]) > 160, "that alone is no overload");
     assert!(served([with_bystanders; 2], |_| [1700, 300]) < 140);
 }
 

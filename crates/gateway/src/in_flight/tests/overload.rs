@@ -65,19 +65,19 @@ fn an_idle_cluster_that_jumps_to_most_of_its_capacity_refuses_nothing() {
 /// The overloaded flow's calls either name the hot entity or do not, and are either cheap or slow.
 #[test]
 fn a_tenfold_overload_at_most_doubles_the_latency_of_other_calls_and_refuses_none_of_them() {
-    let throttling: [(fn() -> Key, _, _); 3] =
+    let cases: [(fn() -> Key, _, _); 3] =
         [(|| 0, None, 1000), (rand::random, Some(1.0), 1000), (rand::random, Some(50.0), 20)];
-    for (key, first_cost, flood) in throttling {
+    for (key, first_cost, rate) in cases {
         let cluster = Cluster { empty_epoch: 4, append: 12, first_cost, ..Cluster::new(100) };
-        let load = |time| [if time < 1000 { 0 } else { flood }, 5];
+        let load = |time| [if time < 1000 { 0 } else { rate }, 5];
         let run = Run::through([key, rand::random], cluster, 5000, 0..0, load);
         let [alone, beside] = [0..900, 2000..4500].map(|times| run.p99(1..2, times));
         assert!(beside <= 2 * alone, "{beside} ms against {alone}, at {first_cost:?}");
         assert_eq!(run.total(0..5000, |seen| seen.refused_at[1] + seen.timed_out), 0);
-        let throttling = run.total(2000..5000, |seen| seen.committed) - 5 * 3000;
+        let served = run.total(2000..5000, |seen| seen.committed) - 5 * 3000;
         assert!(
-            throttling > flood * 3000 / 50,
-            "the flood has a fifth of the cluster: {throttling}"
+            served > rate * 3000 / 50,
+            "the overloaded flow has a fifth of the cluster: {served}"
         );
     }
 }

@@ -155,9 +155,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn merges_that_are_due_together_never_begin_together() {
-        let paces = (0..8).map(|me| Pacer::new(me, 8, f64::INFINITY));
-        let lanes = paces.flat_map(|pacer| [(); 2].map(|()| pacer.before_merging(4 << 20)));
-        let mut starts = Vec::from_iter(lanes);
+        let pacers = (0..8).map(|me| Pacer::new(me, 8, f64::INFINITY));
+        let jobs = pacers.flat_map(|pacer| [(); 2].map(|()| pacer.before_merging(4 << 20)));
+        let mut starts = Vec::from_iter(jobs);
         starts.sort();
         assert!(starts[0] - Instant::now() >= TUNING.pacing.first_slot);
         assert!(starts.windows(2).all(|pair| pair[1] - pair[0] >= Duration::from_millis(45)));

@@ -75,7 +75,7 @@ impl Rig {
         }
         let mut upgrade = Started(command.spawn().unwrap());
         let mut said = BufReader::new(upgrade.0.stdout.take().unwrap()).lines();
-        assert!(said.any(|line| line.unwrap().contains("at rest")));
+        assert!(said.any(|line| line.unwrap().contains("have quiesced")));
         (upgrade, said)
     }
 

@@ -35,15 +35,15 @@ fn a_corrupt_torn_or_missing_object_is_named_and_can_be_put_back() {
     let rig = saved_and_dead(1);
     let objects = files(&rig.path("store"), "checkpoint");
     let sound = Vec::from_iter(objects.iter().map(|path| fs::read(path).unwrap()));
-    type Harm = fn(&Path);
-    let harms: [(Harm, &str); 4] = [
+    type Damage = fn(&Path);
+    let damages: [(Damage, &str); 4] = [
         (|path| flip(path, |_| 0), "unusable"),
         (|path| flip(path, |length| length - 20), "unusable"),
         (|path| fs::write(path, &fs::read(path).unwrap()[..10]).unwrap(), "unusable"),
         (|path| fs::remove_file(path).unwrap(), "missing"),
     ];
-    for (harm, verdict) in harms {
-        objects.iter().for_each(|path| harm(path));
+    for (damage, verdict) in damages {
+        objects.iter().for_each(|path| damage(path));
         let words = rig.final_output("worker-0", &mut rig.command("worker-0"));
         assert!(words.contains(&format!(".checkpoint is {verdict}")), "{words}");
         objects.iter().zip(&sound).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
