@@ -31,11 +31,25 @@ use std::ffi::OsString;
 use std::process::ExitCode;
 
 use epochwright_local::Program;
-use epochwright_node::NoSubcommands;
+use epochwright_new::{Language, NewProject};
+use epochwright_node::Subcommands;
 use pyo3::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: epochwright_node::Allocator = epochwright_node::Allocator;
+
+/// The subcommands that the Python package adds to the runtime's.
+#[derive(clap::Subcommand)]
+enum PackageCommand {
+    New(NewProject),
+}
+
+impl Subcommands for PackageCommand {
+    fn run(self) -> anyhow::Result<()> {
+        let Self::New(project) = self;
+        project.create(Language::Python)
+    }
+}
 
 /// Runs a subcommand, and says whether it succeeded. `interpreter`, given `arguments`, must start
 /// this application again.
@@ -49,7 +63,7 @@ fn main(
 ) -> bool {
     Program { path: interpreter, arguments }.set_own();
     let application = application.0.clone();
-    py.detach(|| epochwright_node::main_with::<NoSubcommands>(application, command_line))
+    py.detach(|| epochwright_node::main_with::<PackageCommand>(application, command_line))
         == ExitCode::SUCCESS
 }
 

@@ -7,13 +7,15 @@ mod figures;
 mod large;
 mod links;
 mod mutants;
+mod packages;
 mod product;
 mod python;
 mod rescale;
 mod tls;
 mod tutorial;
+mod typescript;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Instant;
 
@@ -48,6 +50,10 @@ enum Task {
     Python,
     /// Follow docs/guide/tutorial.md in an empty folder
     Tutorial,
+    /// Check the TypeScript client, and test it against a cluster
+    Typescript,
+    /// Make the crates, the wheel and the npm package, and use each in an empty folder
+    Packages,
     /// Time changes in the number of workers during a sale
     Rescale(rescale::Rescale),
     /// Plant protocol bugs in a copy of the sources, and check that the simulator finds each
@@ -68,6 +74,8 @@ fn main() -> anyhow::Result<()> {
         Task::Links => links::check(),
         Task::Python => python::test(false),
         Task::Tutorial => python::install().and_then(|_| tutorial::follow()),
+        Task::Typescript => typescript::test(),
+        Task::Packages => packages::check(),
         Task::Mutants => mutants::run(),
         Task::Figures(figures) => figures.run(),
         Task::Compare(comparison) => comparison.run(),
@@ -97,6 +105,8 @@ fn test(quick: bool) -> anyhow::Result<()> {
     python::test(quick)?;
     if !quick {
         tutorial::follow()?;
+        typescript::test()?;
+        packages::check()?;
         let at_once = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SLOW_TEST);
         cargo(&format!(
             "test --workspace --locked --no-fail-fast --tests -- --ignored --test-threads {at_once}"
@@ -118,6 +128,11 @@ fn require_component(subcommand: &str, component: &str) -> anyhow::Result<()> {
         "`cargo {subcommand}` is missing and rustup could not add it; install {component}"
     );
     Ok(())
+}
+
+/// Where cargo builds, as an absolute path.
+fn target_dir() -> anyhow::Result<PathBuf> {
+    Ok(std::path::absolute(std::env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))?)
 }
 
 fn cargo(arguments: &str) -> anyhow::Result<()> {

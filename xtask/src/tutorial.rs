@@ -33,10 +33,7 @@ pub(crate) fn follow() -> anyhow::Result<()> {
         .env("SAID", home.path().join("said"))
         .env("PATH", format!("{}/.venv/bin:{}", clone.display(), std::env::var("PATH")?))
         .env("EPOCHWRIGHT_GATEWAYS", format!("http://127.0.0.1:{}", ports.first))
-        .env(
-            "CARGO_TARGET_DIR",
-            std::env::var_os("CARGO_TARGET_DIR").unwrap_or(clone.join("target").into()),
-        ))
+        .env("CARGO_TARGET_DIR", crate::target_dir()?))
 }
 
 fn script(tutorial: &str) -> anyhow::Result<String> {

@@ -1,0 +1,12 @@
+from app import Wallet
+from epochwright.testing import Kit
+
+
+def test_money_cannot_be_spent_twice() -> None:
+    kit = Kit(Wallet)
+    kit.entity(Wallet, "ada").deposit(100)
+
+    # Queued calls run concurrently.
+    race = [kit.queue(Wallet, "ada").transfer(to, 60) for to in ("bo", "cy")]
+    assert sum(call.exception() is None for call in race) == 1
+    assert kit.entity(Wallet, "ada").get() == 40

@@ -1,0 +1,66 @@
+#!/usr/bin/env bash
+# Run by `cargo xtask packages`, from the repository's root: packages.sh EMPTY_FOLDER PORT
+set -euxo pipefail
+clone=$PWD home=$1 port=$2
+export EPOCHWRIGHT_GATEWAYS=http://127.0.0.1:$port
+trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
+
+start() {
+    "$@" --workers 2 --port "$port" &
+    until [ -e data/cluster.json ]; do kill -0 $!; sleep 0.1; done
+}
+stop() { kill %%; wait; }
+
+# The crates. They are unpacked side by side, and stand in for the registry.
+cargo package --no-verify --allow-dirty --locked --quiet --target-dir "$home/packed" \
+    $(sed -n 's/^name = "\(epochwright.*\)"/--package=\1/p' crates/*/Cargo.toml | uniq)
+mkdir "$home/crates" "$home/.cargo"
+echo '[patch.crates-io]' > "$home/.cargo/config.toml"
+for packed in "$home"/packed/package/*.crate; do
+    tar -xzf "$packed" -C "$home/crates"
+    folder=$(basename "$packed" .crate)
+    [ "${folder%-*}" = epochwright-new ] ||
+        echo "${folder%-*} = { path = '$home/crates/$folder' }" >> "$home/.cargo/config.toml"
+done
+cargo install --debug --locked --quiet --root "$home" --path "$home"/crates/epochwright-new-*
+cd "$home"
+bin/epochwright-new packaged-bank
+cd packaged-bank
+grep -v 'path =' Cargo.toml | grep '^epochwright = '
+cp "$clone/Cargo.lock" .
+cargo test --quiet
+start cargo run --quiet -- up
+[ "$(cargo run --quiet -- call wallet ada deposit amount=100)" = 100 ]
+
+# The npm package, against that cluster.
+(cd "$clone/clients/typescript" && npm pack --loglevel=error --pack-destination "$home")
+mkdir "$home/caller"
+cd "$home/caller"
+echo '{"type": "module"}' > package.json
+npm install --loglevel=error --no-audit --no-fund "$home"/epochwright-*.tgz
+npx --no -- epochwright-types "$EPOCHWRIGHT_GATEWAYS" > app.ts
+cat > pay.ts <<END
+import { Client } from "epochwright";
+import { application } from "./app.js";
+
+const client = new Client({ application, gateways: "$EPOCHWRIGHT_GATEWAYS" });
+const left: number = await client.entity("wallet", "ada").transfer({ to: "bo", amount: 30 });
+console.log(String(left));
+END
+"$clone/clients/typescript/node_modules/.bin/tsc" --strict --module nodenext --target es2022 pay.ts
+[ "$(node pay.js)" = 70 ]
+stop
+
+# The wheel.
+cd "$home"
+python3 -m venv venv
+source venv/bin/activate
+pip wheel --quiet --no-deps "$clone/python" --config-settings 'build-args=--profile=dev --locked'
+pip install --quiet ./epochwright-*.whl
+epochwright new pybank
+cd pybank
+pip install --quiet --requirement requirements.txt
+pytest --quiet
+start epochwright up app.py
+[ "$(epochwright call wallet ada deposit amount=100)" = 100 ]
+stop

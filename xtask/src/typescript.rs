@@ -1,0 +1,40 @@
+//! The TypeScript client's checks, against the Larkspur that the Rust tests have built.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use epochwright_infra::{Lease, tools};
+
+use crate::run;
+
+fn npm() -> anyhow::Result<Command> {
+    let mut npm = Command::new(tools::program("npm", "npm")?);
+    npm.current_dir("clients/typescript");
+    Ok(npm)
+}
+
+pub(crate) fn install() -> anyhow::Result<()> {
+    run(npm()?.args(["ci", "--loglevel=error"]))
+}
+
+/// Builds `larkspur` exactly as the Rust tests do, so only once.
+fn larkspur() -> anyhow::Result<PathBuf> {
+    crate::cargo("test --workspace --locked --no-run --test cluster")?;
+    Ok(crate::target_dir()?.join("debug/larkspur"))
+}
+
+pub(crate) fn test() -> anyhow::Result<()> {
+    install()?;
+    run(npm()?.args(["run", "lint"]))?;
+    run(npm()?.args(["run", "build"]))?;
+    let chromium = match std::env::var_os("CHROMIUM") {
+        Some(path) => path.into(),
+        None => tools::program("chromium", "chromium")?,
+    };
+    let (larkspur, ports) = (larkspur()?, Lease::acquire()?);
+    run(npm()?
+        .arg("test")
+        .env("LARKSPUR", larkspur)
+        .env("CHROMIUM", chromium)
+        .env("PORT", ports.first.to_string()))
+}
