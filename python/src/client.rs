@@ -1,7 +1,7 @@
 //! The Rust client, for `epochwright.client`.
 //!
 //! Its thread never enters the interpreter. Answers wait in a queue, which one Python thread
-//! empties, many at a time. The Python side bounds how many questions are open.
+//! empties in batches. The Python side bounds the number of requests in flight.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -16,14 +16,15 @@ use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 
-/// A question's ticket, whether it succeeded, and the JSON of its answer or of its failure.
+/// A request's ticket, whether it succeeded, and the JSON of its answer or of its failure.
 type Answer = (u64, bool, String);
 
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Connection {
     runtime: Runtime,
     client: Client,
-    /// `None` once closed. The queue ends when the open questions have dropped their clones too.
+    /// `None` once closed. The queue ends when the requests in flight have dropped their clones
+    /// too.
     sender: Mutex<Option<mpsc::UnboundedSender<Answer>>>,
     answers: Mutex<mpsc::UnboundedReceiver<Answer>>,
 }
@@ -74,7 +75,8 @@ impl Connection {
         self.ask(ticket, async move { client.status().await })
     }
 
-    /// Waits for some answers. There are none once it is closed and every question is answered.
+    /// Waits for some answers. Returns none once the connection is closed and every request is
+    /// answered.
     fn answers(&self, py: Python<'_>) -> Vec<Answer> {
         let mut answers = Vec::new();
         py.detach(|| self.answers.lock().blocking_recv_many(&mut answers, usize::MAX));

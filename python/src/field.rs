@@ -20,10 +20,10 @@ use crate::recursion::check_limit;
 pub(crate) struct Field {
     name: String,
     id: FieldId,
-    /// That of each type that it has had, oldest first. The last is `id`.
+    /// The field's ID for each type that it has had, oldest first. The last is `id`.
     #[pyo3(get)]
     pub(crate) ids: Vec<u32>,
-    /// For each of the others: from a stored value to its encoding in the present type.
+    /// For each earlier type, a function from a stored value to its encoding in the current type.
     converters: Vec<Py<PyAny>>,
     /// Encoded, so that each run gets a default of its own.
     #[pyo3(get)]

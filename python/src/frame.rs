@@ -25,7 +25,7 @@ pub(crate) struct Frame<'a> {
     pub(crate) key: &'a str,
     pub(crate) scope: &'a mut dyn Scope,
     pub(crate) fields: Fields,
-    /// The first, which is the one that counts.
+    /// The first stop, which decides the outcome.
     pub(crate) stop: Option<Stop>,
 }
 

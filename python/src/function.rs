@@ -1,4 +1,4 @@
-//! One function: the way in from the engine, and the way out to it.
+//! One Python function: how the engine runs it, and how other functions call it.
 
 use epochwright_engine::{Invocation, Json, Stop};
 use pyo3::prelude::*;

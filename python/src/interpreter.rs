@@ -1,4 +1,4 @@
-//! What is needed of the interpreter, and pyo3 has no safe way to do.
+//! Operations on the interpreter for which pyo3 has no safe API.
 
 use std::ffi::c_int;
 

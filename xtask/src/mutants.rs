@@ -16,7 +16,7 @@ struct Mutant {
 
 const MUTANTS: &[Mutant] = &[
     Mutant {
-        bug: "replies leave before their cut counts",
+        bug: "replies leave before their cut is accepted",
         edits: &[
             ("cluster/src/worker/epoch/confirm.rs", "struct Replies(", "struct Replies(pub(super) "),
             ("cluster/src/worker/epoch/confirm.rs", ", Epoch);", ", pub(super) Epoch);"),
@@ -33,11 +33,11 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("snapshot/src/clean.rs", "name.view < oldest.view.number", "true")],
     },
     Mutant {
-        bug: "an evicted worker's cut counts",
+        bug: "an evicted worker's cut is accepted",
         edits: &[("cluster/src/control/mod.rs", "cut.view == self.view_number() && ", "")],
     },
     Mutant {
-        bug: "a cut counts without naming the one before",
+        bug: "a cut is accepted without naming the one before",
         edits: &[("cluster/src/control/mod.rs", " && cut.previous == self.last_hash()", "")],
     },
     Mutant {
@@ -89,7 +89,7 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/epoch/input_reader.rs", "now + cx.settings.retry_pause", "now + cx.settings.retry_pause * 100_000")],
     },
     Mutant {
-        bug: "a call is set aside without a trial",
+        bug: "a call is set aside without an isolated retry",
         edits: &[("cluster/src/health/quarantine.rs", "if *is_isolated_retry && earlier.is_some() && ", "if ")],
     },
     Mutant {
@@ -101,7 +101,7 @@ const MUTANTS: &[Mutant] = &[
         )],
     },
     Mutant {
-        bug: "a late proposal counts as a view",
+        bug: "a late proposal is accepted as a view",
         edits: &[("cluster/src/control/mod.rs", "= view.number == self.view_number() + 1", "= true")],
     },
     Mutant {
@@ -113,7 +113,7 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/checkpoint/schedule.rs", "saved == workers", "saved > workers / 2")],
     },
     Mutant {
-        bug: "a view rests before its last checkpoint is announced",
+        bug: "a view quiesces before its last checkpoint is announced",
         edits: &[("cluster/src/worker/checkpoint/schedule.rs", " && self.flight.is_none()", "")],
     },
     Mutant {
@@ -129,7 +129,7 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/worker/checkpoint/owned_partitions.rs", "cx.engine.roll_back(base);", "")],
     },
     Mutant {
-        bug: "a leg is redone though another view's attempt at its epoch counted",
+        bug: "a redo entry is used though another view's attempt at its epoch was accepted",
         edits: &[("cluster/src/worker/checkpoint/redo_log.rs", "it.cut().view == author.0", "true")],
     },
     Mutant {
@@ -137,7 +137,7 @@ const MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/state/partition/redo.rs", "deferred = calls", "deferred = calls.and(None)")],
     },
     Mutant {
-        bug: "a redo goes past the shortest trail",
+        bug: "a redo goes past the shortest redo log",
         edits: &[("cluster/src/worker/recovery/redo.rs", "digests.get(&epoch)", "digests.get(&epoch.min(reach))")],
     },
     Mutant {
@@ -272,7 +272,7 @@ const ADDITION_MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/epoch/dedup.rs", "Disposition::Shed | Disposition::Deferred(..) if", "Disposition::Shed if")],
     },
     Mutant {
-        bug: "a reply is forgotten by the time of a checkpoint that may not count",
+        bug: "a reply is forgotten by the time of a checkpoint that may not be accepted",
         edits: &[("engine/src/state/partition/mod.rs", "self.changes.time = time;", "self.changes.time = time; self.expiring.expire(time); self.replies.expire(time, self.stored_replies());")],
     },
     Mutant {
@@ -339,11 +339,11 @@ const DETECTION_MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/coordinator/suspicion.rs", "at(0.5)", "at(1.0)")],
     },
     Mutant {
-        bug: "the crew of a silent hub go on reading the control log slowly",
+        bug: "the spokes of a silent hub go on reading the control log slowly",
         edits: &[("cluster/src/worker/control_relay.rs", "hub.incarnation == peer", "false")],
     },
     Mutant {
-        bug: "an eviction that brought cuts back delays finding a cut from the log",
+        bug: "an eviction that brought cuts back delays finding a worker without the log",
         edits: &[("cluster/src/coordinator/suspicion.rs", "!it.was_eviction ||", "true ||")],
     },
     Mutant {
@@ -351,11 +351,11 @@ const DETECTION_MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/coordinator/suspicion.rs", "since < last.raised", "false")],
     },
     Mutant {
-        bug: "a slow sprint is not compared with new sprints of the others",
+        bug: "a slow CPU probe is not compared with new probes of the others",
         edits: &[("cluster/src/health/liveness.rs", " || self.is_cpu_probe_wanted", "")],
     },
     Mutant {
-        bug: "a starved engine does not start a sprint",
+        bug: "a starved engine does not start a CPU probe",
         edits: &[("cluster/src/health/liveness.rs", "self.starved > self.cpu_probe_began ||", "")],
     },
     Mutant {
@@ -363,11 +363,11 @@ const DETECTION_MUTANTS: &[Mutant] = &[
         edits: &[("cluster/src/health/liveness.rs", " || has_woken", "")],
     },
     Mutant {
-        bug: "a spare is let back on the strength of an old sprint",
+        bug: "a spare is let back on the strength of an old CPU probe",
         edits: &[("cluster/src/health/liveness.rs", "condition.activity == Activity::Spare", "false")],
     },
     Mutant {
-        bug: "a spare waits for a young checkpoint",
+        bug: "a spare waits for a recent checkpoint",
         edits: &[("cluster/src/worker/recovery/planned_view.rs", "is_growth && ", "false && ")],
     },
     Mutant {
@@ -379,7 +379,7 @@ const DETECTION_MUTANTS: &[Mutant] = &[
 /// These need large epochs at few entities, so the engine's own tests must find them.
 const COMMIT_MUTANTS: &[Mutant] = &[
     Mutant {
-        bug: "an entity that one share of the serial lane may write is lent to another",
+        bug: "an entity that one sublane may write is lent to another",
         edits: &[(
             "engine/src/commit/loans.rs",
             "writer != to => return None",
@@ -387,7 +387,7 @@ const COMMIT_MUTANTS: &[Mutant] = &[
         )],
     },
     Mutant {
-        bug: "a share of the serial lane writes a copy that it may only read",
+        bug: "a sublane writes a copy that it may only read",
         edits: &[(
             "engine/src/commit/copies.rs",
             "self.table[at].right == Right::Write",
@@ -423,7 +423,7 @@ const COMMIT_MUTANTS: &[Mutant] = &[
         edits: &[("engine/src/commit/groups.rs", "order.min(group.end)", "order")],
     },
     Mutant {
-        bug: "a group stands although a field that it read has changed",
+        bug: "a group stays packed although a field that it read has changed",
         edits: &[("engine/src/commit/groups.rs", "row.has_same(*field, base) && ", "")],
     },
     Mutant {

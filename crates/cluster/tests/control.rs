@@ -1,4 +1,5 @@
-//! A reader of the control log may start at any offset, and decides nothing but what all decide.
+//! A reader of the control log may start at any offset, and makes the same decisions as every
+//! other.
 
 use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Cut, Member, next_view};
 use epochwright_engine::Secret;
@@ -13,7 +14,8 @@ enum Append {
     Repeat,
 }
 
-/// Each with how many records its writer is behind. So many are late, and do not count.
+/// Appends, each with the number of records that its writer is behind. Many are stale, and are not
+/// accepted.
 fn appends() -> impl Strategy<Value = Vec<(Append, usize)>> {
     let kinds = vec![Append::View, Append::Cut, Append::Announcement, Append::Repeat];
     let lag = prop_oneof![6 => Just(0), 3 => 1..4_usize, 1 => 4..60_usize];

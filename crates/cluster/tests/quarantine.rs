@@ -1,4 +1,4 @@
-//! How the control log turns accusations into rulings.
+//! How the control log turns crash reports into quarantine decisions.
 
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ impl Readers {
         self.offset += 1;
     }
 
-    /// Starts a view, and returns its ruling.
+    /// Starts a view, and returns its decision.
     fn view(&mut self, names: &[&str]) -> Option<QuarantineDecision> {
         let incarnation = 100 + self.offset;
         let member = |name: &&str| Member { name: (*name).into(), incarnation, address: "".into() };
@@ -58,7 +58,7 @@ impl Readers {
         self.append(&ControlRecord::CrashReport(crash_report));
     }
 
-    /// Accuses a call of each function, starts a view, and returns how that begins.
+    /// Reports a crash in a call of each function, starts a view, and returns its cool-down.
     fn crash_in_each(&mut self, functions: &[u16], crash_kind: CrashKind) -> CoolDown {
         for function in functions {
             let (request, function) =
@@ -116,7 +116,8 @@ impl Readers {
         assert!(self.whole.accept(self.offset, announcement));
         assert!(!self.trimmed.accept(self.offset, announcement));
         self.offset += 1;
-        // This names it as an anchor, and changes nothing else, since it does not count.
+        // This record names the cut as a checkpoint cut. It changes nothing else, since it is not
+        // accepted.
         let ControlRecord::Cut(next) = self.announcement(1) else { unreachable!() };
         self.append(&ControlRecord::Cut(Cut { previous: 0, ..next }));
         assert_eq!(self.trimmed.view().unwrap().secret, SECRET);
@@ -127,20 +128,20 @@ fn accused(names: &[&str], by: &str) -> Readers {
     let mut log = Readers::default();
     assert_eq!(log.view(names), None);
     log.report_crash(by, Hung, false);
-    assert_eq!(log.decision(1), None, "a view's rulings never change");
+    assert_eq!(log.decision(1), None, "a view's quarantine decisions never change");
     log
 }
 
 #[test]
-fn a_call_is_tried_on_another_worker_if_there_is_one() {
+fn an_isolated_retry_runs_on_another_worker_if_there_is_one() {
     let mut log = accused(&["a", "b"], "b");
     assert_eq!(log.view(&["b"]), Some(IsolatedRetry(0)));
-    let Some(IsolatedRetry(worker)) = log.view(&["a", "b", "c"]) else { panic!("no trial") };
+    let Some(IsolatedRetry(worker)) = log.view(&["a", "b", "c"]) else { panic!("no isolated retry") };
     assert_ne!(log.whole.view().unwrap().members[usize::from(worker)].name, "b");
 }
 
 #[test]
-fn only_an_offence_on_trial_sets_it_aside() {
+fn only_a_crash_in_an_isolated_retry_sets_a_call_aside() {
     let mut log = accused(&["a"], "a");
     for _ in 0..5 {
         assert_eq!(log.view(&["a"]), Some(IsolatedRetry(0)));
@@ -162,7 +163,7 @@ fn it_takes_three_kills_however_often_each_is_reported() {
 }
 
 #[test]
-fn a_case_outlives_a_trim_and_then_expires() {
+fn a_suspect_outlives_a_trim_and_then_expires() {
     let mut log = accused(&["a"], "a");
     log.trim_at(&log.announcement(2));
     assert_eq!(log.view(&["a"]), Some(IsolatedRetry(0)));
@@ -172,7 +173,7 @@ fn a_case_outlives_a_trim_and_then_expires() {
 }
 
 #[test]
-fn a_call_that_was_set_aside_stays_so_after_its_case_has_closed() {
+fn a_call_that_was_set_aside_stays_so_after_it_has_expired_as_a_suspect() {
     let mut log = accused(&["a", "b"], "a");
     log.view(&["a", "b"]);
     log.report_crash("b", Crashed, true);
@@ -183,7 +184,7 @@ fn a_call_that_was_set_aside_stays_so_after_its_case_has_closed() {
 }
 
 #[test]
-fn all_readers_lose_an_accusation_that_overtakes_an_announcement() {
+fn all_readers_lose_a_crash_report_that_overtakes_an_announcement() {
     let mut log = Readers::default();
     log.view(&["a"]);
     let announcement = log.announcement(2);
@@ -193,7 +194,7 @@ fn all_readers_lose_an_accusation_that_overtakes_an_announcement() {
 }
 
 #[test]
-fn a_storm_doubts_the_accused_functions_until_the_cool_down_is_over() {
+fn the_breaker_sheds_the_suspects_functions_until_the_cool_down_is_over() {
     let mut log = Readers::default();
     log.view(&["a"]);
     assert_eq!(log.crash_in_each(&[4], Hung), CoolDown::default());
@@ -210,7 +211,7 @@ fn a_storm_doubts_the_accused_functions_until_the_cool_down_is_over() {
 }
 
 #[test]
-fn workers_that_are_killed_together_make_no_storm() {
+fn workers_that_are_killed_together_do_not_open_the_breaker() {
     let mut log = Readers::default();
     log.view(&["a"]);
     assert_eq!(log.crash_in_each(&[4; 8], Killed).shed_functions, []);
@@ -235,7 +236,7 @@ fn take_turns_after(mut before_each_view: impl FnMut(&mut Readers)) -> bool {
 }
 
 #[test]
-fn only_an_open_attempt_in_a_view_that_ends_unexplained_is_struck() {
+fn only_an_open_screened_batch_in_a_view_that_ends_unexplained_is_struck() {
     assert!(take_turns_after(|_| {}));
     assert!(!take_turns_after(|log| _ = log.screened(0, &[])));
     assert!(!take_turns_after(|log| log.report_crash("a", Crashed, false)));
@@ -255,7 +256,7 @@ fn a_popular_read_gathers_no_strikes_from_failures_that_are_far_apart() {
 }
 
 #[test]
-fn short_views_doubt_every_function_until_a_call_is_accused() {
+fn short_views_shed_every_function_until_a_crash_is_reported() {
     let mut log = Readers::default();
     (0..4).for_each(|_| assert_eq!(log.crash_in_each(&[], Hung).shed_functions, []));
     assert_eq!(log.crash_in_each(&[], Hung).shed_functions, [None]);

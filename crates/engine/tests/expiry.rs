@@ -38,7 +38,7 @@ fn memory(engine: &Engine) -> (usize, usize) {
 }
 
 #[test]
-fn a_reply_is_forgotten_only_with_a_checkpoint_that_has_counted() {
+fn a_reply_is_forgotten_only_with_a_checkpoint_that_was_accepted() {
     let mut cluster = cluster();
     let first = cluster.run(&input(10, &[ID]));
     cluster.engines[0].checkpoint(1);

@@ -45,7 +45,7 @@ macro_rules! amounts {
 amounts!(i8 i16 i32 i64 isize u8 u16 u32 u64 usize);
 
 pub trait OfIntegers {
-    /// Says whether it is done. If not, the plain operator follows.
+    /// Returns whether the engine did the addition. If not, the plain operator runs.
     fn add_unread(&self, subtracts: bool) -> bool;
 }
 

@@ -44,7 +44,7 @@ pub struct Application {
 }
 
 impl Application {
-    /// One with no entity types yet. `release` is the first part of its version.
+    /// An application with no entity types yet. `release` is the first part of its version.
     pub fn new(release: &str) -> Self {
         Self {
             release: release.into(),
@@ -58,7 +58,7 @@ impl Application {
         }
     }
 
-    /// Adds an entity type, and works its source code and the types of its fields into the version.
+    /// Adds an entity type. Its source code and the types of its fields become part of the version.
     ///
     /// # Panics
     /// If there is already a type with the same name.
@@ -93,7 +93,8 @@ impl Application {
         })
     }
 
-    /// A type whose stored name is dropped moves on to the next, whichever was declared first.
+    /// Adds a type to the schema. A live type whose stored name is also dropped gets the next free
+    /// stored name, whichever was declared first.
     fn declare(&mut self, declared: TypeSchema) {
         self.schema.push(declared);
         let (live, dropped): (Vec<_>, Vec<_>) = self.schema.iter_mut().partition(|it| it.is_live());

@@ -16,8 +16,8 @@ pub trait Entities {
     /// A typed reference whose methods return futures. It sends `#[read_only]` functions as reads.
     fn entity<E: Functions>(&self, key: &str) -> E::Ref<Remote>;
 
-    /// One for a single call, whose request ID is `id`: use it where the caller itself may be run
-    /// again.
+    /// A typed reference for a single call with the request ID `id`. Use it where the caller itself
+    /// may be run again.
     fn entity_with_id<E: Functions>(&self, key: &str, id: &str) -> E::Ref<Remote>;
 }
 
@@ -31,7 +31,7 @@ impl Entities for Client {
     }
 }
 
-/// The way from a client's typed reference to its entity.
+/// The route from a client's typed reference to its entity.
 #[derive(Clone)]
 pub struct Remote {
     client: Client,

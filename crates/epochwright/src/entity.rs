@@ -27,13 +27,13 @@ pub trait Entity: Sized + 'static {
         self.context().key()
     }
 
-    /// The time in microseconds since 1970. It stands still during a transaction, never goes back,
+    /// The time in microseconds since 1970. It is constant during a transaction, never goes back,
     /// and is the same in a replay.
     fn now(&self) -> u64 {
         self.context().now()
     }
 
-    /// A random number that is the same in a replay. It is not fit for secrets.
+    /// A random number that is the same in a replay. Do not use it for secrets.
     fn random(&self) -> u64 {
         self.context().random()
     }

@@ -43,8 +43,8 @@ pub fn all<T>(calls: impl IntoIterator<Item = Result<T>>) -> Result<Vec<T>> {
         match call {
             Ok(result) => results.push(result),
             Err(Error(Stop::Pending)) => {
-                // Ask for the other answers too. An abort among them is not yet known to be the
-                // first, so it only ends the asking.
+                // Request the other results too. An abort among them may not be the first in
+                // program order, so it only ends this loop.
                 calls.find(|call| matches!(call, Err(Error(Stop::Abort(_)))));
                 return Err(Error(Stop::Pending));
             }

@@ -75,7 +75,7 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
         }
     }
 
-    /// Whether the engine has its present value, and has it as its present type.
+    /// Whether the engine has the field's current value, in its current type.
     #[inline]
     pub(crate) fn is_unread(this: &Self) -> bool {
         Self::newest(this).value.get().is_none() && this.layout.earlier.is_empty()

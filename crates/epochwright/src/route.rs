@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::frame::Frame;
 use crate::{Entity, Error, Functions, Result};
 
-/// Carries calls to one entity. The same typed reference serves functions and the test kit.
+/// Delivers calls to one entity. The same typed reference serves functions and the test kit.
 pub trait Route {
     /// What the caller gets for a function that returns a `T`.
     type Reply<T>;
@@ -22,13 +22,13 @@ pub trait Route {
     ) -> Self::Reply<T>;
 }
 
-/// From a running function that gets the result.
+/// The route of a call from a running function that uses the result.
 pub struct ResultUsed<'a, C> {
     pub(crate) caller: &'a C,
     pub(crate) key: &'a str,
 }
 
-/// From a running function that drops the result, and so need not wait for it.
+/// The route of a call from a running function that drops the result, and so need not wait for it.
 pub struct ResultDropped<'a, C>(pub(crate) ResultUsed<'a, C>);
 
 impl<C: Entity> ResultUsed<'_, C> {

@@ -13,11 +13,11 @@ use epochwright_engine::{Scope, Stop};
 
 /// What a function may have in use when it loads a field or makes a call.
 const FUNCTION_BYTES: usize = 8 << 20;
-/// Room below that for the engine, whose needs differ between a run and a check.
+/// Further stack for the engine, whose needs differ between a run and a check.
 const ENGINE_BYTES: usize = 1 << 20;
 
 thread_local! {
-    /// Each with the factor that it was made for.
+    /// Unused stacks, each with the factor that it was made for.
     static UNUSED: RefCell<Vec<(usize, DefaultStack)>> = const { RefCell::new(Vec::new()) };
 }
 

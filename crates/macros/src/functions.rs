@@ -60,7 +60,7 @@ pub(crate) fn expand(item: TokenStream) -> syn::Result<TokenStream> {
     })
 }
 
-/// The way in: from JSON arguments to the method, and from its result to JSON.
+/// The function's declaration: from JSON arguments to the method, and from its result to JSON.
 fn declaration(entity: &Type, signature: &Signature) -> TokenStream {
     let Signature { ident, internal, read_only, parameters, result, returns_result, .. } =
         signature;
@@ -118,7 +118,7 @@ fn describer(Signature { docs, parameters, result, .. }: &Signature) -> TokenStr
     }
 }
 
-/// The way out: the typed reference's method of the same name.
+/// The typed reference's method of the same name.
 fn caller(entity: &Type, index: usize, signature: &Signature) -> TokenStream {
     let Signature { docs, ident, parameters, result, .. } = signature;
     let idents = parameters.iter().map(|parameter| &parameter.ident);

@@ -3,7 +3,8 @@
 use proc_macro2::TokenTree;
 use quote::ToTokens;
 
-/// Goes by name, so it does not see through an alias. The rest abort when they are written.
+/// This check goes by name, so it does not see through an alias. Such a collection aborts the call
+/// when it is written.
 pub(crate) fn refuse_hash_order(ty: &impl ToTokens) -> syn::Result<()> {
     for token in ty.to_token_stream() {
         match token {

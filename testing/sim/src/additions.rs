@@ -1,9 +1,9 @@
-//! The usual run, with what the contract has gained since: [reads](crate::reads), IDs that expire, and
-//! clocks that often jump.
+//! The usual run, plus the contract's additions: [reads](crate::reads), IDs that expire, and clocks
+//! that often jump.
 //!
-//! An ID lasts for up to four seconds, so it expires at any point in its call's life: in the log,
-//! deferred, waiting for the store, or answered to nobody. A client may never learn what such a call
-//! did. So the judge is also told of every outcome in an epoch that counted.
+//! An ID lasts for up to four seconds, so it can expire at any point in its call's life: in the
+//! log, deferred, waiting for the store, or after a lost reply. A client may never learn what such
+//! a call did. So the checker is also told every outcome of an accepted epoch.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -28,7 +28,7 @@ pub(crate) type Outcome = (String, Vec<u8>, Vec<u8>);
 pub(crate) struct Clocks {
     /// The machines on which a clock has ever jumped.
     pub(crate) wrong: BTreeSet<String>,
-    /// Those have been half of a view, so the cluster's time may be anything.
+    /// Those machines have made up half of a view, so the cluster's time may be anything.
     may_have_misled: bool,
 }
 
@@ -64,14 +64,14 @@ impl World {
         format!("until:{}:{id}", self.cluster_time() / 1_000_000 + self.below(5) as u64)
     }
 
-    /// That of the last cut that counted.
+    /// The time of the last accepted cut.
     pub(crate) fn cluster_time(&self) -> u64 {
         self.log.borrow().control.last_cut().map_or(0, |cut| cut.stamp.time)
     }
 
     /// While most clocks are right, an epoch's time is one at which it may really have begun.
     pub(crate) fn check_time(&self, log: &Log, cut: &Cut) {
-        let view = log.control.view().expect("a cut has counted");
+        let view = log.control.view().expect("a cut was accepted");
         let hosts = BTreeSet::from_iter(view.members.iter().map(|member| member.host()));
         let mut clocks = self.clocks.borrow_mut();
         let wrong = hosts.iter().filter(|host| clocks.wrong.contains(**host)).count();
@@ -95,7 +95,7 @@ impl World {
         }
     }
 
-    /// Tells the judge what became of the calls whose IDs expire.
+    /// Tells the checker the outcomes of the calls whose IDs expire.
     pub(crate) fn reveal_outcomes(&self) -> Result<(), String> {
         let outcomes: Vec<(ViewNumber, Outcome)> = self.outcomes.take();
         for (view, (id, call, answer)) in outcomes {

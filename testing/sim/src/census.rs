@@ -1,4 +1,5 @@
-//! What the workers of a large cluster send. There are no faults, and the replies are judged as ever.
+//! Counts what the workers of a large cluster send. There are no faults, and replies are checked as
+//! usual.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -34,7 +35,7 @@ impl Traffic {
             Effect::Observe(Observation::Epoch { stats, .. }) => {
                 (self.epochs, self.steps) = (self.epochs + 1, self.steps + stats.steps);
             }
-            // A hub summons its crew once an epoch, however many steps that has.
+            // A hub wakes its spokes once in each epoch, however many steps that has.
             Effect::Send(frame)
                 if frame.step.step == 1 && frame.hop == Hop::ToHub && frame.from < frame.to => {}
             Effect::Send(_) => self.frames += 1,

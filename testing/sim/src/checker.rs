@@ -1,8 +1,8 @@
-//! The contract's promises, held against every reply that leaves a worker.
+//! Checks the contract's promises against every reply that leaves a worker.
 //!
-//! A reply counts as received the moment that it leaves, which is stricter than any client could
-//! be. The judge knows only what was sent and answered, and each epoch's time and seed. Only of a
-//! call whose ID expires is it also [told the outcome](mod@crate::additions).
+//! A reply is treated as received at the moment that it leaves, which is stricter than any client
+//! could be. The checker knows only what was sent and answered, and each epoch's time and seed. It
+//! is [told the outcome](mod@crate::additions) only of calls whose IDs expire.
 
 use std::collections::BTreeMap;
 
@@ -134,7 +134,7 @@ impl Checker {
         self.attempts[ticket as usize].is_answered
     }
 
-    /// One of the questions that have been sent, if there are any.
+    /// One of the requests that have been sent, if there are any.
     pub(crate) fn earlier(&self, choose: impl FnOnce(usize) -> usize) -> Option<&Question> {
         let count = Some(self.attempts.len()).filter(|count| *count > 0)?;
         Some(&self.attempts[choose(count)].question)

@@ -28,7 +28,7 @@ impl World {
             let size = 1 + self.below(self.config.batch_calls);
             let batch = ids.by_ref().take(size).map(|id| self.draw_question(id)).collect();
             self.send_until_answered(batch).await;
-            // Often at once, which is where the order of real time is at risk.
+            // The next batch often follows at once, which tests the real-time order hardest.
             if !self.one_in(3) {
                 self.sleep_random(0..800).await;
             }
@@ -36,7 +36,8 @@ impl World {
     }
 
     /// Sends a few bursts of calls, each in one batch and so to one epoch. A burst's calls share a
-    /// root, a function, both or neither. Most of the calls that they make go to the application's hubs.
+    /// root, a function, both or neither. Most of the calls that they make go to the application's
+    /// hot entities.
     pub(crate) async fn send_hot_bursts(self: &Rc<Self>, end: Duration) {
         let (most, mut sent) = (self.config.hot_calls, 0);
         let draw = || self.application.random_call(&mut self.rng.borrow_mut());
@@ -59,7 +60,7 @@ impl World {
         }
     }
 
-    /// Sends the questions again and again, until each has been answered.
+    /// Sends the requests again and again, until each has been answered.
     pub(crate) async fn send_until_answered(self: &Rc<Self>, questions: Vec<Question>) {
         let mut open = Vec::from_iter(questions.into_iter().map(|question| (question, Vec::new())));
         while !open.is_empty() {

@@ -1,4 +1,4 @@
-//! How soon real workers under load get past a silent machine, and take in a spare.
+//! How soon real workers under load recover from a silent machine, and admit a spare.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::world::World;
 use crate::{nemesis, worker};
 
 const WORKERS: usize = 6;
-/// Each rests for most of the time, so it takes this many to keep epochs coming.
+/// Each client is idle for most of the time, so it takes this many to keep epochs running.
 const CLIENTS: usize = 40;
 
 /// Plays `trouble` on six workers with quick networks, and checks every promise afterwards.
@@ -38,7 +38,7 @@ fn under_load(hosts: usize, seconds: u64, trouble: impl AsyncFnOnce(&Rc<World>) 
         nemesis::resize(&world, WORKERS);
         world.start_coordinator(0);
         scenario::settle(&world).await;
-        // A new coordinator is in no hurry.
+        // A new coordinator starts with long timeouts.
         world.scheduler.sleep(Duration::from_secs(12)).await;
         let end = world.scheduler.now() + Duration::from_secs(seconds);
         let trouble = async {
@@ -87,7 +87,7 @@ fn cuts_resume_within_250_ms_of_a_freeze_or_a_power_cut() {
 }
 
 #[test]
-fn the_crew_of_a_frozen_hub_read_its_eviction_as_soon_as_others_do() {
+fn the_spokes_of_a_frozen_hub_read_its_eviction_as_soon_as_others_do() {
     for hub in [0, 3] {
         under_load(2, 2, async move |world| {
             let next = world.log.borrow().control.view_number() + 1;
@@ -121,7 +121,7 @@ fn a_reader_that_cannot_read_its_shard_does_not_stop_cuts_for_long() {
 }
 
 #[test]
-fn nor_does_a_reader_whose_reads_are_stuck_although_its_probes_are_answered() {
+fn a_stuck_reader_whose_probes_are_answered_does_not_stop_cuts_for_long() {
     under_load(1, 20, async |world| {
         let reader =
             members(world)[usize::from(shard_reader(0, world.config.shards.into(), WORKERS))];
@@ -154,7 +154,7 @@ fn a_spare_that_has_loaded_joins_within_five_seconds_however_slow_checkpoints_ar
 }
 
 #[test]
-fn a_worker_with_a_tenth_of_a_cpu_is_relieved_within_one_and_a_half_seconds() {
+fn a_worker_with_a_tenth_of_a_cpu_is_evicted_within_one_and_a_half_seconds() {
     under_load(usize::MAX, 3, async |world| {
         let worker = world.live_worker(2).unwrap();
         worker.slowdown.set(10);
@@ -165,7 +165,7 @@ fn a_worker_with_a_tenth_of_a_cpu_is_relieved_within_one_and_a_half_seconds() {
 }
 
 #[test]
-fn a_worker_with_50_ms_of_delay_is_relieved_within_one_and_a_half_seconds() {
+fn a_worker_with_50_ms_of_delay_is_evicted_within_one_and_a_half_seconds() {
     under_load(usize::MAX, 3, async |world| {
         let delay = NetworkFault::Delay(Node::Worker(2), Duration::from_millis(25));
         world.network.borrow_mut().troubles.push(delay);

@@ -1,17 +1,17 @@
-//! Whole clusters in one thread, from a seed.
+//! A deterministic simulator: whole clusters in one thread, from a seed.
 //!
 //! A seed chooses an application, a cluster, its settings, a load and a few seconds of faults. The
 //! engine, the worker's and the coordinator's state machines, failure detection and the snapshot
-//! crate are the production code. Time, the network, the log, the store and the clients are made up
-//! here, and every choice that they make is drawn from the seed, so a run repeats exactly.
+//! crate are the production code. Time, the network, the log, the store and the clients are
+//! simulated, and every choice that they make is drawn from the seed, so a run repeats exactly.
 //!
-//! A run has three parts (`scenario`): load under faults (`nemesis`); calm, in which every call
-//! must finish and every worker rejoin; and an audit, which sends every ID again and reads the
-//! whole state. Every reply that leaves a worker, heard or not, goes before the `checker`. A panic, or
-//! a worker that stops itself, fails the run too.
+//! A run has three parts (`scenario`): load under faults (`nemesis`); a period without faults, in
+//! which every call must finish and every worker must rejoin; and an audit, which sends every ID
+//! again and reads the whole state. The `checker` sees every reply that leaves a worker, even one
+//! that is lost. A panic, or a worker that halts, fails the run too.
 //!
 //! Left out: the processes around the state machines (sockets, threads, HTTP, the gateway's own
-//! bookkeeping), the insides of Kafka and S3, and damaged data other than the writes for a redo.
+//! bookkeeping), the internals of Kafka and S3, and damaged data other than the writes for a redo.
 
 mod additions;
 mod census;
@@ -53,7 +53,7 @@ use crate::world::World;
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.
 pub const COUNTING_SEEDS: u64 = 1 << 32;
 
-/// How often each notable thing happened, so that a run that tests nothing can be seen to.
+/// How often each notable event happened, so that tests can notice runs that exercise nothing.
 pub type Counts = BTreeMap<&'static str, u64>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

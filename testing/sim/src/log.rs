@@ -24,7 +24,7 @@ pub(crate) struct Log {
     streams: BTreeMap<Stream, Records>,
     /// As seen by a reader that is never behind.
     pub(crate) control: ControlLog,
-    /// Of the cuts that counted.
+    /// The stamps of the accepted cuts.
     pub(crate) stamps: BTreeMap<Epoch, Stamp>,
     /// The view of each of those cuts, and when it was appended.
     pub(crate) cuts: BTreeMap<Epoch, (ViewNumber, Duration)>,
@@ -144,9 +144,9 @@ impl World {
             ControlRecord::CrashReport(crash_report) => {
                 self.trace(format_args!("{from:?}: {crash_report:?} {verdict}"));
                 self.count(if crash_report.is_isolated_retry {
-                    "accusations on trial"
+                    "crash reports in isolated retries"
                 } else {
-                    "accusations"
+                    "crash reports"
                 });
             }
             ControlRecord::ScreenedBatch(screened) => {

@@ -1,4 +1,4 @@
-//! The faults. Each is an episode that does its harm, waits, and undoes it. They overlap freely.
+//! The faults. Each is injected, lasts for a while, and is then healed. They overlap freely.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,10 +21,10 @@ enum Fault {
     Crash,
     PowerCut,
     Pause,
-    /// One machine after another stands still, each for about as long as the shortest timeout.
+    /// One machine after another pauses, each for about as long as the shortest timeout.
     Stalls,
     Slowness,
-    /// All workers are short of processors, and each loses the log or the store now and then.
+    /// All workers are short of CPU, and each sometimes loses the log or the store.
     Starvation,
     ClockJump,
     ShortOfMemory,
@@ -44,7 +44,7 @@ enum Fault {
     /// Workers start, or are told to stop, and often one side crashes in mid-move.
     Move,
     RestartAll,
-    /// Another version takes over, and often the operator dies or dawdles halfway.
+    /// Another version takes over, and the upgrade command often dies or stalls halfway.
     Upgrade,
     /// A view with no reason, since no answer may depend on a coordinator being right.
     ArbitraryView,
@@ -63,7 +63,7 @@ const FAULTS: [Fault; 23] = [
 
 /// Starts faults until `end`, and returns when all are over.
 pub(crate) async fn inject_faults(world: &Rc<World>, end: Duration) {
-    // With only some kinds in each run, each gets to pile up.
+    // Each run uses only some kinds of fault, so that each kind occurs repeatedly.
     let mut kinds = Vec::from_iter(FAULTS.into_iter().filter(|_| world.one_in(3)));
     kinds.push(FAULTS[world.below(FAULTS.len())]);
     let (mut episodes, mut start) = (FuturesUnordered::new(), world.millis(0..1500));
@@ -92,7 +92,8 @@ async fn await_recovery(world: &World) {
     }
 }
 
-/// Nor would it often hit a compaction, a clean-up or a fetch. This ends at any point of one.
+/// Waits until a random point in a compaction, a clean-up or a fetch, which chance alone would
+/// seldom hit.
 async fn await_store_task(world: &World, victim: usize) {
     let is_idle = || world.live_worker(victim).is_some_and(|w| w.tasks.borrow().is_empty());
     let limit = world.scheduler.now() + Duration::from_secs(1);
@@ -239,7 +240,8 @@ async fn planned_move(world: &Rc<World>) {
         world.count("crashes in a move");
         world.kill_worker(world.below(before.max(size)), !world.one_in(4));
     }
-    // The calm must not begin while a worker that it counts on is still on its way out.
+    // The period without faults must not begin while a worker that it relies on is still shutting
+    // down.
     while dismissed.iter().any(|worker| !worker.scope.has_ended()) {
         world.sleep_random(10..50).await;
     }

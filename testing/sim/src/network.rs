@@ -1,4 +1,4 @@
-//! Delays, cuts, and requests whose outcome is unknown.
+//! Delays, broken links, and requests whose outcome is unknown.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;

@@ -1,8 +1,9 @@
-//! A request that kills workers outside application code, from a client that never stops sending it.
+//! A request that kills workers outside application code, from a client that never stops sending
+//! it.
 //!
-//! The run has the usual load and faults. The poison comes in one record with innocent calls, and
-//! after a restart of everything it must still be held back. At last the bug is fixed, and the request
-//! must then be answered like any other.
+//! The run has the usual load and faults. The poison request comes in one record with harmless
+//! calls, and must still be quarantined after a full restart. Finally the bug is fixed, and the
+//! request must then be answered like any other.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -18,7 +19,7 @@ use crate::{Run, nemesis, scenario, worker};
 pub(crate) const ID: &str = "poison";
 /// The longest time that another client may wait, after the faults.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
-/// For the innocent calls to finish, and for the deaths to become rare.
+/// The time for the harmless calls to finish, and for the deaths to become rare.
 const NARROWING_TIME: Duration = Duration::from_secs(60);
 const WATCH: Duration = Duration::from_secs(30);
 /// One as a delay ends, and one more if the next is short too.
@@ -30,7 +31,8 @@ pub(crate) enum Kind {
     Harmless,
     /// It kills each worker that has just run it.
     AfterRunning,
-    /// It kills each worker that is about to send its final reply, so only after its cut has counted.
+    /// It kills each worker that is about to send its final reply, and so only after its cut was
+    /// accepted.
     BeforeReplying,
 }
 
@@ -96,7 +98,7 @@ async fn watch(world: &Rc<World>) {
     join(clients, faults).await;
     world.scheduler.sleep(end.saturating_sub(world.scheduler.now())).await;
     if let Some(id) = world.checker.borrow().unanswered().find(|id| *id != ID) {
-        world.fail(format!("the innocent {id} is still held back"));
+        world.fail(format!("the harmless {id} is still quarantined"));
     }
 
     let before = world.poison.deaths.get();

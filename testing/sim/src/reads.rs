@@ -1,7 +1,7 @@
 //! Clients that read, and the contract's promises to them.
 //!
-//! A reader sends to any worker that is alive, whether or not that owns the entity or is still a member,
-//! and often knows no view at all. So an evicted worker is asked as readily as its heir.
+//! A reader sends to any live worker, whether or not that owns the entity or is still a member, and
+//! often knows no view at all. So an evicted worker is asked as often as its successor.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub(crate) struct Read {
     call: OwnedCall,
     /// The highest position that any reply had had when it was sent.
     pub(crate) known: Option<Position>,
-    /// Encoded, with the last epoch that had counted when it left a worker.
+    /// The encoded reply, with the last accepted epoch when it left a worker.
     pub(crate) reply: Option<(Vec<u8>, Epoch)>,
 }
 
@@ -63,7 +63,7 @@ impl World {
                 open = (0..=self.below(8)).map(|_| draw()).collect();
             }
             let first = self.send_reads(&open);
-            // Often at once, which is where the order of real time is at risk.
+            // The next read often follows at once, which tests the real-time order hardest.
             self.sleep_random(0..if self.one_in(2) && self.is_fault_period() { 5 } else { 300 })
                 .await;
             if self.scheduler.now() >= end {

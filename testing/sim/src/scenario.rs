@@ -1,4 +1,4 @@
-//! The shape of one run, and its course.
+//! The configuration of one run, and its phases.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,9 +22,9 @@ const EAGER_TO_SHED: Tuning = Tuning {
     ..Tuning::DEFAULT
 };
 
-/// After the last fault, for every call to finish.
+/// The time after the last fault within which every call must finish.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
-/// After the last fault, for every worker to serve its probation and rejoin, and for the audit.
+/// The time after the last fault within which every worker must rejoin, and the audit must finish.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
@@ -156,7 +156,7 @@ pub(crate) async fn conclude(world: &World) {
     // Replies may still be on their way out.
     world.sleep_random(500..1000).await;
 
-    let secret = world.log.borrow().control.view().expect("a view has counted").secret;
+    let secret = world.log.borrow().control.view().expect("a view was accepted").secret;
     let oracle = Oracle::new(world.application.clone(), secret);
     let verdict = world.reveal_outcomes().and_then(|()| {
         world.checker.borrow().check_history(oracle, &world.log.borrow().stamps, &world.bad_calls)

@@ -1,4 +1,4 @@
-//! One recovery from a store so slow that it outlasts the grace for a stuck load.
+//! One recovery from a store so slow that it takes longer than the timeout for a stuck load.
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -27,7 +27,7 @@ pub(crate) struct Objects {
 }
 
 impl World {
-    /// A process's way to the store.
+    /// A process's client of the store.
     pub(crate) fn snapshots(self: &Rc<Self>, node: Node, process: &Rc<Scope>) -> Snapshots {
         let (requests, mut queue) = mpsc::unbounded();
         let world = Rc::clone(self);

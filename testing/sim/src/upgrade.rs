@@ -1,6 +1,6 @@
 //! An operator who changes the application's version. All versions behave alike, so that one oracle
-//! judges them; what is tested is that a resting cut keeps its promise, and that a botched upgrade
-//! can be taken back.
+//! can check them. This tests that a quiesced cut keeps its promise, and that a failed upgrade can
+//! be rolled back.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -17,7 +17,7 @@ use crate::world::World;
 pub(crate) struct Releases {
     running: Cell<u32>,
     newest: Cell<u32>,
-    /// The last cut that the operator saw resting. No version may stumble over any up to it.
+    /// The last quiesced cut that the operator saw. No version may halt on any cut up to it.
     quiesced_at: Cell<Epoch>,
 }
 
@@ -50,17 +50,17 @@ pub(crate) async fn upgrade(world: &Rc<World>) {
     };
     releases.quiesced_at.set(quiesced_at);
     if !world.one_in(4) {
-        // Mostly for so long that the hold lapses, and sometimes just as it does.
+        // Usually for so long that the drain request expires, and sometimes just as it does.
         world.sleep_random(1900..4000).await;
     }
     world.count("upgrades");
     switch(world, next);
 }
 
-/// Does as a worker advises that cannot replay `epoch`.
+/// Follows the advice of a worker that cannot replay `epoch`: starts the previous version again.
 pub(crate) fn go_back(world: &Rc<World>, epoch: Epoch) {
     if epoch <= world.releases.quiesced_at.get() {
-        return world.fail(format!("epoch {epoch} must be replayed, though the view came to rest"));
+        return world.fail(format!("epoch {epoch} must be replayed, though the view had quiesced"));
     }
     world.count("upgrades taken back");
     let ran = world.log.borrow().control.last_cut().map(|cut| cut.application);

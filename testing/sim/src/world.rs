@@ -1,4 +1,4 @@
-//! Everything in one run, and the dice that decide it.
+//! Everything in one run, and the random number generator that decides it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,18 +40,18 @@ pub(crate) struct World {
     /// The last process on each machine, which may be dead.
     pub(crate) workers: RefCell<BTreeMap<usize, Rc<worker::Process>>>,
     pub(crate) coordinators: RefCell<BTreeMap<usize, Rc<coordinator::Process>>>,
-    /// One for each coordinator. The first view that counts decides which is the cluster's.
+    /// One secret for each coordinator. The first accepted view decides which is the cluster's.
     pub(crate) secrets: [Secret; 3],
     pub(crate) bad_calls: worker::BadCalls,
     pub(crate) poison: Poison,
     pub(crate) clocks: RefCell<Clocks>,
     /// Of the calls whose IDs expire, each with the view of the worker that ran it.
     pub(crate) outcomes: RefCell<Vec<(ViewNumber, Outcome)>>,
-    /// By machine: what its next worker will find.
+    /// By machine, the crash marker that its next worker will find.
     pub(crate) breadcrumbs: RefCell<BTreeMap<usize, CrashReport>>,
-    /// Those whose redo was handed damaged writes.
+    /// The views whose redo was given damaged writes.
     pub(crate) damaged_views: RefCell<BTreeSet<ViewNumber>>,
-    /// The tickets that were told to come again. Clients obey at once, as a gateway does.
+    /// The tickets that were told to retry. Clients do so at once, as a gateway does.
     pub(crate) asked_again: RefCell<BTreeSet<u64>>,
     /// How many calls the audit has sent at once.
     pub(crate) audit_calls: Cell<usize>,
@@ -142,7 +142,7 @@ impl World {
         self.conclude(Err(failure));
     }
 
-    /// Only the first verdict counts.
+    /// Ends the run. Only the first verdict is kept.
     pub(crate) fn conclude(&self, verdict: Result<(), String>) {
         self.verdict.borrow_mut().get_or_insert(verdict);
     }

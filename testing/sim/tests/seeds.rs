@@ -28,7 +28,7 @@ fn applications_of_counters_keep_every_promise() {
 fn two_thousand_seeds_keep_every_promise() {
     let counts = keep_every_promise(48..2048);
     for rarity in [
-        "accusations on trial",
+        "crash reports in isolated retries",
         "broken links",
         "catch-ups",
         "clean-ups",
@@ -72,7 +72,7 @@ fn two_thousand_seeds_keep_every_promise() {
     }
     assert!(counts.contains_key("epochs with 100 calls in the serial lane"), "{counts:#?}");
     assert!(counts.contains_key("fetches overtaken by a write or a view"), "{counts:#?}");
-    assert!(counts.contains_key("reads of what a newer view had retired"), "{counts:#?}");
+    assert!(counts.contains_key("reads of what a newer view had trimmed"), "{counts:#?}");
 }
 
 fn contain_poison(seeds: Range<u64>) {

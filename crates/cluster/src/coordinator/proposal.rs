@@ -39,11 +39,11 @@ impl fmt::Display for Reason {
                 f.write_str("evicting")?;
                 faults.iter().try_for_each(|(name, fault)| write!(f, " {name} ({fault:?})"))
             }
-            Self::Renewal => f.write_str("a member is stranded"),
-            Self::OutOfMemory => f.write_str("a member has no room for its partitions"),
+            Self::Renewal => f.write_str("a member cannot continue in this view"),
+            Self::OutOfMemory => f.write_str("a member has too little memory for its partitions"),
             Self::Resize => f.write_str("workers are joining or leaving"),
             Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),
-            Self::Imbalance(Imbalance::Counts) => f.write_str("equal counts would do again"),
+            Self::Imbalance(Imbalance::Counts) => f.write_str("equal partition counts would balance the load again"),
         }
     }
 }

@@ -68,7 +68,7 @@ proptest! {
     /// One worker begins, and the others when they hear of it. Frames arrive in any order, some
     /// twice, and some are lost with their link, which comes back only when nothing else is moving.
     #[test]
-    fn every_message_batch_and_fact_arrives_exactly_once(
+    fn every_message_batch_and_summary_arrives_exactly_once(
         workers in 1..110_u16,
         most in proptest::sample::select(&[1, 3, 8, 40]),
         seed: u64,

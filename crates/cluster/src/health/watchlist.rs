@@ -54,7 +54,7 @@ mod tests {
     }
 
     #[test]
-    fn every_member_has_a_witness_on_another_machine() {
+    fn every_member_has_a_prober_on_another_machine() {
         for (workers, on_each) in [(4, 2), (17, 16), (96, 8), (96, 48), (1000, 1), (1000, 10)] {
             let view = next_view(
                 None,

@@ -42,6 +42,6 @@ impl Handshake {
     }
 
     pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
-        postcard::from_bytes(frame).map_err(|_| Malformed("greeting"))
+        postcard::from_bytes(frame).map_err(|_| Malformed("handshake"))
     }
 }

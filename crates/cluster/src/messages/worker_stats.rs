@@ -72,6 +72,6 @@ impl WorkerStats {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        postcard::from_bytes(bytes).map_err(|_| Malformed("bulletin"))
+        postcard::from_bytes(bytes).map_err(|_| Malformed("worker statistics"))
     }
 }

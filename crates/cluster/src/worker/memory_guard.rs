@@ -62,7 +62,7 @@ impl MemoryGuard {
             if owned_partitions.cancel_loads(cx) {
                 tracing::warn!(
                     partitions = owned_partitions.lacking(),
-                    "no room for this view's partitions, so nothing can commit; \
+                    "too little memory for this view's partitions, so nothing can commit; \
                      add workers, or give them more memory"
                 );
             }

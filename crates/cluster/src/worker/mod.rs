@@ -237,7 +237,7 @@ impl Worker {
         let cx = &mut self.context;
         match phase {
             Phase::Joining => {
-                let secret = cx.history.view().expect("a view called").secret;
+                let secret = cx.history.view().expect("a view is being joined").secret;
                 if cx.history.last_cut().is_none() && self.claim != StoreClaim::Made(secret) {
                     if std::mem::replace(&mut self.claim, StoreClaim::Asked(secret))
                         != StoreClaim::Asked(secret)

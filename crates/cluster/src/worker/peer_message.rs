@@ -30,6 +30,6 @@ impl PeerMessage {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        postcard::from_bytes(bytes).map_err(|_| Malformed("note from a peer"))
+        postcard::from_bytes(bytes).map_err(|_| Malformed("message from a peer"))
     }
 }

@@ -213,7 +213,7 @@ impl Worker {
     }
 
     fn doubt(&mut self, halt: Halt) {
-        tracing::warn!("checking whether this view is over, since otherwise: {halt}");
+        tracing::warn!("checking for a newer view, which would explain this error: {halt}");
         self.doubt = Some((self.context.history.view_number(), halt));
         self.start_over();
     }

@@ -21,7 +21,7 @@ fn counts(rig: &Rig) -> Vec<usize> {
     (0..placement.workers).map(|worker| placement.owned_by(worker).count()).collect()
 }
 
-/// In mean shares.
+/// The load of the busiest worker, as a multiple of the mean.
 fn heaviest(rig: &Rig) -> f32 {
     let (placement, work) = (&rig.view().placement, rig.work.as_ref().unwrap());
     let share = |worker| placement.owned_by(worker).map(|id| work[id as usize]).sum::<f32>();

@@ -1,4 +1,4 @@
-//! What coordinators make of each kind of trouble. Times are simulated milliseconds.
+//! How coordinators react to each kind of fault. Times are simulated milliseconds.
 
 mod balance;
 mod placement;
@@ -31,7 +31,7 @@ fn the_first_view_waits_for_the_expected_workers_but_not_for_ever() {
 }
 
 #[test]
-fn workers_killed_together_go_in_one_view() {
+fn workers_killed_together_are_evicted_in_one_view() {
     for (workers, survivors) in [(2, 1), (8, 7), (8, 1), (96, 95), (96, 1)] {
         let mut rig = Rig::running(workers);
         (survivors..workers).for_each(|worker| rig.kill(worker));
@@ -51,7 +51,7 @@ fn a_worker_that_restarts_at_once_keeps_its_partitions() {
 }
 
 #[test]
-fn a_frozen_worker_goes_and_accuses_nobody_when_it_wakes() {
+fn a_frozen_worker_is_evicted_and_blames_nobody_when_it_wakes() {
     let mut rig = Rig::running(4).quiet();
     rig.frozen = vec![Worker(0)];
     assert_eq!((rig.run(70), rig.run(80), rig.run(5950)), (0, 1, 0));
@@ -62,7 +62,7 @@ fn a_frozen_worker_goes_and_accuses_nobody_when_it_wakes() {
 }
 
 #[test]
-fn freezes_that_overlap_cost_no_bystander_its_place() {
+fn overlapping_freezes_evict_no_healthy_worker() {
     for gap in (0..1200).step_by(100) {
         let mut rig = Rig::running(4);
         rig.frozen = vec![Worker(0)];
@@ -108,7 +108,7 @@ fn in_a_split_the_larger_side_wins_and_the_other_never_takes_over() {
 }
 
 #[test]
-fn a_cut_between_two_workers_keeps_one_out_until_it_heals() {
+fn a_broken_link_between_two_workers_keeps_one_out_until_it_heals() {
     let mut rig = Rig::running(4);
     rig.separate(&[Worker(1)], &[Worker(2)]);
     assert_eq!((rig.run(1100), rig.run(60_000)), (1, 0));
@@ -118,7 +118,7 @@ fn a_cut_between_two_workers_keeps_one_out_until_it_heals() {
 }
 
 #[test]
-fn a_worker_that_only_the_coordinators_hear_is_the_one_to_go() {
+fn a_worker_that_only_the_coordinators_hear_is_evicted() {
     let mut rig = Rig::running(4);
     rig.separate(&[Worker(0)], &[Worker(1), Worker(2), Worker(3)]);
     assert_eq!(rig.run(10_000), 1);
@@ -126,7 +126,7 @@ fn a_worker_that_only_the_coordinators_hear_is_the_one_to_go() {
 }
 
 #[test]
-fn a_worker_without_the_log_or_the_store_goes_unless_all_are_without() {
+fn a_worker_without_the_log_or_the_store_is_evicted_unless_all_are_without() {
     for (service, within) in [(Log, 2500), (Store, 3300)] {
         let mut rig = Rig::running(3);
         rig.separate(&[service], &[Worker(0), Worker(1), Worker(2)]);
@@ -203,7 +203,7 @@ fn a_recovery_is_evicted_only_once_its_progress_ends() {
 }
 
 #[test]
-fn a_out_of_memory_worker_is_never_evicted_and_spares_join_it_at_once() {
+fn a_worker_that_is_out_of_memory_is_never_evicted_and_spares_join_it_at_once() {
     let mut rig = Rig::running(3);
     rig.workers[1].stuck = Some(Activity::OutOfMemory);
     rig.kill(2);
@@ -316,7 +316,7 @@ fn evictions_do_not_delay_the_spare_that_takes_over_from_silent_members() {
 }
 
 #[test]
-fn a_stranded_worker_gets_new_views_ever_more_slowly() {
+fn new_views_for_a_worker_that_keeps_needing_one_back_off() {
     let mut rig = Rig::running(3);
     rig.workers[1].stuck = Some(Activity::NeedsView);
     assert_eq!(rig.run(300), 1);
@@ -325,7 +325,7 @@ fn a_stranded_worker_gets_new_views_ever_more_slowly() {
 }
 
 #[test]
-fn a_slow_worker_is_relieved_until_it_is_well() {
+fn a_slow_worker_stays_evicted_until_it_is_healthy() {
     let slow_network = |worker: &mut rig::Worker| worker.delay = Duration::from_millis(100);
     let slow_processor = |w: &mut rig::Worker| (w.engine_share, w.cpu_probe_share) = (0.1, 0.1);
     for (workers, slow_down) in [2, 3, 8]
@@ -367,7 +367,7 @@ fn nobody_is_evicted_while_nobody_could_load_its_partitions() {
 }
 
 #[test]
-fn a_worker_with_little_work_and_short_turns_on_a_processor_is_slow() {
+fn a_worker_with_little_work_and_short_turns_on_a_cpu_is_slow() {
     let mut rig = Rig::running(4);
     (rig.workers[0].oversleep, rig.workers[0].cpu_probe_share) = (Duration::from_millis(5), 0.1);
     assert_eq!((rig.run(6000), rig.members()), (1, vec![1, 2, 3]));

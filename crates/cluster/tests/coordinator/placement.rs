@@ -18,7 +18,7 @@ fn count(view: &View, member: &Member) -> usize {
 }
 
 #[test]
-fn each_heir_gets_neighbours_among_a_dead_workers_partitions() {
+fn each_survivor_gets_adjacent_partitions_of_a_dead_worker() {
     let before = next_view(None, (0..8).map(member).collect(), 1024, Secret::PUBLIC);
     let after = next_view(Some(&before), (1..8).map(member).collect(), 0, Secret::PUBLIC);
     let orphans = owners(&before).zip(owners(&after)).filter(|(old, _)| **old == member(0));

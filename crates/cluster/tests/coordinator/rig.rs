@@ -51,12 +51,12 @@ pub(crate) struct Rig {
     records: Vec<ControlRecord>,
     log: ControlLog,
     view_began: Duration,
-    /// It stands still, in the middle of a step, while any member is out of reach.
+    /// The epoch, which stalls in the middle of a step while any member is unreachable.
     epoch: u64,
     pub(crate) intent: Option<Intent>,
     incarnations: u64,
     workers_a_machine: usize,
-    /// By partition. An engine is always busy, or never, as this is set or not.
+    /// The work of each partition. If it is set every engine is busy, and otherwise none is.
     pub(crate) work: Option<Vec<f32>>,
 }
 

@@ -22,21 +22,21 @@ fn stall(rig: &mut Rig, nodes: Vec<Node>, millis: u64) -> u64 {
 }
 
 #[test]
-fn a_whole_machine_goes_in_one_view_within_150_ms() {
+fn a_whole_machine_is_evicted_in_one_view_within_150_ms() {
     let mut rig = Rig::running_on_machines(96, 8).quiet();
     rig.frozen = machine(0);
     assert_eq!((rig.run(150), rig.run(1500), rig.members().len()), (1, 0, 88));
 }
 
 #[test]
-fn a_slow_machine_goes_in_one_view_within_one_and_a_half_seconds() {
+fn a_slow_machine_is_evicted_in_one_view_within_one_and_a_half_seconds() {
     let mut rig = Rig::running_on_machines(32, 8).quiet();
     rig.workers[8..16].iter_mut().for_each(|worker| worker.delay = Duration::from_millis(50));
     assert_eq!((rig.run(1500), rig.run(5000), rig.members().len()), (1, 0, 24));
 }
 
 #[test]
-fn workers_that_fall_silent_a_little_apart_go_together() {
+fn workers_that_fall_silent_a_little_apart_are_evicted_together() {
     let mut rig = Rig::running(8).quiet();
     rig.frozen = vec![Worker(0)];
     rig.run(30);
@@ -57,7 +57,7 @@ fn lost_packets_evict_nobody_while_any_prober_or_the_coordinator_hears_the_worke
 }
 
 #[test]
-fn coordinators_that_hear_only_their_own_machine_are_in_no_hurry() {
+fn coordinators_that_hear_only_their_own_machine_wait_longer() {
     let mut rig = Rig::running_on_machines(32, 8).quiet();
     let here = [machine(1), COORDINATORS.to_vec()].concat();
     rig.separate(&here, &[0, 2, 3].map(machine).concat());
@@ -65,7 +65,7 @@ fn coordinators_that_hear_only_their_own_machine_are_in_no_hurry() {
 }
 
 #[test]
-fn a_new_coordinator_is_in_no_hurry() {
+fn a_new_coordinator_waits_longer() {
     assert_eq!(stall(&mut Rig::running(4), vec![Worker(0)], 250), 0);
 }
 

@@ -1,4 +1,4 @@
-//! A machine that is short of processors gives every worker symptoms in turn, and no eviction helps.
+//! On a machine that is short of CPU, every worker fails checks in turn, and no eviction helps.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use epochwright_cluster::Activity;
 use crate::rig::Node::{Log, Store, Worker};
 use crate::rig::Rig;
 
-/// Gives each of `workers` in turn one of the three symptoms. Returns the number of new views.
+/// Makes each of `workers` in turn fail one of three checks. Returns the number of new views.
 fn afflict_in_turn(rig: &mut Rig, workers: impl Iterator<Item = usize>, millis: u64) -> u64 {
     let afflict = |(next_step, worker): (usize, usize)| {
         match next_step % 3 {
@@ -34,7 +34,7 @@ fn evictions_that_do_not_end_a_recovery_back_off() {
 }
 
 #[test]
-fn symptoms_that_pass_by_themselves_make_later_ones_less_telling() {
+fn failed_checks_that_pass_by_themselves_lengthen_later_timeouts() {
     let mut rig = Rig::running(8);
     for worker in 0..3 {
         rig.separate(&[Log], &[Worker(worker)]);
@@ -45,7 +45,7 @@ fn symptoms_that_pass_by_themselves_make_later_ones_less_telling() {
 }
 
 #[test]
-fn a_fault_that_lasts_is_still_found_in_time_and_calm_restores_the_haste() {
+fn a_fault_that_lasts_is_still_found_in_time_and_a_calm_period_restores_the_timeouts() {
     let mut rig = Rig::running(8);
     afflict_in_turn(&mut rig, 0..8, 4000);
     rig.separate(&[Log], &[Worker(5)]);
@@ -75,7 +75,7 @@ fn a_worker_gains_no_time_by_its_own_false_alarms_or_by_failing_with_others() {
 }
 
 #[test]
-fn real_faults_of_other_workers_do_not_delay_finding_a_cut_from_the_log() {
+fn real_faults_of_other_workers_do_not_delay_finding_a_worker_without_the_log() {
     let faults: [fn(&mut Rig); _] = [
         |rig| rig.frozen.push(Worker(0)),
         |rig| rig.separate(&[Worker(1)], &[Worker(2)]),
@@ -94,7 +94,7 @@ fn real_faults_of_other_workers_do_not_delay_finding_a_cut_from_the_log() {
 }
 
 #[test]
-fn one_failover_that_workers_get_over_one_by_one_does_not_delay_it_either() {
+fn one_failover_of_the_log_does_not_delay_finding_a_worker_without_it() {
     let mut rig = Rig::running(8);
     rig.separate(&[Log], &[Worker(0), Worker(1), Worker(2)]);
     assert_eq!(rig.run(1600), 0);
@@ -106,7 +106,7 @@ fn one_failover_that_workers_get_over_one_by_one_does_not_delay_it_either() {
 }
 
 #[test]
-fn false_alarms_delay_it_by_a_few_seconds_at_most() {
+fn false_alarms_delay_finding_a_worker_without_the_log_by_seconds_at_most() {
     let mut rig = Rig::running(8);
     afflict_in_turn(&mut rig, (0..7).cycle().take(21), 2000);
     rig.separate(&[Log], &[Worker(7)]);
@@ -121,7 +121,7 @@ fn starve(rig: &mut Rig, workers: std::ops::Range<usize>) {
 }
 
 #[test]
-fn a_starved_machine_goes_in_one_view_within_one_and_a_half_seconds() {
+fn a_starved_machine_is_evicted_in_one_view_within_one_and_a_half_seconds() {
     let mut rig = Rig::running_on_machines(32, 8).quiet();
     starve(&mut rig, 8..16);
     assert_eq!((rig.run(1500), rig.run(20_000), rig.members().len()), (1, 0, 24));
@@ -145,7 +145,7 @@ fn the_owner_of_a_hot_key_stays_when_its_machine_becomes_crowded() {
 }
 
 #[test]
-fn a_throttled_worker_that_only_its_lag_gave_away_stays_out() {
+fn a_throttled_worker_that_was_found_only_by_its_lag_stays_evicted() {
     let mut rig = Rig::running(4).quiet();
     (rig.workers[0].delay, rig.workers[0].cpu_probe_share) = (Duration::from_millis(50), 0.1);
     assert_eq!(rig.run(1500), 1);

@@ -8,8 +8,8 @@
 //! | `start W.. [version=] [stride=] [unsaved=] [unsaved-ms=] [unconfirmed=] [record=] [screening-ms=]` | start workers, as new incarnations |
 //! | `view W..` | append the next view, as a coordinator would |
 //! | `intend W.. [ready=]` | append an intent for that view |
-//! | `make-way VERSION` | append a hold on all other versions |
-//! | `dismiss W..` | tell workers to stop |
+//! | `drain VERSION` | ask all other versions to drain |
+//! | `stop W..` | tell workers to stop |
 //! | `call ID.. [shard=]` | append one record of calls |
 //! | `preview ID..`, `preview-again` | preview a record of shard 0, without appending it |
 //! | `land N` | append the Nth record that was previewed |
@@ -17,7 +17,7 @@
 //! | `kill W..`, `freeze W..`, `thaw W..` | |
 //! | `hold WHAT..`, `release WHAT..` | delay `appends`, `saves`, `loads`, or `W`'s control reads |
 //! | `fail-appends [N..]` | report the held appends as failed; those numbered land all the same |
-//! | `break W W`, `mend W W` | a link |
+//! | `break W W`, `heal W W` | a link |
 //! | `damage input`, `damage store` | |
 //! | `garble OLD NEW` | until the next `garble`, replace these bytes in frames between workers |
 //! | `status` | what each worker would tell a coordinator |
@@ -65,8 +65,8 @@ impl Runner for World {
             ("intend", names) => {
                 self.intend(names, arguments.lookup_parse("ready")?.unwrap_or(false))
             }
-            ("make-way", [version]) => self.make_way(version),
-            ("dismiss", names) => names.iter().for_each(|name| self.dismiss(name)),
+            ("drain", [version]) => self.drain(version),
+            ("stop", names) => names.iter().for_each(|name| self.stop(name)),
             ("call", ids) => self.call(arguments.lookup_parse("shard")?.unwrap_or(0), ids),
             ("preview", ids) => self.preview(ids),
             ("preview-again", []) => self.send_preview_again(),
@@ -80,7 +80,7 @@ impl Runner for World {
             ("release", things) => self.held.retain(|thing| !things.contains(&thing.as_str())),
             ("fail-appends", landing) => self.fail_appends(landing),
             ("break", [one, other]) => self.set_link(one, other, false),
-            ("mend", [one, other]) => self.set_link(one, other, true),
+            ("heal", [one, other]) => self.set_link(one, other, true),
             ("damage", ["input"]) => self.damage_input(),
             ("damage", ["store"]) => self.store.clear(),
             ("garble", []) => self.garbling = None,

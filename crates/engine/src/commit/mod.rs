@@ -170,7 +170,7 @@ impl Commit {
         copies: &[Copy],
         cx: &mut Context,
     ) -> (Self, StepActivity) {
-        assert!(transactions.is_sorted_by(|a, b| a.order < b.order), "two share a place");
+        assert!(transactions.is_sorted_by(|a, b| a.order < b.order), "two transactions have the same order");
         let (serial, optimistic) = transactions
             .split_at(transactions.partition_point(|it| it.order.lane() == Lane::Serial));
         let mut commit = Self {
@@ -326,7 +326,7 @@ impl Commit {
             reports_late_failures: is_free && number > 1,
         };
         self.optimistic.pass(rules, &mut self.entities, cx);
-        assert!(!is_last || cx.outbox.is_empty(), "a visit failed that had stood on the same row");
+        assert!(!is_last || cx.outbox.is_empty(), "a visit failed that was valid on the same row");
     }
 
     fn hand_over_remainder(&mut self, cx: &mut Context) {

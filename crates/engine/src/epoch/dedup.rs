@@ -185,7 +185,7 @@ impl Requests {
         let expected = self.admitted.iter().map(|admitted| admitted.claim.order);
         assert!(
             dispositions.iter().map(|(order, _)| *order).eq(expected),
-            "each call has one fate"
+            "each call has one disposition"
         );
 
         let (mut reply, mut rest) = (Vec::new(), self.admitted.into_iter());
@@ -196,7 +196,7 @@ impl Requests {
                 );
             }
             let Running { hash, bytes, claim: mut admitted } =
-                rest.next().expect("each fate has its call");
+                rest.next().expect("each disposition has its call");
             let (id, call) = self.bytes[bytes.clone()].split_at(admitted.id_length as usize);
             state.charge(hash, Work::Request);
             let partition = state.partition_mut(hash);

@@ -116,7 +116,7 @@ impl ReplyLookups {
     /// Sends the results of the lookups that finished since the last epoch. `time` is this epoch's.
     pub(crate) fn settle(&mut self, time: u64, answers: &mut Answers) {
         for ReplyLookup { id, reply, is_deferred, .. } in self.answered.drain(..) {
-            for waiter in self.waiting.remove(&id).expect("each question is answered once") {
+            for waiter in self.waiting.remove(&id).expect("each lookup is answered once") {
                 self.waiters -= 1;
                 match (&reply, waiter.fingerprint) {
                     // The store may have dropped the reply while it was being asked.

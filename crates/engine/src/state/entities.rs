@@ -315,7 +315,7 @@ mod tests {
     }
 
     #[test]
-    fn keys_that_all_pick_one_shelf_overflow_it_without_harm() {
+    fn keys_that_all_pick_one_page_overflow_it_without_harm() {
         let keys = (0u32..).map(|n| EntityKey::new(&Secret::PUBLIC, [1; 4], n.to_string()));
         let (mut entities, mut model) = (Entities::new(0, Secret::PUBLIC), BTreeMap::new());
         for key in keys.filter(|key| key.hash() % 64 == 0).take(20_000) {

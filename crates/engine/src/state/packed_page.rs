@@ -19,7 +19,7 @@ impl Slot {
     const VACATED: Self = Self(1 << Self::PLACE_BITS);
 
     fn new(hash: u64, place: Place) -> Self {
-        assert!(place + 1 < 1 << Self::PLACE_BITS, "a shelf outgrew its index");
+        assert!(place + 1 < 1 << Self::PLACE_BITS, "a page outgrew its index");
         Self(Self::tag(hash) << Self::PLACE_BITS | (place as u32 + 1))
     }
 

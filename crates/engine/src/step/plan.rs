@@ -69,7 +69,7 @@ impl Plan {
     /// Each entry is a kind in the three lowest bits, and above them the distance from the entry before.
     pub(crate) fn encode(mut exceptions: Vec<(Order, Exception)>, hints: &Hints) -> Self {
         exceptions.sort_unstable();
-        assert!(exceptions.is_sorted_by(|a, b| a.0 < b.0), "a transaction has two fates");
+        assert!(exceptions.is_sorted_by(|a, b| a.0 < b.0), "a transaction has two dispositions");
         let (mut bytes, mut previous) = (Vec::new(), 0);
         for (Order(order), exception) in exceptions {
             append(&mut bytes, &((order - previous) << 3 | exception as i64));

@@ -66,12 +66,13 @@ pub struct Kit {
 }
 
 impl Kit {
-    /// With three workers, so that most calls between entities cross from one to another.
+    /// A cluster of three workers, so that most calls between entities cross from one worker to
+    /// another.
     pub fn new(application: Application) -> Self {
         Self::with_workers(application, 3)
     }
 
-    /// With this many workers, of which there must be at least one.
+    /// A cluster of this many workers, which must be at least one.
     pub fn with_workers(application: Application, workers: u16) -> Self {
         assert!(workers > 0, "a cluster needs at least one worker");
         Self { cluster: RefCell::new(Cluster::new(Arc::new(application), workers)) }

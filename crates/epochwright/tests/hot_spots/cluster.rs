@@ -120,8 +120,8 @@ impl Cluster {
         reports[0].stats.steps
     }
 
-    /// Runs until nothing is carried, and checks that three workers replay it all alike.
-    /// Returns the steps of the replay's longest epoch.
+    /// Runs until nothing is deferred, and checks that a replay on three workers gives the same
+    /// results. Returns the steps of the replay's longest epoch.
     pub(crate) fn finish(&mut self) -> u32 {
         self.epoch();
         while self.deferred > 0 {

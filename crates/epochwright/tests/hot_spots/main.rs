@@ -1,4 +1,5 @@
-//! Hostile workloads on many engines: how many steps and epochs they take, and who pays for them.
+//! Hostile workloads on many engines: how many steps and epochs they take, and which calls they
+//! delay.
 
 mod cluster;
 pub mod node;
@@ -52,7 +53,7 @@ fn credits_are_checked_once_although_others_are_taken_back() {
             for payer in 0..1_000 {
                 cluster.send(
                     payer,
-                    if payer % 50 == 0 { "pay_in_vain" } else { pay },
+                    if payer % 50 == 0 { "pay_and_abort" } else { pay },
                     r#"{"to":"promoter"}"#,
                 );
             }
@@ -68,7 +69,7 @@ fn credits_are_checked_once_although_others_are_taken_back() {
 #[test]
 fn one_credit_is_taken_back_from_a_hot_entity_wherever_it_ran() {
     // Some of these payers share the promoter's worker.
-    let troubles = ["pay_in_vain", "pay_if_allowed"];
+    let troubles = ["pay_and_abort", "pay_if_allowed"];
     for (in_vain, trouble) in (0..40).flat_map(|payer| troubles.map(|trouble| (payer, trouble))) {
         let mut cluster = Cluster::new();
         // The second epoch expects failures, so postpones the promoter, and then has none.
@@ -264,7 +265,7 @@ fn slow_calls_on_keys_of_their_own_do_not_stretch_an_epoch_and_cheap_ones_pass_t
     cluster.epoch();
     cluster.committed(other, "null", 1);
     for epoch in 2..10 {
-        // Its client has lost patience with one of them.
+        // The client of one of them has timed out, and sends it again.
         cluster.repeat(slow[599], 599, "work", r#"{"millis":400}"#);
         let cheap = cluster.send(599, "work", r#"{"millis":0}"#);
         cluster.epoch();
@@ -289,7 +290,7 @@ fn a_transaction_whose_visits_alone_spend_a_budget_finishes() {
     }
 }
 
-/// Or a client that gives up sooner than its call runs would never get the reply.
+/// Otherwise a client whose timeout is shorter than its call would never get the reply.
 #[test]
 fn repeats_of_a_slow_call_are_answered_without_running_it() {
     let mut cluster = Cluster::new();
@@ -476,7 +477,7 @@ fn a_suspect_runs_only_on_real_state_and_one_set_aside_not_at_all() {
 }
 
 #[test]
-fn a_ruling_spares_an_id_that_was_made_to_collide_under_a_quick_hash() {
+fn a_quarantine_decision_spares_an_id_that_was_made_to_collide_under_a_quick_hash() {
     let twin = concat!(
         "DJu7RylxoHLSR73IIKMjNhd_t_UNKj1jF5OxzYDAlvX5VDfx08vVEUZLSsSWOM21",
         "bvC6rxOfOOvfSsW5H2h9Gx5hio3uE6nCmcW0NyRLcO3DvwZ2QqG6ixzVt4fvUrhI"
@@ -521,7 +522,8 @@ fn runaway_recursion_is_a_final_abort() {
     thread.spawn(body).unwrap().join().unwrap();
 }
 
-/// Digs at the root and in visits, and replays that with another need for stack.
+/// Uses a deep stack at the root and in visits, and replays that in a process that needs a
+/// different amount.
 fn dig_and_replay(extra_kib: usize, extra_kib_in_replay: usize) -> Vec<Result<String, String>> {
     let mut cluster = Cluster::new();
     for n in 0..8 {

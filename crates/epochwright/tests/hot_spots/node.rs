@@ -1,4 +1,4 @@
-//! An entity with one function for each kind of trouble, and the clock that they spend.
+//! An entity with one function for each kind of hard workload, and the clock that they advance.
 
 use std::cell::Cell;
 use std::hint::black_box;
@@ -87,7 +87,7 @@ impl Node {
         self.entity::<Node>(gate).require_open()
     }
 
-    pub fn pay_in_vain(&mut self, to: &str) -> Result<()> {
+    pub fn pay_and_abort(&mut self, to: &str) -> Result<()> {
         self.entity::<Node>(to).add(1)?;
         self.entity::<Node>(&format!("guard of {}", self.key())).refuse()
     }

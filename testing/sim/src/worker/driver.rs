@@ -234,7 +234,7 @@ impl Driver {
 
 /// Now and then flips a bit in the last write that a frame hands over for a redo.
 fn damage_kept_writes(world: &World, frame: &mut PeerFrame) {
-    /// A supply without writes is shorter.
+    /// A redo batch without writes is shorter.
     const SHORTEST: usize = 24;
     if (frame.step.epoch, frame.step.step) == (0, 1)
         && let Some(message_batch) =

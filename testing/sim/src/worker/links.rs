@@ -48,7 +48,7 @@ impl Links {
     }
 
     pub(super) fn tell(&self, host: &Host, message: &PeerMessage) {
-        let message = PeerMessage::decode(&message.encode()).expect("a note arrives as it left");
+        let message = PeerMessage::decode(&message.encode()).expect("a message arrives as it left");
         self.carry(host, message.to, Event::PeerMessage(message));
     }
 

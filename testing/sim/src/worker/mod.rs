@@ -35,7 +35,7 @@ pub(crate) struct Process {
     pub(crate) scope: Rc<Scope>,
     /// Its wall clock at the start of the run, in microseconds.
     pub(crate) clock: Cell<u64>,
-    /// It gets one part in this many of a processor.
+    /// It gets one part in this many of a CPU.
     pub(crate) slowdown: Cell<u32>,
     /// Whether its machine is still there to refuse connections.
     has_power: Cell<bool>,
@@ -46,7 +46,7 @@ pub(crate) struct Process {
     pub(crate) awaits_record: Cell<bool>,
     beat: Cell<u64>,
     pressure: Cell<Pressure>,
-    /// What it is in the middle of, each named as a crash now would be counted.
+    /// The tasks in progress, each with the name under which a crash now would be counted.
     pub(crate) tasks: RefCell<Vec<&'static str>>,
     pub(crate) traffic: RefCell<Traffic>,
     observed: Arc<Mutex<Observed>>,
@@ -85,7 +85,7 @@ impl Host {
         if let Event::InputLost { .. } | Event::LoadFailed { .. } | Event::SnapshotsDamaged { .. } =
             event
         {
-            self.world.count("reads of what a newer view had retired");
+            self.world.count("reads of what a newer view had trimmed");
         }
         self.process.inbox.unbounded_send(event).ok();
     }
@@ -191,7 +191,7 @@ impl World {
         self.restart(process);
     }
 
-    /// Ends a worker with no word of why, and starts it again.
+    /// Ends a worker without a crash report, and starts it again.
     fn poison_worker(self: &Rc<Self>, process: &Process) {
         self.poison.deaths.update(|deaths| deaths + 1);
         self.count("deaths by poison");

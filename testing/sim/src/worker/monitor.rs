@@ -1,5 +1,5 @@
-//! An erratic clock for the engine, whose decisions by it must reach a replay through the log, and
-//! calls that would end their worker.
+//! The engine's monitor: an erratic clock, and calls that would end their worker. Every decision
+//! that depends on the clock must reach a replay through the log.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ use crate::world::World;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum BadCall {
     Always(CrashKind),
-    /// Only where the state may be guessed, so it must pass its trial.
+    /// Only where the state may be guessed, so it must pass its isolated retry.
     OnGuesses,
 }
 
@@ -28,8 +28,8 @@ pub(crate) enum BadCall {
 pub(crate) struct BadCalls(BTreeMap<RequestHash, (String, BadCall)>);
 
 impl BadCalls {
-    /// Gives a few of the first IDs of the first two clients a vice, in one run of four. Half of
-    /// those have enough for a storm.
+    /// In one run of four, makes a few of the first IDs of the first two clients bad calls. Half of
+    /// those runs have enough to open the circuit breaker.
     pub(crate) fn draw(mut rng: SeededRng, secrets: &[Secret]) -> Self {
         use CrashKind::{Crashed, Killed};
         let count = match rng.below(8) {
@@ -53,8 +53,8 @@ impl BadCalls {
     }
 }
 
-/// What the engine ran in its last turn. It cannot be stopped halfway, so after an offence its
-/// process is ended before anything from that turn has left.
+/// What the engine ran in its last step. It cannot be stopped halfway, so after a bad call its
+/// process is ended before any output of that step has left.
 #[derive(Default)]
 pub(super) struct Observed {
     pub(super) last: Option<Running>,

@@ -1,4 +1,5 @@
-//! Pings, probes and heartbeats. A ping's fate is decided as it is sent, which keeps a seed cheap.
+//! Pings, probes and heartbeats. Whether a ping is answered is decided when it is sent, which keeps
+//! a run cheap.
 
 use std::rc::Rc;
 use std::time::Duration;

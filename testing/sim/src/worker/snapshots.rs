@@ -1,4 +1,4 @@
-//! A worker's errands to the store: loading, saving, recalling, compacting and cleaning up.
+//! A worker's tasks on the store: loading, saving, looking up replies, compacting and cleaning up.
 
 use std::rc::Rc;
 
@@ -166,7 +166,7 @@ impl StoreTasks {
         host.spawn(&host.process.scope, async move |host| {
             let Host { world, process } = &host;
             world.trace(format_args!(
-                "{:?}: retires up to {}",
+                "{:?}: trims up to {}",
                 process.node, trim_point.checkpoint.epoch
             ));
             world.trim(process.node, Stream::Control, trim_point.control);

@@ -46,7 +46,7 @@ impl Loading {
         owned_partitions: &mut OwnedPartitions,
         preloads: &mut Preloads,
     ) -> Result<Self, Halt> {
-        let view = cx.history.view().expect("a view called").clone();
+        let view = cx.history.view().expect("a view is being joined").clone();
         check_replayable(cx)?;
         cx.release_redo_logs();
         let mut membership = Membership::join(cx, view.clone());

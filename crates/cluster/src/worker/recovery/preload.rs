@@ -86,7 +86,7 @@ impl Preloads {
                 (preload.partitions, preload.last_lag) = (Some(partitions), lag);
             }
             Err(detail) => {
-                tracing::warn!("giving up a preload: {detail}");
+                tracing::warn!("abandoning a preload: {detail}");
                 self.spoilt = Some(preload.at.epoch);
                 if preload.is_claimed {
                     let checkpoint = preload.behind.last().unwrap_or(&preload.at).clone();

@@ -167,7 +167,7 @@ impl Redo {
         self.epochs = reach - checkpoint.epoch;
         let digests = BTreeMap::from_iter((checkpoint.epoch + 1..=reach).map(|epoch| {
             let cut =
-                cx.history.accepted(epoch).expect("a trail is used as far as it counts").cut();
+                cx.history.accepted(epoch).expect("a redo log is used only as far as it was accepted").cut();
             (epoch, Digest::new(cut.view, epoch, cut.digest))
         }));
 

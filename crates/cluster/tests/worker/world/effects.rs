@@ -1,4 +1,4 @@
-//! Carrying out what a worker asks for, and saying so in the transcript.
+//! Performs a worker's effects, and records them in the transcript.
 
 use bytes::Bytes;
 use epochwright_cluster::worker::{Effect, Event, Observation, Snapshot};
@@ -88,7 +88,7 @@ impl World {
             Effect::Trim(trim_point) => {
                 let (epoch, control, shards) =
                     (trim_point.checkpoint.epoch, trim_point.control, trim_point.shards);
-                self.say(name, format!("retires all before checkpoint {epoch}, control {control}, shards {shards:?}"));
+                self.say(name, format!("trims all before checkpoint {epoch}, control {control}, shards {shards:?}"));
                 self.store.retain(|&(_, stored, _), _| stored >= epoch);
                 self.control.first = self.control.first.max(control);
                 for (shard, first) in self.shards.iter_mut().zip(shards) {
@@ -126,7 +126,7 @@ impl World {
         self.control.records.push(bytes);
         let counts = self.decided.accept(offset as u64, &record);
         let line = match record {
-            ControlRecord::Drain(_) => "hold".into(),
+            ControlRecord::Drain(_) => "drain".into(),
             ControlRecord::View(view) => {
                 let owners = view.placement.owners.iter();
                 let owners = Vec::from_iter(owners.map(|&i| &*view.members[usize::from(i)].name));
@@ -134,7 +134,7 @@ impl World {
             }
             ControlRecord::CrashReport(crash_report) => format!("{crash_report:?}"),
             ControlRecord::ScreenedBatch(ScreenedBatch { worker, requests, .. }) => {
-                format!("worker {worker} attempts {} requests", requests.len())
+                format!("worker {worker} screens {} requests", requests.len())
             }
             ControlRecord::Intent(Intent { view, ready }) => {
                 format!("intent for view {}{}", view.number, if ready { ", ready" } else { "" })
@@ -160,7 +160,7 @@ impl World {
                     cut.view,
                     cut.ends,
                     news.unwrap_or_default(),
-                    if cut.quiesced { ", resting" } else { "" }
+                    if cut.quiesced { ", quiesced" } else { "" }
                 )
             }
         };

@@ -99,12 +99,12 @@ impl World {
         self.append(ControlRecord::Intent(Intent { view, ready }).encode().into());
     }
 
-    pub(crate) fn make_way(&mut self, version: &str) {
+    pub(crate) fn drain(&mut self, version: &str) {
         let drain = Drain { successor: Some(version_hash(version)) };
         self.append(ControlRecord::Drain(drain).encode().into());
     }
 
-    pub(crate) fn dismiss(&mut self, name: &str) {
+    pub(crate) fn stop(&mut self, name: &str) {
         self.tell(name, Event::ShutdownRequested);
     }
 

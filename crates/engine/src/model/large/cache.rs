@@ -52,7 +52,7 @@ impl ValueCache {
     /// Does nothing unless `large` is absent, and `found` is its value.
     pub(crate) fn fill(&mut self, large: &Large, found: &Found) {
         if large.value().is_none() && large.value_id() == found.value_id {
-            let cell = large.cell().expect("it has a summary");
+            let cell = large.cell().expect("it has a value ID");
             *cell.content.lock() = Some(Content { value: found.value.clone(), meter: None });
             self.add(Arc::downgrade(cell));
         }
@@ -113,7 +113,7 @@ mod tests {
     }
 
     #[test]
-    fn a_value_that_is_overwritten_for_ever_takes_no_more_and_more_room() {
+    fn a_value_that_is_overwritten_for_ever_takes_bounded_memory() {
         let mut cache = ValueCache::default();
         let (cold, mut hot) = (stored(&mut cache, 0), stored(&mut cache, 1));
         for round in 0..1000 {

@@ -95,7 +95,7 @@ impl ValueId {
             let (bytes, hash) = encoded.split_first_chunk()?;
             Some(Self { bytes: u32::from_le_bytes(*bytes), hash: hash.try_into().ok()? })
         };
-        decode().ok_or(Malformed("summary of a large field"))
+        decode().ok_or(Malformed("ID of a large value"))
     }
 }
 
@@ -141,7 +141,7 @@ impl Large {
     /// Counts a value that has just been written. The cache can take it once it is in the store.
     pub(crate) fn note_written(&self, unsaved: &Meter) -> Weak<Cell> {
         self.value_id();
-        let cell = self.cell().expect("it has a summary");
+        let cell = self.cell().expect("it has a value ID");
         cell.charge_to(unsaved);
         Arc::downgrade(cell)
     }
