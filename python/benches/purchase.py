@@ -1,4 +1,4 @@
-"""The processor time of a purchase on one worker, engine included: `python benches/purchase.py`.
+"""The CPU time of a purchase on one worker, engine included: `python benches/purchase.py`.
 
 The kit runs every call twice, so a worker needs about half of what this prints.
 """

@@ -3,7 +3,7 @@
 Opening a socket, a file or a process raises an audit event, which a hook here refuses. The clock,
 random numbers and the use of something that is open already raise none, so each of those is
 replaced by a guard that behaves as the original does outside functions. This catches mistakes. It
-is no sandbox: a C extension gets past it.
+is not a sandbox: a C extension gets past it.
 """
 
 import concurrent.futures

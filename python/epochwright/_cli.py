@@ -47,7 +47,7 @@ def main() -> NoReturn:
 
 
 def _fix_environment() -> None:
-    """Starts again, as the same process, since the interpreter reads these only when it starts."""
+    """Executes itself again, since the interpreter reads these variables only when it starts."""
     is_seed_ignored = sys.flags.hash_randomization and os.environ.get("PYTHONHASHSEED") == "0"
     if sys.flags.ignore_environment or is_seed_ignored:
         sys.exit("error: run python without -E, -I and -R, so that PYTHONHASHSEED can take effect")

@@ -17,7 +17,7 @@ from ._errors import OutcomeUnknown, Rejected, Unavailable
 T = TypeVar("T")
 
 #: Beyond this many, asking another waits.
-OPEN_QUESTIONS = 20_000
+MAX_IN_FLIGHT = 20_000
 _FAILURES = {"unknown": OutcomeUnknown, "id_expired": OutcomeUnknown, "unavailable": Unavailable}
 
 _Open = dict[int, tuple[Future[Any], Callable[[str], Any]]]
@@ -39,7 +39,7 @@ class Connection:
         self._process = os.getpid()
         self._tickets = itertools.count()
         self._open: _Open = {}
-        self._room = threading.Semaphore(OPEN_QUESTIONS)
+        self._room = threading.Semaphore(MAX_IN_FLIGHT)
         # The thread does not hold `self`, so that a client that is forgotten gets closed.
         self._thread = threading.Thread(
             target=_deliver, args=(self.native, self._open, self._room), daemon=True

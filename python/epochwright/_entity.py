@@ -1,4 +1,4 @@
-"""What an application's author writes with."""
+"""The classes and decorators that an application is written with."""
 
 import random
 import re
@@ -103,7 +103,7 @@ class _EntityType(type):
         dropped: Iterable[str] = (),
     ) -> "_EntityType":
         snake_case = re.sub(r"(?<=[a-z0-9])(?=[A-Z])", "_", class_name).lower()
-        # One object is `self` for every key and every run, so it must have no room for state.
+        # One object is `self` for every key and every run, so it must not be able to hold state.
         own = {"__slots__": (), "_name": name or snake_case, "_reference": _undeclared}
         options = {key: it for key, it in members.items() if isinstance(it, FieldOptions)}
         own |= {key: it.default for key, it in options.items()}
@@ -155,11 +155,11 @@ class Entity(metaclass=_EntityType):
 
     @property
     def random(self) -> random.Random:
-        """Like the module `random`, but the same in a replay. It is not fit for secrets."""
+        """Like the module `random`, but the same in a replay. Do not use it for secrets."""
         return _RANDOM
 
     def now(self) -> datetime:
-        """The time in UTC. It stands still during a transaction, and is the same in a replay."""
+        """The time in UTC. It is constant during a transaction, and is the same in a replay."""
         return START_OF_TIME + timedelta(microseconds=_native.now())
 
     def delete(self) -> None:

@@ -2,7 +2,7 @@
 
 
 class CallError(Exception):
-    """The base of the four below. `code` is for programs, and `message` for people."""
+    """The base of the other four errors. `code` is for programs, and `message` for people."""
 
     def __init__(self, code: str, message: str, id: str | None = None) -> None:
         super().__init__(code, message, id)
@@ -31,4 +31,4 @@ class OutcomeUnknown(CallError):
 
 
 class Unavailable(CallError):
-    """A read or a question, which has no effects, got no answer in time."""
+    """A read, a lookup or a status request got no answer in time. It has no effects."""

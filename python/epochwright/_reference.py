@@ -16,7 +16,7 @@ from ._native import call_with_full_limit
 if TYPE_CHECKING:
     from ._declaration import Function
 
-_MOST_CACHED_CALLERS = 10_000
+_MAX_CACHED_CALLERS = 10_000
 _JUMPS = {*dis.hasjrel, *dis.hasjabs}
 #: By `id`, since hashing code is slow. Holding the code keeps its `id` from being reused.
 _dropped_calls: dict[int, tuple[CodeType, dict[int, str]]] = {}
@@ -70,7 +70,7 @@ class _Choice:
         frame = sys._getframe(1)
         code = frame.f_code
         if not (cached := _dropped_calls.get(code_id := id(code))):
-            if len(_dropped_calls) >= _MOST_CACHED_CALLERS:
+            if len(_dropped_calls) >= _MAX_CACHED_CALLERS:
                 _dropped_calls.clear()
             cached = _dropped_calls[code_id] = (code, call_with_full_limit(dropped_calls, code))
         dropped = cached[1].get(frame.f_lasti) == self._name

@@ -9,7 +9,7 @@ from typing import Any, Literal, Self, TypeVar, overload
 
 import msgspec
 
-from ._connection import OPEN_QUESTIONS, Connection
+from ._connection import MAX_IN_FLIGHT, Connection
 from ._entity import Entity
 from ._errors import Aborted, Rejected
 from ._remote import Call, Remote
@@ -138,7 +138,7 @@ class AsyncClient:
     ) -> None:
         self._connection = Connection(gateways, token, ca, timeout, id_lifetime)
         # Waiting here keeps the connection from ever blocking the event loop.
-        self._room = asyncio.Semaphore(OPEN_QUESTIONS)
+        self._room = asyncio.Semaphore(MAX_IN_FLIGHT)
 
     def entity(self, entity: type[Entity] | str, key: str, *, id: str | None = None) -> Any:
         """A reference whose methods are awaited. A call that is cancelled may still take effect."""
@@ -174,6 +174,6 @@ class AsyncClient:
         except BaseException:
             self._room.release()
             raise
-        # A question takes up room until it is answered, even if its task is cancelled first.
+        # A request keeps its slot until it is answered, even if its task is cancelled first.
         answer.add_done_callback(lambda _: self._room.release())
         return await asyncio.shield(answer)

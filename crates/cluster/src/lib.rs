@@ -34,5 +34,5 @@ pub use messages::handshake::Handshake;
 pub use messages::preview::{Preview, shard_reader};
 pub use messages::read_batch::ReadBatch;
 pub use messages::timing::{EpochTimes, Timing, TimingFrame};
-pub use messages::worker_stats::{ClosedSteps, HotEntity, Recovery, WorkerStats};
+pub use messages::worker_stats::{HotEntity, Recovery, StragglerSteps, WorkerStats};
 pub use tuning::{Service, TUNING, Tuning};

@@ -124,7 +124,7 @@ impl Readers {
     }
 }
 
-fn accused(names: &[&str], by: &str) -> Readers {
+fn with_suspect(names: &[&str], by: &str) -> Readers {
     let mut log = Readers::default();
     assert_eq!(log.view(names), None);
     log.report_crash(by, Hung, false);
@@ -134,15 +134,17 @@ fn accused(names: &[&str], by: &str) -> Readers {
 
 #[test]
 fn an_isolated_retry_runs_on_another_worker_if_there_is_one() {
-    let mut log = accused(&["a", "b"], "b");
+    let mut log = with_suspect(&["a", "b"], "b");
     assert_eq!(log.view(&["b"]), Some(IsolatedRetry(0)));
-    let Some(IsolatedRetry(worker)) = log.view(&["a", "b", "c"]) else { panic!("no isolated retry") };
+    let Some(IsolatedRetry(worker)) = log.view(&["a", "b", "c"]) else {
+        panic!("no isolated retry")
+    };
     assert_ne!(log.whole.view().unwrap().members[usize::from(worker)].name, "b");
 }
 
 #[test]
 fn only_a_crash_in_an_isolated_retry_sets_a_call_aside() {
-    let mut log = accused(&["a"], "a");
+    let mut log = with_suspect(&["a"], "a");
     for _ in 0..5 {
         assert_eq!(log.view(&["a"]), Some(IsolatedRetry(0)));
         log.report_crash("a", Crashed, false);
@@ -154,7 +156,7 @@ fn only_a_crash_in_an_isolated_retry_sets_a_call_aside() {
 
 #[test]
 fn it_takes_three_kills_however_often_each_is_reported() {
-    let mut log = accused(&["a"], "a");
+    let mut log = with_suspect(&["a"], "a");
     for _ in 0..3 {
         assert_eq!(log.view(&["a"]), Some(IsolatedRetry(0)));
         (0..3).for_each(|_| log.report_crash("a", Killed, true));
@@ -164,7 +166,7 @@ fn it_takes_three_kills_however_often_each_is_reported() {
 
 #[test]
 fn a_suspect_outlives_a_trim_and_then_expires() {
-    let mut log = accused(&["a"], "a");
+    let mut log = with_suspect(&["a"], "a");
     log.trim_at(&log.announcement(2));
     assert_eq!(log.view(&["a"]), Some(IsolatedRetry(0)));
     assert_eq!(log.decision(5000), None);
@@ -174,7 +176,7 @@ fn a_suspect_outlives_a_trim_and_then_expires() {
 
 #[test]
 fn a_call_that_was_set_aside_stays_so_after_it_has_expired_as_a_suspect() {
-    let mut log = accused(&["a", "b"], "a");
+    let mut log = with_suspect(&["a", "b"], "a");
     log.view(&["a", "b"]);
     log.report_crash("b", Crashed, true);
     assert_eq!(log.view(&["a"]), Some(SetAside));

@@ -5,7 +5,7 @@
 //!
 //! Limits that applications can observe are in [`limits`](crate::limits), and the memory budgets
 //! that a worker sets at run time are in [`Retention`](crate::Retention). Constants of a stored
-//! format stay beside that format.
+//! format, or of a data structure's layout, stay beside it.
 
 use std::time::Duration;
 
@@ -46,6 +46,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_deferred_bytes: 8 << 20,
         max_slow_requests: 4096,
         reach_for_hints: 16,
+        max_hint_bytes: 1 << 20,
         max_lent_bytes: 128 << 20,
         lend_whole_bytes: 4 << 10,
         usual_visits: 5,
@@ -154,6 +155,9 @@ pub(crate) struct Commit {
     /// The plan lists the entities of a transaction that touches more than this many, since a
     /// replay would need many rounds to find them.
     pub(crate) reach_for_hints: u32,
+    /// The size limit of a plan's hints. A cut is one record of the log, and every reply of its
+    /// epoch waits for it.
+    pub(crate) max_hint_bytes: usize,
     /// The bytes of large values that a worker lends in one step. Borrowers share it equally, so no
     /// worker receives more either. A transaction that gets no copy ends up in the serial lane's
     /// rounds, which are not limited. It lends as many bytes again of the entries of sorted maps.

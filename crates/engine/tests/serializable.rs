@@ -16,13 +16,13 @@ use epochwright_engine::{
 const PARTITIONS: u32 = 32;
 /// From this seed on, applications have hot entities, and epochs are large enough to contend for
 /// them.
-const CROWDED: u64 = 10_000;
+const CONTENDED: u64 = 10_000;
 /// From this seed on, most visits to the hot entities only add to integers or read them.
 const COUNTING: u64 = 20_000;
 /// From this seed on, there are no isolated retries, so the serial lane is divided among the
 /// workers.
 const DIVIDED: u64 = 30_000;
-/// From this one on, applications use sorted maps, and those with even seeds have calls on trial.
+/// From this one on, applications use sorted maps, and those with even seeds have isolated retries.
 const MAPS: u64 = 40_000;
 /// From this one on, functions also delete their entities.
 const DELETING: u64 = 90_000;
@@ -57,9 +57,9 @@ impl Outcome {
 }
 
 /// A clock that sometimes jumps, so that entities seem expensive and calls are deferred or shed.
-struct Erratic(RefCell<(SeededRng, Duration)>);
+struct ErraticMonitor(RefCell<(SeededRng, Duration)>);
 
-impl Monitor for Erratic {
+impl Monitor for ErraticMonitor {
     fn elapsed(&self) -> Duration {
         let (rng, now) = &mut *self.0.borrow_mut();
         *now += Duration::from_millis(if rng.below(3) == 0 { rng.below(100) } else { 0 });
@@ -69,7 +69,7 @@ impl Monitor for Erratic {
 
 fn cluster(application: &Arc<dyn Application>, workers: u16, seed: u64) -> Lockstep {
     Lockstep::new(application, &Placement::even(PARTITIONS, workers), || match seed % 5 {
-        0 | 1 => Box::new(Erratic(RefCell::new((SeededRng(seed), Duration::ZERO)))),
+        0 | 1 => Box::new(ErraticMonitor(RefCell::new((SeededRng(seed), Duration::ZERO)))),
         _ => Box::new(Unmonitored),
     })
 }
@@ -78,8 +78,8 @@ fn record(seed: u64, workers: u16) -> History {
     let (random, max_calls) = match seed {
         DELETING.. => (Arc::new(RandomApplication::with_deletions(seed)), 150),
         MAPS.. => (Arc::new(RandomApplication::with_maps(seed)), 60),
-        ..CROWDED | DIVIDED.. => (Arc::new(RandomApplication::new(seed)), 60),
-        CROWDED..COUNTING => (Arc::new(RandomApplication::with_hot_entities(seed)), 400),
+        ..CONTENDED | DIVIDED.. => (Arc::new(RandomApplication::new(seed)), 60),
+        CONTENDED..COUNTING => (Arc::new(RandomApplication::with_hot_entities(seed)), 400),
         _ => (Arc::new(RandomApplication::with_counters(seed)), 200),
     };
     let application: Arc<dyn Application> = random.clone();
@@ -134,7 +134,7 @@ fn record(seed: u64, workers: u16) -> History {
 #[test]
 fn replies_are_those_of_a_serial_run_in_position_order() {
     let seeds =
-        [0..1000, CROWDED..CROWDED + 400, COUNTING..COUNTING + 1000, DIVIDED..DIVIDED + 1000];
+        [0..1000, CONTENDED..CONTENDED + 400, COUNTING..COUNTING + 1000, DIVIDED..DIVIDED + 1000];
     for seed in seeds.into_iter().flatten().chain(DELETING..DELETING + 600).chain(MAPS..MAPS + 600)
     {
         let history = record(seed, 1 + seed as u16 % 8);
@@ -216,7 +216,7 @@ fn positioned(reply: &[u8]) -> Option<(Position, Answer<'_>)> {
 fn reads_see_the_state_at_their_position_and_change_no_epoch() {
     let mut checked = 0;
     // An erratic clock would run the calls differently, since reads look at it too.
-    let seeds = (0..400).chain(CROWDED..CROWDED + 50).chain(COUNTING..COUNTING + 100);
+    let seeds = (0..400).chain(CONTENDED..CONTENDED + 50).chain(COUNTING..COUNTING + 100);
     for seed in seeds.chain(DELETING..DELETING + 100).chain(MAPS..MAPS + 150) {
         let (seed, workers) = (seed / 5 * 5 + 2 + seed % 3, 1 + seed as u16 % 8);
         let history = record(seed, workers);
@@ -284,7 +284,8 @@ fn checking_an_id_runs_nothing_and_finds_a_first_attempt_in_the_same_epoch() {
 
 #[test]
 fn one_log_gives_the_same_replies_and_state_on_any_number_of_workers() {
-    let with_hot_entities = (CROWDED + 400..CROWDED + 500).chain(COUNTING + 1000..COUNTING + 1200);
+    let with_hot_entities =
+        (CONTENDED + 400..CONTENDED + 500).chain(COUNTING + 1000..COUNTING + 1200);
     for seed in (1000..1300)
         .chain(with_hot_entities)
         .chain(DELETING + 600..DELETING + 700)
@@ -376,11 +377,11 @@ fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
         let base_fingerprint = authors.fingerprint();
 
         // Checkpoints that were never announced fall between the redo entries.
-        let (mut legs, mut expected) = (Vec::new(), base.clone());
+        let (mut entries, mut expected) = (Vec::new(), base.clone());
         let last = history.epochs.len() as Epoch;
         for (epoch, (input, _)) in (BASE + 1..).zip(after) {
             authors.run(input);
-            legs.extend(authors.engines.iter_mut().map(Engine::take_writes));
+            entries.extend(authors.engines.iter_mut().map(Engine::take_writes));
             if epoch % 2 == 0 || epoch == last {
                 expected.checkpoint(&mut authors, epoch);
             }
@@ -393,7 +394,8 @@ fn a_redo_leaves_the_state_and_the_next_checkpoint_that_running_left() {
         for mut cluster in [authors, successors] {
             for engine in &mut cluster.engines {
                 for id in Vec::from_iter(engine.partitions().map(Partition::id)) {
-                    let parts = legs.iter().flat_map(Writes::by_partition).filter(|it| it.0 == id);
+                    let parts =
+                        entries.iter().flat_map(Writes::by_partition).filter(|it| it.0 == id);
                     engine.redo(id, &Vec::from_iter(parts.map(|(_, part)| part)));
                 }
             }

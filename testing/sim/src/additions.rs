@@ -84,7 +84,8 @@ impl World {
         }
         // No worker begins an epoch before it has read this earlier one's cut.
         let earlier = cut.epoch.saturating_sub(self.config.settings.unconfirmed_epochs as Epoch);
-        let earliest = log.cuts.get(&earlier).map_or(Duration::ZERO, |(_, counted_at)| *counted_at);
+        let earliest =
+            log.cuts.get(&earlier).map_or(Duration::ZERO, |(_, accepted_at)| *accepted_at);
         let [from, to] =
             [earliest, self.scheduler.now()].map(|at| TRUE_CLOCK + at.as_micros() as u64);
         if !(from..=to).contains(&cut.stamp.time) {

@@ -14,7 +14,7 @@ use crate::worker::BadCalls;
 
 /// An ID with its call, or without one for a lookup.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Question {
+pub(crate) struct ClientRequest {
     pub(crate) id: String,
     pub(crate) call: Option<OwnedCall>,
 }
@@ -29,7 +29,7 @@ pub(crate) struct Checker {
 }
 
 struct Attempt {
-    question: Question,
+    request: ClientRequest,
     /// The ID already had its final reply when this was sent.
     is_late: bool,
     /// The ID had expired by then.
@@ -72,23 +72,23 @@ impl History {
 
 impl Checker {
     /// Returns the attempt's ticket. `time` is the cluster's.
-    pub(crate) fn sent(&mut self, question: &Question, time: u64) -> u64 {
-        let history = self.ids.entry(question.id.clone()).or_default();
-        if let Some(call) = &question.call
+    pub(crate) fn sent(&mut self, request: &ClientRequest, time: u64) -> u64 {
+        let history = self.ids.entry(request.id.clone()).or_default();
+        if let Some(call) = &request.call
             && history.calls.iter().all(|(earlier, _)| earlier != call)
         {
             history.calls.push((call.clone(), self.highest));
         }
         let is_late = history.reply.is_some();
-        let has_expired = expiry::has_expired(question.id.as_bytes(), time);
-        let question = question.clone();
-        self.attempts.push(Attempt { question, is_late, has_expired, is_answered: false });
+        let has_expired = expiry::has_expired(request.id.as_bytes(), time);
+        let request = request.clone();
+        self.attempts.push(Attempt { request, is_late, has_expired, is_answered: false });
         self.attempts.len() as u64 - 1
     }
 
     pub(crate) fn replied(&mut self, reply: &Reply<'_>, time: u64) -> Result<(), String> {
         let attempt = self.attempts.get(reply.ticket as usize).ok_or("a reply to nothing")?;
-        let Question { id, call } = &attempt.question;
+        let ClientRequest { id, call } = &attempt.request;
         let history = self.ids.get_mut(id).expect("it was sent");
         match (reply.answer, call) {
             (Answer::IdExpired, _) if expiry::has_expired(id.as_bytes(), time) => {
@@ -109,7 +109,7 @@ impl Checker {
             | (Answer::Shed | Answer::Overloaded(_) | Answer::ShortOfMemory, Some(_))
             | (Answer::SendAgain | Answer::Quarantined, _) => {}
             (answer, _) => {
-                return Err(format!("{answer:?} is no answer to {:?}", attempt.question));
+                return Err(format!("{answer:?} is no answer to {:?}", attempt.request));
             }
         }
         Ok(())
@@ -135,9 +135,9 @@ impl Checker {
     }
 
     /// One of the requests that have been sent, if there are any.
-    pub(crate) fn earlier(&self, choose: impl FnOnce(usize) -> usize) -> Option<&Question> {
+    pub(crate) fn earlier(&self, choose: impl FnOnce(usize) -> usize) -> Option<&ClientRequest> {
         let count = Some(self.attempts.len()).filter(|count| *count > 0)?;
-        Some(&self.attempts[choose(count)].question)
+        Some(&self.attempts[choose(count)].request)
     }
 
     /// The IDs of the calls that have no final reply.
@@ -147,9 +147,9 @@ impl Checker {
     }
 
     /// Every call that got a final reply.
-    pub(crate) fn winners(&self) -> impl Iterator<Item = Question> {
+    pub(crate) fn winners(&self) -> impl Iterator<Item = ClientRequest> {
         let finished = self.ids.iter().filter(|(_, history)| history.winner.is_some());
-        finished.map(|(id, history)| Question { id: id.clone(), call: history.winner.clone() })
+        finished.map(|(id, history)| ClientRequest { id: id.clone(), call: history.winner.clone() })
     }
 
     /// Once every call has been answered: checks the order of positions, and runs them in it.

@@ -8,7 +8,7 @@ use epochwright_cluster::{Preview, shard_reader};
 use epochwright_engine::testing::OwnedCall;
 use epochwright_engine::{Action, Answer, Backlog, BatchWriter, GatewayId, Reply, Request};
 
-use crate::checker::Question;
+use crate::checker::ClientRequest;
 use crate::log::Stream;
 use crate::network::Node;
 use crate::worker::machine_of;
@@ -26,7 +26,7 @@ impl World {
         let mut ids = (0..).map(|number| self.give_lifetime(format!("{client}-{number}")));
         while self.scheduler.now() < end {
             let size = 1 + self.below(self.config.batch_calls);
-            let batch = ids.by_ref().take(size).map(|id| self.draw_question(id)).collect();
+            let batch = ids.by_ref().take(size).map(|id| self.draw_request(id)).collect();
             self.send_until_answered(batch).await;
             // The next batch often follows at once, which tests the real-time order hardest.
             if !self.one_in(3) {
@@ -50,19 +50,19 @@ impl World {
                 2 | 3 => OwnedCall { key, arguments, ..model.clone() },
                 _ => OwnedCall { entity, key, function, arguments },
             };
-            let question = |n| Question {
+            let request = |n| ClientRequest {
                 id: self.give_lifetime(format!("hot-{n}")),
                 call: Some(vary(draw())),
             };
             self.count("bursts at a hot key");
-            self.send_until_answered((sent..sent + size).map(question).collect()).await;
+            self.send_until_answered((sent..sent + size).map(request).collect()).await;
             sent += size;
         }
     }
 
     /// Sends the requests again and again, until each has been answered.
-    pub(crate) async fn send_until_answered(self: &Rc<Self>, questions: Vec<Question>) {
-        let mut open = Vec::from_iter(questions.into_iter().map(|question| (question, Vec::new())));
+    pub(crate) async fn send_until_answered(self: &Rc<Self>, requests: Vec<ClientRequest>) {
+        let mut open = Vec::from_iter(requests.into_iter().map(|request| (request, Vec::new())));
         while !open.is_empty() {
             let gateway = self.below(GATEWAYS);
             let mut batch = BatchWriter::new(GatewayId(gateway as u64));
@@ -70,16 +70,16 @@ impl World {
                 let (age, throttled) = (self.millis(0..8000), self.below(1000) as u32);
                 batch.set_backlog(Backlog { age, throttled, ..Backlog::default() });
             }
-            for (question, tickets) in &mut open {
-                let ticket = self.checker.borrow_mut().sent(question, self.cluster_time());
+            for (request, tickets) in &mut open {
+                let ticket = self.checker.borrow_mut().sent(request, self.cluster_time());
                 tickets.push(ticket);
                 self.poison
                     .tickets
                     .borrow_mut()
-                    .extend((question.id == poison::ID).then_some(ticket));
-                let call = question.call.as_ref().map(OwnedCall::borrow);
+                    .extend((request.id == poison::ID).then_some(ticket));
+                let call = request.call.as_ref().map(OwnedCall::borrow);
                 let action = call.map_or(Action::Lookup, Action::Run);
-                batch.push(&Request { ticket, id: &question.id, action });
+                batch.push(&Request { ticket, id: &request.id, action });
             }
             self.submit(Node::Gateway(gateway), batch.finish().into());
 
@@ -163,16 +163,16 @@ impl World {
         });
     }
 
-    fn draw_question(&self, id: String) -> Question {
+    fn draw_request(&self, id: String) -> ClientRequest {
         let call = Some(self.application.random_call(&mut self.rng.borrow_mut()));
         // Mostly a recent one, which may still be running.
         let choose = |count: usize| count - 1 - self.below(count.min(1 << self.below(10)));
         let (roll, earlier) = (self.below(10), self.checker.borrow().earlier(choose).cloned());
         match (roll, earlier.filter(|it| it.id != poison::ID)) {
             (0, Some(repeated)) => repeated,
-            (1, Some(Question { id, .. })) => Question { id, call },
-            (2, Some(Question { id, .. })) => Question { id, call: None },
-            _ => Question { id, call },
+            (1, Some(ClientRequest { id, .. })) => ClientRequest { id, call },
+            (2, Some(ClientRequest { id, .. })) => ClientRequest { id, call: None },
+            _ => ClientRequest { id, call },
         }
     }
 }

@@ -31,7 +31,7 @@ enum Fault {
     CoordinatorCrash,
     CoordinatorPause,
     /// One link, in one direction or both.
-    Cut,
+    BrokenLink,
     /// One node from all others, in one direction or both.
     Isolation,
     /// Two sides, which both reach the log and the store.
@@ -56,7 +56,7 @@ use Fault::*;
 
 #[rustfmt::skip]
 const FAULTS: [Fault; 23] = [
-    Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, Cut, Isolation,
+    Crash, PowerCut, Pause, Slowness, ClockJump, CoordinatorCrash, CoordinatorPause, BrokenLink, Isolation,
     Split, Delay, Loss, LogTrouble, StoreTrouble, Resize, Move, RestartAll, ArbitraryView,
     Shuffle, ShortOfMemory, Upgrade, Starvation, Stalls,
 ];
@@ -148,7 +148,9 @@ async fn strike(world: &Rc<World>, fault: Fault) {
             world.start_coordinator(coordinator);
         }
         (CoordinatorPause, _) => pause(world, &coordinator_scope()).await,
-        (Cut, _) => trouble(world, cuts(world, &[Node::Worker(victim)], &[any_node()])).await,
+        (BrokenLink, _) => {
+            trouble(world, cuts(world, &[Node::Worker(victim)], &[any_node()])).await
+        }
         (Isolation, _) => {
             let node = if world.one_in(2) { Node::Worker(victim) } else { any_node() };
             trouble(world, cuts(world, &[node], &nodes)).await;
@@ -216,7 +218,7 @@ async fn starve(world: &World) {
             worker.slowdown.set(2 + world.below(19) as u32);
             world.sleep_random(0..2000).await;
             let service = [Node::Log, Node::Store][world.below(2)];
-            trouble(world, vec![NetworkFault::Cut(service, Node::Worker(index))]).await;
+            trouble(world, vec![NetworkFault::BrokenLink(service, Node::Worker(index))]).await;
             worker.slowdown.set(1);
         }
     };
@@ -226,7 +228,7 @@ async fn starve(world: &World) {
 async fn planned_move(world: &Rc<World>) {
     let (before, view) = (world.size.get(), world.log.borrow().control.view_number());
     let size = (before.max(2) - 2 + world.below(5)).max(1);
-    let dismissed = Vec::from_iter((size..before).filter_map(|index| world.live_worker(index)));
+    let stopping = Vec::from_iter((size..before).filter_map(|index| world.live_worker(index)));
     (size..before).for_each(|index| world.request_shutdown(index));
     (before..size).for_each(|index| world.start_worker(index));
     world.size.set(size);
@@ -242,7 +244,7 @@ async fn planned_move(world: &Rc<World>) {
     }
     // The period without faults must not begin while a worker that it relies on is still shutting
     // down.
-    while dismissed.iter().any(|worker| !worker.scope.has_ended()) {
+    while stopping.iter().any(|worker| !worker.scope.has_ended()) {
         world.sleep_random(10..50).await;
     }
     (0..world.size.get()).for_each(|index| world.start_worker(index));
@@ -272,7 +274,7 @@ fn nodes(world: &World) -> Vec<Node> {
 fn cuts(world: &World, these: &[Node], those: &[Node]) -> Vec<NetworkFault> {
     let directions = [0..1, 1..2, 0..2, 0..2][world.below(4)].clone();
     let pairs = these.iter().flat_map(|a| those.iter().map(move |b| (*a, *b)));
-    let both = pairs.map(|(a, b)| [NetworkFault::Cut(a, b), NetworkFault::Cut(b, a)]);
+    let both = pairs.map(|(a, b)| [NetworkFault::BrokenLink(a, b), NetworkFault::BrokenLink(b, a)]);
     both.flat_map(|both| both[directions.clone()].to_vec()).collect()
 }
 

@@ -21,7 +21,7 @@ pub(crate) enum Node {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NetworkFault {
     /// Nothing gets from the first to the second.
-    Cut(Node, Node),
+    BrokenLink(Node, Node),
     /// Added to all that it sends or receives.
     Delay(Node, Duration),
     /// This percentage of its messages is lost.
@@ -54,7 +54,7 @@ impl World {
         }
         for trouble in &self.network.borrow().troubles {
             match *trouble {
-                NetworkFault::Cut(a, b) if (a, b) == (from, to) => return None,
+                NetworkFault::BrokenLink(a, b) if (a, b) == (from, to) => return None,
                 NetworkFault::Loss(node, percent) if is_end(node) && self.below(100) < percent => {
                     return None;
                 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use epochwright_engine::{Answer, Reply};
 use futures::future::{join, join_all};
 
-use crate::checker::Question;
+use crate::checker::ClientRequest;
 use crate::world::World;
 use crate::{Run, nemesis, scenario, worker};
 
@@ -68,8 +68,8 @@ async fn play(world: Rc<World>) {
     nemesis::resize(&world, world.config.workers);
     (0..world.config.coordinators).for_each(|index| world.start_coordinator(index));
 
-    let innocent = (0..[0, 3, 40][world.below(3)]).map(|n| format!("beside-{n}"));
-    let mut batch = Vec::from_iter(innocent.chain([ID.to_owned()]).map(|id| Question {
+    let harmless = (0..[0, 3, 40][world.below(3)]).map(|n| format!("beside-{n}"));
+    let mut batch = Vec::from_iter(harmless.chain([ID.to_owned()]).map(|id| ClientRequest {
         id,
         call: Some(world.application.random_call(&mut world.rng.borrow_mut())),
     }));
@@ -117,8 +117,8 @@ async fn watch(world: &Rc<World>) {
 async fn demand_commits(world: Rc<World>, end: Duration) {
     for number in (0..).take_while(|_| world.scheduler.now() + RESUME_TIMEOUT < end) {
         let call = Some(world.application.random_call(&mut world.rng.borrow_mut()));
-        let answered =
-            world.send_until_answered(vec![Question { id: format!("bystander-{number}"), call }]);
+        let answered = world
+            .send_until_answered(vec![ClientRequest { id: format!("bystander-{number}"), call }]);
         if world.scheduler.timeout(RESUME_TIMEOUT, answered).await.is_none() {
             world.fail("commits did not resume".into());
         }

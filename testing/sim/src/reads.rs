@@ -32,12 +32,12 @@ pub(crate) struct Read {
 impl Read {
     /// The epochs after which it may have run, if it has a final reply.
     pub(crate) fn epochs(&self) -> Option<std::ops::RangeInclusive<Epoch>> {
-        let (reply, counted) = self.reply.as_ref()?;
+        let (reply, accepted) = self.reply.as_ref()?;
         Some(match decode(reply) {
             Answer::Committed { position, .. } | Answer::Aborted { position, .. } => {
                 position.epoch..=position.epoch
             }
-            _ => self.known.map_or(1, |known| known.epoch)..=*counted,
+            _ => self.known.map_or(1, |known| known.epoch)..=*accepted,
         })
     }
 
@@ -118,9 +118,9 @@ impl World {
         }
         let mut encoded = Vec::new();
         Reply { ticket, answer }.write(&mut encoded);
-        let counted = self.log.borrow().control.last_cut().map_or(0, |cut| cut.epoch);
+        let accepted = self.log.borrow().control.last_cut().map_or(0, |cut| cut.epoch);
         read.reply
-            .replace((encoded, counted))
+            .replace((encoded, accepted))
             .map_or(Ok(()), |_| Err("a read got two replies".into()))
     }
 }

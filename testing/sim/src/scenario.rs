@@ -9,7 +9,7 @@ use epochwright_engine::Retention;
 use epochwright_engine::testing::{Oracle, SeededRng};
 use futures::future::{join, join_all};
 
-use crate::checker::Question;
+use crate::checker::ClientRequest;
 use crate::nemesis;
 use crate::world::World;
 
@@ -190,8 +190,8 @@ pub(crate) async fn audit(world: &Rc<World>) {
     }
     let repeats = Vec::from_iter(world.checker.borrow().winners());
     let reads = world.application.audit().enumerate();
-    let reads = reads.map(|(n, call)| Question { id: format!("audit-{n}"), call: Some(call) });
-    let questions = Vec::from_iter(repeats.into_iter().chain(reads));
-    world.audit_calls.set(questions.len());
-    world.send_until_answered(questions).await;
+    let reads = reads.map(|(n, call)| ClientRequest { id: format!("audit-{n}"), call: Some(call) });
+    let requests = Vec::from_iter(repeats.into_iter().chain(reads));
+    world.audit_calls.set(requests.len());
+    world.send_until_answered(requests).await;
 }

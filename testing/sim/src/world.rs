@@ -48,7 +48,7 @@ pub(crate) struct World {
     /// Of the calls whose IDs expire, each with the view of the worker that ran it.
     pub(crate) outcomes: RefCell<Vec<(ViewNumber, Outcome)>>,
     /// By machine, the crash marker that its next worker will find.
-    pub(crate) breadcrumbs: RefCell<BTreeMap<usize, CrashReport>>,
+    pub(crate) crash_markers: RefCell<BTreeMap<usize, CrashReport>>,
     /// The views whose redo was given damaged writes.
     pub(crate) damaged_views: RefCell<BTreeSet<ViewNumber>>,
     /// The tickets that were told to retry. Clients do so at once, as a gateway does.
@@ -93,7 +93,7 @@ impl World {
             poison: Poison::default(),
             clocks: RefCell::default(),
             outcomes: RefCell::default(),
-            breadcrumbs: RefCell::default(),
+            crash_markers: RefCell::default(),
             damaged_views: RefCell::default(),
             asked_again: RefCell::default(),
             audit_calls: Cell::default(),

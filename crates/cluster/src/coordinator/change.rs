@@ -60,7 +60,7 @@ impl Coordinator {
             _ if !is_fresh_start => {
                 backed_off(TUNING.views.bootstrap_timeout, self.takeovers_since_cut)
             }
-            _ if is_over && self.has_seen_news => TUNING.views.start_delay,
+            _ if is_over && self.has_seen_live_record => TUNING.views.start_delay,
             Some(expected) if members.len() >= expected => TUNING.views.start_delay,
             Some(_) if health.members.is_empty() || !members.iter().any(has_outlived) => {
                 TUNING.views.bootstrap_timeout
@@ -117,7 +117,7 @@ impl Coordinator {
     }
 
     fn renewal(&self, health: &ClusterHealth<'_>) -> Option<Change> {
-        (health.any_is(Activity::NeedsView) && !self.suspicions.doubts_a_link()).then(|| Change {
+        (health.any_is(Activity::NeedsView) && !self.suspicions.suspects_a_link()).then(|| Change {
             members: health.members.to_vec(),
             reason: Reason::Renewal,
             delay: backed_off(TUNING.views.renewal_delay, self.views_since_cut),
@@ -161,7 +161,7 @@ impl Coordinator {
     }
 
     fn is_settled(&self) -> bool {
-        self.views_since_cut == 0 && !self.suspicions.doubts_a_link()
+        self.views_since_cut == 0 && !self.suspicions.suspects_a_link()
     }
 }
 

@@ -28,7 +28,7 @@ pub(super) fn run(
         silence(health, member).inspect(|it| timed_by_probers(member, Fault::Silent, *it));
     }
     for (member, lasted) in ends_of_broken_links(health, dead) {
-        timed_by_probers(member, Fault::CutFromPeers, lasted);
+        timed_by_probers(member, Fault::LostPeer, lasted);
     }
 
     let anyone_reaches_log = health.any_worker(|it| it.self_check.reaches_log);
@@ -37,8 +37,8 @@ pub(super) fn run(
             // Evicting a member in mid-recovery only makes another start the same work again. But
             // without the log, a recovery may be for a view that is over.
             let not_before = match fault {
-                Fault::CutFromLog if anyone_reaches_log => Duration::ZERO,
-                Fault::CutFromLog => now + TUNING.detection.after_outage,
+                Fault::LostLog if anyone_reaches_log => Duration::ZERO,
+                Fault::LostLog => now + TUNING.detection.after_outage,
                 _ => health.progressed(member),
             };
             let key = (member.incarnation, fault);
@@ -55,12 +55,12 @@ pub(super) fn run(
     // An overloaded store answers some workers and not others, and every new view adds to its load.
     let without_store = failing(&|it| it.self_check.reaches_store);
     let is_shared = without_store.len() > (health.heard.len() / 16).max(2);
-    fail(without_store, if is_shared { Fault::ManyCutFromStore } else { Fault::CutFromStore });
+    fail(without_store, if is_shared { Fault::ManyLostStore } else { Fault::LostStore });
     let is_not_loading = |it: &Heartbeat| it.condition.activity != Activity::Loading;
     fail(failing(&|it| is_not_loading(it) || !it.self_check.reaches_store), Fault::StuckLoading);
     let behind = failing(&|it| it.self_check.reaches_log && it.condition.view == health.number);
     let without_log = if anyone_reaches_log { behind } else { health.members.iter().collect() };
-    fail(without_log, Fault::CutFromLog);
+    fail(without_log, Fault::LostLog);
     failed
 }
 

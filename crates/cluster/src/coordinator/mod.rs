@@ -71,7 +71,7 @@ pub struct Coordinator {
     /// How many of those views kept no member of the previous view.
     takeovers_since_cut: u32,
     /// A record has arrived since this coordinator caught up, so the whole cluster is not starting.
-    has_seen_news: bool,
+    has_seen_live_record: bool,
     heartbeats: HeartbeatTable,
     suspicions: Suspicions,
     probation: Probation,
@@ -93,7 +93,7 @@ impl Coordinator {
             progressed: Duration::ZERO,
             views_since_cut: 0,
             takeovers_since_cut: 0,
-            has_seen_news: false,
+            has_seen_live_record: false,
             heartbeats: HeartbeatTable::default(),
             suspicions: Suspicions::new(),
             probation: Probation::default(),
@@ -111,7 +111,7 @@ impl Coordinator {
 
     pub fn record(&mut self, now: Duration, offset: u64, record: &ControlRecord) {
         let now = self.clock.read(now);
-        let is_news = self.is_caught_up();
+        let is_live = self.is_caught_up();
         if let Some(unread) = &mut self.unread {
             unread.start = offset + 1;
         }
@@ -134,7 +134,7 @@ impl Coordinator {
                 self.views_since_cut += 1;
                 self.takeovers_since_cut += u32::from(is_takeover);
                 self.pending = None;
-                self.probation.view_changed(now, view, is_news);
+                self.probation.view_changed(now, view, is_live);
             }
             ControlRecord::Cut(_) => {
                 (self.views_since_cut, self.takeovers_since_cut) = (0, 0);
@@ -145,7 +145,7 @@ impl Coordinator {
             }
         }
         self.progressed = now;
-        self.has_seen_news |= is_news;
+        self.has_seen_live_record |= is_live;
     }
 
     pub fn heartbeat(&mut self, now: Duration, heartbeat: Heartbeat) {
@@ -197,7 +197,7 @@ impl Coordinator {
             (_, Some(view)) => self.balance.plan(view, change.members.clone()),
         };
         let record = if matches!(change.reason, Reason::Resize | Reason::Imbalance(_)) {
-            self.moves.pursue(
+            self.moves.next_record(
                 now,
                 &self.heartbeats.health(self.log.view()),
                 &change.members,

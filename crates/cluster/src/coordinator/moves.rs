@@ -12,13 +12,13 @@ use crate::{ControlRecord, Intent, Member, View};
 
 #[derive(Debug, Default)]
 pub(super) struct Moves {
-    current: Option<Notice>,
+    current: Option<SeenIntent>,
     /// Until then, the last record that this coordinator proposed may be on its way.
     quiet_until: Duration,
 }
 
 #[derive(Debug)]
-struct Notice {
+struct SeenIntent {
     intent: Intent,
     fingerprint: u64,
     first_read: Duration,
@@ -29,16 +29,21 @@ struct Notice {
 impl Moves {
     pub(super) fn read(&mut self, now: Duration, intent: &Intent) {
         let fingerprint = intent.fingerprint();
-        let same = self.notice(now).filter(|notice| notice.fingerprint == fingerprint);
-        let first_read = same.map_or(now, |notice| notice.first_read);
+        let same = self.seen(now).filter(|seen| seen.fingerprint == fingerprint);
+        let first_read = same.map_or(now, |seen| seen.first_read);
         let ready_since = same.and_then(|it| it.ready_since).or(intent.ready.then_some(now));
-        let notice =
-            Notice { intent: intent.clone(), fingerprint, first_read, ready_since, last_read: now };
-        *self = Self { current: Some(notice), quiet_until: now };
+        let seen = SeenIntent {
+            intent: intent.clone(),
+            fingerprint,
+            first_read,
+            ready_since,
+            last_read: now,
+        };
+        *self = Self { current: Some(seen), quiet_until: now };
     }
 
     /// What to append now, if anything, on the way to a view with these members.
-    pub(super) fn pursue(
+    pub(super) fn next_record(
         &mut self,
         now: Duration,
         health: &ClusterHealth<'_>,
@@ -48,10 +53,10 @@ impl Moves {
         if now < self.quiet_until {
             return None;
         }
-        let record = match self.notice(now) {
-            Some(notice) if !goes_as_far(health, members, &notice.intent.view.members) => None,
-            Some(notice) if goes_as_far(health, &notice.intent.view.members, members) => {
-                notice.follow_up(now, health)
+        let record = match self.seen(now) {
+            Some(seen) if !includes_changes(health, members, &seen.intent.view.members) => None,
+            Some(seen) if includes_changes(health, &seen.intent.view.members, members) => {
+                seen.follow_up(now, health)
             }
             _ => Some(ControlRecord::Intent(Intent { view: plan(), ready: false })),
         }?;
@@ -59,12 +64,12 @@ impl Moves {
         Some(record)
     }
 
-    fn notice(&self, now: Duration) -> Option<&Notice> {
-        self.current.as_ref().filter(|notice| now - notice.last_read < TUNING.views.intent_ttl)
+    fn seen(&self, now: Duration) -> Option<&SeenIntent> {
+        self.current.as_ref().filter(|seen| now - seen.last_read < TUNING.views.intent_ttl)
     }
 }
 
-impl Notice {
+impl SeenIntent {
     fn follow_up(&self, now: Duration, health: &ClusterHealth<'_>) -> Option<ControlRecord> {
         let view = &self.intent.view;
         let is_overdue =
@@ -86,7 +91,7 @@ impl Notice {
 }
 
 /// Whether `these` admit everyone whom `those` admit, and release everyone whom `those` release.
-fn goes_as_far(health: &ClusterHealth<'_>, these: &[Member], those: &[Member]) -> bool {
+fn includes_changes(health: &ClusterHealth<'_>, these: &[Member], those: &[Member]) -> bool {
     let mut admitted = those.iter().filter(|member| !health.members.contains(member));
     let mut released = health.members.iter().filter(|member| !those.contains(member));
     admitted.all(|member| these.contains(member)) && released.all(|member| !these.contains(member))

@@ -29,8 +29,8 @@ struct Record {
 pub(super) struct Probation(BTreeMap<u64, Record>);
 
 impl Probation {
-    /// If `is_news` is false, the view was read while catching up, so its time is unknown.
-    pub(super) fn view_changed(&mut self, now: Duration, view: &View, is_news: bool) {
+    /// If `is_live` is false, the view was read while catching up, so its time is unknown.
+    pub(super) fn view_changed(&mut self, now: Duration, view: &View, is_live: bool) {
         for member in &view.members {
             self.0.entry(member.incarnation).or_default().member_since.get_or_insert(now);
         }
@@ -38,7 +38,7 @@ impl Probation {
             record.has_passed = false;
             let has_left = view.members.iter().all(|member| member.incarnation != *worker);
             if let Some(since) = record.member_since.take_if(|_| has_left) {
-                let has_relapsed = is_news && now - since < TUNING.detection.calm;
+                let has_relapsed = is_live && now - since < TUNING.detection.calm;
                 let failures = if has_relapsed { record.failures + 1 } else { 1 };
                 *record =
                     Record { failures, was_evicted: true, last_seen: now, ..Record::default() };

@@ -11,11 +11,11 @@ pub enum Fault {
     Dead,
     /// No process hears from it.
     Silent,
-    CutFromPeers,
+    LostPeer,
     /// It does not reach the leader of every stream, and others do.
-    CutFromLog,
-    CutFromStore,
-    ManyCutFromStore,
+    LostLog,
+    LostStore,
+    ManyLostStore,
     StuckLoading,
     /// It answers pings much later than the others, or gets much less CPU.
     Slow,
@@ -43,7 +43,9 @@ impl fmt::Display for Reason {
             Self::OutOfMemory => f.write_str("a member has too little memory for its partitions"),
             Self::Resize => f.write_str("workers are joining or leaving"),
             Self::Imbalance(Imbalance::Load) => f.write_str("the load is uneven"),
-            Self::Imbalance(Imbalance::Counts) => f.write_str("equal partition counts would balance the load again"),
+            Self::Imbalance(Imbalance::Counts) => {
+                f.write_str("equal partition counts would balance the load again")
+            }
         }
     }
 }

@@ -99,8 +99,8 @@ impl Suspicions {
     }
 
     /// Whether a member may be about to be evicted as unreachable.
-    pub(super) fn doubts_a_link(&self) -> bool {
-        self.suspects.keys().any(|(_, fault)| *fault <= Fault::CutFromPeers)
+    pub(super) fn suspects_a_link(&self) -> bool {
+        self.suspects.keys().any(|(_, fault)| *fault <= Fault::LostPeer)
     }
 
     fn level(&self, now: Duration, key: (u64, Fault), alarms: usize) -> f32 {
@@ -113,7 +113,7 @@ impl Suspicions {
     /// evicted.
     fn alarms_for(&self, (worker, fault): (u64, Fault)) -> usize {
         let alarms = self.alarms.iter().filter(|alarm| !alarm.workers.contains(&worker));
-        if fault != Fault::CutFromLog {
+        if fault != Fault::LostLog {
             return alarms.count();
         }
         // Commits wait for this check, so it backs off only after two alarms. An eviction that was

@@ -80,9 +80,9 @@ impl<F: Merge> Exchange<F> {
             // Spokes hear only from their hub, so this frame tells them that an epoch has begun.
             for &to in self.routes.senders(Hop::ToHub) {
                 let (hop, summary) = (Hop::ToHub, summary.clone());
-                let summons = Frame { step, hop, from, to, summary, message_batches: Vec::new() };
-                self.sent.push(summons.clone());
-                send(summons);
+                let wake_up = Frame { step, hop, from, to, summary, message_batches: Vec::new() };
+                self.sent.push(wake_up.clone());
+                send(wake_up);
             }
         }
         self.forward(Waiting { step, hop: Hop::ToHub, message_batches, summary }, &mut send);

@@ -5,9 +5,9 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 /// The workers whose summaries were merged, once for each merge.
-type Roll = Vec<WorkerIndex>;
+type Merged = Vec<WorkerIndex>;
 
-impl Merge for Roll {
+impl Merge for Merged {
     fn merge(&mut self, other: &Self) {
         self.extend(other);
     }
@@ -27,13 +27,13 @@ fn machines(workers: u16, most: usize, random: &mut StdRng) -> Vec<usize> {
 }
 
 struct Peer {
-    exchange: Exchange<Roll>,
-    mailbox: Mailbox<Roll>,
+    exchange: Exchange<Merged>,
+    mailbox: Mailbox<Merged>,
     step: u32,
 }
 
 impl Peer {
-    fn begin_next(&mut self, wire: &mut Vec<Frame<Roll>>) {
+    fn begin_next(&mut self, wire: &mut Vec<Frame<Merged>>) {
         self.step += 1;
         if self.step <= STEPS {
             let (me, workers) = (self.exchange.routes.me(), self.exchange.routes.workers());
@@ -43,7 +43,7 @@ impl Peer {
         }
     }
 
-    fn run(&mut self, wire: &mut Vec<Frame<Roll>>) {
+    fn run(&mut self, wire: &mut Vec<Frame<Merged>>) {
         if self.step == 0 && self.mailbox.has_begun(1, 1) {
             self.begin_next(wire);
         }
@@ -128,7 +128,7 @@ proptest! {
 
     #[test]
     fn decoding_survives_any_bytes(bytes: Vec<u8>) {
-        let _ = Frame::<Roll>::decode(&bytes.into());
+        let _ = Frame::<Merged>::decode(&bytes.into());
     }
 }
 
@@ -141,7 +141,7 @@ fn frames_wait_for_their_view_unless_a_newer_one_is_seen() {
             hop: Hop::Row,
             from: 1,
             to: 0,
-            summary: Roll::new(),
+            summary: Merged::new(),
             message_batches: Vec::new(),
         }
     };
@@ -160,7 +160,7 @@ fn frames_of_a_step(workers: u16, on_each_machine: u16) -> (usize, usize) {
     let machines = Vec::from_iter((0..workers).map(|worker| worker / on_each_machine));
     let start = |me| {
         let (mut exchange, mut wire) = (Exchange::new(Routes::new(&machines, me)), Vec::new());
-        let message_batches = vec![Bytes::from_static(b"parcel"); workers.into()];
+        let message_batches = vec![Bytes::from_static(b"outbox"); workers.into()];
         let (step, mut mailbox) = (StepId { view: 0, epoch: 1, step: 2 }, Mailbox::default());
         exchange.begin_step(step, message_batches, vec![me], |frame| wire.push(frame));
         exchange.relay(&mut mailbox, |frame| wire.push(frame));

@@ -21,7 +21,7 @@ pub struct WorkerStats {
     pub epochs_by_steps: [u64; 32],
     /// How many transactions took 1, 2, ... epochs. The same goes for the last entry.
     pub epochs_to_finish: [u64; 8],
-    pub closed_steps: Vec<ClosedSteps>,
+    pub straggler_steps: Vec<StragglerSteps>,
     pub checkpoint_age_seconds: Option<f64>,
     /// Its most visited entities in the last few seconds, hottest first.
     pub hottest: Vec<HotEntity>,
@@ -31,7 +31,7 @@ pub struct WorkerStats {
 
 /// How often this worker waited for one peer alone, in one step of its epochs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ClosedSteps {
+pub struct StragglerSteps {
     /// From 1. Steps after [`MAX_STEP`](Self::MAX_STEP) count as that one.
     pub step: u32,
     pub peer: String,
@@ -40,7 +40,7 @@ pub struct ClosedSteps {
     pub seconds: f64,
 }
 
-impl ClosedSteps {
+impl StragglerSteps {
     pub const MAX_STEP: u32 = 8;
 }
 

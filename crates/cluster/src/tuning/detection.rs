@@ -23,12 +23,12 @@ pub(crate) fn timeout(fault: Fault) -> Option<Backoff> {
     let (base, factor, max) = match fault {
         Fault::Dead => return None,
         Fault::Silent => (ms(70), 1, DETECTION.broken_link),
-        Fault::CutFromPeers => (DETECTION.broken_link, 1, DETECTION.broken_link),
+        Fault::LostPeer => (DETECTION.broken_link, 1, DETECTION.broken_link),
         // Workers find a new leader of the log, or another gateway of the store, at different times.
         // Commits stop for the first of these, so its maximum is lower.
-        Fault::CutFromLog => (ms(1500), 4, ms(6000)),
-        Fault::CutFromStore => (ms(1500), 3, ms(12_000)),
-        Fault::ManyCutFromStore | Fault::StuckLoading => (ms(30_000), 1, ms(30_000)),
+        Fault::LostLog => (ms(1500), 4, ms(6000)),
+        Fault::LostStore => (ms(1500), 3, ms(12_000)),
+        Fault::ManyLostStore | Fault::StuckLoading => (ms(30_000), 1, ms(30_000)),
         // Longer than one stall affects the mean of the pings, and longer than three CPU probes.
         Fault::Slow => (ms(900), 3, ms(12_000)),
     };

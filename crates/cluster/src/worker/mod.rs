@@ -86,7 +86,7 @@ pub struct Worker {
     entered: ViewNumber,
     /// Data was missing in this view. That is fatal only if the view is still the newest, because a
     /// newer view may have deleted the data correctly.
-    doubt: Option<(ViewNumber, Halt)>,
+    pending_halt: Option<(ViewNumber, Halt)>,
     claim: StoreClaim,
 }
 
@@ -132,7 +132,7 @@ impl Worker {
             shutdown: None,
             phase: Phase::CatchingUp { end: None },
             entered: 0,
-            doubt: None,
+            pending_halt: None,
             claim: StoreClaim::Unasked,
         }
     }

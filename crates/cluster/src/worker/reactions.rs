@@ -51,7 +51,7 @@ impl Worker {
             (Event::InputLost { view, shard, detail }, Some(membership))
                 if membership.is_in(view) =>
             {
-                self.doubt(Halt::InputLog { shard, detail });
+                self.halt_unless_view_is_over(Halt::InputLog { shard, detail });
             }
             (Event::Spilled { view }, Some(membership)) if membership.is_in(view) => {
                 if let Phase::Running(running) = &mut self.phase {
@@ -76,7 +76,7 @@ impl Worker {
             (Event::LoadFailed { checkpoint, detail }, _)
                 if self.owned_partitions.is_at(checkpoint) =>
             {
-                self.doubt(Halt::Snapshot(detail));
+                self.halt_unless_view_is_over(Halt::Snapshot(detail));
             }
             (Event::Fetched { view, key, found }, Some(membership)) if membership.is_in(view) => {
                 // A replay, or the check of the schema, may be waiting for it.
@@ -88,7 +88,7 @@ impl Worker {
                         Fetches::deliver(cx, &wanted, &found);
                     }
                     Err(detail) if cx.engine.still_lacks(&wanted) => {
-                        self.doubt(Halt::Snapshot(detail));
+                        self.halt_unless_view_is_over(Halt::Snapshot(detail));
                     }
                     Err(_) => {}
                 }
@@ -96,7 +96,7 @@ impl Worker {
             (Event::SnapshotsDamaged { view, detail }, Some(membership))
                 if membership.is_in(view) =>
             {
-                self.doubt(Halt::Snapshot(detail));
+                self.halt_unless_view_is_over(Halt::Snapshot(detail));
             }
             (Event::Saved { view, epoch }, Some(membership)) if membership.is_in(view) => {
                 if let Phase::Running(running) = &mut self.phase {
@@ -185,7 +185,7 @@ impl Worker {
     fn finish_catching_up(&mut self) -> Result<(), Halt> {
         let history = &self.context.history;
         if matches!(self.phase, Phase::CatchingUp { end: Some(end) } if history.has_read(end)) {
-            match self.doubt.take() {
+            match self.pending_halt.take() {
                 Some((view, halt)) if view == history.view_number() => return Err(halt),
                 _ => self.change_view(),
             }
@@ -212,9 +212,9 @@ impl Worker {
         }
     }
 
-    fn doubt(&mut self, halt: Halt) {
+    fn halt_unless_view_is_over(&mut self, halt: Halt) {
         tracing::warn!("checking for a newer view, which would explain this error: {halt}");
-        self.doubt = Some((self.context.history.view_number(), halt));
+        self.pending_halt = Some((self.context.history.view_number(), halt));
         self.start_over();
     }
 

@@ -327,10 +327,10 @@ fn new_views_for_a_worker_that_keeps_needing_one_back_off() {
 #[test]
 fn a_slow_worker_stays_evicted_until_it_is_healthy() {
     let slow_network = |worker: &mut rig::Worker| worker.delay = Duration::from_millis(100);
-    let slow_processor = |w: &mut rig::Worker| (w.engine_share, w.cpu_probe_share) = (0.1, 0.1);
+    let slow_cpu = |w: &mut rig::Worker| (w.engine_share, w.cpu_probe_share) = (0.1, 0.1);
     for (workers, slow_down) in [2, 3, 8]
         .into_iter()
-        .flat_map(|workers| [slow_network, slow_processor].map(|slow_down| (workers, slow_down)))
+        .flat_map(|workers| [slow_network, slow_cpu].map(|slow_down| (workers, slow_down)))
     {
         let mut rig = Rig::running(workers);
         slow_down(&mut rig.workers[0]);

@@ -8,7 +8,7 @@ use crate::rig::Node::{Log, Store, Worker};
 use crate::rig::Rig;
 
 /// Makes each of `workers` in turn fail one of three checks. Returns the number of new views.
-fn afflict_in_turn(rig: &mut Rig, workers: impl Iterator<Item = usize>, millis: u64) -> u64 {
+fn fail_checks_in_turn(rig: &mut Rig, workers: impl Iterator<Item = usize>, millis: u64) -> u64 {
     let afflict = |(next_step, worker): (usize, usize)| {
         match next_step % 3 {
             0 => rig.separate(&[Log], &[Worker(worker)]),
@@ -29,7 +29,7 @@ fn evictions_that_do_not_end_a_recovery_back_off() {
     rig.workers[0].stuck = Some(Activity::Replaying);
     rig.kill(7);
     assert_eq!(rig.run(200), 1);
-    let evictions = afflict_in_turn(&mut rig, (1..7).cycle().take(18), 5000);
+    let evictions = fail_checks_in_turn(&mut rig, (1..7).cycle().take(18), 5000);
     assert!(evictions <= 2, "{evictions} evictions leave {:?}", rig.members());
 }
 
@@ -41,13 +41,13 @@ fn failed_checks_that_pass_by_themselves_lengthen_later_timeouts() {
         assert_eq!(rig.run(2000), 0);
         rig.cuts.clear();
     }
-    assert_eq!(afflict_in_turn(&mut rig, (0..8).cycle().take(24), 6000), 0);
+    assert_eq!(fail_checks_in_turn(&mut rig, (0..8).cycle().take(24), 6000), 0);
 }
 
 #[test]
 fn a_fault_that_lasts_is_still_found_in_time_and_a_calm_period_restores_the_timeouts() {
     let mut rig = Rig::running(8);
-    afflict_in_turn(&mut rig, 0..8, 4000);
+    fail_checks_in_turn(&mut rig, 0..8, 4000);
     rig.separate(&[Log], &[Worker(5)]);
     rig.run(13_000);
     assert!(!rig.members().contains(&5));
@@ -108,7 +108,7 @@ fn one_failover_of_the_log_does_not_delay_finding_a_worker_without_it() {
 #[test]
 fn false_alarms_delay_finding_a_worker_without_the_log_by_seconds_at_most() {
     let mut rig = Rig::running(8);
-    afflict_in_turn(&mut rig, (0..7).cycle().take(21), 2000);
+    fail_checks_in_turn(&mut rig, (0..7).cycle().take(21), 2000);
     rig.separate(&[Log], &[Worker(7)]);
     rig.run(7000);
     assert!(!rig.members().contains(&7));

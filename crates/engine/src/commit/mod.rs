@@ -170,7 +170,10 @@ impl Commit {
         copies: &[Copy],
         cx: &mut Context,
     ) -> (Self, StepActivity) {
-        assert!(transactions.is_sorted_by(|a, b| a.order < b.order), "two transactions have the same order");
+        assert!(
+            transactions.is_sorted_by(|a, b| a.order < b.order),
+            "two transactions have the same order"
+        );
         let (serial, optimistic) = transactions
             .split_at(transactions.partition_point(|it| it.order.lane() == Lane::Serial));
         let mut commit = Self {

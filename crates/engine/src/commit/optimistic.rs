@@ -12,7 +12,7 @@ use super::copies::{Copies, Version};
 use super::entities::{Entities, Entity, EntityId, RowId};
 use super::failures::Failures;
 use super::groups::{Groups, Outgoing, PackedGroup};
-use super::pass::{Pass, Rules};
+use super::pass::{Pass, PassInput, Rules};
 use super::policy::DeferReason;
 use super::{Attempt, Message, Status};
 use crate::commit::Context;
@@ -433,13 +433,8 @@ impl Optimistic {
 
     pub(super) fn pass(&mut self, rules: Rules, entities: &mut Entities, cx: &mut Context) {
         let Self { local, remote_visits, groups, arena, failures, copies, .. } = self;
-        self.has_postponed = Pass::make(
-            rules,
-            local,
-            remote_visits,
-            (entities, groups, arena, failures, copies),
-            cx,
-        );
+        let input = PassInput { local, remote_visits, entities, groups, arena, failures, copies };
+        self.has_postponed = Pass::make(rules, input, cx);
         self.report_end(cx);
     }
 

@@ -44,6 +44,17 @@ enum VisitResult {
     Fails(Cause),
 }
 
+/// The transactions and visits that a pass checks, and the state that it checks them on.
+pub(super) struct PassInput<'a> {
+    pub(super) local: &'a mut [LocalTransaction],
+    pub(super) remote_visits: &'a mut Vec<RemoteVisit>,
+    pub(super) entities: &'a mut Entities,
+    pub(super) groups: &'a mut Groups,
+    pub(super) arena: &'a mut Arena,
+    pub(super) failures: &'a mut Failures,
+    pub(super) copies: &'a Copies,
+}
+
 pub(super) struct Pass<'a, 'b> {
     rules: Rules,
     entities: &'a mut Entities,
@@ -58,20 +69,9 @@ pub(super) struct Pass<'a, 'b> {
 }
 
 impl<'a, 'b> Pass<'a, 'b> {
-    /// Returns whether it has postponed anything.
-    pub(super) fn make(
-        rules: Rules,
-        local: &mut [LocalTransaction],
-        remote_visits: &mut Vec<RemoteVisit>,
-        (entities, groups, arena, failures, copies): (
-            &'a mut Entities,
-            &'a mut Groups,
-            &mut Arena,
-            &'a mut Failures,
-            &'a Copies,
-        ),
-        cx: &'a mut Context<'b>,
-    ) -> bool {
+    /// Makes one pass, and returns whether it has postponed any visit.
+    pub(super) fn make(rules: Rules, input: PassInput<'a>, cx: &'a mut Context<'b>) -> bool {
+        let PassInput { local, remote_visits, entities, groups, arena, failures, copies } = input;
         entities.begin_pass();
         let budget = Budget::new(cx.runner.monitor.elapsed(), !cx.directives.is_replay());
         let (mut unpacked, has_postponed) = (BTreeMap::new(), false);
@@ -82,13 +82,14 @@ impl<'a, 'b> Pass<'a, 'b> {
             (local.iter_mut().peekable(), remote_visits.iter_mut().peekable());
         let mut checked = Vec::new();
         loop {
-            let next_own = local.peek().map_or(Order::END, |local| local.header.order);
+            let next_local = local.peek().map_or(Order::END, |local| local.header.order);
             let first =
                 pass.unpacked.first_key_value().map_or(Order::END, |((order, _), _)| *order);
-            if let Some(remote) = rest.next_if(|remote| remote.header.order <= next_own.min(first))
+            if let Some(remote) =
+                rest.next_if(|remote| remote.header.order <= next_local.min(first))
             {
                 pass.remote(remote, arena);
-            } else if let Some(local) = local.next_if(|_| next_own < first) {
+            } else if let Some(local) = local.next_if(|_| next_local < first) {
                 pass.local(local, arena);
             } else if let Some((_, mut remote)) = pass.unpacked.pop_first() {
                 pass.remote(&mut remote, arena);

@@ -180,7 +180,9 @@ fn answer(epoch: Epoch, attempt: &Attempt) -> Option<Answer<'_>> {
             Some(Answer::Aborted { position, code, message })
         }
         Status::Deferred(_) | Status::Shed => None,
-        Status::Ready | Status::Elsewhere => unreachable!("a transaction was left without a disposition"),
+        Status::Ready | Status::Elsewhere => {
+            unreachable!("a transaction was left without a disposition")
+        }
     }
 }
 

@@ -1,12 +1,12 @@
 //! The entities of one partition, in little more memory than their keys and fields take.
 //!
-//! A small entity is a [record](super::records) on a [shelf](super::page), which its hash picks.
-//! That costs about eight bytes, and no allocation. Shelves are split one at a time, in turn, as the
-//! partition grows (linear hashing), so no write does more work than one shelf's, however big the
-//! partition is. When it shrinks, they are merged again in the reverse order.
+//! A small entity is a [record](super::records) in a [packed page](super::packed_page), which its
+//! hash selects. That costs about eight bytes, and no allocation. Pages are split one at a time, in
+//! turn, as the partition grows (linear hashing). So no write does more than one page's work,
+//! however big the partition is. When it shrinks, pages are merged again in the reverse order.
 //!
-//! An entity that is too big for a record, or has large fields, is kept [loose](super::overflow).
-//! No entity is in both places.
+//! An entity that is too big for a record, or has large fields, is kept in the
+//! [overflow](super::overflow) table. No entity is in both places.
 
 use std::hint::select_unpredictable;
 
@@ -95,7 +95,7 @@ impl Entities {
         first
     }
 
-    /// Removes an entity if that leaves no gap, as it will not for the one that moved last.
+    /// Removes an entity if it is the last record of its page, so that it leaves no gap.
     /// It merges no pages, since that would change which one is last.
     pub(super) fn remove_if_last(&mut self, key: &EntityKey) {
         let at = page_for(key.hash(), self.pages.len());

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::model::encoding::{append, read_all};
 use crate::model::transaction::Order;
 use crate::run::Footprint;
+use crate::tuning::TUNING;
 
 /// The choices made in an epoch's first run that its input does not dictate. It is logged with the
 /// cut, and a replay follows it. Only the engine can read it.
@@ -53,12 +54,9 @@ const HINTS: i64 = 7;
 pub(crate) struct Hints(pub(super) Footprint);
 
 impl Hints {
-    /// A cut is one record of the log, and every reply of its epoch waits for it.
-    const MAX_BYTES: usize = 1 << 20;
-
     pub(crate) fn add(&mut self, footprint: &Footprint) {
         for copy_request in footprint.iter() {
-            if self.0.bytes() < Self::MAX_BYTES {
+            if self.0.bytes() < TUNING.commit.max_hint_bytes {
                 self.0.push(copy_request);
             }
         }

@@ -150,8 +150,10 @@ impl Script {
         let failures = summary.failures.iter();
         let failures =
             failures.map(|it| format!("announces {}: {:?}", self.names[&it.order], it.cause));
-        let late_failures =
-            summary.late_failures.iter().map(|it| format!("reports late failures of {}", Market::name(*it)));
+        let late_failures = summary
+            .late_failures
+            .iter()
+            .map(|it| format!("reports late failures of {}", Market::name(*it)));
         cancelled.chain(messages).chain(failures).chain(late_failures).collect()
     }
 

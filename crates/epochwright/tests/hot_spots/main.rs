@@ -484,11 +484,11 @@ fn a_quarantine_decision_spares_an_id_that_was_made_to_collide_under_a_quick_has
     );
     assert_eq!(xxh3_64(twin.as_bytes()), xxh3_64(b"0"));
     let mut cluster = Cluster::new();
-    let innocent = cluster.send("a", "add", r#"{"amount":1}"#);
+    let harmless = cluster.send("a", "add", r#"{"amount":1}"#);
     cluster.decisions =
         vec![(RequestHash::of(&Secret::PUBLIC, twin), QuarantineDecision::SetAside)];
     cluster.epoch();
-    assert!(cluster.replies[&innocent].0.is_ok());
+    assert!(cluster.replies[&harmless].0.is_ok());
 }
 
 /// Keys or IDs that collided in every cluster could be prepared, to make its tables quadratic.

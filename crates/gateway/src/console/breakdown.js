@@ -50,7 +50,7 @@ function stragglers(before, after) {
   const waits = new Map();
   for (const [sign, members] of [[1, after], [-1, before]]) {
     for (const { worker_stats } of members) {
-      for (const { peer, count, seconds } of worker_stats.closed_steps) {
+      for (const { peer, count, seconds } of worker_stats.straggler_steps) {
         const wait = waits.get(peer) ?? { peer, count: 0, seconds: 0 };
         waits.set(peer, { peer, count: wait.count + sign * count, seconds: wait.seconds + sign * seconds });
       }

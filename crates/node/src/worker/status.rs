@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use epochwright_cluster::worker::Observation;
-use epochwright_cluster::{ClosedSteps, HotEntity, Member, Recovery, WorkerStats};
+use epochwright_cluster::{HotEntity, Member, Recovery, StragglerSteps, WorkerStats};
 use epochwright_engine::{Application, Sample};
 use parking_lot::Mutex;
 
@@ -61,12 +61,14 @@ impl StatusRecorder {
     }
 
     pub(super) fn record_straggler(&self, straggler: &Straggler<'_>) {
-        let (step, peer) = (straggler.step.min(ClosedSteps::MAX_STEP), straggler.peer);
-        let all = &mut self.0.lock().worker_stats.closed_steps;
+        let (step, peer) = (straggler.step.min(StragglerSteps::MAX_STEP), straggler.peer);
+        let all = &mut self.0.lock().worker_stats.straggler_steps;
         let closed = match all.binary_search_by_key(&(step, peer), |it| (it.step, &it.peer)) {
             Ok(index) => &mut all[index],
-            Err(index) => all
-                .insert_mut(index, ClosedSteps { step, peer: peer.into(), count: 0, seconds: 0.0 }),
+            Err(index) => all.insert_mut(
+                index,
+                StragglerSteps { step, peer: peer.into(), count: 0, seconds: 0.0 },
+            ),
         };
         closed.count += 1;
         closed.seconds += straggler.margin.as_secs_f64();
@@ -85,7 +87,7 @@ impl StatusRecorder {
             Observation::View(view) => {
                 newest.clone_from(&view.members);
                 worker_stats
-                    .closed_steps
+                    .straggler_steps
                     .retain(|closed| newest.iter().any(|member| member.name == closed.peer));
             }
             Observation::Epoch { stats, .. } => {

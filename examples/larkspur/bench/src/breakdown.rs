@@ -116,11 +116,11 @@ struct Member {
 struct WorkerStats {
     epochs_by_steps: Vec<u64>,
     epochs_to_finish: Vec<u64>,
-    closed_steps: Vec<ClosedSteps>,
+    straggler_steps: Vec<StragglerSteps>,
 }
 
 #[derive(Deserialize)]
-struct ClosedSteps {
+struct StragglerSteps {
     step: usize,
     peer: String,
     count: u64,
@@ -213,25 +213,26 @@ impl<'a> Workers<'a> {
     fn between(before: &Reading, after: &'a Reading) -> Self {
         let grown = after.members.iter().filter_map(|member| {
             let (start, end) = (before.worker_stats(&member.name)?, member.worker_stats.as_ref()?);
-            let closed_steps =
-                end.closed_steps.iter().filter_map(|ClosedSteps { step, peer, count, seconds }| {
+            let straggler_steps = end.straggler_steps.iter().filter_map(
+                |StragglerSteps { step, peer, count, seconds }| {
                     let old = start
-                        .closed_steps
+                        .straggler_steps
                         .iter()
                         .find(|old| (&old.step, &old.peer) == (step, peer));
                     let count = count.checked_sub(old.map_or(0, |old| old.count))?;
                     let seconds = seconds - old.map_or(0.0, |old| old.seconds);
-                    (count > 0).then(|| ClosedSteps {
+                    (count > 0).then(|| StragglerSteps {
                         step: *step,
                         peer: peer.clone(),
                         count,
                         seconds,
                     })
-                });
+                },
+            );
             let worker_stats = WorkerStats {
                 epochs_by_steps: growth(&start.epochs_by_steps, &end.epochs_by_steps)?,
                 epochs_to_finish: growth(&start.epochs_to_finish, &end.epochs_to_finish)?,
-                closed_steps: closed_steps.collect(),
+                straggler_steps: straggler_steps.collect(),
             };
             Some((member.name.as_str(), worker_stats))
         });
@@ -264,7 +265,7 @@ impl<'a> Workers<'a> {
             let (mut epochs, mut count, mut seconds) = (0, 0, 0.0);
             for (_, worker_stats) in self.0.iter().filter(|(observer, _)| observer != name) {
                 let mut seen =
-                    worker_stats.closed_steps.iter().filter(|it| it.peer == *name).peekable();
+                    worker_stats.straggler_steps.iter().filter(|it| it.peer == *name).peekable();
                 // A worker that never names this one does not hear from it directly.
                 if seen.peek().is_some() {
                     epochs += worker_stats.epochs_by_steps.iter().skip(step - 1).sum::<u64>();
@@ -387,7 +388,7 @@ mod tests {
             json!({"name": name, "address": "", "worker_stats": {
                 "epochs_by_steps": [0, 0, 0, 6 * n, 4 * n, 0],
                 "epochs_to_finish": [99 * n, 0, 0, 0, n],
-                "closed_steps": [{"step": 5, "peer": peer, "count": count * n, "seconds": 0.006 * n as f64}],
+                "straggler_steps": [{"step": 5, "peer": peer, "count": count * n, "seconds": 0.006 * n as f64}],
             }})
         };
         Reading {

@@ -1,9 +1,9 @@
 //! A worker's process, and the ways in which it starts and ends.
 
 mod driver;
+mod health;
 mod links;
 mod monitor;
-mod pulse;
 mod snapshots;
 
 use std::cell::{Cell, RefCell};
@@ -146,11 +146,11 @@ impl World {
             traffic: RefCell::default(),
         });
         self.workers.borrow_mut().insert(index, Rc::clone(&process));
-        if let Some(crash_report) = self.breadcrumbs.borrow_mut().remove(&index) {
+        if let Some(crash_report) = self.crash_markers.borrow_mut().remove(&index) {
             self.report_crash(process.node, crash_report);
         }
         let host = Host { world: Rc::clone(self), process };
-        host.spawn(&host.process.scope, pulse::beat);
+        host.spawn(&host.process.scope, health::beat);
         host.spawn(&host.process.scope, drop_values_at_random);
         host.spawn(&host.process.scope, |host| Driver::new(host).run(events));
     }
@@ -162,13 +162,13 @@ impl World {
         process.tasks.borrow().iter().for_each(|crash| self.count(crash));
         process.scope.end();
         if let Some(running) = process.observed.lock().last {
-            self.breadcrumbs
+            self.crash_markers
                 .borrow_mut()
                 .insert(index, process.crash_report(running, CrashKind::Killed));
         }
         process.has_power.set(has_power);
         if has_power {
-            pulse::hang_up(self, &process);
+            health::hang_up(self, &process);
         }
     }
 

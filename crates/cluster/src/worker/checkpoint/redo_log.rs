@@ -139,7 +139,7 @@ impl RedoLogs {
     }
 
     /// The entry to send to the backup after `epoch`.
-    pub(crate) fn news(&self, author: Author, epoch: Epoch) -> Option<&RedoEntry> {
+    pub(crate) fn entry_for_backup(&self, author: Author, epoch: Epoch) -> Option<&RedoEntry> {
         self.by_author.get(&author)?.entries.back().filter(|entry| entry.epoch == epoch)
     }
 

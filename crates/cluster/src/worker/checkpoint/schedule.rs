@@ -26,9 +26,9 @@ pub(crate) struct CheckpointSchedule {
     time_in_flight: Duration,
     time_since: Duration,
     /// A planned view change, or a drain, is waiting for a recent checkpoint.
-    pub(crate) hurried: bool,
+    pub(crate) is_wanted_for_change: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
-    pub(crate) pressed: bool,
+    pub(crate) is_wanted_for_memory: bool,
 }
 
 /// This worker's part of the checkpoint in flight.
@@ -45,7 +45,11 @@ impl CheckpointSchedule {
         // Reads change nothing, but a recovery would still have to go through their epochs.
         let is_active = self.changed || self.epochs_since > TUNING.worker.max_idle_epochs;
         let gap = if is_active { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
-        let gap = if self.hurried || self.pressed { gap.min(settings.handover_gap) } else { gap };
+        let gap = if self.is_wanted_for_change || self.is_wanted_for_memory {
+            gap.min(settings.handover_gap)
+        } else {
+            gap
+        };
         self.flight.is_none().then(|| self.last_taken.map_or(Duration::ZERO, |last| last + gap))
     }
 
@@ -91,7 +95,7 @@ impl CheckpointSchedule {
         }
     }
 
-    pub(crate) fn has_news(&self) -> bool {
+    pub(crate) fn has_unreported_save(&self) -> bool {
         matches!(self.flight, Some((_, Part::Saved)))
     }
 

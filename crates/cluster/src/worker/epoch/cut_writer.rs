@@ -38,7 +38,7 @@ pub(crate) struct CutWriter {
     next_trim: Option<(TrimPoint, Duration)>,
     /// The store is cleaned only up to this checkpoint, until this time, because preloads need
     /// every checkpoint since they began. They need nothing from the logs.
-    spared: Option<(Checkpoint, Duration)>,
+    kept_for_preloads: Option<(Checkpoint, Duration)>,
     /// A cut was too large for the log. Only a new view can run its epoch again, with less input.
     pub(crate) has_given_up: bool,
 }
@@ -68,7 +68,7 @@ impl CutWriter {
             attempt: 0,
             retry_at: None,
             next_trim: None,
-            spared: None,
+            kept_for_preloads: None,
             has_given_up: false,
         }
     }
@@ -185,12 +185,12 @@ impl CutWriter {
     /// Needs no timer of its own, since even an idle cluster has epochs.
     fn trim(&mut self, cx: &mut Context) {
         let (now, newest) = (cx.now.elapsed, cx.history.base());
-        let ripe = |(old, at): &mut (TrimPoint, _)| *at <= now && old.checkpoint.epoch < newest;
-        if let Some((mut trim_point, _)) = self.next_trim.take_if(ripe) {
-            self.spared.take_if(|(_, until)| cx.planned_view.is_none() || *until <= now);
+        let is_due = |(old, at): &mut (TrimPoint, _)| *at <= now && old.checkpoint.epoch < newest;
+        if let Some((mut trim_point, _)) = self.next_trim.take_if(is_due) {
+            self.kept_for_preloads.take_if(|(_, until)| cx.planned_view.is_none() || *until <= now);
             if cx.planned_view.is_some() {
                 let first = (trim_point.checkpoint, now + TUNING.views.intent_timeout);
-                trim_point.checkpoint = self.spared.get_or_insert(first).0.clone();
+                trim_point.checkpoint = self.kept_for_preloads.get_or_insert(first).0.clone();
             }
             cx.effects.push_back(Effect::Trim(trim_point));
         }

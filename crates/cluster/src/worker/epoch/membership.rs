@@ -127,7 +127,7 @@ impl Membership {
         cx.engine.set_store_is_late(self.fetches.is_store_late(cx));
         let mut outbox = cx.engine.begin(epoch_input);
         if let Some(backup) = backup(&self.view, self.me) {
-            let entry = cx.redo_logs.news((self.view.number, self.me), self.epoch);
+            let entry = cx.redo_logs.entry_for_backup((self.view.number, self.me), self.epoch);
             RedoEntry::enclose(entry, &mut outbox.message_batches[usize::from(backup)]);
         }
         self.begin_step(cx, outbox, status);

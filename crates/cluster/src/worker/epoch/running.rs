@@ -64,7 +64,7 @@ impl Running {
         membership: Membership,
         deferred: u64,
         replay: Duration,
-        spared: Duration,
+        avoided_replay: Duration,
     ) -> Self {
         LoadMeter::restart(cx);
         let has_isolated_retries = cx.history.log().decisions().has_isolated_retries();
@@ -75,7 +75,7 @@ impl Running {
                 TUNING.quarantine.very_long_replay
             };
         let mut schedule = CheckpointSchedule::default();
-        schedule.note_time(replay + spared);
+        schedule.note_time(replay + avoided_replay);
         Self {
             cut_writer: (membership.me == 0).then(|| CutWriter::new(cx)),
             screening: Screening::new(cx, membership.view.number, membership.me),
@@ -141,7 +141,7 @@ impl Running {
         }
         self.spiller.advance(cx, (self.membership.view.number, self.membership.me));
         let late = self.membership.input_reader.next_report(now);
-        self.schedule.hurried =
+        self.schedule.is_wanted_for_change =
             cx.planned_view.as_ref().is_some_and(|it| it.ready_for(now).is_some())
                 || (cx.is_draining() && !self.schedule.is_settled());
         let retry = self.cut_writer.as_mut().and_then(|cut_writer| cut_writer.advance(cx));
@@ -222,7 +222,7 @@ impl Running {
         }
         let first = self.cut_writer.is_some();
         let tasks = [
-            self.schedule.has_news().then(|| self.last_start + settings.news_delay),
+            self.schedule.has_unreported_save().then(|| self.last_start + settings.news_delay),
             self.schedule.due(settings).filter(|_| first),
             first.then(|| self.last_start + settings.idle_epoch_gap),
             (first && cx.is_draining() && !self.quiesced)
@@ -335,7 +335,7 @@ impl Running {
             status,
         );
         self.streaming = status.shards.len() > 1 && now - self.last_start > cx.settings.epoch_gap;
-        self.schedule.pressed = status.full;
+        self.schedule.is_wanted_for_memory = status.full;
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);
         self.unconfirmed_bytes += outcome.reply_bytes();
         self.unconfirmed.push_back((outcome, now));

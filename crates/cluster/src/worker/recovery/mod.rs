@@ -143,8 +143,8 @@ impl Replaying {
             self.times.redo_refused = self.redo.is_refused;
             self.times.replayed_epochs = self.last - cx.history.base() - self.redo.epochs;
             cx.effects.push_back(Effect::Observe(Observation::Recovered(self.times)));
-            let (replay, spared) = (self.times.replay, self.redo.spared);
-            let running = Running::new(cx, self.membership, self.deferred, replay, spared);
+            let (replay, avoided_replay) = (self.times.replay, self.redo.avoided_replay);
+            let running = Running::new(cx, self.membership, self.deferred, replay, avoided_replay);
             return Ok((Phase::Running(Box::new(running)), Some(now)));
         }
         let progressed = if self.membership.is_between_epochs() {

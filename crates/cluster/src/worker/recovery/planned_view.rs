@@ -80,14 +80,14 @@ impl PlannedView {
     pub(crate) fn due(cx: &Context, span: Duration) -> Option<Handover> {
         let planned_view = cx.planned_view.as_ref()?;
         let waited = planned_view.ready_for(cx.now.elapsed)?;
-        let is_young =
+        let is_recent =
             span <= cx.settings.handover_span + waited.mul_f64(TUNING.views.handover_relaxation);
         let is_growth = planned_view.view.adds_to(&cx.history.view()?.members);
         // Only the view that took a checkpoint has redo logs that continue from it.
         let can_redo =
             cx.history.checkpoint().is_some_and(|it| it.view.number == cx.history.view_number());
-        let handover = if can_redo && !is_young { Handover::Ahead } else { Handover::Behind };
-        (is_young || (is_growth && waited >= TUNING.views.ready_timeout / 2))
+        let handover = if can_redo && !is_recent { Handover::Ahead } else { Handover::Behind };
+        (is_recent || (is_growth && waited >= TUNING.views.ready_timeout / 2))
             .then(|| handover(planned_view.view.clone()))
     }
 }

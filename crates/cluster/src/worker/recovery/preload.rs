@@ -19,7 +19,7 @@ pub(crate) struct Preloads {
     /// Counts preloads, so that a late answer to an abandoned one is recognised.
     ticket: u64,
     /// A checkpoint that could not be read, and is not tried again.
-    spoilt: Option<Epoch>,
+    unreadable: Option<Epoch>,
 }
 
 struct Preload {
@@ -87,7 +87,7 @@ impl Preloads {
             }
             Err(detail) => {
                 tracing::warn!("abandoning a preload: {detail}");
-                self.spoilt = Some(preload.at.epoch);
+                self.unreadable = Some(preload.at.epoch);
                 if preload.is_claimed {
                     let checkpoint = preload.behind.last().unwrap_or(&preload.at).clone();
                     let partitions = preload.ids.clone();
@@ -121,7 +121,7 @@ impl Preloads {
     }
 
     fn begin(&mut self, cx: &mut Context, ids: Vec<PartitionId>) {
-        let newest = cx.history.checkpoint().filter(|newest| Some(newest.epoch) != self.spoilt);
+        let newest = cx.history.checkpoint().filter(|newest| Some(newest.epoch) != self.unreadable);
         let Some(at) = newest.cloned() else { return };
         self.ticket += 1;
         let (ticket, checkpoint) = (self.ticket, at.clone());

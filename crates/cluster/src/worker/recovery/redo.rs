@@ -35,7 +35,7 @@ pub(crate) struct Redo {
     pending: BTreeMap<PartitionId, Vec<Bytes>>,
     pub(crate) epochs: u64,
     /// About how long a replay of the redone epochs would have taken.
-    pub(crate) spared: Duration,
+    pub(crate) avoided_replay: Duration,
     /// The writes failed their check.
     pub(crate) is_refused: bool,
 }
@@ -166,8 +166,11 @@ impl Redo {
         let checkpoint = cx.history.checkpoint().filter(|checkpoint| checkpoint.epoch < reach)?;
         self.epochs = reach - checkpoint.epoch;
         let digests = BTreeMap::from_iter((checkpoint.epoch + 1..=reach).map(|epoch| {
-            let cut =
-                cx.history.accepted(epoch).expect("a redo log is used only as far as it was accepted").cut();
+            let cut = cx
+                .history
+                .accepted(epoch)
+                .expect("a redo log is used only as far as it was accepted")
+                .cut();
             (epoch, Digest::new(cut.view, epoch, cut.digest))
         }));
 
@@ -182,7 +185,7 @@ impl Redo {
         self.pending
             .extend(membership.view.placement.owned_by(membership.me).map(|id| (id, vec![])));
         for (batch, message_batch) in redo_batches.into_iter().zip(message_batches) {
-            self.spared = self.spared.max(batch.took);
+            self.avoided_replay = self.avoided_replay.max(batch.took);
             for (epoch, id, part) in batch.writes {
                 if let Some((digest, parts)) = digests.get(&epoch).zip(self.pending.get_mut(&id)) {
                     difference -= digest.of_part(id, part);

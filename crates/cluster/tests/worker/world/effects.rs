@@ -88,7 +88,12 @@ impl World {
             Effect::Trim(trim_point) => {
                 let (epoch, control, shards) =
                     (trim_point.checkpoint.epoch, trim_point.control, trim_point.shards);
-                self.say(name, format!("trims all before checkpoint {epoch}, control {control}, shards {shards:?}"));
+                self.say(
+                    name,
+                    format!(
+                        "trims all before checkpoint {epoch}, control {control}, shards {shards:?}"
+                    ),
+                );
                 self.store.retain(|&(_, stored, _), _| stored >= epoch);
                 self.control.first = self.control.first.max(control);
                 for (shard, first) in self.shards.iter_mut().zip(shards) {
