@@ -1,7 +1,7 @@
 //! A visit's field accesses, if it only reads some fields and adds to others.
 //!
 //! Such a visit is valid on any row in which the fields that it read have the same values and its
-//! sums fit. So the entity's owner need not run it: see [`groups`](crate::commit::groups).
+//! sums fit. So the entity's owner need not run it: see `commit::groups`.
 //!
 //! A function that reads nothing can even run without its entity, which is called running *blind*.
 //! It is not known beforehand whether a function will read, and stopping it is slow. So a function

@@ -5,7 +5,7 @@
 //! a cell always stands for the same bytes, and emptying or filling it changes no state:
 //!
 //! - Values are compared, and go into the digest, by their hashes. Neither depends on what is in memory.
-//! - A partition is loaded with empty cells, and the [cache](cache) empties cold ones.
+//! - A partition is loaded with empty cells, and the [cache] empties cold ones.
 //! - A value from the store fills a cell only if its hash matches, so a late or stale one does no harm.
 
 mod cache;

@@ -5,7 +5,7 @@
 //! so a row stays cheap to copy and to compare, however many entries it has. Ranges need no locks and
 //! can have no phantoms: a visit that would now find another entry in its range says something else.
 //!
-//! Only the entity's owner has the whole map. Another worker gets an [excerpt](excerpt), with the
+//! Only the entity's owner has the whole map. Another worker gets an [excerpt], with the
 //! [`Span`]s that its transactions have asked for. When an epoch closes, the owner [compares](diff)
 //! the row's last state with its first, and stores the entries that differ.
 
