@@ -18,15 +18,17 @@
 from ._entity import Abort, Entity, Value, gather, internal, read_only
 from ._errors import Aborted, CallError, OutcomeUnknown, Rejected, Unavailable
 from ._schema import field
-from .client import AsyncClient, Client, Reply
+from .client import AsyncClient, Backlog, Client, Event, Reply
 
 __all__ = [
     "Abort",
     "Aborted",
     "AsyncClient",
+    "Backlog",
     "CallError",
     "Client",
     "Entity",
+    "Event",
     "OutcomeUnknown",
     "Rejected",
     "Reply",

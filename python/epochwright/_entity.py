@@ -162,6 +162,14 @@ class Entity(metaclass=_EntityType):
         """The time in UTC. It is constant during a transaction, and is the same in a replay."""
         return START_OF_TIME + timedelta(microseconds=_native.now())
 
+    def emit(self, topic: str, value: object) -> None:
+        """Emits an event to a topic, as JSON. It is published if and only if the call commits.
+
+        A bad name for a topic aborts the call with `bad_topic`, and a value over 512 KiB with
+        `event_too_large`. `docs/guide/events.md` describes how events are read.
+        """
+        _native.emit(topic, msgspec.json.encode(value))
+
     def delete(self) -> None:
         """Deletes this entity. From here on its fields have their defaults, so read them first.
 

@@ -1,7 +1,7 @@
 """Clients that make request IDs, batch and retry by themselves. See `docs/guide/clients.md`."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import Future
 from datetime import timedelta
 from os import PathLike
@@ -36,6 +36,29 @@ class Reply(msgspec.Struct, frozen=True):
     error: Problem | None = None
 
 
+class Event(msgspec.Struct, frozen=True):
+    """Something that a committed transaction emitted."""
+
+    #: The same for every repeat of this event. It is fit to be a request ID or an idempotency key.
+    id: str
+    #: Reading from here goes on with the next event.
+    cursor: str
+    #: The transaction's place in the serial order, and the event's number in the transaction.
+    position: tuple[int, ...]
+    index: int
+    #: The type and the key of the entity that emitted it.
+    entity: str
+    key: str
+    value: Any
+
+
+class Backlog(msgspec.Struct, frozen=True):
+    """How many events a topic has after a cursor, and the cursor after the last of them."""
+
+    events: int
+    end: str
+
+
 class _Undecoded(msgspec.Struct):
     id: str
     outcome: str
@@ -45,6 +68,8 @@ class _Undecoded(msgspec.Struct):
 
 _read_undecoded = msgspec.json.Decoder(_Undecoded).decode
 _read_reply: Callable[[str], Reply | None] = msgspec.json.Decoder(Reply | None).decode
+_read_events = msgspec.json.Decoder(list[Event]).decode
+_read_backlog = msgspec.json.Decoder(Backlog).decode
 _read_status = msgspec.json.Decoder(dict[str, Any]).decode
 
 
@@ -109,6 +134,25 @@ class Client:
         """The final reply to a request, or `None` if none with this ID has been run so far."""
         return self._connection.ask(_read_reply, self._connection.native.request, id).result()
 
+    def events(
+        self, topic: str, *, after: str | None = None, follow: bool = True
+    ) -> Iterator[Event]:
+        """A topic's events after a cursor, or from the oldest that is kept. Some may come twice.
+
+        It waits for new events until the client is closed. Without `follow` it ends after those of
+        the calls that were answered before it began. It raises `Rejected` with `cursor_expired` if
+        events were dropped unread, and `Unavailable` if no gateway answers within the timeout.
+        """
+        connection = self._connection
+        reader = connection.native.events(topic, after, follow)
+        while batch := connection.ask(_read_events, connection.native.next_events, reader).result():
+            yield from batch
+
+    def backlog(self, topic: str, *, after: str | None = None) -> Backlog:
+        """What a topic holds after a cursor, or in all."""
+        connection = self._connection
+        return connection.ask(_read_backlog, connection.native.backlog, topic, after).result()
+
     def status(self) -> dict[str, Any]:
         """The body of `/v1/status`."""
         return self._connection.ask(_read_status, self._connection.native.status).result()
@@ -153,6 +197,19 @@ class AsyncClient:
     async def request(self, id: str) -> Reply | None:
         connection = self._connection
         return await self._ask(lambda: connection.ask(_read_reply, connection.native.request, id))
+
+    async def events(
+        self, topic: str, *, after: str | None = None, follow: bool = True
+    ) -> AsyncIterator[Event]:
+        ask, native = self._connection.ask, self._connection.native
+        reader = native.events(topic, after, follow)
+        while batch := await self._ask(lambda: ask(_read_events, native.next_events, reader)):
+            for event in batch:
+                yield event
+
+    async def backlog(self, topic: str, *, after: str | None = None) -> Backlog:
+        ask, native = self._connection.ask, self._connection.native
+        return await self._ask(lambda: ask(_read_backlog, native.backlog, topic, after))
 
     async def status(self) -> dict[str, Any]:
         connection = self._connection

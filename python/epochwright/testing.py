@@ -14,12 +14,15 @@ from datetime import datetime, timedelta
 from types import ModuleType
 from typing import Any, TypeVar, overload
 
+import msgspec
+
 from . import _native
 from ._application import application, is_entity_type
 from ._entity import START_OF_TIME, Entity
 from ._errors import Aborted, Rejected
 from ._remote import Call, Remote
 from ._replica import Replicas
+from .client import Event
 
 E = TypeVar("E", bound=Entity)
 
@@ -50,6 +53,10 @@ class Kit:
         Once any outcome is asked for, all that are waiting run concurrently.
         """
         return Remote(entity, key, lambda call: Queued(self._cluster, call))
+
+    def events(self, topic: str) -> list[Event]:
+        """Every event of a topic so far, once each, in order of position and index."""
+        return self._cluster.events(topic)
 
     def now(self) -> datetime:
         """What functions get from `self.now()`: 1970 at first, and only `advance` moves it."""
@@ -91,6 +98,9 @@ class _Cluster:
                     "object, or a set that holds None, a NaN or objects that compare by identity."
                 )
         return finished
+
+    def events(self, topic: str) -> list[Event]:
+        return msgspec.json.decode(self._native.events(topic), type=list[Event])
 
     def advance(self, by: int) -> int:
         if self._replicas:

@@ -14,7 +14,9 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
+
+use crate::events::EventReader;
 
 /// A request's ticket, whether it succeeded, and the JSON of its answer or of its failure.
 type Answer = (u64, bool, String);
@@ -26,6 +28,7 @@ pub(crate) struct Connection {
     /// `None` once closed. The queue ends when the requests in flight have dropped their clones
     /// too.
     sender: Mutex<Option<mpsc::UnboundedSender<Answer>>>,
+    is_closed: watch::Sender<bool>,
     answers: Mutex<mpsc::UnboundedReceiver<Answer>>,
 }
 
@@ -46,7 +49,13 @@ impl Connection {
                 .map_err(misuse)?
         };
         let (sender, answers) = mpsc::unbounded_channel();
-        Ok(Self { runtime, client, sender: Mutex::new(Some(sender)), answers: answers.into() })
+        Ok(Self {
+            runtime,
+            client,
+            sender: Mutex::new(Some(sender)),
+            is_closed: watch::Sender::default(),
+            answers: answers.into(),
+        })
     }
 
     fn call(
@@ -70,6 +79,20 @@ impl Connection {
         self.ask(ticket, async move { client.request(&id).await })
     }
 
+    fn events(&self, topic: &str, after: Option<String>, follow: bool) -> EventReader {
+        let events = self.client.events(topic).after(after);
+        EventReader::new(if follow { events } else { events.until_now() })
+    }
+
+    fn next_events(&self, ticket: u64, reader: &EventReader) -> PyResult<()> {
+        self.ask(ticket, reader.next_batch(self.is_closed.subscribe()))
+    }
+
+    fn backlog(&self, ticket: u64, topic: String, after: Option<String>) -> PyResult<()> {
+        let client = self.client.clone();
+        self.ask(ticket, async move { client.backlog(&topic, after.as_deref()).await })
+    }
+
     fn status(&self, ticket: u64) -> PyResult<()> {
         let client = self.client.clone();
         self.ask(ticket, async move { client.status().await })
@@ -85,6 +108,7 @@ impl Connection {
 
     fn close(&self) {
         self.sender.lock().take();
+        self.is_closed.send_replace(true);
     }
 }
 

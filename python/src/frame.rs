@@ -171,3 +171,11 @@ pub(crate) fn delete() -> PyResult<()> {
         Ok(())
     })
 }
+
+#[pyfunction]
+pub(crate) fn emit(topic: &str, json: &[u8]) -> PyResult<()> {
+    Frame::with(|frame| {
+        frame.scope.emit(topic, json);
+        Ok(())
+    })
+}

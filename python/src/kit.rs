@@ -8,6 +8,7 @@ use pyo3::exceptions::PyAssertionError;
 use pyo3::prelude::*;
 
 use crate::application::Application;
+use crate::events::with_ids;
 
 /// It is locked only while detached, since the thread that holds it may need the interpreter.
 #[pyclass(frozen, module = "epochwright._native")]
@@ -59,6 +60,12 @@ impl MemoryCluster {
                  what changes in fields."
             ))),
         }
+    }
+
+    /// A topic's events so far, as a JSON array.
+    fn events(&self, py: Python<'_>, topic: &str) -> String {
+        let events = with_ids(py.detach(|| self.0.lock().events(topic)));
+        serde_json::to_string(&events).expect("they were JSON")
     }
 
     fn digest(&self, py: Python<'_>) -> u64 {

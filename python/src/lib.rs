@@ -20,6 +20,7 @@
 mod application;
 mod client;
 mod collisions;
+mod events;
 mod field;
 mod frame;
 mod function;
@@ -80,8 +81,9 @@ mod _native {
         application::Application,
         client::Connection,
         collisions::{collides, json_entries},
+        events::EventReader,
         field::Field,
-        frame::{Aborting, AuditHook, Pending, abort, delete, is_running, key, now, random},
+        frame::{Aborting, AuditHook, Pending, abort, delete, emit, is_running, key, now, random},
         function::Function,
         interpreter::set_class_attribute,
         kit::MemoryCluster,

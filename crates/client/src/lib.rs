@@ -18,6 +18,7 @@
 
 mod batch;
 mod call;
+mod events;
 mod gateways;
 mod liveness;
 mod reply;
@@ -37,6 +38,7 @@ use tokio::time::timeout;
 
 use crate::batch::PendingCall;
 pub use crate::call::Call;
+pub use crate::events::{Backlog, Event, Events};
 use crate::gateways::{Attempts, Gateways};
 pub use crate::liveness::Liveness;
 pub use crate::reply::{Error, Outcome, Problem, Reply};
@@ -149,6 +151,16 @@ impl Client {
         let path = format!("/v1/requests/{}", utf8_percent_encode(id, NON_ALPHANUMERIC));
         let reply: Reply = self.get(&path).await?;
         Ok((reply.outcome != Outcome::Rejected).then_some(reply))
+    }
+
+    /// A reader of a topic's events. It starts from the oldest that is kept, and waits for new ones.
+    pub fn events(&self, topic: &str) -> Events {
+        Events::new(self.gateways.clone(), self.timeout, topic)
+    }
+
+    /// What a topic holds after a cursor, or in all.
+    pub async fn backlog(&self, topic: &str, after: Option<&str>) -> Result<Backlog, Error> {
+        self.get(&events::path("topics", topic, after)?).await
     }
 
     /// The body of `/v1/status`.

@@ -35,6 +35,12 @@ pub(crate) struct Tuning {
     pub(crate) probe_head_start: Duration,
     /// The time that one probe may take, and the pause after one that failed.
     pub(crate) probe_timeout: Duration,
+    /// A gateway sends something twice a second while it follows a topic. After this long without
+    /// anything, the reader goes to another.
+    pub(crate) event_silence: Duration,
+    /// A stream that ends has no heartbeats, and is silent while the gateway replaces its reader of
+    /// the log.
+    pub(crate) event_silence_until_now: Duration,
 }
 
 pub(crate) const TUNING: Tuning = Tuning {
@@ -52,4 +58,6 @@ pub(crate) const TUNING: Tuning = Tuning {
     probe_interval: Duration::from_millis(80),
     probe_head_start: Duration::from_millis(140),
     probe_timeout: Duration::from_secs(1),
+    event_silence: Duration::from_secs(3),
+    event_silence_until_now: Duration::from_secs(10),
 };

@@ -21,6 +21,7 @@ mod tuning;
 pub mod worker;
 
 pub use control::drain::{Drain, version_hash};
+pub use control::events::EventProgress;
 pub use control::intent::Intent;
 pub use control::placement::next_view;
 pub use control::view::{Member, View, ViewNumber};

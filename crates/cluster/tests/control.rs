@@ -43,6 +43,7 @@ fn record(writer: &ControlLog, append: Append, name: u64) -> ControlRecord {
         max_epochs: 0,
         busy_permille: 0,
         quiesced: false,
+        events: Default::default(),
         checkpoint: announces.then(|| Checkpoint { epoch: epoch - 1, view: view.clone() }),
         metadata: if announces { writer.metadata(epoch) } else { Default::default() },
     })

@@ -93,6 +93,7 @@ impl Readers {
             max_epochs: 0,
             busy_permille: 0,
             quiesced: false,
+            events: Default::default(),
             checkpoint: Some(Checkpoint { epoch: epoch - 1, view }),
             metadata: self.whole.metadata(epoch),
         })

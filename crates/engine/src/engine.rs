@@ -1,5 +1,6 @@
 //! One worker's engine: the phases of an epoch, and the checkpoints between epochs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use crate::commit::{self, Borrower, Commit, Context, Lent, Loans, Policy, StepAc
 use crate::epoch::closing::{self, Closing};
 use crate::epoch::dedup::{DedupOptions, Requests};
 use crate::epoch::dispatch::{self, Dispatched};
+use crate::epoch::events;
 use crate::epoch::reply_lookup::ReplyLookups;
 use crate::model::transaction::Order;
 use crate::reads::{self, Reads};
@@ -18,9 +20,10 @@ use crate::step::outbox::OutboxBuilder;
 use crate::step::sublanes::Sublanes;
 use crate::tuning::TUNING;
 use crate::{
-    Absent, Application, Batch, Call, Changes, Epoch, EpochInput, EpochReport, EpochStats, Found,
-    Inbox, Monitor, Outbox, Partition, PartitionId, Placement, Progress, Refusal, ReplyLookup,
-    RequestHash, Reservation, Retention, Secret, StepSummary, WorkerIndex, Writes,
+    Absent, Application, Batch, Call, Changes, Epoch, EpochInput, EpochReport, EpochStats,
+    EventChunk, Found, Inbox, Monitor, Outbox, Partition, PartitionId, Placement, Progress,
+    Refusal, ReplyLookup, RequestHash, Reservation, Retention, Secret, StepSummary, Topic,
+    Unpublished, WorkerIndex, Writes,
 };
 
 /// One worker's partitions, and the epoch that is running on them. It is `Send`, and its thread
@@ -331,8 +334,9 @@ impl Engine {
         self.reads.before_writes(commit.rows());
         self.state.write(commit.rows());
         let logged = if self.state.me == 0 { &cancelled[..] } else { &[] };
-        let Closing { dispositions, loans, sublanes, plan } =
+        let Closing { dispositions, events, loans, sublanes, plan } =
             closing::receive(offers, summary, logged);
+        let events = events::keep(epoch, events, &mut self.state);
         (self.loans, self.sublanes) = (loans, sublanes);
         commit.lend_unasked(&mut self.loans);
         let mut replies = requests.close(dispositions, &self.runner, &mut self.state);
@@ -350,6 +354,7 @@ impl Engine {
             deferred,
             max_epochs,
             replies,
+            events,
             stats,
         })
     }
@@ -383,6 +388,23 @@ impl Engine {
     /// Whether answers from the store are waiting for an epoch to send them.
     pub fn has_finished_lookups(&self) -> bool {
         !self.lookups.answered.is_empty()
+    }
+
+    /// The events in this worker's outboxes. Those of one partition and topic are in order.
+    pub fn unpublished_events(&self) -> impl Iterator<Item = EventChunk> {
+        self.partitions().flat_map(|partition| partition.event_outbox.chunks(partition.id()))
+    }
+
+    /// Says, after `epoch`, that the log has the events of all earlier epochs but for these.
+    pub fn remove_published(&mut self, epoch: Epoch, unpublished: &Unpublished) {
+        for partition in self.state.partitions_mut().filter(|it| it.event_outbox.bytes() > 0) {
+            partition.event_outbox.remove_published(epoch, unpublished);
+        }
+    }
+
+    /// Until the next call, transactions that emit to these topics are shed. A replay ignores this.
+    pub fn block_topics(&mut self, topics: BTreeSet<Topic>) {
+        self.policy.topics.blocked = topics;
     }
 
     /// Returns the changes since the last call, in constant time for each partition. Call it

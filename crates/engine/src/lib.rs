@@ -47,6 +47,7 @@ pub use model::application::{
 };
 pub use model::description::{Description, Signature};
 pub use model::encoding::append;
+pub use model::event::{EventChunk, EventRecord, Topic, Unpublished, check_topic};
 pub use model::field::FieldId;
 pub use model::integer::IntegerField;
 pub use model::large::{Absent, Found};

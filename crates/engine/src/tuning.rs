@@ -20,6 +20,7 @@ pub(crate) struct Tuning {
     pub(crate) replies: Replies,
     pub(crate) state: State,
     pub(crate) maps: Maps,
+    pub(crate) events: Events,
     /// A transaction is shed after it has waited this many epochs for the store, which is a second
     /// or more. A read gets as many waits of any kind.
     pub(crate) max_store_waits: u32,
@@ -96,6 +97,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         max_examined_values: 512,
     },
     maps: Maps { leaf_bytes: 512, branch_children: 16, read_ahead_factor: 7 },
+    events: Events { chunk_bytes: 256 << 10, idle_topic_micros: 3_600_000_000 },
     max_store_waits: 512,
 };
 
@@ -293,4 +295,14 @@ pub(crate) struct Maps {
     /// returned. The rounds of a loop that pops from another worker's map then grow only with the
     /// logarithm of its length.
     pub(crate) read_ahead_factor: u32,
+}
+
+/// Events and their topics.
+pub(crate) struct Events {
+    /// A chunk ends with the event that reaches this size, so that several chunks fit in one append
+    /// to the log.
+    pub(crate) chunk_bytes: usize,
+    /// A topic that has had no event for this long no longer counts towards
+    /// [`limits::TOPICS`](crate::limits::TOPICS), so topics that are named after a date do not add up.
+    pub(crate) idle_topic_micros: u64,
 }

@@ -47,6 +47,14 @@ pub trait Entity: Sized + 'static {
         Frame::with(|frame| frame.scope.delete());
     }
 
+    /// Emits an event to a topic, as JSON. It is published if and only if the transaction commits.
+    ///
+    /// A bad name for a topic aborts the transaction with `bad_topic`, and a value over 512 KiB with
+    /// `event_too_large`. `docs/guide/events.md` describes how events are read.
+    fn emit(&self, topic: &str, value: impl serde::Serialize) {
+        self.context().emit(topic, &value);
+    }
+
     #[doc(hidden)]
     const FIELDS_FINGERPRINT: u64;
 

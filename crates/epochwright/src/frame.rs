@@ -8,7 +8,8 @@ use std::ptr::NonNull;
 
 use epochwright_engine::Scope;
 
-use crate::{Application, stack};
+use crate::scratch::Scratch;
+use crate::{Application, hash_order, stack};
 
 pub(crate) struct Frame<'a> {
     pub(crate) application: &'a Application,
@@ -72,5 +73,14 @@ impl Context {
 
     pub fn random(&self) -> u64 {
         Frame::with(|frame| frame.scope.random())
+    }
+
+    pub fn emit(&self, topic: &str, value: &impl serde::Serialize) {
+        hash_order::refuse_in(value, || "an event".into());
+        let mut json = Scratch::default();
+        if let Err(error) = serde_json::to_writer(&mut *json, value) {
+            panic!("the event cannot be written as JSON: {error}");
+        }
+        Frame::with(|frame| frame.scope.emit(topic, &json));
     }
 }

@@ -193,6 +193,8 @@ fn additions_are_seen_by_calls_that_come_back_and_undone_by_one_that_fails() {
 struct Adder(Vec<(IntegerField, i64)>, usize);
 
 impl Scope for Adder {
+    fn emit(&mut self, _: &str, _: &[u8]) {}
+
     fn read(&mut self, _: FieldId) -> Result<Option<Stored<'_>>, Stop> {
         self.1 += 1;
         Ok(None)

@@ -101,6 +101,8 @@ impl Notes {
 }
 
 impl Scope for Notes {
+    fn emit(&mut self, _: &str, _: &[u8]) {}
+
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
         let name = self.note("read", field);
         if self.elsewhere {

@@ -14,6 +14,7 @@
 //! exchange whole submissions, never single calls.
 //!
 //! Reads are validated and packed in the same way, but then go straight to the workers (`reads`).
+//! Topics of events are served from the log (`events`).
 //!
 //! Invariants:
 //!
@@ -33,6 +34,7 @@ mod command;
 mod console;
 mod control;
 mod dispatch;
+mod events;
 mod http;
 mod in_flight;
 mod latency;
@@ -100,6 +102,7 @@ async fn serve_on(
     let (announce, view) = watch::channel(Vec::new());
     let (publish, control) = watch::channel(Default::default());
     let (access, console) = (Arc::new(access), Arc::new(console::Console::new(workers.clone())));
+    let events = Arc::new(events::Events::new(control.clone()));
     let openapi = bytes::Bytes::from(openapi(&*application));
 
     let mut tasks = JoinSet::new();
@@ -116,6 +119,7 @@ async fn serve_on(
             metrics: metrics.clone(),
             control: control.clone(),
             console: console.clone(),
+            events: events.clone(),
             batcher,
             submit: submit.clone(),
             read_batcher,
@@ -133,6 +137,7 @@ async fn serve_on(
     };
     tasks.spawn_on(reader.run(reads, view.clone()), &read_thread);
     let log = dispatch::refuse_until(log, &mut submissions, &metrics).await;
+    events.log.get_or_init(|| log.clone());
 
     let (report, links) = mpsc::channel(TUNING.backlog.queued_frames);
     let now = std::time::Instant::now();

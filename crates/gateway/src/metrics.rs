@@ -13,6 +13,7 @@ use prometheus_client::registry::Registry;
 
 use crate::backpressure::Backpressure;
 use crate::control::Status;
+use crate::events::Events;
 use crate::latency::Histograms;
 use crate::outcome::Outcome;
 
@@ -59,13 +60,19 @@ impl Metrics {
         self.resent_calls.get_or_create(&[("reason", reason)]).inc_by(calls as u64);
     }
 
-    pub(crate) fn render(&self, backpressure: &Backpressure, status: &Status) -> String {
+    pub(crate) fn render(
+        &self,
+        backpressure: &Backpressure,
+        events: &Events,
+        status: &Status,
+    ) -> String {
         let mut text = String::new();
-        encode(&mut text, &self.registry(backpressure, status)).expect("a string takes any write");
+        encode(&mut text, &self.registry(backpressure, events, status))
+            .expect("a string takes any write");
         text
     }
 
-    fn registry(&self, backpressure: &Backpressure, status: &Status) -> Registry {
+    fn registry(&self, backpressure: &Backpressure, events: &Events, status: &Status) -> Registry {
         let mut registry = Registry::with_prefix("epochwright");
         for (name, help, value) in [
             ("epoch", "The newest epoch in the control log", status.epoch),
@@ -98,6 +105,7 @@ impl Metrics {
             ("appended_calls", "Calls sent to the log, including resends", &self.appended_calls),
             ("appended_bytes", "Bytes sent to the log", &self.appended_bytes),
             ("append_failures", "Appends whose outcome is unknown", &self.failed_appends),
+            ("events_sent", "Events sent to readers", &events.sent),
         ] {
             gateway.register(name, help, counter.clone());
         }
@@ -125,6 +133,7 @@ impl Metrics {
             ("backlog_bytes", "Memory held by the backlog", backpressure.backlog_bytes.used()),
             ("arriving_bytes", "Memory held by request bodies", backpressure.arriving_bytes.used()),
             ("unread_bytes", "Memory held by unread replies", backpressure.unread_bytes.used()),
+            ("event_readers", "Open streams of events", events.readers()),
         ] {
             gateway.register(name, help, ConstGauge::new(value as u64));
         }
@@ -141,7 +150,8 @@ mod tests {
         let metrics = Metrics::new();
         metrics.resent("overdue", 1);
         let backpressure = Backpressure::new(std::time::Instant::now());
-        let registry = metrics.registry(&backpressure, &Status::of(&Default::default()));
+        let events = Events::new(tokio::sync::watch::channel(Default::default()).1);
+        let registry = metrics.registry(&backpressure, &events, &Status::of(&Default::default()));
         documented::assert_documented(&registry, "Gateway");
     }
 }

@@ -99,6 +99,12 @@ impl Refusal {
         "workers keep failing, and this request is held back in case it is the cause; send it \
          again later, with the same ID",
     );
+    const TOPIC_BLOCKED: Self = Self::fixed(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "unavailable",
+        "this call emits an event, and the log does not take that topic's events now, or too many \
+         topics are in use; send it again later, with the same ID",
+    );
     const ID_REUSED: Self = Self::fixed(
         StatusCode::UNPROCESSABLE_ENTITY,
         "id_reused",
@@ -118,7 +124,11 @@ impl Refusal {
     const NO_SUCH_REQUEST: Self =
         Self::fixed(StatusCode::NOT_FOUND, "not_found", "no request with this ID has been run");
 
-    const fn fixed(status: StatusCode, code: &'static str, message: &'static str) -> Self {
+    pub(crate) const fn fixed(
+        status: StatusCode,
+        code: &'static str,
+        message: &'static str,
+    ) -> Self {
         Self { status, code, message: Cow::Borrowed(message) }
     }
 
@@ -171,6 +181,7 @@ pub(crate) fn write_answer(id: &str, answer: Answer<'_>, out: &mut Vec<u8>) -> S
         Answer::NotFound => Refusal::NO_SUCH_REQUEST.write(id, out),
         Answer::Unfinished | Answer::SendAgain => Refusal::UNFINISHED.write(id, out),
         Answer::ShortOfMemory => Refusal::SHORT_OF_MEMORY.write(id, out),
+        Answer::TopicBlocked => Refusal::TOPIC_BLOCKED.write(id, out),
         Answer::Quarantined => Refusal::QUARANTINED.write(id, out),
         Answer::Shed | Answer::Overloaded(_) => Refusal::OVERLOADED.write(id, out),
     }

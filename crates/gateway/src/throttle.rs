@@ -91,7 +91,7 @@ impl Rates {
         if let Answer::Overloaded(flow) = answer {
             let rate = self.0.entry(*flow).or_insert_with(|| Rate::new(now));
             (rate.has_replies, rate.last_shed) = (true, now);
-        } else if *answer != Answer::Shed
+        } else if !matches!(answer, Answer::Shed | Answer::TopicBlocked)
             && let Some(rate) = self.throttled(flows).and_then(|flow| self.0.get_mut(&flow))
         {
             (rate.has_replies, rate.calls) = (true, rate.calls + 1.0);

@@ -11,6 +11,7 @@ pub(crate) struct Tuning {
     pub(crate) append: AppendTuning,
     pub(crate) replies: RepliesTuning,
     pub(crate) links: LinksTuning,
+    pub(crate) events: EventsTuning,
 }
 
 /// Clients' connections.
@@ -143,7 +144,33 @@ pub(crate) struct LinksTuning {
     pub(crate) control_retry_pause: Duration,
 }
 
+/// Readers of events.
+pub(crate) struct EventsTuning {
+    /// On Kafka each reader has a consumer, with its own threads and connections.
+    pub(crate) max_readers: usize,
+    /// How often a quiet stream gets a space. Only a write shows that its client has gone, and the
+    /// connection must be written to within the idle timeout.
+    pub(crate) slow_heartbeat: Duration,
+    /// The same for a client that has asked for heartbeats, to notice a frozen gateway.
+    pub(crate) fast_heartbeat: Duration,
+    /// How often a quiet reader asks whether the log has events that it has not been given.
+    pub(crate) check_interval: Duration,
+    /// The pause before a reader of the log is replaced, or a missing topic is looked for again.
+    pub(crate) retry_pause: Duration,
+    /// After this many readers of the log have failed in a row, the response breaks off, so that
+    /// the client tries another gateway.
+    pub(crate) max_failures: u32,
+}
+
 pub(crate) const TUNING: Tuning = Tuning {
+    events: EventsTuning {
+        max_readers: 512,
+        slow_heartbeat: Duration::from_secs(20),
+        fast_heartbeat: Duration::from_millis(500),
+        check_interval: Duration::from_secs(1),
+        retry_pause: Duration::from_millis(20),
+        max_failures: 3,
+    },
     http: HttpTuning {
         max_default_threads: 6,
         listen_backlog: 4096,

@@ -2,16 +2,19 @@
 //!
 //! Both implement [`Log`], whose documentation states the guarantees, and one conformance suite
 //! tests both. [`connect`] chooses one by its address. Kafka needs the Cargo feature `kafka`.
+//! Each also keeps the application's events, in [`Topics`].
 
 mod address;
 pub mod embedded;
 mod feed;
 #[cfg(feature = "kafka")]
 mod kafka;
+mod topics;
 mod tuning;
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,6 +22,7 @@ use futures::{future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
 pub use address::{AddressError, ConnectError, LogAddress, connect, connect_over};
+pub use topics::{DEFAULT_RETENTION, MAX_PUBLISH_BYTES, Message, TopicRecords, Topics};
 
 /// The position of a record in its stream. Offsets start at 0 and have no gaps.
 pub type Offset = u64;
@@ -116,4 +120,7 @@ pub trait Log: Send + Sync {
 
     /// Deletes exactly the records before `first`, which must not be beyond the end.
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError>;
+
+    /// The topics of events. They cost nothing until they are used.
+    fn topics(&self) -> Arc<dyn Topics>;
 }

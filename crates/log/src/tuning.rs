@@ -73,6 +73,12 @@ pub(crate) struct KafkaTuning {
     /// How many different short ends a reader tolerates before it reports lost records. It allows
     /// for more than three replicas, and for one that was about to confirm a record.
     pub(crate) max_deposed_leaders: usize,
+    /// A topic's producer has threads and connections, so it is closed after this long without use.
+    pub(crate) idle_publisher: Duration,
+    /// How often a producer whose events are late is told to look for their leaders.
+    pub(crate) publisher_search_interval: Duration,
+    /// After this long without a record, a topic's reader is given an empty batch.
+    pub(crate) topic_idle_poll: Duration,
 }
 
 pub(crate) const TUNING: Tuning = Tuning {
@@ -104,5 +110,8 @@ pub(crate) const TUNING: Tuning = Tuning {
         idle_check_timeout: Duration::from_millis(200),
         max_batch_records: 1024,
         max_deposed_leaders: 8,
+        idle_publisher: Duration::from_secs(300),
+        publisher_search_interval: Duration::from_millis(100),
+        topic_idle_poll: Duration::from_secs(1),
     },
 };

@@ -72,6 +72,9 @@ pub(crate) struct NetworkTuning {
     /// Streams are trimmed one by one over this time. They fill at the same rate, and a disk that
     /// must discard a segment of each at once stalls every append.
     pub(crate) trim_spread: Duration,
+    /// The pause between attempts to publish events grows up to this, because each attempt may
+    /// cost Kafka a new producer.
+    pub(crate) max_publish_pause: Duration,
 }
 
 /// The allocator.
@@ -286,6 +289,7 @@ pub(crate) struct StatsTuning {
 
 pub(crate) const TUNING: Tuning = Tuning {
     network: NetworkTuning {
+        max_publish_pause: Duration::from_secs(1),
         coordinator_retry_pause: Duration::from_millis(200),
         heartbeat_idle_timeout: Duration::from_secs(30),
         close_grace: Duration::from_millis(5),

@@ -183,7 +183,7 @@ impl Policy {
         let mut biggest_tier = u64::MAX;
         match id.kind {
             kind::REPLY | kind::EXPIRING => {}
-            kind::DEFERRED => return Some(all()),
+            kind::DEFERRED | kind::OUTBOX => return Some(all()),
             kind::FIELD if self.garbage_count_due(id, bytes) => {
                 return Some(Task { count_garbage: true, ..all() });
             }

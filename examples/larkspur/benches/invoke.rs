@@ -21,6 +21,8 @@ struct Fixture {
 }
 
 impl Scope for Fixture {
+    fn emit(&mut self, _: &str, _: &[u8]) {}
+
     fn read(&mut self, field: FieldId) -> Result<Option<Stored<'_>>, Stop> {
         Ok(self.fields.iter().rfind(|(id, _)| *id == field).map(|(_, bytes)| match bytes.len() {
             ..1024 => Stored::Small(bytes),

@@ -106,7 +106,10 @@ impl Checker {
                 return Err(format!("{id} was not found after its final reply"));
             }
             (Answer::NotFound | Answer::Unfinished, None)
-            | (Answer::Shed | Answer::Overloaded(_) | Answer::ShortOfMemory, Some(_))
+            | (
+                Answer::Shed | Answer::Overloaded(_) | Answer::ShortOfMemory | Answer::TopicBlocked,
+                Some(_),
+            )
             | (Answer::SendAgain | Answer::Quarantined, _) => {}
             (answer, _) => {
                 return Err(format!("{answer:?} is no answer to {:?}", attempt.request));
@@ -155,7 +158,7 @@ impl Checker {
     /// Once every call has been answered: checks the order of positions, and runs them in it.
     pub(crate) fn check_history(
         &self,
-        mut oracle: Oracle,
+        oracle: &mut Oracle,
         stamps: &BTreeMap<Epoch, Stamp>,
         bad_calls: &BadCalls,
     ) -> Result<(), String> {
@@ -205,7 +208,7 @@ impl Checker {
             }
             unexplained.extend(std::iter::from_fn(|| reads.pop_if(|it| *it.0.start() <= epoch)));
             for (epochs, read) in std::mem::take(&mut unexplained) {
-                match read.check(&oracle, &times, *stamp) {
+                match read.check(oracle, &times, *stamp) {
                     Err(_) if epoch < *epochs.end() => unexplained.push((epochs, read)),
                     checked => checked?,
                 }

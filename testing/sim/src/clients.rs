@@ -142,6 +142,7 @@ impl World {
                 Answer::Shed => "replies: shed",
                 Answer::Overloaded(_) => "replies: overloaded",
                 Answer::ShortOfMemory => "replies: short of memory",
+                Answer::TopicBlocked => "replies: topic blocked",
                 Answer::SendAgain => "replies: send again",
                 Answer::Quarantined => "replies: quarantined",
             });
@@ -151,8 +152,13 @@ impl World {
             if reply.answer == Answer::SendAgain {
                 self.asked_again.borrow_mut().insert(reply.ticket);
             }
-            let dropped =
-                [Answer::Shed, Answer::ShortOfMemory, Answer::SendAgain, Answer::Quarantined];
+            let dropped = [
+                Answer::Shed,
+                Answer::TopicBlocked,
+                Answer::ShortOfMemory,
+                Answer::SendAgain,
+                Answer::Quarantined,
+            ];
             let is_dropped =
                 dropped.contains(&reply.answer) || matches!(reply.answer, Answer::Overloaded(_));
             tickets.extend((!is_dropped).then_some(reply.ticket));

@@ -20,6 +20,7 @@ mod clients;
 mod coordinator;
 #[cfg(test)]
 mod detection;
+mod events;
 mod log;
 mod nemesis;
 mod network;
@@ -47,6 +48,7 @@ use parking_lot::Mutex;
 
 pub use crate::additions::additions;
 pub use crate::census::{Census, census};
+pub use crate::events::events;
 pub use crate::poison::poison;
 use crate::world::World;
 

@@ -189,6 +189,7 @@ impl World {
                 log.stamps.insert(epoch, cut.stamp);
                 log.cuts.insert(epoch, (view, self.scheduler.now()));
                 self.check_time(log, cut);
+                self.note_event_progress(&log.control, cut);
             }
         }
     }

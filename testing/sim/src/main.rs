@@ -46,6 +46,9 @@ struct Kind {
     /// Add reads, IDs that expire, and clocks that jump
     #[arg(long, conflicts_with = "poison")]
     additions: bool,
+    /// Add events, and topics that fail
+    #[arg(long, conflicts_with_all = ["poison", "additions"])]
+    events: bool,
 }
 
 impl Kind {
@@ -53,6 +56,7 @@ impl Kind {
         match self {
             Self { poison: true, .. } => epochwright_sim::poison,
             Self { additions: true, .. } => epochwright_sim::additions,
+            Self { events: true, .. } => epochwright_sim::events,
             _ => epochwright_sim::run,
         }
     }

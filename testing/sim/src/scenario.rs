@@ -153,15 +153,20 @@ pub(crate) async fn play(world: Rc<World>) {
 }
 
 pub(crate) async fn conclude(world: &World) {
+    world.await_events().await;
     // Replies may still be on their way out.
     world.sleep_random(500..1000).await;
 
     let secret = world.log.borrow().control.view().expect("a view was accepted").secret;
-    let oracle = Oracle::new(world.application.clone(), secret);
+    let mut oracle = Oracle::new(world.application.clone(), secret);
     let verdict = world.reveal_outcomes().and_then(|()| {
-        world.checker.borrow().check_history(oracle, &world.log.borrow().stamps, &world.bad_calls)
+        world.checker.borrow().check_history(
+            &mut oracle,
+            &world.log.borrow().stamps,
+            &world.bad_calls,
+        )
     });
-    world.conclude(verdict);
+    world.conclude(verdict.and_then(|()| world.check_events(&oracle.events)));
 }
 
 /// Waits until every worker is a member, and they have completed a checkpoint together.

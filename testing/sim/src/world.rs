@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::additions::{Clocks, Outcome};
 use crate::checker::Checker;
+use crate::events::Topics;
 use crate::log::Log;
 use crate::network::Network;
 use crate::poison::Poison;
@@ -33,6 +34,7 @@ pub(crate) struct World {
     pub(crate) rng: RefCell<SeededRng>,
     pub(crate) network: RefCell<Network>,
     pub(crate) log: RefCell<Log>,
+    pub(crate) topics: RefCell<Topics>,
     pub(crate) objects: Arc<Objects>,
     pub(crate) checker: RefCell<Checker>,
     /// How many workers the operator wants.
@@ -84,6 +86,7 @@ impl World {
             rng: rng.into(),
             network: RefCell::default(),
             log: RefCell::default(),
+            topics: RefCell::default(),
             objects: Arc::default(),
             checker: RefCell::default(),
             workers: RefCell::default(),

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use epochwright_sim::{COUNTING_SEEDS, Counts, additions, census, poison, run, survey, survey_of};
+use epochwright_sim::{
+    COUNTING_SEEDS, Counts, additions, census, events, poison, run, survey, survey_of,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -112,6 +114,31 @@ fn five_hundred_more_seeds_keep_the_added_promises() {
         "reads: answered",
         "reads: not read-only",
         "replies: ID expired",
+    ] {
+        assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
+    }
+}
+
+fn publish_every_event(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(events, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    survey.counts
+}
+
+#[test]
+fn a_few_seeds_publish_every_event() {
+    publish_every_event(0..32);
+}
+
+#[test]
+#[ignore = "slow: three hundred clusters"]
+fn three_hundred_more_seeds_publish_every_event() {
+    let counts = publish_every_event(32..332);
+    for rarity in [
+        "appends of events that broke off",
+        "events",
+        "events that appeared again",
+        "replies: topic blocked",
     ] {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
     }

@@ -24,6 +24,7 @@
 //! cut that has been named.
 
 pub(crate) mod drain;
+pub(crate) mod events;
 pub(crate) mod intent;
 pub(crate) mod placement;
 pub(crate) mod view;
@@ -34,6 +35,7 @@ use bytes::Bytes;
 use epochwright_engine::{Application, Epoch, Malformed, Plan, SchemaHistory, Stamp, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
+use self::events::{EventProgress, TopicEnds};
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::{
     CrashReport, Drain, Intent, Quarantine, QuarantineDecisions, ScreenedBatch, View, ViewNumber,
@@ -63,6 +65,7 @@ pub struct Cut {
     pub busy_permille: u32,
     /// Every worker is draining, and everything that has run is in an announced checkpoint.
     pub quiesced: bool,
+    pub events: EventProgress,
     /// An earlier epoch that every partition has now persisted.
     pub checkpoint: Option<Checkpoint>,
     /// Empty unless the cut announces a checkpoint.
@@ -95,12 +98,18 @@ pub struct CheckpointMetadata {
     checkpoint_cut: u64,
     /// The types and fields that the checkpoint may contain.
     schema: Box<SchemaHistory>,
+    topic_ends: TopicEnds,
 }
 
 impl CheckpointMetadata {
     /// Notes that `application` took the checkpoint.
     pub(crate) fn taken_by(self, application: &dyn Application) -> Self {
         Self { schema: self.schema.with(application).into(), ..self }
+    }
+
+    /// Takes the ends that the cuts up to this one have reported, counted yet or not.
+    pub(crate) fn with_topic_ends(self, topic_ends: TopicEnds) -> Self {
+        Self { topic_ends, ..self }
     }
 }
 
@@ -260,6 +269,7 @@ impl ControlLog {
             self.checkpoint_cut = offset;
         }
         self.metadata.quarantine.strikes.cut(cut.stamp.time);
+        self.metadata.topic_ends.add(&cut.events, cut.stamp.time);
         self.last_cut = Some((cut.clone(), cut.hash()));
     }
 
@@ -287,6 +297,16 @@ impl ControlLog {
 
     fn last_epoch(&self) -> Epoch {
         self.last_cut().map_or(0, |cut| cut.epoch)
+    }
+
+    /// For each partition of a topic, an offset before which are all the events that cuts have
+    /// reported as published. It is empty if none was for an hour.
+    pub fn topic_ends(&self, topic: &str) -> &[u64] {
+        self.metadata.topic_ends.of(topic)
+    }
+
+    pub(crate) fn all_topic_ends(&self) -> &TopicEnds {
+        &self.metadata.topic_ends
     }
 
     /// The schema history of the newest checkpoint.

@@ -68,6 +68,14 @@ pub struct Settings {
     pub load_bytes: usize,
     /// The wait before loading again what did not fit in memory.
     pub load_pause: Duration,
+    /// One append of events ends with the chunk that reaches this size. It leaves that chunk room
+    /// within the log's limit.
+    pub publish_bytes: usize,
+    /// While one worker has more than this of a topic's events to publish, the calls that emit to that
+    /// topic get `retry`. It is about a second of what one worker can emit.
+    pub outbox_bytes: usize,
+    /// The same while an event has waited this long. It outlasts the failover of a Kafka broker.
+    pub publish_timeout: Duration,
     /// The wait before trying the log or the store again.
     pub retry_pause: Duration,
     /// The operator's consent that replays up to this epoch may differ from the first run.
@@ -104,6 +112,9 @@ impl Default for Settings {
             preload_rate: 64e6,
             load_bytes: 256 << 20,
             load_pause: Duration::from_secs(5),
+            publish_bytes: 2 << 20,
+            outbox_bytes: 32 << 20,
+            publish_timeout: Duration::from_secs(5),
             retry_pause: Duration::from_millis(50),
             accept_replay_through: None,
         }

@@ -52,9 +52,17 @@ pub(crate) struct Worker {
     pub(crate) spill_bytes: usize,
     /// The pause after each spilled record.
     pub(crate) spill_pause: Duration,
+    /// A topic's ends are forgotten once they have not moved for this long. No broker is that far
+    /// behind, and a topic that an operator has deleted then counts from its new start.
+    pub(crate) topic_ends_micros: u64,
+    /// The most topics whose ends are kept. Every checkpoint repeats them in a cut, which must fit in
+    /// one record.
+    pub(crate) max_topic_ends: usize,
 }
 
 pub(super) const WORKER: Worker = Worker {
+    topic_ends_micros: 3_600_000_000,
+    max_topic_ends: 4096,
     max_deferred: 500_000,
     max_epoch_work: Duration::from_secs(1),
     max_previews: 64,

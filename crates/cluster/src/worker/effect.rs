@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_engine::{
-    Absent, Epoch, EpochStats, GatewayId, Partition, PartitionId, ReplyLookup, Secret, WorkerIndex,
+    Absent, Epoch, EpochStats, EventChunk, GatewayId, Partition, PartitionId, ReplyLookup, Secret,
+    Topic, WorkerIndex,
 };
 
 use super::{PeerFrame, PeerMessage, Replies, Snapshot};
@@ -55,6 +56,13 @@ pub enum Effect {
     PauseShard {
         shard: u16,
         paused: bool,
+    },
+
+    /// Put these events in their topic, in order, again and again until that succeeds or the view is left.
+    Publish {
+        view: ViewNumber,
+        topic: Topic,
+        chunks: Vec<EventChunk>,
     },
 
     /// Keep a link to exactly these peers.
@@ -153,6 +161,15 @@ pub enum Observation {
         stats: EpochStats,
         took: Duration,
         unsaved_bytes: usize,
+        /// The events that this worker has yet to publish.
+        outbox_bytes: usize,
+        /// How many topics take no events, in the whole cluster.
+        blocked_topics: usize,
+    },
+    /// The log has taken so many events. The oldest of them had waited this long since its epoch.
+    Published {
+        events: usize,
+        waited: Duration,
     },
     /// The time from the end of an epoch until its cut was read.
     Confirmed {

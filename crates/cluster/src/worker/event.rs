@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret};
+use epochwright_engine::{Epoch, Found, Partition, ReplyLookup, Secret, Topic};
 
 use super::{PeerFrame, PeerMessage, Pressure};
 use crate::{Member, Preview, ReadBatch, ViewNumber};
@@ -71,6 +71,13 @@ pub enum Event {
         view: ViewNumber,
         shard: u16,
         record: Option<Bytes>,
+    },
+
+    /// With an offset for each partition of the topic, before which those events are.
+    Published {
+        view: ViewNumber,
+        topic: Topic,
+        ends: Vec<u64>,
     },
 
     Frame(PeerFrame),

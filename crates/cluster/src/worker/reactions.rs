@@ -58,6 +58,13 @@ impl Worker {
                     running.spiller.appended(cx.now.elapsed);
                 }
             }
+            (Event::Published { view, topic, ends }, Some(membership))
+                if membership.is_in(view) =>
+            {
+                if let Phase::Running(running) = &mut self.phase {
+                    running.publisher.published(cx, &topic, &ends);
+                }
+            }
             (Event::SpillRead { view, shard, record }, Some(membership))
                 if membership.is_in(view) =>
             {

@@ -301,6 +301,7 @@ impl Rig {
                 max_epochs: 1,
                 busy_permille: 0,
                 quiesced: false,
+                events: Default::default(),
                 checkpoint: None,
                 metadata: Default::default(),
             }));

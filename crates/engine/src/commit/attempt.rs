@@ -12,6 +12,7 @@ use super::budget::{Budget, BudgetKey};
 use super::policy::{self, DeferReason};
 use crate::FunctionId;
 use crate::commit::Context;
+use crate::model::event::Emissions;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::row::Row;
@@ -39,6 +40,10 @@ pub(crate) enum Status {
 pub(crate) struct Attempt {
     pub(crate) transaction: Transaction,
     pub(crate) status: Status,
+    /// Those of its latest run. They count if it has finished and committed.
+    pub(crate) events: Emissions,
+    /// If it was shed, that is because of a topic.
+    pub(crate) is_blocked: bool,
     /// The entities that it touched, if the next epoch or the plan may need them.
     pub(crate) footprint: Footprint,
     /// It finished in the epoch that this one replays.
@@ -77,6 +82,7 @@ pub(super) struct Scratch {
 pub(super) struct MissingInput {
     reach: u32,
     is_too_large: bool,
+    is_blocked: bool,
     /// It had to guess a result.
     has_guessed: bool,
     /// An entity whose large value it lacks.
@@ -88,6 +94,7 @@ impl MissingInput {
     /// all that it has.
     pub(super) fn reason(&self, is_final: impl Fn(&EntityKey, CopyExtent) -> bool) -> DeferReason {
         match self {
+            Self { is_blocked: true, .. } => DeferReason::TopicBlocked,
             Self { is_too_large: true, .. } => DeferReason::TooLarge,
             Self { value: Some((key, extent)), .. } if is_final(key, *extent) => {
                 DeferReason::AwaitsStore
@@ -113,6 +120,8 @@ impl Attempt {
         Self {
             transaction,
             status,
+            events: Emissions::default(),
+            is_blocked: false,
             footprint: Footprint::default(),
             must_finish,
             is_suspect,
@@ -189,6 +198,16 @@ impl Attempt {
         run
     }
 
+    /// Keeps the events of a run that has ended, unless one of their topics takes none now.
+    pub(super) fn take_events(&mut self, run: &mut Run, cx: &mut Context) -> bool {
+        self.events = std::mem::take(&mut run.events);
+        self.is_blocked = !(self.events.is_empty()
+            || self.must_finish
+            || run.aborted()
+            || cx.policy.topics.admits(&self.events, cx.runner.stamp.time));
+        !self.is_blocked
+    }
+
     /// Runs it to its end, or else finds out what it will need.
     pub(super) fn try_run(
         &mut self,
@@ -211,8 +230,11 @@ impl Attempt {
         if dry_runs_first && !self.dry_run(mode, view, scratch, &mut missing, budget, cx) {
             return Err(missing);
         }
-        let run = self.run(mode, view, budget, cx);
+        let mut run = self.run(mode, view, budget, cx);
         if run.outcome.is_some() {
+            if !self.take_events(&mut run, cx) {
+                return Err(MissingInput { is_blocked: true, ..missing });
+            }
             self.footprint = Footprint::default();
             if policy::needs_hints(&self.transaction) {
                 self.footprint.add(&run);

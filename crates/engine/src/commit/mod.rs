@@ -55,6 +55,7 @@ mod pass;
 mod policy;
 mod serial;
 mod serial_footprints;
+mod topics;
 
 use attempt::SecondDryRun;
 pub(crate) use attempt::{Attempt, Status};

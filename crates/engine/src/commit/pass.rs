@@ -281,7 +281,10 @@ impl<'a, 'b> Pass<'a, 'b> {
         let mut run = local.attempt.run(RunMode::Optimistic, view, &mut self.budget, self.cx);
         let state = &*self.cx.state;
         let is_local = run.touches.iter().all(|(key, _)| state.owns(key));
-        if run.outcome.is_none() || !(is_local || sends_the_same(local, &run, arena, state)) {
+        if run.outcome.is_none()
+            || !(is_local || sends_the_same(local, &run, arena, state))
+            || !local.attempt.take_events(&mut run, self.cx)
+        {
             local.attempt.learn(run, None, &mut MissingInput::default(), self.cx);
             return Err(Cause::Conflict);
         }

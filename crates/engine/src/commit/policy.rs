@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Status;
 use super::loans::Lent;
+use super::topics::TopicGate;
 use crate::model::key::EntityKey;
 use crate::model::transaction::{Lane, Order, Transaction};
 use crate::step::failure::Cause;
@@ -30,6 +31,8 @@ pub(super) enum DeferReason {
     AwaitsStore,
     /// It may be over the limit, which only an exact run can tell.
     TooLarge,
+    /// It emits to a topic that takes no events now.
+    TopicBlocked,
     Failed(Cause),
 }
 
@@ -48,6 +51,7 @@ pub(crate) struct Policy {
     slow: BTreeSet<RequestHash>,
     /// How many more transactions may wait for the store in this epoch.
     room_to_wait: u32,
+    pub(crate) topics: TopicGate,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -138,7 +142,9 @@ impl Policy {
         let Transaction { order, function, ref root, ref mut history, .. } = *transaction;
         let (lane, is_strict) = (order.lane(), self.is_strict(function));
         let is_serial = match reason {
-            DeferReason::Failed(Cause::Overloaded) => return Status::Shed,
+            DeferReason::Failed(Cause::Overloaded) | DeferReason::TopicBlocked => {
+                return Status::Shed;
+            }
             DeferReason::Failed(Cause::Busy) if history.waits >= TUNING.commit.max_budget_waits => {
                 return Status::Shed;
             }

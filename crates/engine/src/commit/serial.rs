@@ -86,8 +86,9 @@ impl Serial {
                 continue;
             };
             let reason = missing.reason(|key, extent| self.copies.has(key.as_ref(), extent));
-            let has_earned = !matches!(reason, DeferReason::AwaitsStore)
-                && self.rounds < policy::extra_rounds(&attempt.transaction, attempt.is_suspect);
+            let has_earned =
+                !matches!(reason, DeferReason::AwaitsStore | DeferReason::TopicBlocked)
+                    && self.rounds < policy::extra_rounds(&attempt.transaction, attempt.is_suspect);
             if attempt.must_finish || has_earned {
                 self.fetch(&attempt, missing.value.as_ref(), asked, cx);
                 self.queue.push(attempt);

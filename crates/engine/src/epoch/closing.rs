@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::commit::Context;
 use crate::commit::{self, Attempt, Borrower, Commit, Loans, Policy, SerialFootprints, Status};
 use crate::epoch::dedup::Disposition;
+use crate::epoch::events::{self, Committed};
 use crate::model::application::OUT_OF_STACK;
 use crate::model::encoding::append;
 use crate::model::extent::CopyExtent;
@@ -34,12 +35,16 @@ pub(crate) enum Message<'a> {
     /// To worker 0, which logs the plan.
     Exception(Order, Exception),
     Hints(Footprint),
+    /// To the owner of the entity that emitted it.
+    Event(Committed<'a>),
 }
 
 /// What the offers have brought to one worker.
 pub(crate) struct Closing<'a> {
     /// The dispositions of the calls that this worker admitted.
     pub(crate) dispositions: Vec<(Order, Disposition<'a>)>,
+    /// Those that its entities emitted.
+    pub(crate) events: Vec<Committed<'a>>,
     pub(crate) loans: Loans,
     pub(crate) sublanes: Sublanes,
     /// Complete only on worker 0.
@@ -76,9 +81,13 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
                 outbox.summary.deferred += 1;
                 Disposition::Deferred(lane, history)
             }
+            (None, _) if attempt.is_blocked => Disposition::TopicBlocked,
             (None, _) => Disposition::Shed,
         };
         outbox.send(cx.state.owner(request.short()), &Message::Disposition(order, disposition));
+        if !attempt.events.is_empty() && matches!(attempt.status, Status::Finished(Ok(_))) {
+            events::send(Position { epoch, rank: order.0 }, attempt.events.iter(), &mut outbox, cx);
+        }
         if let Some(lane) = attempt.wanted_in() {
             ask_for_copies(attempt, lane, &mut outbox, cx);
             if lane == Lane::Serial {
@@ -130,7 +139,7 @@ pub(crate) fn receive<'a>(
     let sublanes = Sublanes::divide(&summary.serial_footprints, summary.quiet);
     let mut dispositions = Vec::with_capacity(likely_messages(offers));
     let mut exceptions = Vec::from_iter(cancelled.iter().map(|order| (*order, Exception::Dropped)));
-    let (mut loans, mut hints) = (Loans::default(), Hints::default());
+    let (mut loans, mut hints, mut events) = (Loans::default(), Hints::default(), Vec::new());
     for (from, message) in messages(offers) {
         match message {
             Message::Disposition(order, disposition) => dispositions.push((order, disposition)),
@@ -141,9 +150,10 @@ pub(crate) fn receive<'a>(
             }
             Message::Exception(order, exception) => exceptions.push((order, exception)),
             Message::Hints(footprint) => hints.add(&footprint),
+            Message::Event(event) => events.push(event),
         }
     }
-    Closing { dispositions, loans, sublanes, plan: Plan::encode(exceptions, &hints) }
+    Closing { dispositions, events, loans, sublanes, plan: Plan::encode(exceptions, &hints) }
 }
 
 pub(crate) fn count(commit: &mut Commit, stats: &mut EpochStats) {

@@ -42,6 +42,8 @@ pub(crate) enum Disposition<'a> {
     Finished(#[serde(with = "serde_bytes")] &'a [u8]),
     Deferred(Lane, DeferralHistory),
     Shed,
+    /// It was shed, because it emits to a topic that takes no events now.
+    TopicBlocked,
 }
 
 /// The requests of one epoch whose IDs this worker owns.
@@ -215,15 +217,21 @@ impl Requests {
                         others.iter().for_each(|it| self.replies.repeat(*it, id, &reply));
                     }
                 }
-                Disposition::Shed | Disposition::Deferred(..) if has_expired => {
+                Disposition::Shed | Disposition::TopicBlocked | Disposition::Deferred(..)
+                    if has_expired =>
+                {
                     for waiter in admitted.waiters {
                         self.replies.send(waiter, &Answer::IdExpired);
                     }
                 }
-                Disposition::Shed => {
+                Disposition::Shed | Disposition::TopicBlocked => {
+                    let shed = if matches!(disposition, Disposition::Shed) {
+                        Answer::Shed
+                    } else {
+                        Answer::TopicBlocked
+                    };
                     for waiter in admitted.waiters {
-                        let answer =
-                            waiter.fingerprint.map_or(Answer::Unfinished, |_| Answer::Shed);
+                        let answer = waiter.fingerprint.map_or(Answer::Unfinished, |_| shed);
                         self.replies.send(waiter, &answer);
                     }
                 }

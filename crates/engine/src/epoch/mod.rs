@@ -4,4 +4,5 @@
 pub(crate) mod closing;
 pub(crate) mod dedup;
 pub(crate) mod dispatch;
+pub(crate) mod events;
 pub(crate) mod reply_lookup;

@@ -125,6 +125,10 @@ pub trait Scope {
     /// every later call fails too and the transaction aborts with the first error.
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop>;
 
+    /// Emits an event from the running entity. `value` is JSON. It reaches the topic if the
+    /// transaction commits. A bad name or too large a value aborts the transaction.
+    fn emit(&mut self, topic: &str, value: &[u8]);
+
     /// Grows whenever the entity is written or deleted. If a `call` changed it, the call came back to the
     /// running entity, and fields that were read before must be read again.
     fn revision(&self) -> u32;

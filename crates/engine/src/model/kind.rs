@@ -10,6 +10,8 @@ pub const VALUE_ID: u8 = b'h';
 /// Followed by an entity's key with its length, a field's ID and a key of that sorted map. The value is
 /// that entry's.
 pub const ENTRY: u8 = b'm';
+/// Followed by an epoch, a number and a topic. The value is a chunk of events that the log may lack.
+pub const OUTBOX: u8 = b'o';
 /// The value is all the deferred transactions. It is one entry, which each write replaces.
 pub const DEFERRED: u8 = b'p';
 /// Followed by a request ID. The value is its call's fingerprint and its answer.

@@ -3,6 +3,7 @@
 pub(crate) mod application;
 pub(crate) mod description;
 pub(crate) mod encoding;
+pub(crate) mod event;
 pub mod expiry;
 pub(crate) mod extent;
 pub(crate) mod field;

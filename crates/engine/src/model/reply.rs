@@ -56,6 +56,8 @@ pub enum Answer<'a> {
     /// It was dropped without effect, because this flow, which is its function or its entity, has
     /// more calls than the cluster can run.
     Overloaded(u32),
+    /// It was dropped without effect, because it emits to a topic that takes no events now.
+    TopicBlocked,
 }
 
 impl Answer<'_> {

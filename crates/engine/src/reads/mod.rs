@@ -240,7 +240,10 @@ impl Reads {
         });
         self.budget.charge(budget_key, cx.runner.monitor.elapsed(), run.output);
         cx.state.charge(entity, Work::Check);
-        let (position, writes) = (Position::after(snapshot.epoch), run.writes().next().is_some());
+        let (position, writes) = (
+            Position::after(snapshot.epoch),
+            run.writes().next().is_some() || !run.events.is_empty(),
+        );
         let step = read.learn(&run, cx.store_is_late);
         match (step, cx.runner.discard(run)) {
             (Step::Fetch, _) => self.keep(read),

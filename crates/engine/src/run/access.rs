@@ -166,6 +166,10 @@ impl Scope for Blind<'_> {
         Err(Stop::Pending)
     }
 
+    fn emit(&mut self, _: &str, _: &[u8]) {
+        self.accesses.give_up();
+    }
+
     fn revision(&self) -> u32 {
         0
     }

@@ -206,6 +206,13 @@ impl Scope for Check<'_> {
         self.until_answer().ok_or(Stop::Pending)
     }
 
+    fn emit(&mut self, topic: &str, value: &[u8]) {
+        match super::check_event(topic, value) {
+            Ok(()) => self.expect(&Event::Emit { topic, value }),
+            Err(stop) => self.exit(&Err(stop)),
+        }
+    }
+
     fn stack_factor(&self) -> usize {
         self.stack_factor
     }

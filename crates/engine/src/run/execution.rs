@@ -6,6 +6,7 @@ use super::entity::WorkingCopy;
 use super::maps::{self, MapReads};
 use super::trace::Event;
 use super::{Outcome, Runner, limits, too_large};
+use crate::model::event::{Emission, Emissions};
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap};
 use crate::model::large::Large;
@@ -90,6 +91,7 @@ pub(crate) struct Run {
     pub(crate) size: usize,
     /// The bytes that it made, or wants to have fetched. Values that it only read are left out.
     pub(crate) output: usize,
+    pub(crate) events: Emissions,
 }
 
 impl Run {
@@ -479,6 +481,19 @@ impl Scope for Execution<'_, '_> {
         let result = self.enter(&key, invocation).map_err(|stop| self.keep(stop))?;
         self.record(self.current, &Event::Answer(&result));
         Ok(result)
+    }
+
+    fn emit(&mut self, topic: &str, value: &[u8]) {
+        if let Err(stop) = super::check_event(topic, value) {
+            self.exit(Err(stop)).map_err(|stop| self.keep(stop)).ok();
+        } else if self.stop.is_none() {
+            self.record(self.current, &Event::Emit { topic, value });
+            let Run { touches, events, .. } = &mut self.run;
+            let (entity, function) = (touches.key(self.current), touches[self.current].function);
+            events.push(&Emission { entity: entity.as_ref(), function, topic, value });
+            let bytes = limits::ENTITY_BYTES + entity.bytes().len() + value.len();
+            self.produce(bytes).ok();
+        }
     }
 
     fn stack_factor(&self) -> usize {

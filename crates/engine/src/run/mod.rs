@@ -68,6 +68,12 @@ pub mod limits {
     pub const TRANSACTION_BYTES: usize = 64 << 20;
     pub const ENTITY_BYTES: usize = 128;
     pub const MAP_OPERATION_BYTES: usize = 64;
+    /// One event's value, as JSON: `event_too_large`. A default Kafka consumer takes twice this.
+    /// Each event also counts towards [`TRANSACTION_BYTES`], with its entity's key and [`ENTITY_BYTES`].
+    pub const EVENT_BYTES: usize = 512 << 10;
+    /// The topics that one worker's transactions emit to within an hour. This one is not an abort:
+    /// a call that would pass it gets `retry`.
+    pub const TOPICS: usize = 256;
     /// An abort's code and its message are each cut to this length.
     pub const MESSAGE_BYTES: usize = 4096;
 }
@@ -244,6 +250,11 @@ pub(crate) fn invoke(
 pub(crate) fn random(stamp: Stamp, request: RequestHash, entity: u64, draw: u64) -> u64 {
     // Keyed, or the application could work back from these numbers to the hashes of keys.
     Secret::new(request.0).hash([stamp.seed, entity, draw].map(u64::to_le_bytes).as_flattened())
+}
+
+fn check_event(topic: &str, value: &[u8]) -> Result<(), Stop> {
+    crate::check_topic(topic).map_err(|advice| Stop::abort("bad_topic", advice))?;
+    if value.len() > limits::EVENT_BYTES { Err(too_large("event", value.len())) } else { Ok(()) }
 }
 
 /// The abort of a function that returns a `Pending` that it kept from another run.

@@ -30,6 +30,11 @@ pub(super) enum Event<'a> {
         code: &'a str,
         message: &'a str,
     },
+    Emit {
+        topic: &'a str,
+        #[serde(with = "serde_bytes")]
+        value: &'a [u8],
+    },
 }
 
 impl<'a> Event<'a> {

@@ -12,6 +12,7 @@
 pub(crate) mod admitted;
 pub(crate) mod changes;
 mod entities;
+mod event_outbox;
 mod expiring;
 mod ids;
 mod overflow;

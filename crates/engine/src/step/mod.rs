@@ -17,7 +17,8 @@ use crate::model::transaction::Order;
 use crate::step::failure::Failure;
 use crate::step::pins::Pins;
 use crate::{
-    Batch, CoolDown, FunctionId, GatewayId, Plan, QuarantineDecision, Refusals, RequestHash, Sample,
+    Batch, CoolDown, EventChunk, FunctionId, GatewayId, Plan, QuarantineDecision, Refusals,
+    RequestHash, Sample,
 };
 
 /// One worker's part of an epoch's input.
@@ -138,6 +139,8 @@ pub struct EpochReport {
     pub max_epochs: u32,
     /// Encoded [`Reply`](crate::Reply)s. They must not be sent before the epoch's cut is accepted.
     pub replies: Vec<(GatewayId, Bytes)>,
+    /// Those that this worker's entities emitted. The same holds for them.
+    pub events: Vec<EventChunk>,
     pub stats: EpochStats,
 }
 

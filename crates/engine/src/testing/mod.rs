@@ -4,5 +4,5 @@ mod oracle;
 mod random_application;
 mod random_maps;
 
-pub use oracle::Oracle;
+pub use oracle::{ExpectedEvent, Oracle};
 pub use random_application::{OwnedCall, RandomApplication, SeededRng};

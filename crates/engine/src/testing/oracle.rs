@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use crate::run::{self, Catalog};
 use crate::{
-    Answer, Application, Call, Entries, FieldId, Invocation, Json, RequestHash, Scope, Secret,
-    Span, Stamp, Stop, Stored,
+    Answer, Application, Call, Entries, FieldId, FunctionId, Invocation, Json, RequestHash, Scope,
+    Secret, Span, Stamp, Stop, Stored,
 };
 
 /// A field of a deleted entity is `None`.
@@ -28,13 +28,18 @@ pub struct Oracle {
     application: Arc<dyn Application>,
     catalog: Catalog,
     fields: Fields,
+    /// Those of the calls that have committed, in order.
+    pub events: Vec<ExpectedEvent>,
 }
+
+/// An event with its topic. The JSON is that of its [`EventRecord`](crate::EventRecord).
+pub type ExpectedEvent = (String, serde_json::Value);
 
 impl Oracle {
     pub fn new(application: Arc<dyn Application>, secret: Secret) -> Self {
         let mut catalog = Catalog::new(&*application);
         catalog.secret = secret;
-        Self { catalog, application, fields: Fields::new() }
+        Self { catalog, application, fields: Fields::new(), events: Vec::new() }
     }
 
     /// Runs the next call of the serial order, with its epoch's stamp, and compares the answers.
@@ -45,9 +50,17 @@ impl Oracle {
         stamp: Stamp,
         answer: &Answer,
     ) -> Result<(), String> {
-        let (expected, written) = self.run(RequestHash::of(&self.catalog.secret, id), call, stamp);
+        let (expected, written, emitted) =
+            self.run(RequestHash::of(&self.catalog.secret, id), call, stamp);
         compare(id, call, &expected, answer)?;
         self.fields.extend(written.into_iter().filter(|_| expected.is_ok()));
+        if let Answer::Committed { position, .. } = answer {
+            for (index, (topic, mut event)) in emitted.into_iter().enumerate() {
+                event["position"] = serde_json::json!([position.epoch, position.rank]);
+                event["index"] = index.into();
+                self.events.push((topic, event));
+            }
+        }
         Ok(())
     }
 
@@ -62,21 +75,30 @@ impl Oracle {
         let version = xxhash_rust::xxh3::xxh3_64(self.application.version().as_bytes());
         let encoded = postcard::to_stdvec(&call).expect("a vector takes any write");
         let request = crate::reads::identify(&self.catalog.secret, version, arrived, &encoded);
-        match (self.run(request, call, stamp), answer) {
-            ((Ok(_), written), Answer::NotReadOnly) if !written.is_empty() => Ok(()),
-            ((Ok(_), written), _) if !written.is_empty() => {
+        let (expected, written, emitted) = self.run(request, call, stamp);
+        let writes = !written.is_empty() || !emitted.is_empty();
+        match (expected, answer) {
+            (Ok(_), Answer::NotReadOnly) if writes => Ok(()),
+            (Ok(_), _) if writes => {
                 Err(format!("a read ({call:?}) got {answer:?}, though it writes"))
             }
-            ((expected, _), _) => compare("a read", call, &expected, answer),
+            (expected, _) => compare("a read", call, &expected, answer),
         }
     }
 
-    fn run(&self, request: RequestHash, call: Call, stamp: Stamp) -> (Result<Json, Stop>, Fields) {
+    fn run(
+        &self,
+        request: RequestHash,
+        call: Call,
+        stamp: Stamp,
+    ) -> (Result<Json, Stop>, Fields, Vec<ExpectedEvent>) {
         let mut serial = Serial {
             request,
             oracle: self,
             stamp,
             written: Fields::new(),
+            emitted: Vec::new(),
+            function: FunctionId(0),
             draws: BTreeMap::new(),
             stack: Vec::new(),
             revision: 0,
@@ -85,7 +107,7 @@ impl Oracle {
         let function = serial.oracle.catalog.find(call.entity.as_bytes(), call.function.as_bytes());
         let Call { key, arguments, .. } = call;
         let expected = serial.call(Invocation { function, key, arguments, result_used: true });
-        (expected, serial.written)
+        (expected, serial.written, serial.emitted)
     }
 }
 
@@ -111,6 +133,9 @@ struct Serial<'a> {
     stamp: Stamp,
     request: RequestHash,
     written: Fields,
+    emitted: Vec<ExpectedEvent>,
+    /// The one that is running.
+    function: FunctionId,
     draws: BTreeMap<u64, u64>,
     stack: Vec<crate::model::key::EntityKey>,
     revision: u32,
@@ -197,10 +222,20 @@ impl Scope for Serial<'_> {
     fn call(&mut self, invocation: Invocation<'_>) -> Result<Json, Stop> {
         self.stop.clone().map_or(Ok(()), Err)?;
         self.stack.push(self.oracle.catalog.entity(invocation.function, invocation.key.as_bytes()));
+        let caller = std::mem::replace(&mut self.function, invocation.function);
         let returned = run::invoke(&*self.oracle.application, invocation, self);
+        self.function = caller;
         self.stack.pop();
         self.stop = self.stop.take().or(returned.clone().err());
         self.stop.clone().map_or(returned, Err)
+    }
+
+    fn emit(&mut self, topic: &str, value: &[u8]) {
+        let entity = &self.oracle.catalog.get(self.function).expect("it is running").entity;
+        let key = self.stack.last().expect("a running entity").name();
+        let value: serde_json::Value = serde_json::from_slice(value).expect("an event is JSON");
+        let event = serde_json::json!({"entity": entity, "key": key, "value": value});
+        self.emitted.push((topic.into(), event));
     }
 
     fn revision(&self) -> u32 {

@@ -56,6 +56,8 @@ enum Statement {
     /// Makes several independent calls, going on past those that are pending.
     FanOut(FunctionId),
     Map(MapStatement),
+    /// Emits the value, unless that is a multiple of 3, to one of two topics.
+    Emit,
 }
 
 const TYPES: u64 = 2;
@@ -68,6 +70,7 @@ const DEPTHS: u64 = 10;
 
 /// Its calls depend on data, come back to their callers, abort, panic and swallow errors. The seed
 /// also decides how many keys there are, and so how much the calls contend.
+#[derive(Clone)]
 pub struct RandomApplication {
     functions: Vec<Function>,
     bodies: Vec<Vec<Statement>>,
@@ -155,6 +158,21 @@ impl RandomApplication {
 
     pub fn with_hot_entities(seed: u64) -> Self {
         Self { has_hot_entities: true, ..Self::new(seed) }
+    }
+
+    /// Has about half of its functions emit events too, at any point.
+    pub fn emitting(mut self, seed: u64) -> Self {
+        let rng = &mut SeededRng(seed);
+        for body in &mut self.bodies[TYPES as usize..] {
+            for _ in 0..rng.below(4).saturating_sub(1) {
+                body.insert(rng.below(body.len() as u64 + 1) as usize, Statement::Emit);
+            }
+        }
+        self
+    }
+
+    pub fn emits(&self) -> bool {
+        self.bodies.iter().flatten().any(|statement| matches!(statement, Statement::Emit))
     }
 
     pub fn random_call(&self, rng: &mut SeededRng) -> OwnedCall {
@@ -313,6 +331,10 @@ impl Application for RandomApplication {
                 Statement::Refuse(one_in) if value % one_in == 0 => {
                     return Err(Stop::abort("refused", value.to_string()));
                 }
+                Statement::Emit if value % 3 > 0 => {
+                    scope.emit(["even", "odd"][value as usize % 2], value.to_string().as_bytes());
+                }
+                Statement::Emit => {}
                 Statement::Draw => value = mix(scope.random(), &scope.now().to_le_bytes()),
                 Statement::Call { function, own_key, result_used, swallows_errors }
                     if depth > 0 =>

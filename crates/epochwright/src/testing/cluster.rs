@@ -1,15 +1,17 @@
 //! The kit's stand-in for gateway and log: numbers calls, and runs epochs until all are answered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::{mem, panic, thread};
 
 use epochwright_engine::{
-    Action, Answer, Application, Batch, BatchWriter, Call, Engine, Function, FunctionId, GatewayId,
-    Input, Lockstep, Monitor, Placement, Position, Reply, Request, Stamp,
+    Action, Answer, Application, Batch, BatchWriter, Call, Engine, EpochReport, Function,
+    FunctionId, GatewayId, Input, Lockstep, Monitor, Placement, Position, Reply, Request, Stamp,
+    Topic, Unpublished,
 };
 
 use super::{Outcome, Refusal};
+use crate::client::Event;
 
 const PARTITIONS: u32 = 64;
 const GATEWAY: GatewayId = GatewayId(0);
@@ -19,6 +21,8 @@ pub struct Cluster {
     pub time: u64,
     /// Covers every change of state and every reply so far.
     pub digest: u64,
+    /// By topic, in order of position and index.
+    events: BTreeMap<Topic, Vec<Event>>,
     engines: Lockstep,
     repeater: Repeater,
     waiting: BatchWriter,
@@ -50,6 +54,7 @@ impl Cluster {
             application,
             time: 0,
             digest: 0,
+            events: BTreeMap::new(),
             engines,
             repeater,
             waiting,
@@ -90,6 +95,30 @@ impl Cluster {
         Ok(self.replies[ticket].clone().expect("the engine answers every call"))
     }
 
+    /// The events that a topic has had so far.
+    pub fn events(&self, topic: &str) -> Vec<Event> {
+        self.events.get(topic).cloned().unwrap_or_default()
+    }
+
+    /// Stands in for the log, which takes an epoch's events at once.
+    fn publish(&mut self, reports: &[EpochReport]) {
+        let chunks = reports.iter().flat_map(|report| &report.events);
+        let mut events = Vec::from_iter(chunks.flat_map(|chunk| {
+            chunk.records().map(|record| {
+                let line = [br#"{"cursor":"","#, &record.json[1..]].concat();
+                (&chunk.topic, serde_json::from_slice::<Event>(&line).expect("an event is JSON"))
+            })
+        }));
+        events.sort_by(|(_, a), (_, b)| (&a.position, a.index).cmp(&(&b.position, b.index)));
+        for (topic, event) in events {
+            let published = self.events.entry(topic.clone()).or_default();
+            published.push(Event { cursor: published.len().to_string(), ..event });
+        }
+        for engine in &mut self.engines.engines {
+            engine.remove_published(self.engines.epoch + 1, &Unpublished::new());
+        }
+    }
+
     /// Returns whether some calls or reads need another epoch.
     fn run_epoch(&mut self) -> bool {
         let record = mem::replace(&mut self.waiting, BatchWriter::new(GATEWAY)).finish();
@@ -104,6 +133,7 @@ impl Cluster {
                 self.replies[ticket as usize] = Some(finished(answer, self.engines.epoch));
             }
         }
+        self.publish(&reports);
         self.digest = self.digest.rotate_left(1) ^ reports[0].digest;
         // Reads begin once the calls are over, so they see those that were submitted before them.
         if reports[0].deferred == 0 && self.reads.requests() > 0 {
@@ -138,10 +168,14 @@ fn finished(answer: Answer<'_>, epoch: u64) -> Finished {
         }
         Answer::NotReadOnly => {
             let message =
-                "it is marked as read-only, but it or what it calls changes a field".into();
+                "it is marked as read-only, but it or what it calls changes a field or emits an event".into();
             let refusal = Refusal { code: "not_read_only".into(), message };
             Finished { position: Position::after(epoch), outcome: Err(refusal) }
         }
+        Answer::TopicBlocked => panic!(
+            "the application emits to more than {} topics, so on a cluster this call would get `retry`",
+            epochwright_engine::limits::TOPICS
+        ),
         other => unreachable!("with fresh IDs and no clock to be late by, no call gets {other:?}"),
     }
 }

@@ -46,6 +46,7 @@ pub use serde_json::{Value, json};
 use self::cluster::{Cluster, Finished};
 pub use self::routes::Queued;
 use self::routes::{Immediate, Queue};
+use crate::client::Event;
 use crate::{Application, Functions};
 
 /// A call's result, or why there is none.
@@ -99,6 +100,12 @@ impl Kit {
     ) -> Outcome<Value> {
         let arguments = arguments.to_string();
         self.submit(Call { entity, key, function, arguments: arguments.as_bytes() }).outcome()
+    }
+
+    /// Every event that calls have emitted to a topic so far, once each, in order of position and
+    /// index. Calls that are still [queued](Self::queue) have not run.
+    pub fn events(&self, topic: &str) -> Vec<Event> {
+        self.cluster.borrow().events(topic)
     }
 
     /// What `now()` gives functions: zero at first, and only [`advance`](Self::advance) moves it.

@@ -35,6 +35,7 @@ pub use metrics_port::serve_metrics;
 use self::response::Response;
 use crate::backpressure::Backpressure;
 use crate::console::Console;
+use crate::events::Events;
 use crate::metrics::Metrics;
 use crate::submission::Submission;
 use crate::tuning::TUNING;
@@ -49,6 +50,7 @@ pub(crate) struct Frontend {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) control: watch::Receiver<ControlLog>,
     pub(crate) console: Arc<Console>,
+    pub(crate) events: Arc<Events>,
     pub(crate) batcher: Arc<Batcher>,
     pub(crate) submit: mpsc::Sender<Submission>,
     /// The batcher and the queue for reads.
@@ -93,16 +95,18 @@ pub(crate) async fn accept(listener: TcpListener, threads: &[(Handle, Arc<impl H
     }
 }
 
-/// Serves one connection, and closes it once no request has begun for a long time. This one rule
+/// Serves one connection, and closes it once no request has begun and no stream has moved for a long time. This one rule
 /// covers idle connections, headers that never finish, and clients that never read.
 async fn serve_connection(socket: std::net::TcpStream, frontend: Arc<impl Handler>) {
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
-    let active = AtomicBool::new(false);
+    let active = Arc::new(AtomicBool::new(false));
     let service = service_fn(|request| {
         active.store(true, Relaxed);
-        let frontend = frontend.clone();
-        async move { Ok::<_, Infallible>(frontend.respond(request).await) }
+        let (frontend, active) = (frontend.clone(), active.clone());
+        async move {
+            Ok::<_, Infallible>(response::noting_frames(frontend.respond(request).await, active))
+        }
     });
     let mut builder = Builder::new(TokioExecutor::new());
     // A client may shut down its sending side as soon as it has sent its request.

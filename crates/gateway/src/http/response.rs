@@ -1,8 +1,11 @@
 //! Responses, with the headers that go with each status.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::BoxStream;
 use http_body_util::{Either, Full, StreamBody};
 use hyper::StatusCode;
@@ -22,6 +25,16 @@ pub(super) fn whole(status: StatusCode, kind: &'static str, text: impl Into<Byte
 
 pub(super) fn streamed(kind: &'static str, frames: Frames) -> Response {
     build(StatusCode::OK, kind, Either::Right(StreamBody::new(frames)))
+}
+
+/// Sets `active` whenever the connection takes a frame of a streamed body.
+pub(super) fn noting_frames(response: Response, active: Arc<AtomicBool>) -> Response {
+    response.map(|body| match body {
+        Either::Right(frames) => Either::Right(StreamBody::new(
+            frames.inspect(move |_| active.store(true, Relaxed)).boxed(),
+        )),
+        whole => whole,
+    })
 }
 
 fn build(status: StatusCode, kind: &'static str, body: Body) -> Response {

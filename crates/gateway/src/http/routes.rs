@@ -2,7 +2,8 @@
 
 use std::borrow::Cow;
 
-use hyper::body::Incoming;
+use futures::{StreamExt, TryStreamExt};
+use hyper::body::{Frame, Incoming};
 use hyper::header::{ALLOW, CONTENT_SECURITY_POLICY, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, StatusCode};
@@ -11,7 +12,7 @@ use tokio::time::timeout;
 
 use super::access::{Access, Permission};
 use super::batcher::Reply;
-use super::response::{JSON, Response, whole};
+use super::response::{JSON, NDJSON, Response, streamed, whole};
 use super::{Frontend, Handler, body};
 use crate::control::Status;
 use crate::outcome::Refusal;
@@ -28,6 +29,9 @@ enum Route<'a> {
     Call(&'a str, bool),
     Batch,
     Lookup(&'a str),
+    /// Each with its topic.
+    Events(&'a str),
+    Topic(&'a str),
     Status,
     OpenApi,
     Overview,
@@ -53,12 +57,14 @@ impl<'a> Route<'a> {
             _ => (path.strip_prefix("/v1/call/").map(|rest| Self::Call(rest, false)))
                 .or_else(|| path.strip_prefix("/v1/read/").map(|rest| Self::Call(rest, true)))
                 .or_else(|| path.strip_prefix("/v1/requests/").map(Self::Lookup))
+                .or_else(|| path.strip_prefix("/v1/events/").map(Self::Events))
+                .or_else(|| path.strip_prefix("/v1/topics/").map(Self::Topic))
                 .or_else(|| console::file(path).map(|(kind, text)| Self::File(kind, text))),
         };
         route.ok_or_else(|| {
             let message = "there is no such path; try POST /v1/call/{entity}/{key}/{function}, \
                            POST /v1/read/{entity}/{key}/{function}, POST /v1/batch, \
-                           GET /v1/requests/{id} or GET /v1/status";
+                           GET /v1/requests/{id}, GET /v1/events/{topic} or GET /v1/status";
             Refusal::new(StatusCode::NOT_FOUND, "not_found", message)
         })
     }
@@ -67,6 +73,7 @@ impl<'a> Route<'a> {
         match self {
             Self::Health | Self::Readiness | Self::File(..) => Permission::Anyone,
             Self::Call(..) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Permission::Call,
+            Self::Events(_) | Self::Topic(_) => Permission::Call,
             Self::Status | Self::Overview | Self::Latency | Self::Metrics => Permission::Administer,
         }
     }
@@ -127,6 +134,7 @@ impl Frontend {
         let id = || id.ok_or_else(|| Refusal::bad_request(UNREADABLE_ID));
         let reply = |(status, line): Reply| whole(status, JSON, line);
         let status = || Status::of(&self.control.borrow());
+        let query = head.uri.query().unwrap_or_default();
         Ok(match route {
             Route::Call(path, is_read) => {
                 let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
@@ -134,6 +142,15 @@ impl Frontend {
             }
             Route::Batch => Box::pin(self.batch(body)).await?,
             Route::Lookup(_) => reply(self.lookup(id()?).await?),
+            Route::Events(topic) => {
+                let topic = decode("the topic", topic)?;
+                let lines = Box::pin(self.events.stream(&topic, query)).await?;
+                streamed(NDJSON, lines.map_ok(Frame::data).boxed())
+            }
+            Route::Topic(topic) => {
+                let topic = decode("the topic", topic)?;
+                whole(StatusCode::OK, JSON, Box::pin(self.events.describe(&topic, query)).await?)
+            }
             Route::Status => {
                 let text = serde_json::to_vec(&status()).expect("a vector takes any write");
                 whole(StatusCode::OK, JSON, text)
@@ -150,7 +167,7 @@ impl Frontend {
                 response
             }
             Route::Metrics => {
-                let text = self.metrics.render(&self.backpressure, &status());
+                let text = self.metrics.render(&self.backpressure, &self.events, &status());
                 whole(StatusCode::OK, metrics::CONTENT_TYPE, text)
             }
             Route::Health => whole(StatusCode::OK, JSON, r#"{"healthy":true}"#),

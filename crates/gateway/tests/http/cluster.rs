@@ -8,14 +8,18 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use epochwright_cluster::overload::Flows;
-use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Cut, Handshake, Member, View};
+use epochwright_cluster::{
+    Checkpoint, ControlLog, ControlRecord, Cut, EventProgress, Handshake, Member, View,
+};
 use epochwright_engine::{
     Action, Answer, Application, Batch, Function, FunctionId, Invocation, Json, Placement,
     Position, Reply, Request, Scope, Secret, Stop,
 };
 use epochwright_gateway::{Access, serve};
 use epochwright_link::Links;
-use epochwright_log::{Log, LogError, MAX_RECORD_BYTES, Offset, Record, Stream};
+use epochwright_log::{
+    Log, LogError, MAX_RECORD_BYTES, Message, Offset, Record, Stream, TopicRecords, Topics,
+};
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, SinkExt, StreamExt};
@@ -70,6 +74,13 @@ pub(crate) struct State {
     /// The number of attempts that reached the log, not counting ID checks.
     pub(crate) appended: usize,
     pub(crate) records: usize,
+    /// The records of the one topic, of which those from `first_event` on are kept.
+    pub(crate) events: Vec<Bytes>,
+    pub(crate) first_event: Offset,
+    /// The end that a deposed broker gives for it.
+    pub(crate) stale_end: Option<Offset>,
+    /// What each cut says about events.
+    pub(crate) progress: EventProgress,
     shards: [Vec<Batch>; SHARDS as usize],
     control: Vec<Bytes>,
     control_start: Offset,
@@ -113,6 +124,7 @@ impl State {
             max_epochs: 2,
             busy_permille: 1500,
             quiesced: false,
+            events: self.progress.clone(),
             checkpoint: Some(Checkpoint { epoch, view }),
             metadata: self.decided.metadata(epoch + 1),
         };
@@ -299,6 +311,49 @@ impl Log for Cluster {
     }
 
     async fn trim(&self, _: Stream, _: Offset) -> Result<(), LogError> {
+        unreachable!("a gateway trims nothing")
+    }
+
+    fn topics(&self) -> Arc<dyn Topics> {
+        Arc::new(self.clone())
+    }
+}
+
+/// Every topic is the same one, with one partition.
+#[async_trait]
+impl Topics for Cluster {
+    fn identity(&self) -> u64 {
+        0
+    }
+
+    async fn publish(&self, _: &str, _: &[Message]) -> Result<Vec<Offset>, LogError> {
+        unreachable!("a gateway publishes nothing")
+    }
+
+    async fn bounds(&self, _: &str) -> Result<Vec<Range<Offset>>, LogError> {
+        let State { events, first_event, stale_end, .. } = &*self.state();
+        let kept = *first_event..stale_end.unwrap_or(events.len() as Offset);
+        Ok(Vec::from_iter((!events.is_empty()).then_some(kept)))
+    }
+
+    fn read(&self, _: &str, from: &[Offset]) -> BoxStream<'static, Result<TopicRecords, LogError>> {
+        let next = async |(cluster, offset): (Self, Offset)| {
+            cluster.until(|state| state.events.len() as Offset > offset).await;
+            let first = cluster.state().first_event;
+            if offset < first {
+                return Err(LogError::Trimmed { wanted: offset, first });
+            }
+            let bytes = cluster.state().events[offset as usize].clone();
+            Ok(Some((vec![(0, Record { offset, bytes })], (cluster, offset + 1))))
+        };
+        stream::try_unfold((self.clone(), from[0]), next).boxed()
+    }
+
+    async fn names(&self) -> Result<Vec<String>, LogError> {
+        unreachable!("a gateway lists no topics")
+    }
+
+    async fn trim(&self, _: &str, _: &[Offset]) -> Result<(), LogError> {
         unreachable!("a gateway trims nothing")
     }
 }

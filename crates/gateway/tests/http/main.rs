@@ -6,5 +6,6 @@ mod batches;
 mod calls;
 mod client;
 mod cluster;
+mod events;
 mod faults;
 mod throttling;

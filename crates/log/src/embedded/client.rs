@@ -18,16 +18,18 @@ use super::appender::Appender;
 use super::folder::Identity;
 use super::frame;
 use super::stale_copy::SeenOffsets;
+use super::topics::TopicClient;
 use super::wire::{self, Action, Remote, Request};
 use crate::address::AttemptError;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
-use crate::{Log, LogError, Offset, Record, Stream};
+use crate::{Log, LogError, Offset, Record, Stream, Topics};
 
 struct Client {
     server: Remote,
     identity: Identity,
     appenders: BTreeMap<Stream, Appender>,
+    topics: Arc<TopicClient>,
     runtime: Handle,
 }
 
@@ -44,7 +46,8 @@ pub(crate) async fn connect(links: &Links, address: &str) -> Result<Arc<dyn Log>
             (stream, Appender::start(&runtime, server.clone(), request))
         })
         .collect();
-    Ok(Arc::new(Client { server, identity, appenders, runtime }))
+    let topics = Arc::new(TopicClient::new(server.clone(), identity));
+    Ok(Arc::new(Client { server, identity, appenders, topics, runtime }))
 }
 
 #[async_trait]
@@ -86,9 +89,16 @@ impl Log for Client {
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
         ask(&self.server, &Request::Use(self.identity, stream, Action::Trim { first })).await
     }
+
+    fn topics(&self) -> Arc<dyn Topics> {
+        self.topics.clone()
+    }
 }
 
-async fn ask<T: DeserializeOwned>(server: &Remote, request: &Request) -> Result<T, LogError> {
+pub(super) async fn ask<T: DeserializeOwned>(
+    server: &Remote,
+    request: &Request,
+) -> Result<T, LogError> {
     let exchange = async {
         let (mut incoming, _outgoing) = wire::dial(server, request).await?;
         incoming.answer().await

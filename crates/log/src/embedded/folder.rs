@@ -20,7 +20,7 @@ const FORMAT: u8 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Identity {
     /// Distinguishes this log from any other that has used the same address.
-    nonce: u64,
+    pub(super) nonce: u64,
     pub(super) shards: u16,
 }
 
@@ -56,6 +56,11 @@ impl Folder {
 
     pub(super) fn recover(&self, stream: Stream) -> io::Result<StreamFiles> {
         StreamFiles::recover(self.path.join(stream.to_string()))
+    }
+
+    /// It has a folder for each topic.
+    pub(super) fn topics(&self) -> PathBuf {
+        self.path.join("topics")
     }
 }
 

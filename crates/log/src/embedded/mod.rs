@@ -22,6 +22,7 @@ mod segment;
 mod server;
 mod stale_copy;
 mod stream_files;
+mod topics;
 mod wire;
 mod writer;
 

@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochwright_link::{Links, SecurityArgs, when_port_is_free};
@@ -16,10 +16,11 @@ use tokio::time::timeout;
 
 use super::folder::{Folder, Identity};
 use super::stale_copy::{Ends, StaleCopyAlarm};
+use super::topics::{Threads, TopicServer};
 use super::wire::{self, Action, Incoming, Outgoing, Request};
 use super::writer::Writer;
 use crate::tuning::TUNING;
-use crate::{DEFAULT_SHARDS, LogAddress, LogError, Offset, Stream};
+use crate::{DEFAULT_RETENTION, DEFAULT_SHARDS, LogAddress, LogError, Offset, Stream};
 
 #[derive(clap::Args)]
 pub struct ServerArgs {
@@ -32,6 +33,9 @@ pub struct ServerArgs {
     /// How many shards a new log's input gets; an existing log keeps its own
     #[arg(long, default_value_t = DEFAULT_SHARDS, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: u16,
+    /// How long a topic keeps an event
+    #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_RETENTION.into())]
+    event_retention: humantime::Duration,
     #[command(flatten)]
     security: SecurityArgs,
 }
@@ -41,7 +45,7 @@ pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
     let links = args.security.links_listening_on(&args.listen)?;
     tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?.block_on(
         async {
-            let server = Server::start_over(links, &args.listen, &args.dir, args.shards).await?;
+            let server = Server::start_over(links, &args.listen, &args.dir, args.shards, *args.event_retention).await?;
             tracing::info!(address = %server.address(), dir = %args.dir.display(), "serving the log");
             std::future::pending().await
         },
@@ -52,22 +56,29 @@ pub fn serve(args: ServerArgs) -> anyhow::Result<()> {
 pub struct Server {
     address: SocketAddr,
     acceptor: JoinSet<()>,
-    writers: Vec<thread::JoinHandle<()>>,
+    writers: Threads,
 }
 
 struct Streams {
     identity: Identity,
     writers: BTreeMap<Stream, Writer>,
+    topics: TopicServer,
     alarm: StaleCopyAlarm,
 }
 
 impl Server {
     /// Recovers the log in `dir`, or creates one with `shards` shards, and then listens.
     pub async fn start(listen: &str, dir: &Path, shards: u16) -> io::Result<Server> {
-        Self::start_over(Links::default(), listen, dir, shards).await
+        Self::start_over(Links::default(), listen, dir, shards, DEFAULT_RETENTION).await
     }
 
-    async fn start_over(links: Links, listen: &str, dir: &Path, shards: u16) -> io::Result<Server> {
+    async fn start_over(
+        links: Links,
+        listen: &str,
+        dir: &Path,
+        shards: u16,
+        event_retention: Duration,
+    ) -> io::Result<Server> {
         let path = dir.to_owned();
         let (streams, writers) = spawn_blocking(move || Streams::open(&path, shards))
             .await?
@@ -77,7 +88,9 @@ impl Server {
             .map_err(|error| explain(error, format!("cannot listen on {listen}")))?;
         let address = listener.local_addr()?;
         let mut acceptor = JoinSet::new();
-        acceptor.spawn(accept(listener, links, Arc::new(streams)));
+        let streams = Arc::new(streams);
+        acceptor.spawn(accept(listener, links, streams.clone()));
+        acceptor.spawn(async move { match streams.topics.expire(event_retention).await {} });
         Ok(Server { address, acceptor, writers })
     }
 
@@ -88,7 +101,8 @@ impl Server {
     /// Stops, and waits until the folder and the port are free.
     pub async fn stop(mut self) {
         self.acceptor.shutdown().await;
-        for writer in self.writers {
+        let writers = std::mem::take(&mut *self.writers.lock());
+        for writer in writers {
             let _ = spawn_blocking(|| writer.join()).await;
         }
     }
@@ -99,23 +113,26 @@ fn explain(error: io::Error, context: String) -> io::Error {
 }
 
 impl Streams {
-    fn open(dir: &Path, shards: u16) -> io::Result<(Streams, Vec<thread::JoinHandle<()>>)> {
+    fn open(dir: &Path, shards: u16) -> io::Result<(Streams, Threads)> {
         let folder = Arc::new(Folder::open(dir, shards)?);
         let alarm = StaleCopyAlarm::open(dir)?;
-        let mut streams = Streams { identity: folder.identity, writers: BTreeMap::new(), alarm };
-        let mut threads = Vec::new();
+        let threads = Threads::default();
+        let (identity, topics) =
+            (folder.identity, TopicServer::new(folder.clone(), threads.clone()));
+        let mut streams = Streams { identity, writers: BTreeMap::new(), topics, alarm };
         let recovered: Vec<_> = Stream::all(folder.identity.shards)
             .map(|stream| Ok((stream, folder.recover(stream)?)))
             .collect::<io::Result<_>>()?;
         for (stream, files) in recovered {
-            let (writer, thread) = Writer::start(folder.clone(), stream, files)?;
+            let (writer, thread) = Writer::start(folder.clone(), stream.to_string(), files)?;
             streams.writers.insert(stream, writer);
-            threads.push(thread);
+            threads.lock().push(thread);
         }
         Ok((streams, threads))
     }
 
-    fn writer(&self, expected: Identity, seen: &Ends, stream: Stream) -> Result<&Writer, LogError> {
+    /// Fails unless this is the log that the client knows, with all that the client has seen of it.
+    fn check(&self, expected: Identity, seen: &Ends) -> Result<(), LogError> {
         if expected != self.identity {
             let message = "it was replaced by another at the same address; restore its folder";
             return Err(LogError::Corrupt(message.into()));
@@ -129,6 +146,10 @@ impl Streams {
         if self.alarm.raised.is_cancelled() {
             return Err(self.alarm.error());
         }
+        Ok(())
+    }
+
+    fn writer(&self, stream: Stream) -> Result<&Writer, LogError> {
         self.writers.get(&stream).ok_or_else(|| LogError::Corrupt(format!("it has no {stream}")))
     }
 }
@@ -159,10 +180,19 @@ async fn serve_connection(
     let (mut incoming, mut outgoing) = wire::split(link);
     let (request, seen) =
         timeout(TUNING.timeout, incoming.receive()).await.map_err(LogError::unavailable)??;
-    let Request::Use(identity, stream, action) = request else {
-        return outgoing.answer(Ok(streams.identity)).await;
+    let (identity, stream, action) = match request {
+        Request::Identify => return outgoing.answer(Ok(streams.identity)).await,
+        Request::Use(identity, stream, action) => (identity, stream, action),
+        Request::Topics(identity, request) => {
+            let serve = async {
+                streams.check(identity, &seen)?;
+                streams.topics.serve(request, incoming, &mut outgoing).await
+            };
+            let Err(error) = serve.await else { return Ok(()) };
+            return outgoing.answer::<()>(Err(error)).await;
+        }
     };
-    let writer = match streams.writer(identity, &seen, stream) {
+    let writer = match streams.check(identity, &seen).and_then(|()| streams.writer(stream)) {
         Ok(writer) => writer,
         Err(error) => return outgoing.answer::<()>(Err(error)).await,
     };
@@ -197,7 +227,8 @@ async fn take_appends(
 ) -> Result<(), LogError> {
     let (unanswered, mut outcomes) = mpsc::channel(TUNING.embedded.max_group);
     let receive = async {
-        while unanswered.send(writer.enqueue(incoming.receive().await?).await).await.is_ok() {}
+        while unanswered.send(writer.enqueue(vec![incoming.receive().await?]).await).await.is_ok() {
+        }
         Ok(())
     };
     let acknowledge = async {
@@ -209,7 +240,7 @@ async fn take_appends(
     tokio::try_join!(receive, acknowledge).map(drop)
 }
 
-async fn send_records(
+pub(super) async fn send_records(
     writer: &Writer,
     mut next: Offset,
     outgoing: &mut Outgoing,

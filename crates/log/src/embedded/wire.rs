@@ -14,6 +14,7 @@ use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use super::folder::Identity;
 use super::stale_copy::SeenOffsets;
+use super::topics::TopicRequest;
 use crate::tuning::TUNING;
 use crate::{LogError, MAX_RECORD_BYTES, Offset, Stream};
 
@@ -23,6 +24,8 @@ pub(super) enum Request {
     Identify,
     /// Refused unless the log is the one that the client first connected to.
     Use(Identity, Stream, Action),
+    /// Refused in the same way.
+    Topics(Identity, TopicRequest),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -11,12 +11,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use super::folder::Folder;
 use super::stream_files::{Confirmed, StreamFiles};
 use crate::tuning::TUNING;
-use crate::{LogError, Offset, Stream};
+use crate::{LogError, Offset};
 
 type Outcome<T> = oneshot::Sender<Result<T, LogError>>;
 
 enum Job {
-    Append(Bytes, Outcome<Offset>, OwnedSemaphorePermit),
+    /// Records that are stored together or not at all. The outcome is the offset of the first.
+    Append(Vec<Bytes>, Outcome<Offset>, OwnedSemaphorePermit),
     Trim(Offset, Outcome<Vec<PathBuf>>),
 }
 
@@ -30,13 +31,13 @@ pub(super) struct Writer {
 impl Writer {
     pub(super) fn start(
         folder: Arc<Folder>,
-        stream: Stream,
+        stream: String,
         files: StreamFiles,
     ) -> io::Result<(Writer, thread::JoinHandle<()>)> {
         let confirmed = files.subscribe();
         let (jobs, queue) = mpsc::channel(TUNING.embedded.max_group);
         let thread = thread::Builder::new().name(format!("log-{stream}")).spawn(move || {
-            work(stream, files, queue);
+            work(&stream, files, queue);
             // The folder stays locked until the last write has finished.
             drop(folder);
         })?;
@@ -49,11 +50,12 @@ impl Writer {
     /// Waits until the queue has space, and returns a future for the append's outcome.
     pub(super) async fn enqueue(
         &self,
-        record: Bytes,
+        records: Vec<Bytes>,
     ) -> impl Future<Output = Result<Offset, LogError>> + use<> {
         let (outcome, receiver) = oneshot::channel();
-        if let Ok(permits) = self.permits.clone().acquire_many_owned(record.len() as u32).await {
-            let _ = self.jobs.send(Job::Append(record, outcome, permits)).await;
+        let bytes: usize = records.iter().map(Bytes::len).sum();
+        if let Ok(permits) = self.permits.clone().acquire_many_owned(bytes as u32).await {
+            let _ = self.jobs.send(Job::Append(records, outcome, permits)).await;
         }
         async { receiver.await.map_err(LogError::unavailable)? }
     }
@@ -69,23 +71,23 @@ impl Writer {
     }
 }
 
-fn work(stream: Stream, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) {
+fn work(stream: &str, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) {
     let mut jobs = Vec::new();
     let mut failing = false;
     while queue.blocking_recv_many(&mut jobs, TUNING.embedded.max_group) > 0 {
         let (mut records, mut waiters) = (Vec::new(), Vec::new());
         for job in jobs.drain(..) {
             match job {
-                Job::Append(record, outcome, permits) => {
-                    records.push(record);
-                    waiters.push((outcome, permits));
+                Job::Append(more, outcome, permits) => {
+                    waiters.push((records.len() as u64, outcome, permits));
+                    records.extend(more);
                 }
                 Job::Trim(first, outcome) => {
                     let _ = outcome.send(files.trim(first).map_err(LogError::unavailable));
                 }
             }
         }
-        if records.is_empty() {
+        if waiters.is_empty() {
             continue;
         }
         let start = files.append(&records).map_err(LogError::unavailable);
@@ -95,7 +97,7 @@ fn work(stream: Stream, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) 
             _ => {}
         }
         failing = start.is_err();
-        for (index, (outcome, _permit)) in (0..).zip(waiters) {
+        for (index, outcome, _permit) in waiters {
             let _ = outcome.send(start.clone().map(|start| start + index));
         }
     }

@@ -1,5 +1,6 @@
 //! The Kafka client for metadata queries and trims. It is replaced after a long period of failures.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,11 +10,13 @@ use rdkafka::TopicPartitionList;
 use rdkafka::admin::AdminClient;
 use rdkafka::bindings::rd_kafka_offsets_for_times;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::types::RDKafkaRespErr::RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART;
 
 use super::TopicPartition;
 use super::background_drop::BackgroundDrop;
 use super::brokers::{self, Brokers};
 use super::settings::{self, LoggingContext};
+use crate::address::AttemptError;
 use crate::tuning::TUNING;
 use crate::{LogError, Offset};
 
@@ -34,6 +37,13 @@ pub(super) fn create(brokers: &Brokers) -> Result<Arc<Client>, String> {
     Ok(Arc::new(BackgroundDrop::new(client.map_err(|error| brokers::explain(&error))?)))
 }
 
+pub(super) async fn cluster_id(client: &Arc<Client>) -> Result<String, AttemptError> {
+    let client = client.clone();
+    let ask = move || client.inner().fetch_cluster_id(TUNING.kafka.request_timeout);
+    let id = tokio::task::spawn_blocking(ask).await.ok().flatten();
+    id.ok_or_else(|| AttemptError::Transient("Kafka does not give its cluster's ID".into()))
+}
+
 impl Admin {
     /// If `client` is `None`, one is created on first use.
     pub(super) fn new(brokers: Brokers, client: Option<Arc<Client>>) -> Self {
@@ -48,6 +58,18 @@ impl Admin {
     ) -> Result<Range<Offset>, LogError> {
         let marks = self.client()?.inner().fetch_watermarks(&place.topic, place.partition, wait);
         self.note(marks).map(|(first, end)| first as Offset..end as Offset)
+    }
+
+    /// How many partitions each topic has, or only the one that is named, if it exists. Blocks.
+    pub(super) fn topics(&self, name: Option<&str>) -> Result<BTreeMap<String, usize>, LogError> {
+        let metadata =
+            self.note(self.client()?.inner().fetch_metadata(name, TUNING.kafka.request_timeout))?;
+        let described = metadata.topics().iter().filter_map(|topic| match topic.error() {
+            None => Some(Ok((topic.name().into(), topic.partitions().len()))),
+            Some(RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART) => None,
+            Some(error) => Some(Err(LogError::unavailable(RDKafkaErrorCode::from(error)))),
+        });
+        described.collect()
     }
 
     /// Queries the end offsets of all `places`, with one request to each leader. This call blocks.
@@ -82,7 +104,7 @@ impl Admin {
         outcome.elements().iter().try_for_each(|cut| cut.error()).map_err(LogError::unavailable)
     }
 
-    fn client(&self) -> Result<Arc<Client>, LogError> {
+    pub(super) fn client(&self) -> Result<Arc<Client>, LogError> {
         let state = &mut *self.state.lock();
         if state.failing_since.take_if(|since| since.elapsed() > TUNING.timeout).is_some() {
             state.client = None;
@@ -94,7 +116,7 @@ impl Admin {
         Ok(Arc::clone(client))
     }
 
-    fn note<T>(&self, outcome: Result<T, impl ToString>) -> Result<T, LogError> {
+    pub(super) fn note<T>(&self, outcome: Result<T, impl ToString>) -> Result<T, LogError> {
         let since = &mut self.state.lock().failing_since;
         *since = outcome.is_err().then(|| since.unwrap_or_else(Instant::now));
         outcome.map_err(|error| LogError::Unavailable(error.to_string()))

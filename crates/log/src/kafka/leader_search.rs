@@ -35,15 +35,9 @@ struct State {
 }
 
 impl LeaderSearch {
-    /// Fetches metadata twice. A new client drops its first connections once it learns the brokers'
-    /// names. Its requests on them, for a leader or a producer ID, then wait for a 500 ms timer or
-    /// for more metadata.
     pub(super) fn start(&self, client: &Client<impl ClientContext>, place: &TopicPartition) {
-        for _ in 0..2 {
-            if let Some(leaders) = ask(client, &place.topic) {
-                self.0.lock().leader =
-                    leaders.get(&place.partition).map(|it| (*it, Instant::now()));
-            }
+        if let Some(leaders) = warm_up(client, &place.topic) {
+            self.0.lock().leader = leaders.get(&place.partition).map(|it| (*it, Instant::now()));
         }
     }
 
@@ -131,6 +125,14 @@ impl LeaderCache {
         wanted_at.take_if(|at| at.elapsed() > TUNING.kafka.search_duration);
         wanted_at.map(|at| at.elapsed())
     }
+}
+
+/// Fetches metadata twice. A new client drops its first connections once it learns the brokers'
+/// names. Its requests on them, for a leader or a producer ID, then wait for a 500 ms timer or
+/// for more metadata.
+pub(super) fn warm_up(client: &Client<impl ClientContext>, topic: &str) -> Option<Leaders> {
+    let first = ask(client, topic);
+    ask(client, topic).or(first)
 }
 
 fn ask(client: &Client<impl ClientContext>, topic: &str) -> Option<Leaders> {

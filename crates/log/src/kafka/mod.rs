@@ -16,6 +16,7 @@ mod admin;
 mod appender;
 mod background_drop;
 mod brokers;
+mod events;
 mod leader_search;
 mod reader;
 mod settings;
@@ -36,10 +37,11 @@ use futures::stream::BoxStream;
 
 use crate::address::AttemptError;
 use crate::tuning::TUNING;
-use crate::{Log, LogError, Offset, Record, Stream};
+use crate::{Log, LogError, Offset, Record, Stream, Topics};
 use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
+use events::KafkaTopics;
 use leader_search::LeaderCache;
 
 /// The Kafka partition that holds a stream.
@@ -59,6 +61,7 @@ struct KafkaLog {
     /// connection's requests in order, so `bounds` would time out behind one and the log would seem
     /// unreachable.
     trimmer: Admin,
+    topics: Arc<KafkaTopics>,
 }
 
 pub(crate) async fn connect(
@@ -86,8 +89,10 @@ pub(crate) async fn connect(
             (stream, (place.clone(), Appender::new(place)))
         })
         .collect();
+    let topics =
+        Arc::new(KafkaTopics::new(brokers.clone(), prefix, &admin::cluster_id(&client).await?));
     let admin = Arc::new(Admin::new(brokers.clone(), Some(client)));
-    Ok(Arc::new(KafkaLog { shards, streams, admin, trimmer: Admin::new(brokers, None) }))
+    Ok(Arc::new(KafkaLog { shards, streams, admin, trimmer: Admin::new(brokers, None), topics }))
 }
 
 #[async_trait]
@@ -137,6 +142,10 @@ impl Log for KafkaLog {
 
     async fn trim(&self, stream: Stream, first: Offset) -> Result<(), LogError> {
         self.trimmer.trim(&self.streams[&stream].0, first).await
+    }
+
+    fn topics(&self) -> Arc<dyn Topics> {
+        self.topics.clone()
     }
 }
 

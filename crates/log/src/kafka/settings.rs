@@ -14,6 +14,9 @@ use crate::tuning::TUNING;
 /// The largest record, plus Kafka's framing.
 pub(super) const MAX_MESSAGE_BYTES: usize = MAX_RECORD_BYTES + (64 << 10);
 
+/// Kafka's own default for the largest batch, which holds any event.
+pub(super) const MAX_EVENT_BATCH_BYTES: usize = 1_000_000;
+
 fn millis(duration: Duration) -> String {
     duration.as_millis().to_string()
 }
@@ -58,6 +61,17 @@ pub(super) fn producer(brokers: &Brokers) -> ClientConfig {
         .set("message.timeout.ms", "0")
         .set("enable.gapless.guarantee", "true")
         .set("queue.buffering.max.kbytes", (TUNING.max_pending_bytes >> 10).to_string());
+    config
+}
+
+/// It is handed a list of messages one by one, and should send them in one request.
+pub(super) fn event_producer(brokers: &Brokers) -> ClientConfig {
+    let mut config = producer(brokers);
+    config
+        .set("linger.ms", "1")
+        // Any consumer can then read the topic with its default limits.
+        .set("batch.size", MAX_EVENT_BATCH_BYTES.to_string())
+        .set("queue.buffering.max.messages", "0");
     config
 }
 

@@ -1,21 +1,26 @@
 //! Creates the topics, and refuses existing ones that could lose an acknowledged record.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rdkafka::admin::{NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::types::RDKafkaRespErr::RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART;
 
-use super::admin::Client;
-use super::settings::{self, MAX_MESSAGE_BYTES};
-use crate::DEFAULT_SHARDS;
+use super::admin::{Admin, Client};
+use super::settings::{self, MAX_EVENT_BATCH_BYTES, MAX_MESSAGE_BYTES};
 use crate::address::AttemptError;
 use crate::tuning::TUNING;
+use crate::{DEFAULT_RETENTION, DEFAULT_SHARDS, LogError};
 
 const REPLICAS: usize = 3;
 
 /// As small as can be: a trim deletes whole segments, and a disk that discards them stalls meanwhile.
 const SEGMENT_BYTES: usize = MAX_MESSAGE_BYTES;
+
+/// A topic of events may hold a day of them, and Kafka keeps three files open for each segment.
+const EVENT_SEGMENT_BYTES: usize = 128 << 20;
 
 /// The settings of a new topic, besides the required ones.
 struct TopicConfig {
@@ -23,25 +28,47 @@ struct TopicConfig {
     /// Kafka syncs two indexes with every append, which is cheaper while they are unchanged. But a
     /// larger interval makes each read scan more records.
     index_interval_bytes: usize,
+    /// For a topic that Kafka itself trims, by age.
+    retention: Option<Duration>,
 }
 
-const CONTROL: TopicConfig = TopicConfig { partitions: 1, index_interval_bytes: 4 << 10 };
+const CONTROL: TopicConfig =
+    TopicConfig { partitions: 1, index_interval_bytes: 4 << 10, retention: None };
 const INPUT: TopicConfig =
-    TopicConfig { partitions: DEFAULT_SHARDS, index_interval_bytes: 128 << 10 };
+    TopicConfig { partitions: DEFAULT_SHARDS, index_interval_bytes: 128 << 10, retention: None };
+/// Each worker appends to each partition that it has events for, and each append is a sync. So few
+/// partitions are quicker than many, until one partition's disk is the limit.
+const EVENTS: TopicConfig =
+    TopicConfig { partitions: 4, retention: Some(DEFAULT_RETENTION), ..INPUT };
+
+impl TopicConfig {
+    fn required(&self) -> impl Iterator<Item = &'static RequiredSetting> + use<> {
+        DURABLE.iter().chain(if self.retention.is_some() { &FOR_EVENTS[..] } else { &FOR_STREAMS })
+    }
+}
 
 enum Requirement {
     Exactly(&'static str),
     AtLeast(usize),
 }
 
-/// Each required setting, its required value, and the danger of any other value.
-const REQUIRED: [(&str, Requirement, &str); 7] = [
+/// A required setting, its required value, and the danger of any other value.
+type RequiredSetting = (&'static str, Requirement, &'static str);
+
+static DURABLE: [RequiredSetting; 4] = [
     ("min.insync.replicas", Requirement::AtLeast(2), "one lost disk can lose records"),
     ("flush.messages", Requirement::Exactly("1"), "a power cut can lose records"),
     ("unclean.leader.election.enable", Requirement::Exactly("false"), "a stale replica can lead"),
+    ("cleanup.policy", Requirement::Exactly("delete"), "compaction can remove records"),
+];
+static FOR_EVENTS: [RequiredSetting; 1] = [(
+    "max.message.bytes",
+    Requirement::AtLeast(MAX_EVENT_BATCH_BYTES),
+    "large events are refused",
+)];
+static FOR_STREAMS: [RequiredSetting; 3] = [
     ("retention.ms", Requirement::Exactly("-1"), "records that recovery needs can expire"),
     ("retention.bytes", Requirement::Exactly("-1"), "records that recovery needs can be deleted"),
-    ("cleanup.policy", Requirement::Exactly("delete"), "compaction can remove records"),
     ("max.message.bytes", Requirement::AtLeast(MAX_MESSAGE_BYTES), "large batches are refused"),
 ];
 
@@ -74,6 +101,15 @@ pub(super) async fn prepare(
     Ok(shards)
 }
 
+/// The same for a topic of events. Returns the number of its partitions.
+pub(super) async fn prepare_events(admin: &Admin, topic: &str) -> Result<u16, LogError> {
+    let prepared = prepare_one(&admin.client()?, topic, EVENTS).await;
+    admin.note(
+        prepared
+            .map_err(|(AttemptError::Transient(reason) | AttemptError::Permanent(reason))| reason),
+    )
+}
+
 async fn prepare_one(
     admin: &Arc<Client>,
     topic: &str,
@@ -90,7 +126,7 @@ async fn prepare_one(
     if replicas.iter().any(|&count| count < REPLICAS) {
         faults.push(format!("give every partition {REPLICAS} replicas"));
     }
-    for (name, need, danger) in &REQUIRED {
+    for (name, need, danger) in if_new.required() {
         // A broker that does not know a new topic yet describes it with no settings.
         let actual = config.get(name).and_then(|entry| entry.value.as_deref());
         let actual = actual.ok_or_else(|| transient(format!("cannot read {name} of {topic}")))?;
@@ -128,12 +164,22 @@ async fn count_replicas(
 }
 
 async fn create(admin: &Client, topic: &str, shape: TopicConfig) -> Result<(), AttemptError> {
-    let mut config: Vec<_> = REQUIRED.iter().map(|(name, need, _)| (*name, need.value())).collect();
-    config.push(("segment.bytes", SEGMENT_BYTES.to_string()));
-    config.push(("index.interval.bytes", shape.index_interval_bytes.to_string()));
+    let mut config: BTreeMap<_, _> =
+        shape.required().map(|(name, need, _)| (*name, need.value())).collect();
+    config.insert("max.message.bytes", MAX_MESSAGE_BYTES.to_string());
+    if let Some(retention) = shape.retention {
+        config.insert("retention.ms", retention.as_millis().to_string());
+        // Kafka drops a segment when its newest event is old enough, by the broker's own clock.
+        config.insert("segment.ms", (retention / 24).as_millis().to_string());
+        config.insert("message.timestamp.type", "LogAppendTime".into());
+        config.insert("segment.bytes", EVENT_SEGMENT_BYTES.to_string());
+    } else {
+        config.insert("segment.bytes", SEGMENT_BYTES.to_string());
+    }
+    config.insert("index.interval.bytes", shape.index_interval_bytes.to_string());
     // Nothing reads Kafka's timestamps, so a client's wrong clock must not cause a record to be
     // refused.
-    config.push(("message.timestamp.after.max.ms", i64::MAX.to_string()));
+    config.insert("message.timestamp.after.max.ms", i64::MAX.to_string());
     let new =
         NewTopic::new(topic, shape.partitions.into(), TopicReplication::Fixed(REPLICAS as i32));
     let new = config.iter().fold(new, |new, (name, value)| new.set(name, value));

@@ -26,6 +26,7 @@ pub(crate) async fn check(address: &LogAddress) {
     a_reader_that_is_not_polled_is_overtaken_by_a_trim(log, Stream::Shard(5)).await;
     a_slow_reader_gets_every_record(log, Stream::Shard(6)).await;
     assert_eq!(log.bounds(Stream::Shard(7)).await, Ok(0..0), "streams are separate");
+    crate::topics::check(address).await;
 }
 
 pub(crate) fn numbered(number: u64) -> Bytes {

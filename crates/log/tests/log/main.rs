@@ -6,6 +6,7 @@ mod embedded_process;
 mod kafka;
 mod kafka_cluster;
 mod kafka_security;
+mod topics;
 mod traffic;
 
 /// An address whose port, and the next two, stay free across a restart, because no other test uses

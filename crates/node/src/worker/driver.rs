@@ -133,6 +133,7 @@ impl Driver {
             }
             Effect::ReadShard { view, shard, from } => self.logs.read_shard(view, shard, from),
             Effect::Spill { view, shard, record } => self.logs.spill(view, shard, record),
+            Effect::Publish { view, topic, chunks } => self.logs.publish(view, topic, chunks),
             Effect::ReadSpilled { view, shard, from } => self.logs.read_spilled(view, shard, from),
             Effect::ExpectShards(shards) => self.logs.expect_shards(shards),
             Effect::PauseShard { shard, paused } => self.logs.pause_shard(shard, paused),

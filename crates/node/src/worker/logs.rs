@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use epochwright_cluster::worker::{Event, Settings};
 use epochwright_cluster::{Timing, ViewNumber};
-use epochwright_engine::Epoch;
-use epochwright_log::{Log, LogError, Record, Stream};
+use epochwright_engine::{Epoch, EventChunk, EventRecord, Topic};
+use epochwright_log::{Log, LogError, Message, Record, Stream};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
@@ -33,6 +33,7 @@ pub(super) struct Logs {
     early: BTreeMap<u16, EarlyReader>,
     spill: Option<Task>,
     spill_readers: Vec<Task>,
+    publishing: BTreeMap<Topic, Task>,
     trim: Option<Task>,
 }
 
@@ -55,6 +56,7 @@ impl Logs {
             early,
             spill,
             spill_readers,
+            publishing: BTreeMap::new(),
             trim,
         }
     }
@@ -110,6 +112,33 @@ impl Logs {
         }));
     }
 
+    pub(super) fn publish(&mut self, view: ViewNumber, topic: Topic, chunks: Vec<EventChunk>) {
+        let (topics, mut pause, name) = (self.log.topics(), self.retry_pause, topic.clone());
+        let task = self.inbox.spawn(|inbox| async move {
+            let messages = Vec::from_iter(chunks.iter().flat_map(|chunk| {
+                chunk.records().map(|EventRecord { key, json }| Message {
+                    group: chunk.partition,
+                    key: chunk.bytes.slice_ref(key),
+                    value: chunk.bytes.slice_ref(json),
+                })
+            }));
+            let ends = loop {
+                match topics.publish(&topic, &messages).await {
+                    Ok(ends) => break ends,
+                    Err(error) if pause == TUNING.network.max_publish_pause => {
+                        tracing::warn!(%topic, %error, "cannot publish events; trying again");
+                    }
+                    Err(error) => tracing::debug!(%topic, %error, "cannot publish events yet"),
+                }
+                sleep(pause).await;
+                pause = TUNING.network.max_publish_pause.min(pause * 3 / 2);
+            };
+            inbox.tell(Event::Published { view, topic, ends }).await;
+        });
+        self.publishing.retain(|_, task| !task.is_finished());
+        self.publishing.insert(name, task);
+    }
+
     pub(super) fn read_spilled(&mut self, view: ViewNumber, shard: u16, from: u64) {
         let (log, retry_pause) = (Arc::clone(&self.log), self.retry_pause);
         self.spill_readers.push(self.inbox.spawn(|inbox| async move {
@@ -162,6 +191,7 @@ impl Logs {
         self.shards.clear();
         self.spill_readers.clear();
         self.spill = None;
+        self.publishing.clear();
     }
 
     /// Starts a trim, unless the previous one is still running.

@@ -58,6 +58,10 @@ struct Instruments {
     snapshot_seconds: Histogram,
     compacted_bytes: Counter,
     store_bytes: Gauge,
+    events_published: Counter,
+    publish_seconds: Histogram,
+    outbox_bytes: Gauge,
+    blocked_topics: Gauge,
     recoveries: Counter,
     recovery_seconds: By<Counter<f64, AtomicU64>>,
     diverged: ByName<Counter>,
@@ -172,6 +176,15 @@ impl Default for Metrics {
                 "store_bytes",
                 "The size of the whole store at this worker's last clean-up",
             ),
+            events_published: new(r, "events_published", "Events put in the log, repeats included"),
+            publish_seconds: add(
+                r,
+                "publish_seconds",
+                "From an epoch's end until the log has its events",
+                seconds(),
+            ),
+            outbox_bytes: new(r, "outbox_bytes", "Events that the log does not have yet"),
+            blocked_topics: new(r, "blocked_topics", "Topics whose emitters get retry"),
             recoveries: new(r, "recoveries", "Views in which this worker began to run"),
             recovery_seconds: new(r, "recovery_seconds", "Time spent in recovery, by phase"),
             diverged: new(r, "diverged", "Repeated runs that gave a different result, by function"),
@@ -190,7 +203,16 @@ impl Metrics {
                 m.step_straggler_seconds.clear();
             }
             Observation::Taken { .. } | Observation::Began { .. } | Observation::Step { .. } => {}
-            Observation::Epoch { epoch, stats, took, unsaved_bytes } => {
+            Observation::Epoch {
+                epoch,
+                stats,
+                took,
+                unsaved_bytes,
+                outbox_bytes,
+                blocked_topics,
+            } => {
+                m.outbox_bytes.set(*outbox_bytes as i64);
+                m.blocked_topics.set(*blocked_topics as i64);
                 m.epoch.set(*epoch as i64);
                 m.epoch_seconds.observe(took.as_secs_f64());
                 m.epoch_steps.observe(stats.steps.into());
@@ -214,6 +236,10 @@ impl Metrics {
             Observation::Load(load) => {
                 m.busy.set(load.busy.into());
                 m.work.set(load.work.iter().map(|(_, work)| f64::from(*work)).sum());
+            }
+            Observation::Published { events, waited } => {
+                m.events_published.inc_by(*events as u64);
+                m.publish_seconds.observe(waited.as_secs_f64());
             }
             Observation::LateRecord => _ = m.late_records.inc(),
             Observation::Confirmed { waited } => m.confirm_seconds.observe(waited.as_secs_f64()),
@@ -299,7 +325,14 @@ mod tests {
     fn every_metric_is_documented() {
         let metrics = Metrics::default();
         let (stats, took) = (Default::default(), Duration::ZERO);
-        metrics.record(&Observation::Epoch { epoch: 1, stats, took, unsaved_bytes: 0 });
+        metrics.record(&Observation::Epoch {
+            epoch: 1,
+            stats,
+            took,
+            unsaved_bytes: 0,
+            outbox_bytes: 0,
+            blocked_topics: 0,
+        });
         metrics.record(&Observation::Recovered(Default::default()));
         metrics.record_straggler(&Straggler { step: 1, peer: "a", margin: took });
         metrics.diverged("a.b");

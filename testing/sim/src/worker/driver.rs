@@ -149,6 +149,12 @@ impl Driver {
                     host.tell(Event::Spilled { view });
                 });
             }
+            Effect::Publish { view, topic, chunks } => {
+                host.spawn(&self.shard_readers, async move |host| {
+                    let ends = host.world.publish((node, view), &topic, &chunks).await;
+                    host.tell(Event::Published { view, topic, ends });
+                });
+            }
             Effect::ReadSpilled { view, shard, from } => {
                 self.read_spilled_in = view;
                 host.spawn(&self.shard_readers, |host| read_spilled(host, view, shard, from));

@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::input_reader::Logged;
 use super::status::EpochStatus;
+use crate::control::events::TopicEnds;
 use crate::tuning::TUNING;
 use crate::worker::recovery::planned_view::Handover;
 use crate::worker::{Context, Effect, TrimPoint, Wake};
@@ -26,6 +27,8 @@ pub(crate) struct CutWriter {
     ends: Vec<u64>,
     time: u64,
     max_epochs: u32,
+    /// As of the newest draft.
+    topic_ends: TopicEnds,
     drafts: VecDeque<Draft>,
     /// The last epoch whose cut was complete, and the reports for later ones by epoch and shard.
     completed: Epoch,
@@ -61,6 +64,7 @@ impl CutWriter {
             ends: last.map_or_else(|| vec![0; cx.identity.shards.into()], |cut| cut.ends.clone()),
             time: last.map_or(0, |cut| cut.stamp.time),
             max_epochs: 0,
+            topic_ends: cx.history.log().all_topic_ends().clone(),
             drafts: VecDeque::new(),
             completed: last.map_or(0, |cut| cut.epoch),
             reports: BTreeMap::new(),
@@ -90,7 +94,12 @@ impl CutWriter {
     ) {
         self.time = report.stamp.time;
         self.max_epochs = self.max_epochs.max(report.max_epochs);
-        let metadata = || cx.history.log().metadata(epoch).taken_by(cx.engine.application());
+        self.topic_ends.add(&status.events, self.time);
+        let mut metadata = || {
+            self.topic_ends.forget_old(self.time);
+            let metadata = cx.history.log().metadata(epoch).taken_by(cx.engine.application());
+            metadata.with_topic_ends(self.topic_ends.clone())
+        };
         let cut = Cut {
             view: self.view,
             epoch,
@@ -104,6 +113,7 @@ impl CutWriter {
             max_epochs: self.max_epochs,
             busy_permille: status.busy_permille,
             quiesced,
+            events: status.events.clone(),
             metadata: checkpoint.as_ref().map(|_| metadata()).unwrap_or_default(),
             checkpoint,
         };

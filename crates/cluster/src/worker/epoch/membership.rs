@@ -187,6 +187,7 @@ impl Membership {
             if let Some(time) = agreed_time(&self.view.members, &status.clocks) {
                 summary.advance_time(time);
             }
+            cx.engine.block_topics(status.blocked_topics.clone());
             self.status = status;
             if let Some(primary) = primary(&self.view, self.me)
                 && let Some(entry) =

@@ -7,6 +7,7 @@ pub(super) mod fetches;
 pub(super) mod input_reader;
 pub(super) mod load_meter;
 pub(super) mod membership;
+pub(super) mod publisher;
 pub(super) mod read_queue;
 pub(super) mod running;
 pub(super) mod screening;

@@ -2,7 +2,7 @@
 //!
 //! There is no leader. Any worker with a reason starts the next epoch, and the others join when
 //! they see its first frame. The reasons are input, reads, deferred transactions, finished cold
-//! reply lookups, progress of a checkpoint, and a drain that has not finished. Under steady input
+//! reply lookups, progress of a checkpoint or events, and a drain that has not finished. Under steady input
 //! every worker starts by itself, since the first frame would take up to two hops to reach it.
 
 use std::collections::VecDeque;
@@ -15,6 +15,7 @@ use super::cut_writer::CutWriter;
 use super::input_reader::Logged;
 use super::load_meter::LoadMeter;
 use super::membership::{Membership, StepOutcome};
+use super::publisher::Publisher;
 use super::read_queue::ReadQueue;
 use super::screening::Screening;
 use super::status::EpochStatus;
@@ -33,6 +34,7 @@ pub(crate) struct Running {
     schedule: CheckpointSchedule,
     screening: Screening,
     pub(crate) spiller: Spiller,
+    pub(crate) publisher: Publisher,
     /// Each with the time when it finished.
     unconfirmed: VecDeque<(Unconfirmed, Duration)>,
     /// The size of their replies.
@@ -79,6 +81,7 @@ impl Running {
         Self {
             cut_writer: (membership.me == 0).then(|| CutWriter::new(cx)),
             screening: Screening::new(cx, membership.view.number, membership.me),
+            publisher: Publisher::new(cx, membership.view.number, membership.epoch()),
             membership,
             schedule,
             spiller: Spiller::default(),
@@ -123,8 +126,11 @@ impl Running {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) -> Result<Wake, Halt> {
-        if self.confirm(cx)? {
-            // Replies do not wait behind a step.
+        let queued = cx.effects.len();
+        self.confirm(cx)?;
+        self.publisher.advance(cx);
+        if cx.effects.len() > queued {
+            // Replies and events do not wait behind a step.
             return Ok(Some(cx.now.elapsed));
         }
         let now = cx.now.elapsed;
@@ -149,10 +155,8 @@ impl Running {
         Ok([retry, late, listing, self.execute(cx)?].into_iter().flatten().min())
     }
 
-    /// Releases the results of the epochs whose cuts have been read. Returns whether there were
-    /// any.
-    pub(crate) fn confirm(&mut self, cx: &mut Context) -> Result<bool, Halt> {
-        let before = self.unconfirmed.len();
+    /// Releases the results of the epochs whose cuts have been read.
+    pub(crate) fn confirm(&mut self, cx: &mut Context) -> Result<(), Halt> {
         while let Some(accepted) =
             self.unconfirmed.front().and_then(|(oldest, _)| cx.history.accepted(oldest.epoch()))
         {
@@ -160,11 +164,12 @@ impl Running {
             let (outcome, finished) = self.unconfirmed.pop_front().expect("it has a front");
             self.unconfirmed_bytes -= outcome.reply_bytes();
             cx.effects.extend(outcome.confirm(accepted)?);
+            self.publisher.confirm(accepted.cut().epoch);
             let waited = cx.now.elapsed - finished;
             self.usual_wait = (self.usual_wait * 7 + waited) / 8;
             cx.effects.push_back(Effect::Observe(Observation::Confirmed { waited }));
         }
-        Ok(self.unconfirmed.len() < before)
+        Ok(())
     }
 
     fn execute(&mut self, cx: &mut Context) -> Result<Wake, Halt> {
@@ -222,7 +227,8 @@ impl Running {
         }
         let first = self.cut_writer.is_some();
         let tasks = [
-            self.schedule.has_unreported_save().then(|| self.last_start + settings.news_delay),
+            (self.schedule.has_unreported_save() || self.publisher.has_news())
+                .then(|| self.last_start + settings.news_delay),
             self.schedule.due(settings).filter(|_| first),
             first.then(|| self.last_start + settings.idle_epoch_gap),
             (first && cx.is_draining() && !self.quiesced)
@@ -251,6 +257,7 @@ impl Running {
         };
         self.last_start = now;
         self.said_full = self.is_full(cx);
+        let (events, blocked_topics) = self.publisher.report(cx);
         let status = EpochStatus {
             shards: self.membership.input_reader.give(epoch, &shards),
             clocks: vec![(self.membership.me, cx.now.unix_micros)],
@@ -262,6 +269,8 @@ impl Running {
             saved: self.schedule.tell().into(),
             full: self.said_full,
             has_reply_lookups: cx.engine.has_reply_lookups(),
+            events,
+            blocked_topics,
             usage: Some(Box::new(usage)),
         };
         let stamp = self.cut_writer.as_ref().map(|cut_writer| cut_writer.stamp(cx, epoch));
@@ -286,7 +295,8 @@ impl Running {
         if completed.is_some() {
             self.began = self.began.min(now);
         }
-        if !status.shards.is_empty() || self.deferred > 0 {
+        cx.engine.remove_published(epoch, &status.events.unpublished);
+        if !status.shards.is_empty() || self.deferred > 0 || !status.events.ends.is_empty() {
             self.schedule.note_changes();
         }
         cx.reads.epoch_finished(self.last_start);
@@ -339,13 +349,23 @@ impl Running {
         let outcome = Unconfirmed::new(epoch, report.digest, report.replies, checkpoint);
         self.unconfirmed_bytes += outcome.reply_bytes();
         self.unconfirmed.push_back((outcome, now));
+        self.publisher.add(report.events, now);
         let lookups = cx.engine.take_reply_lookups();
         if !lookups.is_empty() {
             cx.effects.push_back(Effect::LookUpReplies(lookups));
         }
 
         let unsaved_bytes = cx.engine.unsaved_bytes();
-        let seen = Observation::Epoch { epoch, stats: report.stats, took, unsaved_bytes };
+        let (outbox_bytes, blocked_topics) =
+            (self.publisher.backlog_bytes(), status.blocked_topics.len());
+        let seen = Observation::Epoch {
+            epoch,
+            stats: report.stats,
+            took,
+            unsaved_bytes,
+            outbox_bytes,
+            blocked_topics,
+        };
         cx.effects.push_back(Effect::Observe(seen));
     }
 

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use epochwright_engine::{StepSummary, WorkerIndex};
+use epochwright_engine::{StepSummary, Topic, WorkerIndex};
 use serde::{Deserialize, Serialize};
 
+use crate::EventProgress;
 use crate::exchange::{Frame, Merge};
 use crate::overload::Usage;
 
@@ -39,6 +40,9 @@ pub(crate) struct EpochStatus {
     pub(crate) full: bool,
     /// Some worker has requests that wait for the store.
     pub(crate) has_reply_lookups: bool,
+    pub(crate) events: EventProgress,
+    /// Those whose backlog is too old or too large on some worker.
+    pub(crate) blocked_topics: BTreeSet<Topic>,
     /// The usage of the previous epoch.
     pub(crate) usage: Option<Box<Usage>>,
 }
@@ -57,6 +61,8 @@ impl Merge for PeerSummary {
         ours.saved += theirs.saved;
         ours.full |= theirs.full;
         ours.has_reply_lookups |= theirs.has_reply_lookups;
+        ours.events.merge(&theirs.events);
+        ours.blocked_topics.extend(theirs.blocked_topics.iter().cloned());
         if let Some(usage) = &theirs.usage {
             ours.usage.get_or_insert_default().merge(usage);
         }

@@ -198,6 +198,7 @@ impl Replaying {
             return Err(other_version(cx, epoch));
         }
         self.deferred = report.deferred;
+        cx.engine.remove_published(epoch, &accepted.cut().events.unpublished);
         if report.digest != accepted.cut().digest {
             if is_waived(cx, epoch) {
                 tracing::warn!(epoch, "accepting a replay that differs from the first run");

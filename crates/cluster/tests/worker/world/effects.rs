@@ -33,6 +33,7 @@ impl World {
             Effect::ReadShard { view, shard, from } => {
                 self.node(name).readers.insert(shard, (view, from));
             }
+            Effect::Publish { .. } => unreachable!("the counter emits nothing"),
             Effect::Spill { view, shard, record } => {
                 self.say(name, format!("spills to shard {shard}"));
                 self.shards[usize::from(shard)].records.push(record);

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use super::Partition;
 use super::maps::EntryKey;
 use crate::model::key::EntityKey;
-use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, REPLY, VALUE_ID};
+use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
 use crate::model::large::{Large, ValueId};
 use crate::model::row::Row;
 use crate::{Absent, FieldId, Malformed, Secret};
@@ -42,6 +42,7 @@ impl Partition {
                 self.deferred =
                     postcard::from_bytes(value).map_err(|_| Malformed("snapshot entry"))?;
             }
+            [OUTBOX, key @ ..] => self.event_outbox.restore(key, Some(value))?,
             [REPLY | EXPIRING, id @ ..] => self.remember(self.hash_id(id), id, value),
             _ => return Err(Malformed("snapshot key")),
         }
@@ -71,6 +72,7 @@ impl Partition {
             }
             ([ENTRY, rest @ ..], value) => self.set_entries([(EntryKey::parse(rest)?, value)]),
             ([DEFERRED], None) => self.deferred.clear(),
+            ([OUTBOX, key @ ..], chunk) => self.event_outbox.restore(key, chunk)?,
             (key, Some(value)) => self.restore(key, value)?,
             (_, None) => return Err(Malformed("snapshot key")),
         }

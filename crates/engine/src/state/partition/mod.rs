@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) use self::entries::{field_key, split_field_key};
 use self::maps::EntryKey;
 use super::entities::{self, Entities};
+use super::event_outbox::EventOutbox;
 use super::expiring::{self, ExpiringHash, ExpiringIds};
 use super::ids::{self, IdHash, Ids, shorten};
 use super::replies::{Mark, Replies};
@@ -51,6 +52,7 @@ struct Undo {
     taken_bytes: usize,
     replies: Mark,
     deferred: Vec<Admitted>,
+    event_outbox: EventOutbox,
 }
 
 /// One partition's entities, replies and deferred transactions. It can be built on any thread.
@@ -63,6 +65,7 @@ pub struct Partition {
     pub(super) ids: Ids,
     expiring: ExpiringIds,
     pub(crate) deferred: Vec<Admitted>,
+    pub(crate) event_outbox: EventOutbox,
     /// An epoch has taken deferred calls since the writes were last copied.
     has_resumed: bool,
     /// The large values that no announced checkpoint has.
@@ -84,6 +87,7 @@ impl Partition {
             ids: Ids::default(),
             expiring: ExpiringIds::default(),
             deferred: Vec::new(),
+            event_outbox: EventOutbox::default(),
             has_resumed: false,
             unsaved_values: Meter::default(),
             changes: Changes::default(),
@@ -122,6 +126,7 @@ impl Partition {
         rows + values
             + self.unsaved_values.bytes()
             + self.reply_bytes()
+            + self.event_outbox.bytes()
             + (self.ids.len() + self.expiring.len()) * 4
     }
 
@@ -141,7 +146,10 @@ impl Partition {
 
     /// A hash of the contents but for evicted replies, for tests. It reads all of them.
     pub fn fingerprint(&self) -> u64 {
-        self.entities.fingerprint() ^ self.replies.fingerprint() ^ xxh3_64(&self.encode_deferred())
+        self.entities.fingerprint()
+            ^ self.replies.fingerprint()
+            ^ xxh3_64(&self.encode_deferred())
+            ^ self.event_outbox.fingerprint()
     }
 
     pub(crate) fn read(&self, key: &EntityKey) -> Row {
@@ -239,6 +247,7 @@ impl Partition {
             self.changes.delete(&[DEFERRED]);
         }
         let covered = self.undo.back_mut().expect("an installed partition");
+        self.event_outbox.checkpoint(&covered.event_outbox, &mut self.changes);
         covered.taken_bytes = self.changes.small_bytes();
         self.begin_undo(epoch, time);
         self.changes.time = time;
@@ -258,6 +267,7 @@ impl Partition {
             taken_bytes: 0,
             replies: self.replies.end(),
             deferred: self.deferred.clone(),
+            event_outbox: self.event_outbox.saved(),
         });
     }
 
@@ -296,6 +306,7 @@ impl Partition {
             some.iter().rev().for_each(|hash| self.ids.remove(shorten(*hash)));
         }
         self.deferred = undo.deferred;
+        self.event_outbox = undo.event_outbox;
         self.begin_undo(undo.epoch, undo.time);
     }
 

@@ -11,7 +11,7 @@ use super::maps::EntryKey;
 use crate::FieldId;
 use crate::model::encoding::{append, read_all};
 use crate::model::key::EntityKey;
-use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, REPLY, VALUE_ID};
+use crate::model::kind::{DEFERRED, ENTITY, ENTRY, EXPIRING, FIELD, OUTBOX, REPLY, VALUE_ID};
 use crate::model::large::Large;
 use crate::state::admitted::Admitted;
 use crate::state::entities;
@@ -22,11 +22,14 @@ impl Partition {
     /// About what [`copy_recent_changes`](Self::copy_recent_changes) will add.
     pub(crate) fn recent_bytes(&self) -> usize {
         let deferred = if self.has_resumed || !self.deferred.is_empty() { 256 } else { 0 };
-        self.changes.recent_bytes() + deferred * (1 + self.deferred.len())
+        self.changes.recent_bytes()
+            + self.event_outbox.recent_bytes()
+            + deferred * (1 + self.deferred.len())
     }
 
     pub(crate) fn copy_recent_changes(&mut self, out: &mut Vec<u8>) {
         self.changes.copy_recent(out);
+        self.event_outbox.copy_recent(out);
         if std::mem::take(&mut self.has_resumed) || !self.deferred.is_empty() {
             append(out, &(Bytes::new(&[DEFERRED]), Some(Bytes::new(&self.encode_deferred()))));
         }
@@ -56,6 +59,9 @@ impl Partition {
                     replies.push((self.hash_id(id), id, reply))
                 }
                 ([DEFERRED], calls) => deferred = calls,
+                ([OUTBOX, key @ ..], chunk) => {
+                    self.event_outbox.restore(key, chunk).expect("a key from an engine")
+                }
                 // Writing the value records its ID again.
                 ([VALUE_ID, ..], _) => {}
                 _ => unreachable!("an epoch writes nothing else"),

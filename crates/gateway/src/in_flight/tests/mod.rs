@@ -108,6 +108,7 @@ fn cut(ends: [u64; SHARDS as usize]) -> Cut {
         max_epochs: 1,
         busy_permille: 0,
         quiesced: false,
+        events: Default::default(),
         checkpoint: None,
         metadata: Default::default(),
     }

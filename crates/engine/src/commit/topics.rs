@@ -1,0 +1,41 @@
+//! Which topics take events now. A transaction that emits to any other is shed, and gets `retry`.
+//!
+//! A topic is *blocked* while the log does not take its events, so that its backlog stops growing.
+//! And a worker lets in only so many topics, since each costs the log files and threads: an
+//! application that makes up a topic for every call must not take the log down.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::Topic;
+use crate::model::event::Emissions;
+use crate::run::limits;
+use crate::tuning::TUNING;
+
+#[derive(Default)]
+pub(crate) struct TopicGate {
+    pub(crate) blocked: BTreeSet<Topic>,
+    /// Each with the cluster's time when it was last let in.
+    in_use: BTreeMap<Topic, u64>,
+}
+
+impl TopicGate {
+    pub(super) fn admits(&mut self, events: &Emissions, now: u64) -> bool {
+        let mut new = BTreeSet::new();
+        for topic in events.iter().map(|event| event.topic) {
+            match self.in_use.get_mut(topic) {
+                _ if self.blocked.contains(topic) => return false,
+                Some(used) => *used = now,
+                None => _ = new.insert(topic),
+            }
+        }
+        if !new.is_empty() {
+            self.in_use
+                .retain(|_, used| now.saturating_sub(*used) < TUNING.events.idle_topic_micros);
+            if self.in_use.len() + new.len() > limits::TOPICS {
+                return false;
+            }
+            self.in_use.extend(new.into_iter().map(|topic| (topic.into(), now)));
+        }
+        true
+    }
+}

@@ -1,0 +1,111 @@
+//! A reader's place in a topic. It holds all that is needed to go on, so any gateway takes it.
+
+use std::ops::Range;
+
+use epochwright_log::Offset;
+use hyper::StatusCode;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::outcome::Refusal;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Cursor {
+    /// Says which topic, and then which log, the offsets are of.
+    tag: String,
+    /// For each partition, the first offset that has not been read. Missing ones are zero.
+    pub(super) next: Vec<Offset>,
+}
+
+const TOPIC_DIGITS: usize = 4;
+
+impl Cursor {
+    pub(super) fn new(topic: &str, log: u64, next: Vec<Offset>) -> Self {
+        let tag = format!("{:04x}{:08x}", xxh3_64(topic.as_bytes()) as u16, log as u32);
+        Self { tag, next }
+    }
+
+    pub(super) fn parse(text: &str, topic: &str, log: u64) -> Result<Self, Refusal> {
+        let mut parts = text.split('-');
+        let tag = parts.next().unwrap_or_default();
+        let next = parts.map(|part| part.parse().ok()).collect::<Option<_>>();
+        let cursor = next.map(|next| Self::new(topic, log, next));
+        let is_of_topic =
+            |it: &Self| tag.len() == it.tag.len() && tag.starts_with(&it.tag[..TOPIC_DIGITS]);
+        match cursor.filter(is_of_topic) {
+            Some(cursor) if cursor.tag == tag => Ok(cursor),
+            Some(_) => Err(expired("this cursor is from another cluster's log")),
+            None => {
+                Err(Refusal::bad_request("`after` must be the cursor of an event of this topic"))
+            }
+        }
+    }
+
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.tag.as_bytes());
+        for offset in &self.next {
+            out.push(b'-');
+            out.extend_from_slice(itoa::Buffer::new().format(*offset).as_bytes());
+        }
+    }
+
+    fn at(&self, partition: usize) -> Offset {
+        self.next.get(partition).copied().unwrap_or(0)
+    }
+
+    /// Fails if events after it are no longer kept.
+    pub(super) fn check(&self, bounds: &[Range<Offset>]) -> Result<(), Refusal> {
+        match bounds.iter().enumerate().any(|(partition, kept)| self.at(partition) < kept.start) {
+            true => Err(expired("events after this cursor are no longer kept")),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn is_beyond(&self, bounds: &[Range<Offset>]) -> bool {
+        falls_short(bounds, &self.next)
+    }
+
+    /// How many events lie between it and these ends.
+    pub(super) fn distance_to(&self, ends: &[Offset]) -> u64 {
+        ends.iter().enumerate().map(|(partition, end)| end.saturating_sub(self.at(partition))).sum()
+    }
+}
+
+/// Whether some partition ends before its offset.
+pub(super) fn falls_short(bounds: &[Range<Offset>], offsets: &[Offset]) -> bool {
+    let end = |partition| bounds.get(partition).map_or(0, |kept: &Range<_>| kept.end);
+    offsets.iter().enumerate().any(|(partition, offset)| end(partition) < *offset)
+}
+
+pub(super) fn expired(cause: &str) -> Refusal {
+    let message = format!("{cause}; read without `after` to start from the oldest kept event");
+    Refusal::new(StatusCode::GONE, "cursor_expired", message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_is_taken_only_for_its_own_topic_and_log() {
+        let (cursor, mut text) = (Cursor::new("tickets", 7, vec![3, 0, u64::MAX]), Vec::new());
+        cursor.write(&mut text);
+        let text = String::from_utf8(text).unwrap();
+        let status = |text: &str, topic, log| Cursor::parse(text, topic, log).unwrap_err().status;
+        assert_eq!(Cursor::parse(&text, "tickets", 7), Ok(cursor));
+        assert_eq!(status(&text, "lapses", 7), StatusCode::BAD_REQUEST);
+        assert_eq!(status(&text, "tickets", 8), StatusCode::GONE);
+        for bad in ["", "é", &text[1..], &format!("{text}-"), &format!("{text}0")] {
+            assert_eq!(status(bad, "tickets", 7), StatusCode::BAD_REQUEST, "{bad}");
+        }
+    }
+
+    #[test]
+    fn it_expires_when_any_partition_has_lost_an_event_after_it() {
+        let cursor = Cursor::new("tickets", 7, vec![3, 5]);
+        assert!(cursor.check(&[3..9, 0..5, 0..2]).is_ok());
+        assert!(cursor.check(&[3..9, 6..6]).is_err());
+        assert!(cursor.check(&[3..9, 5..5, 1..2]).is_err());
+        assert_eq!(cursor.distance_to(&[9, 5, 2]), 8);
+        assert!(cursor.is_beyond(&[0..9, 0..4]) && cursor.is_beyond(&[]));
+    }
+}

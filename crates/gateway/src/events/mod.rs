@@ -1,0 +1,174 @@
+//! Serves topics of events from the log. Workers take no part, so no reader can slow a commit.
+//!
+//! A stream that is to end must have every event of every transaction that was answered before it
+//! was asked for. The gateway may be behind in the control log, and a deposed Kafka broker may be
+//! behind in the topic, so neither is simply asked where it ends:
+//!
+//! 1. The gateway appends a record to the input log, and waits for a cut that has taken it. That cut was
+//!    appended after the request came, so all that had been answered is in earlier epochs.
+//! 2. It waits for a cut which says that the topic has the events of those epochs.
+//! 3. It asks the log where the topic ends, and believes that only if it is not before the ends that
+//!    cuts have reported.
+
+mod cursor;
+mod reader;
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use epochwright_cluster::{ControlLog, Cut};
+use epochwright_engine::{Action, BatchWriter, GatewayId, Request, check_topic};
+use epochwright_log::{Log, Offset, Stream};
+use hyper::StatusCode;
+use percent_encoding::percent_decode_str;
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+
+use self::cursor::Cursor;
+pub(crate) use self::reader::Lines;
+use self::reader::Reader;
+use crate::outcome::Refusal;
+use crate::tuning::TUNING;
+use crate::validate::make_id;
+
+pub(crate) struct Events {
+    /// Empty until the gateway has connected.
+    pub(crate) log: OnceLock<Arc<dyn Log>>,
+    control: watch::Receiver<ControlLog>,
+    readers: Arc<Semaphore>,
+    pub(crate) sent: Counter,
+}
+
+/// What a request's query asks for.
+struct Query {
+    after: Option<Cursor>,
+    follows: bool,
+    heartbeat: Duration,
+}
+
+impl Events {
+    pub(crate) fn new(control: watch::Receiver<ControlLog>) -> Self {
+        let readers = Arc::new(Semaphore::new(TUNING.events.max_readers));
+        Self { log: OnceLock::new(), control, readers, sent: Counter::default() }
+    }
+
+    pub(crate) fn readers(&self) -> usize {
+        TUNING.events.max_readers - self.readers.available_permits()
+    }
+
+    /// `GET /v1/events/{topic}`.
+    pub(crate) async fn stream(&self, topic: &str, query: &str) -> Result<Lines, Refusal> {
+        let (log, query) = self.parse(topic, query)?;
+        let permit = self.readers.clone().try_acquire_owned().map_err(|_| {
+            let message = "this gateway has as many readers of events as it takes; try another";
+            Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
+        })?;
+        let (cursor, bounds) = self.locate(&**log, topic, query.after, !query.follows).await?;
+        let reader = Reader {
+            topics: log.topics(),
+            control: self.control.clone(),
+            topic: topic.into(),
+            cursor,
+            until: (!query.follows).then(|| ends(&bounds)),
+            sent: self.sent.clone(),
+            _permit: permit,
+        };
+        Ok(reader.lines(bounds, query.heartbeat))
+    }
+
+    /// `GET /v1/topics/{topic}`: how many events follow the cursor, and the cursor after the last.
+    pub(crate) async fn describe(&self, topic: &str, query: &str) -> Result<String, Refusal> {
+        let (log, query) = self.parse(topic, query)?;
+        let (mut cursor, bounds) = self.locate(&**log, topic, query.after, false).await?;
+        let (events, mut end) = (cursor.distance_to(&ends(&bounds)), Vec::new());
+        cursor.next = ends(&bounds);
+        cursor.write(&mut end);
+        let end = String::from_utf8_lossy(&end);
+        Ok(serde_json::json!({"events": events, "end": end}).to_string())
+    }
+
+    fn parse(&self, topic: &str, text: &str) -> Result<(&Arc<dyn Log>, Query), Refusal> {
+        check_topic(topic).map_err(Refusal::bad_request)?;
+        let log = self.log.get().ok_or(UNAVAILABLE)?;
+        let mut query =
+            Query { after: None, follows: true, heartbeat: TUNING.events.slow_heartbeat };
+        for pair in text.split('&').filter(|pair| !pair.is_empty()) {
+            match pair.split_once('=') {
+                Some(("after", "") | ("heartbeat", "false") | ("follow", "true")) => {}
+                Some(("after", cursor)) => {
+                    let cursor = percent_decode_str(cursor).decode_utf8_lossy();
+                    query.after = Some(Cursor::parse(&cursor, topic, log.topics().identity())?);
+                }
+                Some(("follow", "false")) => query.follows = false,
+                Some(("heartbeat", "true")) => query.heartbeat = TUNING.events.fast_heartbeat,
+                _ => {
+                    return Err(Refusal::bad_request(format!(
+                        "the query may have after=CURSOR, follow=false and heartbeat=true, not {pair}"
+                    )));
+                }
+            }
+        }
+        Ok((log, query))
+    }
+
+    /// Where a reader starts, and what the topic holds. That is `complete` if the caller says so.
+    async fn locate(
+        &self,
+        log: &dyn Log,
+        topic: &str,
+        after: Option<Cursor>,
+        complete: bool,
+    ) -> Result<(Cursor, Vec<Range<Offset>>), Refusal> {
+        let is_beyond = |bounds: &[_]| after.as_ref().is_some_and(|it| it.is_beyond(bounds));
+        let find = async {
+            if !complete {
+                let bounds = log.topics().bounds(topic).await.ok()?;
+                if !is_beyond(&bounds) {
+                    return Some(bounds);
+                }
+            }
+            self.complete_bounds(log, topic).await
+        };
+        let bounds =
+            timeout(TUNING.replies.deadline, find).await.ok().flatten().ok_or(UNAVAILABLE)?;
+        if is_beyond(&bounds) {
+            return Err(cursor::expired("the topic was deleted since this cursor was made"));
+        }
+        let oldest = bounds.iter().map(|kept| kept.start).collect();
+        let cursor = after.unwrap_or_else(|| Cursor::new(topic, log.topics().identity(), oldest));
+        cursor.check(&bounds)?;
+        Ok((cursor, bounds))
+    }
+
+    /// Bounds that include the events of all that has been answered. The module's essay says how.
+    async fn complete_bounds(&self, log: &dyn Log, topic: &str) -> Option<Vec<Range<Offset>>> {
+        // Nobody waits for its reply, so it is from no gateway.
+        let mut marker = BatchWriter::new(GatewayId(0));
+        marker.push(&Request { ticket: 0, id: &make_id(), action: Action::Lookup });
+        let shard = rand::random_range(0..log.shards());
+        let offset = log.append(Stream::Shard(shard), marker.finish().into()).await.ok()?;
+
+        let has_taken_it = |cut: &Cut| cut.ends.get(usize::from(shard)) > Some(&offset);
+        let mut control = self.control.clone();
+        let taken = control.wait_for(|it| it.last_cut().is_some_and(has_taken_it)).await;
+        let epoch = taken.ok()?.last_cut()?.epoch;
+        let is_published = |cut: &Cut| cut.epoch >= epoch && cut.events.has_published(topic, epoch);
+        let published = control.wait_for(|it| it.last_cut().is_some_and(is_published)).await;
+        let reported = published.ok()?.topic_ends(topic).to_vec();
+
+        let bounds = log.topics().bounds(topic).await.ok()?;
+        (!cursor::falls_short(&bounds, &reported)).then_some(bounds)
+    }
+}
+
+fn ends(bounds: &[Range<Offset>]) -> Vec<Offset> {
+    bounds.iter().map(|kept| kept.end).collect()
+}
+
+const UNAVAILABLE: Refusal = Refusal::fixed(
+    StatusCode::SERVICE_UNAVAILABLE,
+    "unavailable",
+    "the log does not have this topic's events ready; ask again",
+);

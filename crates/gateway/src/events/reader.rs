@@ -1,0 +1,165 @@
+//! One client's way through one topic.
+//!
+//! It reads from the log only as fast as the client takes its lines, so a slow client costs a few
+//! buffers. A log reader that fails or falls silent is replaced. If the log cannot be reached, or has
+//! dropped the next event, the response breaks off, and the client learns why when it asks again.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochwright_cluster::ControlLog;
+use epochwright_log::{LogError, Offset, Record, TopicRecords, Topics};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::cursor::Cursor;
+use crate::tuning::TUNING;
+
+/// Whole lines of NDJSON, or a space.
+pub(crate) type Lines = BoxStream<'static, io::Result<Bytes>>;
+
+pub(super) struct Reader {
+    pub(super) topics: Arc<dyn Topics>,
+    pub(super) control: watch::Receiver<ControlLog>,
+    pub(super) topic: String,
+    pub(super) cursor: Cursor,
+    /// Where it ends, unless it follows the topic.
+    pub(super) until: Option<Vec<Offset>>,
+    pub(super) sent: Counter,
+    pub(super) _permit: OwnedSemaphorePermit,
+}
+
+/// One reader of the log.
+struct Source {
+    /// `None` while the topic does not exist.
+    records: Option<BoxStream<'static, Result<TopicRecords, LogError>>>,
+    /// When to check on it next, and where the cursor was at the last check.
+    check_at: Instant,
+    checked: Vec<Offset>,
+    /// For each partition that had not moved then, whether the log had more.
+    was_behind: Vec<bool>,
+    /// How many sources in a row have failed before this one.
+    failures: u32,
+}
+
+impl Reader {
+    /// A stream that follows its topic gives a space after each `heartbeat` without an event. JSON
+    /// ignores it, and both sides notice a connection that has died.
+    pub(super) fn lines(mut self, bounds: Vec<Range<Offset>>, heartbeat: Duration) -> Lines {
+        let (source, follows) = (self.open(&bounds, 0), self.until.is_none());
+        let lines = stream::try_unfold((self, source), async |(mut reader, mut source)| {
+            let lines = reader.next(&mut source).await?;
+            Ok(lines.map(|lines| (lines, (reader, source))))
+        });
+        if !follows {
+            return lines.boxed();
+        }
+        let beat = move |mut lines: Lines| async move {
+            let next = timeout(heartbeat, lines.next()).await;
+            Some((next.unwrap_or(Some(Ok(Bytes::from_static(b" "))))?, lines))
+        };
+        stream::unfold(lines.boxed(), beat).boxed()
+    }
+
+    async fn next(&mut self, source: &mut Source) -> io::Result<Option<Bytes>> {
+        while self.until.as_ref().is_none_or(|until| self.cursor.distance_to(until) > 0) {
+            let Some(records) = &mut source.records else {
+                self.await_topic().await;
+                *source = self.reopen(0).await?;
+                continue;
+            };
+            let Some(Ok(records)) = records.next().await else {
+                sleep(TUNING.events.retry_pause).await;
+                *source = self.reopen(source.failures + 1).await?;
+                continue;
+            };
+            let lines = self.write(records);
+            if !lines.is_empty() || self.until.is_none() {
+                source.failures = 0;
+            }
+            if Instant::now() >= source.check_at && self.is_stuck(source).await? {
+                *source = self.reopen(source.failures + 1).await?;
+            }
+            if !lines.is_empty() {
+                return Ok(Some(lines));
+            }
+        }
+        Ok(None)
+    }
+
+    fn write(&mut self, records: TopicRecords) -> Bytes {
+        let bytes: usize = records.iter().map(|(_, record)| record.bytes.len() + 64).sum();
+        let (mut lines, mut events) = (Vec::with_capacity(bytes), 0);
+        for (partition, Record { offset, bytes }) in records {
+            self.cursor.next[partition] = offset + 1;
+            // Anything else was put in a Kafka topic by some other program.
+            if bytes.starts_with(br#"{"position":"#) {
+                lines.extend_from_slice(br#"{"cursor":""#);
+                self.cursor.write(&mut lines);
+                lines.extend_from_slice(br#"","#);
+                lines.extend_from_slice(&bytes[1..]);
+                lines.push(b'\n');
+                events += 1;
+            }
+        }
+        self.sent.inc_by(events);
+        lines.into()
+    }
+
+    /// Waits until a cut reports events of the topic, or for a while.
+    async fn await_topic(&mut self) {
+        sleep(TUNING.events.retry_pause).await;
+        let has_events = self.control.wait_for(|it| !it.topic_ends(&self.topic).is_empty());
+        let _ = timeout(TUNING.events.check_interval, has_events).await;
+    }
+
+    /// Whether the topic has gained a partition, or one has had records to give for two checks.
+    async fn is_stuck(&mut self, source: &mut Source) -> io::Result<bool> {
+        let next = &self.cursor.next;
+        let reported = self.control.borrow().topic_ends(&self.topic).to_vec();
+        let mut is_behind =
+            Vec::from_iter(next.iter().zip(&source.checked).map(|(now, then)| now == then));
+        if is_behind.contains(&true) || reported.len() > next.len() {
+            let bounds = self.topics.bounds(&self.topic).await.map_err(io::Error::other)?;
+            if bounds.len() != next.len() {
+                return Ok(true);
+            }
+            for (at, is_behind) in is_behind.iter_mut().enumerate() {
+                *is_behind &= bounds[at].end > next[at] || reported.get(at) > Some(&next[at]);
+            }
+        }
+        let is_stuck = is_behind.iter().zip(&source.was_behind).any(|(now, then)| *now && *then);
+        (source.checked, source.was_behind) = (next.clone(), is_behind);
+        source.check_at = Instant::now() + TUNING.events.check_interval;
+        Ok(is_stuck)
+    }
+
+    async fn reopen(&mut self, failures: u32) -> io::Result<Source> {
+        if failures > TUNING.events.max_failures {
+            return Err(io::Error::other("the log does not give the topic's events"));
+        }
+        let bounds = self.topics.bounds(&self.topic).await.map_err(io::Error::other)?;
+        self.cursor.check(&bounds).map_err(|gone| io::Error::other(gone.message))?;
+        Ok(self.open(&bounds, failures))
+    }
+
+    fn open(&mut self, bounds: &[Range<Offset>], failures: u32) -> Source {
+        let next = &mut self.cursor.next;
+        next.resize(next.len().max(bounds.len()), 0);
+        let is_done = self.until.as_ref().is_some_and(|until| self.cursor.distance_to(until) == 0);
+        let read = || self.topics.read(&self.topic, &self.cursor.next[..bounds.len()]);
+        Source {
+            records: (!bounds.is_empty() && !is_done).then(read),
+            check_at: Instant::now() + TUNING.events.check_interval,
+            checked: self.cursor.next.clone(),
+            was_behind: Vec::new(),
+            failures,
+        }
+    }
+}

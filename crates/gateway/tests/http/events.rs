@@ -1,0 +1,105 @@
+//! Streams of events: cursors, streams that end, and what a client is told when they cannot.
+
+use std::time::Duration;
+
+use http_body_util::BodyExt;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::client::{Client, eventually};
+use crate::cluster::Cluster;
+
+const ALL: &str = "/v1/events/tickets?follow=false";
+
+fn publish(cluster: &Cluster, values: impl IntoIterator<Item = u64>) {
+    let event =
+        |n| format!(r#"{{"position":[1,{n}],"index":0,"entity":"a","key":"k","value":{n}}}"#);
+    cluster.change(|state| state.events.extend(values.into_iter().map(|n| event(n).into())));
+}
+
+async fn values(client: Client, path: &str) -> Vec<u64> {
+    client.get(path).await.lines().iter().map(|line| line["value"].as_u64().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn a_cursor_goes_on_after_its_event_until_later_ones_are_dropped() {
+    let (cluster, gateway) = Cluster::start().await;
+    for client in Client::both(gateway) {
+        assert_eq!(values(client, ALL).await, [0; 0]);
+    }
+    let client = Client::new(gateway);
+    publish(&cluster, 0..4);
+    let lines = client.get(ALL).await.lines();
+    let cursor = |at: usize| lines[at]["cursor"].as_str().unwrap();
+    let expected = json!({"cursor": cursor(1), "position": [1, 1], "index": 0, "entity": "a", "key": "k", "value": 1});
+    assert_eq!(lines[1], expected);
+    let after = |at| format!("{ALL}&after={}", cursor(at));
+    assert_eq!(values(client, &after(1)).await, [2, 3]);
+    assert_eq!(values(client, &after(3)).await, [0; 0]);
+    let backlog = client.get(&format!("/v1/topics/tickets?after={}", cursor(0))).await;
+    assert_eq!(backlog.json(), json!({"events": 3, "end": cursor(3)}));
+
+    cluster.change(|state| state.first_event = 2);
+    assert_eq!(values(client, ALL).await, [2, 3]);
+    assert_eq!(values(client, &after(1)).await, [2, 3]);
+    assert_eq!(client.get(&after(0)).await.summary(), "410 rejected cursor_expired");
+
+    cluster.change(|state| (state.events, state.first_event) = (Vec::new(), 0));
+    assert_eq!(client.get(&after(3)).await.summary(), "410 rejected cursor_expired");
+}
+
+#[tokio::test]
+async fn bad_requests_are_rejected() {
+    let (_cluster, gateway) = Cluster::start().await;
+    let long = "a".repeat(101);
+    for rest in ["", "..", "a/b", "a%20b", &long, "a?after=x", "a?follow=no", "a?limit=1"] {
+        let response = Client::new(gateway).get(&format!("/v1/events/{rest}")).await;
+        assert_eq!(response.summary(), "400 rejected bad_request", "{rest}");
+    }
+}
+
+#[tokio::test]
+async fn a_stream_that_ends_waits_for_unpublished_events_and_distrusts_a_stale_broker() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    publish(&cluster, [0]);
+    cluster.change(|state| _ = state.progress.unpublished.insert("tickets".into(), 0));
+    assert_eq!(values(client, "/v1/events/other?follow=false").await, [0]);
+    let all = tokio::spawn(values(client, ALL));
+    sleep(Duration::from_millis(200)).await;
+    assert!(!all.is_finished());
+
+    publish(&cluster, [1]);
+    cluster.change(|state| {
+        state.progress.unpublished.clear();
+        state.progress.ends.insert("tickets".into(), vec![2]);
+    });
+    client.call("next-epoch", "echo/k/say", "").await;
+    assert_eq!(all.await.unwrap(), [0, 1]);
+
+    cluster.change(|state| state.stale_end = Some(1));
+    assert_eq!(client.get(ALL).await.summary(), "503 retry unavailable");
+}
+
+#[tokio::test]
+async fn a_stream_follows_a_new_topic_and_breaks_off_when_it_is_overtaken() {
+    let (cluster, gateway) = Cluster::start().await;
+    let client = Client::new(gateway);
+    let response = client.begin("GET", "/v1/events/tickets?heartbeat=true", &[], "").await;
+    let mut body = response.into_body();
+    let mut next = async || {
+        let frame = timeout(Duration::from_secs(20), body.frame()).await.unwrap().unwrap();
+        frame.map(|frame| frame.into_data().unwrap())
+    };
+    assert_eq!(next().await.unwrap(), " ");
+    assert_eq!(client.metric("event_readers").await, 1);
+    publish(&cluster, [7]);
+    while !next().await.unwrap().ends_with(b"\"value\":7}\n") {}
+
+    cluster.change(|state| state.first_event = 2);
+    publish(&cluster, [8, 9]);
+    while let Ok(heartbeat) = next().await {
+        assert_eq!(heartbeat, " ");
+    }
+    eventually(async || client.metric("event_readers").await == 0).await;
+}

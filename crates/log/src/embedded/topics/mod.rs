@@ -1,0 +1,29 @@
+//! Topics on the embedded log. Each has one partition, which is a stream in the folder `topics`.
+//!
+//! The server opens a topic when it is first used, so a restart serves calls without waiting for a
+//! day of events to be checked, and damage to one topic harms nothing else.
+
+mod client;
+mod retention;
+mod server;
+
+use serde::{Deserialize, Serialize};
+
+pub(super) use client::TopicClient;
+pub(super) use server::{Threads, TopicServer};
+
+use crate::Offset;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum TopicRequest {
+    /// Answered with a list of strings.
+    Names,
+    /// Any number of lists of records follow. Each is answered with the offset after it.
+    Publish(String),
+    /// Answered with batches of frames, for ever.
+    Read(String, Offset),
+    /// Answered with its bounds, if it exists.
+    Bounds(String),
+    /// Answered with `()`.
+    Trim(String, Offset),
+}

@@ -1,0 +1,108 @@
+//! Topics of events on Kafka. The topic `tickets` is the ordinary Kafka topic
+//! `PREFIX-events-tickets`, with one message for each event.
+//!
+//! Kafka itself drops old events, by the topic's `retention.ms`. As with the streams, no client is
+//! trusted to recover from an outage: a producer or a consumer that fails is replaced.
+
+mod publisher;
+mod reader;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+
+use self::publisher::Publisher;
+use super::admin::Admin;
+use super::brokers::Brokers;
+use super::{TopicPartition, ask_until_answered};
+use crate::tuning::TUNING;
+use crate::{LogError, Message, Offset, TopicRecords, Topics};
+
+pub(super) struct KafkaTopics {
+    brokers: Brokers,
+    /// What goes before a topic's name.
+    prefix: String,
+    identity: u64,
+    /// Not the streams' own, whose questions must not wait behind those of readers.
+    admin: Arc<Admin>,
+    /// By topic, each with the time when it was last used.
+    idle: Mutex<BTreeMap<String, (Publisher, Instant)>>,
+}
+
+impl KafkaTopics {
+    pub(super) fn new(brokers: Brokers, prefix: &str, cluster_id: &str) -> Self {
+        Self {
+            identity: crc_fast::crc64_nvme(format!("{cluster_id}/{prefix}").as_bytes()),
+            admin: Arc::new(Admin::new(brokers.clone(), None)),
+            brokers,
+            prefix: format!("{prefix}-events-"),
+            idle: Mutex::default(),
+        }
+    }
+
+    fn kafka_name(&self, topic: &str) -> String {
+        format!("{}{topic}", self.prefix)
+    }
+
+    fn place(&self, topic: &str, partition: usize) -> TopicPartition {
+        let (brokers, topic) = (self.brokers.clone(), self.kafka_name(topic));
+        TopicPartition { brokers, topic, partition: partition as i32, leaders: Default::default() }
+    }
+}
+
+#[async_trait]
+impl Topics for KafkaTopics {
+    fn identity(&self) -> u64 {
+        self.identity
+    }
+
+    async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError> {
+        let idle = self.idle.lock().remove(topic);
+        let publisher = match idle {
+            Some((publisher, _)) => publisher,
+            None => Publisher::start(&self.brokers, &self.admin, self.kafka_name(topic)).await?,
+        };
+        let ends = publisher.publish(messages).await?;
+        let mut idle = self.idle.lock();
+        idle.retain(|_, (_, used)| used.elapsed() < TUNING.kafka.idle_publisher);
+        idle.insert(topic.into(), (publisher, Instant::now()));
+        Ok(ends)
+    }
+
+    async fn bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError> {
+        let (admin, first) = (self.admin.clone(), self.place(topic, 0));
+        ask_until_answered(move || {
+            let partitions = admin.topics(Some(&first.topic))?.into_values().sum::<usize>() as i32;
+            let places =
+                (0..partitions).map(|partition| TopicPartition { partition, ..first.clone() });
+            places.map(|place| admin.bounds(&place, TUNING.kafka.request_timeout)).collect()
+        })
+        .await
+    }
+
+    fn read(
+        &self,
+        topic: &str,
+        from: &[Offset],
+    ) -> BoxStream<'static, Result<TopicRecords, LogError>> {
+        reader::start(&self.brokers, self.kafka_name(topic), from.to_vec())
+    }
+
+    async fn names(&self) -> Result<Vec<String>, LogError> {
+        let admin = self.admin.clone();
+        let all = ask_until_answered(move || admin.topics(None)).await?;
+        Ok(all.keys().filter_map(|name| Some(name.strip_prefix(&self.prefix)?.into())).collect())
+    }
+
+    async fn trim(&self, topic: &str, firsts: &[Offset]) -> Result<(), LogError> {
+        for (partition, first) in firsts.iter().enumerate() {
+            self.admin.trim(&self.place(topic, partition), *first).await?;
+        }
+        Ok(())
+    }
+}

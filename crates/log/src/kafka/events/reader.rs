@@ -1,0 +1,94 @@
+//! Follows all partitions of a topic, with a consumer and a thread of its own.
+
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::{ClientConfig, Message, TopicPartitionList};
+use tokio::sync::mpsc;
+
+use crate::kafka::background_drop::BackgroundDrop;
+use crate::kafka::brokers::Brokers;
+use crate::kafka::leader_search;
+use crate::kafka::settings::{self, LoggingContext};
+use crate::tuning::TUNING;
+use crate::{LogError, Offset, Record, TopicRecords};
+
+type Batches = mpsc::Sender<Result<TopicRecords, LogError>>;
+
+pub(super) fn start(
+    brokers: &Brokers,
+    topic: String,
+    from: Vec<Offset>,
+) -> BoxStream<'static, Result<TopicRecords, LogError>> {
+    let ((batches, mut receiver), config) = (mpsc::channel(1), settings::consumer(brokers));
+    let work = move || {
+        if let Err(error) = follow(&config, &topic, from, &batches) {
+            let _ = batches.blocking_send(Err(error));
+        }
+    };
+    match thread::Builder::new().name("read-topic".into()).spawn(work) {
+        Ok(_) => stream::poll_fn(move |context| receiver.poll_recv(context)).boxed(),
+        Err(error) => stream::iter([Err(LogError::unavailable(error))]).boxed(),
+    }
+}
+
+fn follow(
+    config: &ClientConfig,
+    topic: &str,
+    mut next: Vec<Offset>,
+    batches: &Batches,
+) -> Result<(), LogError> {
+    let consumer = config.create_with_context(LoggingContext).map_err(LogError::unavailable)?;
+    let consumer: BackgroundDrop<BaseConsumer<_>> = BackgroundDrop::new(consumer);
+    leader_search::warm_up(consumer.client(), topic);
+    let mut assignment = TopicPartitionList::new();
+    for (partition, from) in (0..).zip(&next) {
+        let from = rdkafka::Offset::Offset((*from).try_into().unwrap_or(i64::MAX));
+        assignment.add_partition_offset(topic, partition, from).map_err(LogError::unavailable)?;
+    }
+    consumer.assign(&assignment).map_err(LogError::unavailable)?;
+    while batches.blocking_send(Ok(gather(&consumer, &mut next)?)).is_ok() {}
+    Ok(())
+}
+
+/// Waits for the next record, and takes those that came with it.
+fn gather(
+    consumer: &BaseConsumer<LoggingContext>,
+    next: &mut [Offset],
+) -> Result<TopicRecords, LogError> {
+    let (mut records, mut size) = (Vec::new(), 0);
+    while size < TUNING.read_batch_bytes {
+        match consumer.poll(if records.is_empty() {
+            TUNING.kafka.topic_idle_poll
+        } else {
+            Duration::ZERO
+        }) {
+            Some(Ok(message)) => {
+                let (partition, offset) =
+                    (message.partition() as usize, message.offset() as Offset);
+                if offset != next[partition] {
+                    let gap = format!("offset {offset} came in place of {}", next[partition]);
+                    return Err(LogError::unavailable(gap));
+                }
+                next[partition] += 1;
+                let bytes = Bytes::copy_from_slice(message.payload().unwrap_or_default());
+                size += bytes.len();
+                records.push((partition, Record { offset, bytes }));
+            }
+            Some(Err(
+                error @ (KafkaError::MessageConsumptionFatal(_)
+                | KafkaError::MessageConsumption(
+                    RDKafkaErrorCode::AutoOffsetReset | RDKafkaErrorCode::BadMessage,
+                )),
+            )) => return Err(LogError::unavailable(error)),
+            // librdkafka retries all other errors by itself.
+            Some(Err(_)) | None => break,
+        }
+    }
+    Ok(records)
+}

@@ -1,0 +1,66 @@
+//! Topics of events, which a log keeps beside its own streams.
+//!
+//! A stream is made with the log and trimmed by the workers. A topic is made by its first event, and
+//! loses its events by age, whether or not anybody has read them. Recovery never reads one.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+
+use crate::{LogError, Offset, Record};
+
+/// How long a topic keeps an event, unless the operator says otherwise.
+pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The most bytes of keys and values that one call of [`Topics::publish`] may have.
+pub const MAX_PUBLISH_BYTES: usize = crate::MAX_RECORD_BYTES;
+
+/// One event on its way into a topic.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    /// Messages with the same group go to the same partition of the topic.
+    pub group: u32,
+    /// For Kafka's own consumers. A reader here does not get it.
+    pub key: Bytes,
+    pub value: Bytes,
+}
+
+/// Records of a topic, each with the number of its partition.
+pub type TopicRecords = Vec<(usize, Record)>;
+
+/// A topic has one or more partitions. Each is an ordered sequence with one record for each message.
+///
+/// A topic's name has only ASCII letters, digits, `.`, `_` and `-`, and starts with a letter or a digit.
+#[async_trait]
+pub trait Topics: Send + Sync {
+    /// Tells this log's offsets from those of any other.
+    fn identity(&self) -> u64;
+
+    /// Makes the messages durable, and creates the topic if it is new. Returns an offset for each
+    /// partition, before which all of these messages are.
+    ///
+    /// After a failure, some may have been stored or may yet be. But no message is stored without those
+    /// before it in its group, so a caller that sends them all again keeps the order of first copies.
+    async fn publish(&self, topic: &str, messages: &[Message]) -> Result<Vec<Offset>, LogError>;
+
+    /// The offsets that each partition holds, or nothing if the topic does not exist. A Kafka broker
+    /// that has been replaced, and does not know it yet, may answer with those of an earlier time.
+    async fn bounds(&self, topic: &str) -> Result<Vec<Range<Offset>>, LogError>;
+
+    /// Follows as many partitions as `from` has offsets. It ends after its first error, which need
+    /// not be lasting. While there are no records it gives an empty batch about once a second.
+    fn read(
+        &self,
+        topic: &str,
+        from: &[Offset],
+    ) -> BoxStream<'static, Result<TopicRecords, LogError>>;
+
+    /// Every topic that exists.
+    async fn names(&self) -> Result<Vec<String>, LogError>;
+
+    /// Forgets each partition's records before its offset, ahead of their time.
+    async fn trim(&self, topic: &str, firsts: &[Offset]) -> Result<(), LogError>;
+}
