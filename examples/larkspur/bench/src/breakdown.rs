@@ -408,7 +408,7 @@ mod tests {
         let (before, after) = (reading(7, &[1, 2]), reading(8, &[1, 3]));
         assert_eq!(
             Breakdown::between(&before, &after, 4.0).unwrap().to_string(),
-            "stage, ms         mean      p50      p99  slowest 1%  closed by\n\
+            "stage, ms         mean      p50      p99  slowest 1%  straggler\n\
              step_5            1.15      2.1      4.0        15.5  c in 75%, by 2.0 ms\n\
              reply             2.00      2.0      4.0         2.0\n\
              total             3.15      2.1      4.0        17.5\n\
