@@ -19,7 +19,7 @@ echo '[patch.crates-io]' > "$home/.cargo/config.toml"
 for packed in "$home"/packed/package/*.crate; do
     tar -xzf "$packed" -C "$home/crates"
     folder=$(basename "$packed" .crate)
-    [ "${folder%-*}" = epochwright-new ] ||
+    [[ ${folder%-*} =~ -(new|load)$ ]] ||
         echo "${folder%-*} = { path = '$home/crates/$folder' }" >> "$home/.cargo/config.toml"
 done
 cargo install --debug --locked --quiet --root "$home" --path "$home"/crates/epochwright-new-*

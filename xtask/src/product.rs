@@ -7,8 +7,14 @@ use anyhow::ensure;
 use crate::{cargo, run};
 
 /// The test tools, and the dependencies that only the feature `kafka` may bring in.
-const UNWANTED: [&str; 5] =
-    ["epochwright-infra", "epochwright-chaos", "larkspur", "rdkafka", "openssl-sys"];
+const UNWANTED: [&str; 6] = [
+    "epochwright-infra",
+    "epochwright-chaos",
+    "epochwright-load",
+    "larkspur",
+    "rdkafka",
+    "openssl-sys",
+];
 
 pub(crate) fn check() -> anyhow::Result<()> {
     // The workspace turns every feature on, so this is the only build without them.

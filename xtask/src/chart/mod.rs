@@ -9,22 +9,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
-use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
-use plotters::prelude::*;
+use epochwright_load::chart::Plot;
 use serde_json::Value;
-
-/// Colours that colour-blind readers can tell apart too.
-const COLOURS: [RGBColor; 6] = [
-    RGBColor(0, 114, 178),
-    RGBColor(213, 94, 0),
-    RGBColor(0, 158, 115),
-    RGBColor(204, 121, 167),
-    RGBColor(230, 159, 0),
-    RGBColor(80, 80, 80),
-];
-
-/// A name and its points.
-type Line = (String, Vec<(f64, f64)>);
 
 /// A longer timeline is divided into this many buckets, and the worst value of each is drawn.
 const MAX_POINTS: usize = 1200;
@@ -85,56 +71,15 @@ impl Chart {
                 lines.push((label, points));
             }
         }
-        let top = lines.iter().flat_map(|line| &line.1).map(|point| point.1).fold(0.0, f64::max);
-        match self.against {
-            Axis::Size => self.plot(lines, 0.0..top * 1.1, SeriesLabelPosition::UpperLeft),
-            _ => {
-                let scale = (1.0..top.max(10.0) * 2.0).log_scale();
-                self.plot(lines, scale, SeriesLabelPosition::LowerRight)
-            }
-        }
-    }
-
-    fn plot(
-        &self,
-        lines: Vec<Line>,
-        scale: impl AsRangedCoord<Value = f64, CoordDescType: ValueFormatter<f64>>,
-        legend: SeriesLabelPosition,
-    ) -> anyhow::Result<()> {
-        let right = lines.iter().flat_map(|line| &line.1).map(|point| point.0).fold(0.0, f64::max);
-        let (across, up) = self.against.captions();
-        let canvas = SVGBackend::new(&self.output, (800, 420)).into_drawing_area();
-        canvas.fill(&WHITE)?;
-        let mut chart = ChartBuilder::on(&canvas)
-            .caption(&self.title, ("sans-serif", 20))
-            .margin(16)
-            .x_label_area_size(45)
-            .y_label_area_size(65)
-            .build_cartesian_2d(0.0..right * 1.02, scale)?;
-        chart
-            .configure_mesh()
-            .max_light_lines(0)
-            .label_style(("sans-serif", 15))
-            .x_desc(across)
-            .y_desc(up)
-            .x_label_formatter(&|x| if *x < 1e4 { format!("{x}") } else { format!("{}k", x / 1e3) })
-            .y_label_formatter(&|y| ((y * 10.0).round() / 10.0).to_string())
-            .draw()?;
-        for ((name, points), colour) in lines.into_iter().zip(COLOURS.iter().cycle()) {
-            let pen = colour.stroke_width(2);
-            let dots = if matches!(self.against, Axis::Time | Axis::Size) { 0 } else { 3 };
-            chart
-                .draw_series(LineSeries::new(points, pen).point_size(dots))?
-                .label(name)
-                .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], pen));
-        }
-        chart
-            .configure_series_labels()
-            .position(legend)
-            .label_font(("sans-serif", 15))
-            .background_style(WHITE.mix(0.8))
-            .draw()?;
-        Ok(canvas.present()?)
+        let plot = Plot {
+            title: &self.title,
+            captions: self.against.captions(),
+            lines,
+            marks: Vec::new(),
+            is_logarithmic: self.against != Axis::Size,
+            has_dots: !matches!(self.against, Axis::Time | Axis::Size),
+        };
+        plot.draw(&self.output)
     }
 }
 

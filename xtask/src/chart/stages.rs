@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use epochwright_load::chart::COLOURS;
 use plotters::prelude::*;
 use plotters::style::text_anchor::{HPos, Pos, VPos};
 use serde_json::Value;
 
-use super::{COLOURS, read_runs};
+use super::read_runs;
 
 const BAR_PIXELS: u32 = 34;
 /// Each colour's name, and the first words of the stages that have it.

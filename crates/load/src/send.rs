@@ -1,0 +1,185 @@
+//! Sends the calls, and records what came back and when.
+//!
+//! The load is open-loop: each call is due at a fixed time, however the cluster responds, and its
+//! latency is measured from then.
+
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use epochwright_client::{Call, Client, Error, Outcome, Reply};
+use epochwright_local::Interrupt;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::value::RawValue;
+use smallvec::SmallVec;
+use tokio::task::JoinSet;
+
+use crate::check::{Violation, Violations};
+use crate::template::{Calls, Line};
+
+/// The untimed stages keep this many calls in flight, which is too few to overload a cluster.
+const UNTIMED_CALLS: usize = 2000;
+/// One call in this many is sent twice at once, so that its attempts race with each other.
+const DUPLICATE_ONE_IN: u64 = 50;
+
+/// What became of one call. Times are since the start of the load.
+pub(crate) struct Record {
+    pub(crate) index: u64,
+    /// An index into [`Sender::names`].
+    pub(crate) name: usize,
+    pub(crate) is_read: bool,
+    pub(crate) due: Duration,
+    pub(crate) sent: Duration,
+    pub(crate) answered: Duration,
+    pub(crate) answer: Answer,
+    /// Whether a duplicate that was sent at the same time got another final reply.
+    pub(crate) duplicate_differs: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Answer {
+    /// `abort` is the code, if the call aborted. `hash` covers the result or the error.
+    Final {
+        position: SmallVec<[i64; 2]>,
+        hash: u64,
+        abort: Option<Box<str>>,
+    },
+    Rejected(Box<str>),
+    Unanswered(Box<str>),
+}
+
+impl From<Result<Reply, Error>> for Answer {
+    fn from(reply: Result<Reply, Error>) -> Self {
+        let Reply { outcome, result, error, position, .. } = match reply {
+            Ok(reply) => reply,
+            Err(error) => return Self::Unanswered(error.to_string().into()),
+        };
+        let problem = error.unwrap_or_default();
+        if !matches!(outcome, Outcome::Committed | Outcome::Aborted) {
+            return Self::Rejected(problem.to_string().into());
+        }
+        let body = result.map_or_else(|| problem.to_string(), |result| result.get().into());
+        Self::Final {
+            position: position.unwrap_or_default().into_iter().collect(),
+            hash: xxhash_rust::xxh3::xxh3_64(body.as_bytes()),
+            abort: (outcome == Outcome::Aborted).then(|| problem.code.into()),
+        }
+    }
+}
+
+pub(crate) struct Sender {
+    client: Client,
+    calls: Calls,
+    run: String,
+}
+
+impl Sender {
+    pub(crate) fn new(client: Client, calls: Calls, run: &str) -> Self {
+        Self { client, calls, run: run.into() }
+    }
+
+    pub(crate) fn names(&self) -> Vec<String> {
+        self.calls.names.clone()
+    }
+
+    pub(crate) fn id(&self, index: u64) -> String {
+        format!("load-{}-{index}", self.run)
+    }
+
+    /// Sends one line's calls concurrently, and the next line's when those have all committed.
+    pub(crate) async fn set_up(&self, setup: &Calls) -> anyhow::Result<()> {
+        let send = async |line: Line| {
+            let sent = self.client.send(call(&line)?).await.and_then(Reply::into_result);
+            let failed = || format!("the setup failed at {}/{}", line.entity, line.key);
+            sent.map(|_: Box<RawValue>| ()).with_context(failed)
+        };
+        for stage in setup.stages() {
+            stream::iter(stage).try_for_each_concurrent(UNTIMED_CALLS, send).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns when every call has been answered. `is_sending` is dropped when the last one is sent.
+    pub(crate) async fn load(
+        &self,
+        start: Instant,
+        rate: u32,
+        count: u64,
+        interrupt: &Interrupt,
+        is_sending: mpsc::Sender<()>,
+    ) -> anyhow::Result<Vec<Record>> {
+        let (mut running, mut history) = (JoinSet::new(), Vec::new());
+        for index in 0..count {
+            let due = Duration::from_secs(index) / rate;
+            if due > start.elapsed() {
+                tokio::time::sleep_until((start + due).into()).await;
+            }
+            check(interrupt)?;
+            let (line, name) = self.calls.draw(index)?;
+            let (client, is_read) = (self.client.clone(), line.read);
+            let call = call(&line)?.with_id(self.id(index));
+            let duplicate = (!is_read && index % DUPLICATE_ONE_IN == 0).then(|| call.clone());
+            running.spawn(async move {
+                let send = async |call| (Answer::from(client.send(call).await), start.elapsed());
+                let sent = start.elapsed();
+                let ((answer, answered), second) =
+                    tokio::join!(send(call), async { Some(send(duplicate?).await.0) });
+                let duplicate_differs = second.is_some_and(|second| differ(&answer, &second));
+                Record { index, name, is_read, due, sent, answered, answer, duplicate_differs }
+            });
+            while let Some(record) = running.try_join_next() {
+                history.push(record?);
+            }
+        }
+        drop(is_sending);
+        while let Some(record) = running.join_next().await {
+            check(interrupt)?;
+            history.push(record?);
+        }
+        Ok(history)
+    }
+
+    /// Sends every call that had a final reply again, and reports those that now get another.
+    pub(crate) async fn repeat(
+        &self,
+        history: &[Record],
+        interrupt: &Interrupt,
+    ) -> anyhow::Result<Violations> {
+        let is_final = |it: &&Record| !it.is_read && matches!(it.answer, Answer::Final { .. });
+        let repeats = history.iter().filter(is_final).map(async |record| {
+            let call = call(&self.calls.draw(record.index)?.0)?.with_id(self.id(record.index));
+            anyhow::Ok((record, Answer::from(self.client.send(call).await)))
+        });
+        let mut answers = stream::iter(repeats).buffer_unordered(UNTIMED_CALLS);
+        let mut violations = Violations::default();
+        while let Some((record, again)) = answers.try_next().await? {
+            check(interrupt)?;
+            let example =
+                || format!("{}: {:?}, then {again:?}", self.id(record.index), record.answer);
+            if differ(&record.answer, &again) {
+                violations.add(Violation::ReplyChanged, example);
+            } else if again != record.answer {
+                violations.add(Violation::Unanswered, example);
+                break;
+            }
+        }
+        Ok(violations)
+    }
+}
+
+fn differ(first: &Answer, second: &Answer) -> bool {
+    first != second && ![first, second].iter().any(|it| matches!(it, Answer::Unanswered(_)))
+}
+
+fn call(line: &Line) -> Result<Call, Error> {
+    let call = match &line.args {
+        Some(arguments) => Call::new(&line.entity, &line.key, &line.function, arguments),
+        None => Call::new(&line.entity, &line.key, &line.function, &serde_json::Map::new()),
+    }?;
+    Ok(if line.read { call.into_read() } else { call })
+}
+
+fn check(interrupt: &Interrupt) -> anyhow::Result<()> {
+    ensure!(!interrupt.comes_within(Duration::ZERO), "interrupted");
+    Ok(())
+}
