@@ -4,6 +4,8 @@ One file for each key decision: the problem, the options with their numbers, the
 wrong. Many figures come from a machine that was busy with other work, and say so. The figures to quote
 are in [docs/benchmarks/one-machine.md](../docs/benchmarks/one-machine.md).
 
+Older entries use words that the code no longer does. [words.md](words.md) translates them.
+
 | | |
 |---|---|
 | The aim | [the main job](main-job.md), [the baseline](baseline.md), [earlier figures](earlier-figures.md) |
@@ -12,4 +14,4 @@ are in [docs/benchmarks/one-machine.md](../docs/benchmarks/one-machine.md).
 | Storage | [the log](log.md), [Kafka's lookouts](lookouts.md), [a frozen or slow Kafka node](log-failover.md), [empty and old disks](lost-disks.md), [snapshots](snapshot-format.md), [compaction](compaction.md), [replies](replies.md), [large replies](large-replies.md), [IDs that expire](expiring-ids.md), [loading](loading.md), [memory](memory.md), [state larger than memory](larger-than-memory.md) |
 | Failures | [fencing](fencing.md), [detection](failure-detection.md), [suspicion](suspicion.md), [rollback](rollback.md), [trails](trails.md), [shared reads](shared-reads.md), [spilled redo logs](spilled-redo-logs.md), [a frozen gateway](frozen-gateway.md), [bad code](bad-code.md), [bad input](bad-input.md) |
 | Operating | [a local cluster](local-cluster.md), [moving partitions](moving-partitions.md), [upgrades](upgrades.md), [stored names](stored-names.md), [security](security.md), [keyed hashes](secret.md) |
-| Checking | [the checker](checker.md), [the simulator](simulator.md), [chaos](chaos.md), [an independent check](promise-check.md), [after the outside review](outside-review.md), [the test rig and the product](layout.md) |
+| Checking | [the checker](checker.md), [the simulator](simulator.md), [chaos](chaos.md), [an independent check](promise-check.md), [after the outside review](outside-review.md), [the test rig and the product](layout.md), [standard words](words.md) |
