@@ -102,6 +102,10 @@ pub struct Scale {
     /// Give every funded wallet a random profile of this size
     #[arg(long, default_value = "0", value_parser = count::<u32>)]
     pub profile_bytes: u32,
+    /// Use the wallets and profiles that this earlier run has left, and write no profiles in the
+    /// set-up. The check trusts the first reply that shows each balance or profile
+    #[arg(long, value_name = "RUN")]
+    pub wallets_of: Option<String>,
     /// Promoters that the seats are spread over
     #[arg(long, default_value = "1", value_parser = count::<u32>)]
     pub promoters: u32,
@@ -163,6 +167,10 @@ impl Options {
             "--fans, --promoters, --sections and --threads must be at least 1"
         );
         ensure!(self.closing_reads > 0, "--closing-reads must be at least 1");
+        ensure!(
+            self.scale.wallets_of.is_none() || self.part.count == 1,
+            "--wallets-of cannot be used with --part"
+        );
         ensure!(seats >= 100, "--seats must be at least 100");
         ensure!(zipf >= 0.0, "--zipf must not be negative");
         ensure!(profile_bytes <= 256 * 1024, "--profile-bytes must be at most 262144");
@@ -171,8 +179,9 @@ impl Options {
             "--timeline must be at least 10ms"
         );
         ensure!(
-            self.run.iter().flat_map(|run| run.chars()).all(|c| c.is_ascii_alphanumeric()),
-            "--run must consist of letters and digits"
+            (self.run.iter().chain(&self.scale.wallets_of))
+                .all(|run| run.chars().all(|c| c.is_ascii_alphanumeric())),
+            "--run and --wallets-of must consist of letters and digits"
         );
         ensure!(
             self.part.count == 1

@@ -49,8 +49,9 @@ pub(crate) fn review(
     let whole = headings[0].part.count == histories.len();
     let interval = timeline.map(|interval| interval.as_millis().max(1) as Micros * 1000);
     let mut measures = Measures::new(&headings, interval);
+    let skew = clock_skew.as_micros() as Micros;
     let mut checker =
-        whole.then(|| Checker::new(histories.len(), clock_skew.as_micros() as Micros));
+        whole.then(|| Checker::new(histories.len(), skew, headings[0].inherits_wallets));
 
     let (merged, lots) = sync_channel::<Vec<(usize, Record)>>(16);
     thread::scope(|scope| {

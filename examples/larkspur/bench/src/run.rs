@@ -55,7 +55,7 @@ pub fn run(
         options: options.clone(),
         target: Target::of(options)?,
         connections: allow_many_connections(),
-        wire: Wire::new(&run),
+        wire: Wire::new(&run, options.scale.wallets_of.as_deref()),
         clock: Clock::start(),
         tally: Tally::default(),
     });
@@ -78,7 +78,9 @@ pub fn run(
 
     let (part, origin) = (options.part, sender.clock.origin);
     let (load_start, load_duration) = (load.start, load.duration);
-    let heading = Heading { workload, run, seed, part, origin, load_start, load_duration };
+    let inherits_wallets = options.scale.wallets_of.is_some();
+    let heading =
+        Heading { workload, run, seed, part, inherits_wallets, origin, load_start, load_duration };
     let history = History { heading, blocks };
     if let Some(file) = history_file {
         history.save(file).context("cannot save the history")?;

@@ -41,6 +41,25 @@ fn every_workload_passes_on_an_honest_cluster() {
 }
 
 #[test]
+fn a_run_on_inherited_wallets_is_still_checked() {
+    let cases = [None, Some(Bug::LosesCredit)];
+    for bug in cases {
+        let stand_in = StandIn::start(None);
+        let mut first = options(&stand_in);
+        (first.scale.fans, first.scale.profile_bytes) = (Some(300), 500);
+        (first.scale.all_fans, first.duration) = (true, Duration::from_millis(400));
+        let mut later = first.clone();
+        (first.run, later.scale.wallets_of) = (Some("first".into()), Some("first".into()));
+        assert!(finish(Workload::Sale, &first).passed());
+        let profiles = finish(Workload::Profiles, &later);
+        assert!(profiles.passed(), "{profiles}");
+        stand_in.plant(bug);
+        let sale = finish(Workload::Sale, &later);
+        assert_eq!(sale.passed(), bug.is_none(), "{sale}");
+    }
+}
+
+#[test]
 fn mixed_reaches_every_function_and_every_abort() {
     let stand_in = StandIn::start(None);
     let mut options = options(&stand_in);

@@ -17,6 +17,11 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
+    /// Counts money that a wallet had before the run.
+    pub(super) fn inherit(&mut self, amount: i64) {
+        self.deposited += i128::from(amount);
+    }
+
     pub(super) fn enter(&mut self, id: u64, call: Call, answer: &Answer, verdict: &mut Verdict) {
         for &ticket in answer.tickets_bought() {
             self.tickets_held += 1;

@@ -12,6 +12,7 @@
 //! The checker cannot see wrong state that nobody reads. It does not trust a replay in which a call
 //! was left unanswered.
 
+mod inherited;
 mod ledger;
 mod model;
 mod real_time;
@@ -22,6 +23,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use fixedbitset::FixedBitSet;
+use inherited::Inherited;
 use ledger::Ledger;
 use model::Model;
 use real_time::RealTime;
@@ -33,6 +35,7 @@ use crate::history::{Micros, Record, Reply, RequestKind};
 pub(crate) struct Checker {
     model: Model,
     ledger: Ledger,
+    inherited: Option<Inherited>,
     real_time: RealTime,
     verdict: Verdict,
     /// The records at the newest position, each with the part of the run that made it.
@@ -45,10 +48,11 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
-    pub(crate) fn new(parts: usize, clock_skew: Micros) -> Self {
+    pub(crate) fn new(parts: usize, clock_skew: Micros, inherits_wallets: bool) -> Self {
         Self {
             model: Model::default(),
             ledger: Ledger::default(),
+            inherited: inherits_wallets.then(Inherited::default),
             real_time: RealTime::new(parts, clock_skew),
             verdict: Verdict::new(),
             tied: Vec::new(),
@@ -122,7 +126,7 @@ impl Checker {
             else {
                 unreachable!("only final replies to reads are kept here")
             };
-            let (id, position, expected) = (read.id, read.position(), self.model.apply(call));
+            let (id, position, expected) = (read.id, read.position(), self.expect(call, answer));
             self.verdict.reads += 1;
             if *answer != expected {
                 let details = format_args!(
@@ -197,9 +201,17 @@ impl Checker {
         }
     }
 
+    /// Runs the call in the model, and returns the reply that it should have got.
+    fn expect(&mut self, call: Call, answer: &Answer) -> Answer {
+        match &mut self.inherited {
+            Some(inherited) => inherited.apply(&mut self.model, &mut self.ledger, call, answer),
+            None => self.model.apply(call),
+        }
+    }
+
     fn replay(&mut self, record: &Record, call: Call, answer: &Answer) {
         self.verdict.replayed += 1;
-        let expected = self.model.apply(call);
+        let expected = self.expect(call, answer);
         if *answer != expected {
             // A read that disagrees shows which part of the state has gone wrong.
             let violation = match call {

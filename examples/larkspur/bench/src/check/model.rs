@@ -70,6 +70,16 @@ impl Model {
         outcome.unwrap_or_else(Answer::Aborted)
     }
 
+    pub(super) fn inherit_balance(&mut self, wallet: u32, amount: i64) {
+        self.wallets.edit(wallet).balance += amount;
+        self.wallets.finish(true);
+    }
+
+    pub(super) fn inherit_profile_length(&mut self, wallet: u32, bytes: u32) {
+        self.wallets.edit(wallet).profile.bytes = bytes;
+        self.wallets.finish(true);
+    }
+
     /// The money in all wallets and with all promoters.
     pub(super) fn money(&self) -> i128 {
         let wallets = self.wallets.rows().map(|wallet| wallet.balance);

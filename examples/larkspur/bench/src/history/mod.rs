@@ -33,6 +33,8 @@ pub(crate) struct Heading {
     pub run: String,
     pub seed: u64,
     pub part: Part,
+    /// Whether the wallets are those of an earlier run.
+    pub inherits_wallets: bool,
     /// The Unix time from which this part's other times count.
     pub origin: Micros,
     pub load_start: Micros,

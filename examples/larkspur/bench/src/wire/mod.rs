@@ -18,11 +18,16 @@ const REQUEST: &str = "";
 /// Writes and reads the messages of one run.
 pub(crate) struct Wire {
     prefix: String,
+    wallet_prefix: String,
 }
 
 impl Wire {
     /// `run` must need no escaping, in JSON or in a path.
-    pub(crate) fn new(run: &str) -> Self {
-        Self { prefix: format!("{run}-") }
+    pub(crate) fn new(run: &str, wallets_of: Option<&str>) -> Self {
+        Self { prefix: format!("{run}-"), wallet_prefix: format!("{}-", wallets_of.unwrap_or(run)) }
+    }
+
+    fn prefix(&self, kind: &str) -> &str {
+        if kind == WALLET { &self.wallet_prefix } else { &self.prefix }
     }
 }

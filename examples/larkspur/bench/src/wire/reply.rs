@@ -136,7 +136,7 @@ impl Wire {
     }
 
     fn read_name<N: FromStr>(&self, kind: &str, name: &str) -> Option<N> {
-        name.strip_prefix(&self.prefix)?.strip_prefix(kind)?.parse().ok()
+        name.strip_prefix(self.prefix(kind))?.strip_prefix(kind)?.parse().ok()
     }
 }
 

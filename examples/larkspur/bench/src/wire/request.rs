@@ -150,7 +150,7 @@ impl Wire {
     }
 
     fn write_name(&self, kind: &str, number: u64, out: &mut Vec<u8>) {
-        out.extend_from_slice(self.prefix.as_bytes());
+        out.extend_from_slice(self.prefix(kind).as_bytes());
         out.extend_from_slice(kind.as_bytes());
         write_number(number, out);
     }

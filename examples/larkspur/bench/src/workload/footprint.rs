@@ -62,12 +62,17 @@ impl<'a> Footprint<'a> {
 
     pub(crate) fn set_up(&self) -> impl Calls {
         let Script { traffic, scale, seed, .. } = self.script;
+        let fresh = scale.wallets_of.is_none();
+        // A run that needs no money leaves inherited balances alone, so another can use them.
         let deposits = members(&self.wallets)
+            .filter(move |_| fresh || traffic.spends())
             .map(|wallet| Call::Deposit { wallet, amount: traffic.funds(wallet) });
-        let profiles = members(&self.wallets).filter(|_| scale.profile_bytes > 0).map(|wallet| {
-            let profile = Profile { seed: wallet ^ *seed as u32, bytes: scale.profile_bytes };
-            Call::SetProfile { wallet, profile }
-        });
+        let profiles = members(&self.wallets)
+            .filter(move |_| fresh && scale.profile_bytes > 0)
+            .map(|wallet| {
+                let profile = Profile { seed: wallet ^ *seed as u32, bytes: scale.profile_bytes };
+                Call::SetProfile { wallet, profile }
+            });
         let listings = members(&self.seats)
             .filter(|&seat| traffic.lists(seat))
             .map(|seat| Call::List { seat, price: price(seat), promoter: seat % scale.promoters });

@@ -53,6 +53,11 @@ trait Traffic: Sync {
         AMPLE_FUNDS
     }
 
+    /// Whether the load depends on the wallets' balances.
+    fn spends(&self) -> bool {
+        true
+    }
+
     /// Whether the set-up lists this seat, if the load names it.
     fn lists(&self, _seat: u32) -> bool {
         true

@@ -88,6 +88,10 @@ impl Profiles {
 }
 
 impl Traffic for Profiles {
+    fn spends(&self) -> bool {
+        false
+    }
+
     fn fans(&self) -> u32 {
         self.wallets
     }

@@ -73,6 +73,10 @@ impl StandIn {
         stand_in
     }
 
+    pub(crate) fn plant(&self, bug: Option<Bug>) {
+        self.cluster.lock().larkspur.bug = bug;
+    }
+
     pub(crate) fn url(&self) -> String {
         format!("http://{}", self.address)
     }
