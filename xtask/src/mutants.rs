@@ -200,7 +200,7 @@ const MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a fetch that a write overtook is taken for damage",
-        edits: &[("cluster/src/worker/reactions.rs", "cx.engine.still_lacks(&wanted)", "true")],
+        edits: &[("cluster/src/worker/reactions.rs", "!cx.engine.still_lacks(&wanted)", "false")],
     },
     Mutant {
         bug: "a replay does not fetch the values that it lacks",

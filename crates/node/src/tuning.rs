@@ -194,6 +194,9 @@ pub(crate) struct StoreTuning {
     pub(crate) parallel_lookup_batches: usize,
     /// A checkpoint that takes longer is logged, because it lengthens the next recovery.
     pub(crate) late_checkpoint: Duration,
+    /// A compaction waits this long after it has met a damaged object, which the next job will meet
+    /// again. It is about the time between minor compactions, so those do not fall behind.
+    pub(crate) damage_pause: Duration,
 }
 
 /// Reads of the store that one worker makes for others during a load.
@@ -362,6 +365,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         lookup_batch: 512,
         parallel_lookup_batches: 4,
         late_checkpoint: Duration::from_secs(1),
+        damage_pause: Duration::from_secs(4),
     },
     shared_reads: SharedReadsTuning {
         answer_timeout: Duration::from_millis(500),

@@ -115,6 +115,13 @@ impl Compaction {
         }
         Ok(Some(bytes))
     }
+
+    /// Gives up the merges that the last step failed on. A later job will try them again.
+    pub fn skip(&mut self) {
+        if self.running.take().is_none() {
+            self.waiting.pop_front();
+        }
+    }
 }
 
 impl Drop for Compaction {

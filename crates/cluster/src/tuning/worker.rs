@@ -32,6 +32,9 @@ pub(crate) struct Worker {
     /// A request gives up its place in the window after this long, so that others do not wait
     /// behind it.
     pub(crate) slow_fetch: Duration,
+    /// A value that is missing or damaged is asked for again after this long. Each try is logged,
+    /// and only an operator can repair it, so there is no hurry.
+    pub(crate) unreadable_value_pause: Duration,
     /// Slow requests give up at most this much of the window, since a stalled store may answer them
     /// all at once.
     pub(crate) max_slow_fetch_bytes: usize,
@@ -73,6 +76,7 @@ pub(super) const WORKER: Worker = Worker {
     max_read_clock_age: Duration::from_secs(1),
     max_fetches: 128,
     slow_fetch: Duration::from_millis(50),
+    unreadable_value_pause: Duration::from_secs(2),
     max_slow_fetch_bytes: limits::FIELD_BYTES,
     min_value_divisor: 8,
     max_idle_epochs: 200,

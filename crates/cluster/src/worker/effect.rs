@@ -194,6 +194,12 @@ pub enum Observation {
     Dropped {
         bytes: usize,
     },
+    /// A large value is missing or damaged in the store. That is real damage only if `view` is still
+    /// the newest, because a newer view may have deleted the object correctly.
+    ValueUnreadable {
+        view: ViewNumber,
+        detail: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -14,6 +14,7 @@ use crate::tuning::TUNING;
 
 impl Worker {
     pub(super) fn take(&mut self, event: Event) -> Result<(), Halt> {
+        let can_defer = matches!(self.phase, Phase::Running(_));
         let cx = &mut self.context;
         match (event, self.phase.membership()) {
             (Event::Frame(frame), _) => cx.mailbox.put(frame),
@@ -94,10 +95,14 @@ impl Worker {
                         self.owned_partitions.check_fetched_schemas(cx, &found)?;
                         Fetches::deliver(cx, &wanted, &found);
                     }
-                    Err(detail) if cx.engine.still_lacks(&wanted) => {
-                        self.halt_unless_view_is_over(Halt::Snapshot(detail));
+                    Err(_) if !cx.engine.still_lacks(&wanted) => {}
+                    Err(detail) if can_defer => {
+                        membership.fetches.retry_later(cx, wanted);
+                        let unreadable = Observation::ValueUnreadable { view, detail };
+                        cx.effects.push_back(Effect::Observe(unreadable));
                     }
-                    Err(_) => {}
+                    // A replay, or the check of the schema, cannot go on without the value.
+                    Err(detail) => self.halt_unless_view_is_over(Halt::Snapshot(detail)),
                 }
             }
             (Event::SnapshotsDamaged { view, detail }, Some(membership))

@@ -193,6 +193,11 @@ impl Driver {
                     "new view"
                 );
             }
+            Observation::ValueUnreadable { view, detail } => tracing::error!(
+                view,
+                "cannot read a large value, so the calls that need it get `retry` until the \
+                 object is put back or the value is overwritten: {detail}"
+            ),
             Observation::MemoryUse { fixed_bytes, cached_bytes, .. } => {
                 crate::heap::set_expected_bytes(fixed_bytes + cached_bytes * 5 / 4);
                 if self.shortage.needs_restart(*fixed_bytes, ORIGIN.elapsed()) {

@@ -58,6 +58,7 @@ struct Instruments {
     snapshot_seconds: Histogram,
     compacted_bytes: Counter,
     store_bytes: Gauge,
+    store_damage: Counter,
     events_published: Counter,
     publish_seconds: Histogram,
     outbox_bytes: Gauge,
@@ -176,6 +177,7 @@ impl Default for Metrics {
                 "store_bytes",
                 "The size of the whole store at this worker's last clean-up",
             ),
+            store_damage: new(r, "store_damage", "Reads that found an object missing or damaged"),
             events_published: new(r, "events_published", "Events put in the log, repeats included"),
             publish_seconds: add(
                 r,
@@ -273,7 +275,12 @@ impl Metrics {
                 }
             }
             Observation::Dropped { bytes } => _ = m.values_dropped_bytes.inc_by(*bytes as u64),
+            Observation::ValueUnreadable { .. } => self.found_damage(),
         }
+    }
+
+    pub(super) fn found_damage(&self) {
+        self.0.store_damage.inc();
     }
 
     pub(super) fn record_straggler(&self, straggler: &Straggler<'_>) {

@@ -160,3 +160,55 @@ fn values_three_times_the_limit_are_loaded_rewritten_and_read_back_through_a_kil
     println!("the workers took {victim} and {successor} MiB");
     assert!(victim.max(successor) < LIMIT_MIB);
 }
+
+#[test]
+fn a_damaged_value_refuses_only_the_calls_that_read_it() {
+    let (dir, mut cluster) = start(&["--workers", "1", "--no-restart"]);
+    let client = Client::of(&cluster, 0);
+    // Each profile is written in its own checkpoint, so that they share no block.
+    let profile = |name: &str| {
+        let text = String::from_iter((0..2000u64).map(|n| format!("{:x}", n.wrapping_pow(19))));
+        json!({"profile": format!("{name}{text}")})
+    };
+    let set = |id: &str, name: &str| {
+        let path = format!("wallet/{name}/set_profile");
+        let reply = client.call(id, &path, &profile(name).to_string());
+        let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].as_u64();
+        eventually("a checkpoint", || {
+            (checkpoint() >= reply.body["position"][0].as_u64()).then_some(())
+        });
+    };
+    set("set-ada", "ada");
+    set("set-bob", "bob");
+    cluster.kill("worker-0").unwrap();
+
+    let objects = std::fs::read_dir(dir.path().join("store")).unwrap().map(|it| it.unwrap().path());
+    let damaged = Vec::from_iter(objects.filter_map(|path| {
+        let sound = std::fs::read(&path).ok()?;
+        let at = sound.windows(6).position(|window| window == b"ada018")?;
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        Some((path, sound))
+    }));
+    assert!(!damaged.is_empty());
+    cluster.revive("worker-0").unwrap();
+    let worker = cluster.manifest().process("worker-0").unwrap().clone();
+    assert_eq!(client.commit("bob", "wallet/bob/profile", ""), profile("bob"));
+
+    let refusal = client.call_once("ada", "wallet/ada/profile", "").unwrap();
+    assert_eq!(refusal.body["outcome"], "retry");
+    let log = std::fs::read_to_string(&worker.log_file).unwrap();
+    assert!(log.contains("cannot read a large value"), "{log}");
+    assert_eq!(client.commit("pay", "wallet/ada/deposit", r#"{"amount": 1}"#)["balance"], 1);
+
+    // Enough checkpoints for a compaction, which meets the object too.
+    (0..10).for_each(|n| set(&format!("again-{n}"), "bob"));
+    eventually("compaction to report it", || {
+        let log = std::fs::read_to_string(&worker.log_file).unwrap();
+        log.contains("compaction is skipping an object").then_some(())
+    });
+
+    damaged.iter().for_each(|(path, sound)| std::fs::write(path, sound).unwrap());
+    assert_eq!(client.commit("ada", "wallet/ada/profile", ""), profile("ada"));
+}

@@ -191,6 +191,11 @@ impl Driver {
                 self.store_tasks.fetch(wanted, with_neighbours)
             }
             Effect::Observe(Observation::Dropped { .. }) => world.count("drops of large values"),
+            Effect::Observe(Observation::ValueUnreadable { view, detail }) => {
+                if world.log.borrow().control.view_number() == view {
+                    world.fail(format!("{node:?} cannot read a value: {detail}"));
+                }
+            }
             Effect::LeaveView => {
                 self.shard_readers.renew();
                 self.store_tasks.close();

@@ -8,6 +8,10 @@
 //! fill that window, so a slow request gives up its place. Otherwise all others would wait behind
 //! it.
 //!
+//! A value that is missing or damaged in the store stops nothing. It is asked for again after a
+//! pause, in case the object has been put back, and its transactions get `retry` once they have
+//! waited too long.
+//!
 //! Only the partitions record which values are absent, so a new view simply starts again.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,6 +28,8 @@ pub(crate) struct Fetches {
     queue: VecDeque<Absent>,
     /// By key, each with the time at which it becomes slow.
     asked: BTreeMap<Arc<[u8]>, (Absent, Duration)>,
+    /// By key, the values that could not be read, each with the time at which to try again.
+    unreadable: BTreeMap<Arc<[u8]>, Duration>,
     /// When the store last answered, or was asked after a time with nothing to answer.
     last_heard: Duration,
 }
@@ -44,7 +50,10 @@ impl Fetches {
             bytes += wanted.bytes();
             had_room
         };
-        let new = cx.engine.wanted_values().filter(|wanted| !self.asked.contains_key(&wanted.key));
+        self.unreadable.retain(|_, retry_at| *retry_at > cx.now.elapsed);
+        let new = cx.engine.wanted_values().filter(|Absent { key, .. }| {
+            !self.asked.contains_key(key) && !self.unreadable.contains_key(key)
+        });
         self.queue = new.take_while(fits).collect();
     }
 
@@ -58,6 +67,11 @@ impl Fetches {
         let (wanted, _) = self.asked.remove(key).expect("each request is answered once");
         self.last_heard = cx.now.elapsed;
         wanted
+    }
+
+    /// Pauses the requests for a value that is missing or damaged.
+    pub(crate) fn retry_later(&mut self, cx: &Context, wanted: Absent) {
+        self.unreadable.insert(wanted.key, cx.now.elapsed + TUNING.worker.unreadable_value_pause);
     }
 
     /// Gives the engine the value that was wanted, and its neighbours if they displace nothing.

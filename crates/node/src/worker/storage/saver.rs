@@ -87,7 +87,7 @@ impl Saver {
                     self.metrics.saved(staged.bytes() as u64, began.elapsed());
                     self.inbox.tell(Event::Saved { view: self.view.number, epoch }).await;
                 }
-                Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked")?,
+                Some(compacted) = compactions.join_next() => compacted.expect("a compaction panicked"),
             }
             while self.pacer.allows_merging()
                 && let Some(compaction) = writer.compaction()
@@ -99,22 +99,24 @@ impl Saver {
     }
 }
 
-async fn compact(
-    mut job: Compaction,
-    pacer: Pacer,
-    retry: Retry,
-    metrics: Metrics,
-) -> Result<(), Error> {
+/// Damage does not stop the worker. Its memory may hold the only good copy, and its heir would meet
+/// the same object.
+async fn compact(mut job: Compaction, pacer: Pacer, retry: Retry, metrics: Metrics) {
     sleep_until(pacer.before_merging(job.step_bytes())).await;
     loop {
         match job.step().await {
-            Ok(None) => return Ok(()),
+            Ok(None) => return,
             Ok(Some(bytes)) => {
                 metrics.compacted(bytes);
                 sleep_until(pacer.after_merging(bytes)).await;
             }
             Err(error) if error.is_transient() => sleep(retry.0).await,
-            Err(damage) => return Err(damage),
+            Err(damage) => {
+                tracing::error!("compaction is skipping an object until it is put back: {damage}");
+                metrics.found_damage();
+                job.skip();
+                sleep(TUNING.store.damage_pause).await;
+            }
         }
     }
 }
