@@ -1,4 +1,4 @@
-// Where the time of this gateway's calls went, and whom the steps waited for, in the last few seconds.
+// Shows the latency of this gateway's calls by stage, and the steps' stragglers, over the last few seconds.
 
 import { byId, duration, element, sum } from "./page.js";
 
