@@ -269,7 +269,7 @@ const ADDITION_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a deferred call outlives its ID",
-        edits: &[("engine/src/epoch/dedup.rs", "Disposition::Shed | Disposition::Deferred(..) if", "Disposition::Shed if")],
+        edits: &[("engine/src/epoch/dedup.rs", "Disposition::TopicBlocked | Disposition::Deferred(..)", "Disposition::TopicBlocked")],
     },
     Mutant {
         bug: "a reply is forgotten by the time of a checkpoint that may not be accepted",
