@@ -18,6 +18,7 @@
 from ._entity import Abort, Entity, Value, gather, internal, read_only
 from ._errors import Aborted, CallError, OutcomeUnknown, Rejected, Unavailable
 from ._schema import field
+from ._sorted_map import SortedMap
 from .client import AsyncClient, Backlog, Client, Event, Reply
 
 __all__ = [
@@ -32,6 +33,7 @@ __all__ = [
     "OutcomeUnknown",
     "Rejected",
     "Reply",
+    "SortedMap",
     "Unavailable",
     "Value",
     "field",

@@ -9,6 +9,7 @@ import msgspec
 from . import _ambient, _native, _schema
 from ._declaration import Function, declare, to_json
 from ._entity import Abort, Entity
+from ._sorted_map import SortedMap
 
 log = logging.getLogger("epochwright")
 
@@ -27,7 +28,10 @@ def application(
     _ambient.guard()
     natives = [function.native for function in functions]
     fields = {
-        name: [member for member in vars(entity).values() if isinstance(member, _native.Field)]
+        name: (
+            [it for it in vars(entity).values() if isinstance(it, _native.Field)],
+            [it._storage.native for it in vars(entity).values() if isinstance(it, SortedMap)],
+        )
         for name, entity in by_name.items()
     }
     description = to_json(_describe(functions))

@@ -18,6 +18,7 @@ from ._collisions import careful_decoder
 from ._entity import Entity
 from ._hashing import all_parts, check_sets
 from ._reference import reference_type
+from ._sorted_map import SortedMap, Storage
 from ._watch import watch
 
 to_json = msgspec.json.Encoder().encode
@@ -75,6 +76,8 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
     for name in options.keys() - hints.keys():
         raise TypeError(f"{entity.__name__}.{name} needs a type hint to be a field")
     for name in members.keys() - hints.keys():
+        if isinstance(members[name], SortedMap):
+            raise TypeError(f"{entity.__name__}.{name} needs a hint, such as `SortedMap[int, str]`")
         is_mutable = isinstance(members[name], MutableSequence | MutableMapping | MutableSet)
         if is_mutable and not name.startswith("__"):
             raise TypeError(
@@ -88,8 +91,14 @@ def declare(entity: type[Entity]) -> dict[str, Function]:
             own = options.get(name, _schema.FieldOptions())
             schema = _schema.named(name, own.stored_as, dropped, [f.__name__ for f in own.convert])
             entity._field_schemas.append(schema)
-            field = _field(entity, schema, hint, own.convert)
-            for field_id in field.ids:
+            field: _native.Field | SortedMap[Any, Any]
+            if SortedMap in (hint, typing.get_origin(hint)):
+                field = _sorted_map(instance, schema, hint, own.convert)
+                ids = field._storage.native.ids
+            else:
+                field = _field(entity, schema, hint, own.convert)
+                ids = field.ids
+            for field_id in ids:
                 if (other := names_by_id.setdefault(field_id, name)) != name:
                     raise TypeError(
                         f"{entity.__name__}: the stored names of {name} and {other} hash alike; "
@@ -131,6 +140,24 @@ def _field(
         converters=[_schema.converter(convert[n:], _to_stored) for n in range(len(convert))],
         check_parts=_schema.refuse_lost_parts,
     )
+
+
+def _sorted_map(
+    instance: Entity, schema: dict[str, Any], hint: Any, convert: tuple[_schema.Conversion, ...]
+) -> SortedMap[Any, Any]:
+    where = f"{type(instance).__name__}.{schema['name']}"
+    if not typing.get_args(hint):
+        raise TypeError(f"{where} needs its types, as in `SortedMap[int, str]`")
+    if not isinstance(getattr(type(instance), schema["name"], SortedMap()), SortedMap):
+        raise TypeError(f"{where} starts empty: give it no default, or `SortedMap()`")
+    key, value = typing.get_args(hint)
+    if not _is_immutable(kinds.type_info(value)):
+        raise TypeError(
+            f"{where}: a change to a value in place would not be stored, so its values must be "
+            "immutable; use a `Value`, a tuple or a frozenset"
+        )
+    check_sets(where, value)
+    return Storage(where, instance, schema, (key, value), convert).new_map()
 
 
 def _is_immutable(kind: kinds.Type, inside: tuple[type, ...] = ()) -> bool:

@@ -16,6 +16,7 @@ from . import _native
 from ._declaration import declare
 from ._entity import Entity
 from ._hashing import all_parts
+from ._sorted_map import SortedMap
 
 _MAY_HAVE_DOCSTRING = (ast.Module, ast.ClassDef, ast.FunctionDef)
 _NOT_THE_APPLICATIONS = {*sys.stdlib_module_names, "epochwright"}
@@ -34,6 +35,9 @@ def fingerprint(
             if isinstance(field := vars(entity).get(name), _native.Field):
                 parts.append(f"{entity._name}.{name} = {field.default!r}")
                 classes += [kind.cls for kind in all_parts(hint) if hasattr(kind, "cls")]
+            elif isinstance(field, SortedMap):
+                value_parts = all_parts(field._storage.value_type)
+                classes += [kind.cls for kind in value_parts if hasattr(kind, "cls")]
         names = {base.__module__ for cls in classes for base in cls.__mro__}
         modules |= {sys.modules[n] for n in names if n.split(".")[0] not in _NOT_THE_APPLICATIONS}
 

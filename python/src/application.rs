@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use epochwright::glue::changed_kind;
 use epochwright_engine::{
     Description, FieldId, FunctionId, Invocation, Json, Scope, Stop, TypeSchema,
 };
@@ -16,12 +17,16 @@ use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
 use crate::interpreter::attach;
 use crate::recursion::with_own_limit;
+use crate::sorted_map::MapField;
 
 /// The least time between two tracebacks of one function.
 const REPORT_GAP: Duration = Duration::from_secs(1);
 
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Application(pub(crate) Arc<Functions>);
+
+/// One entity type's plain fields, and its sorted maps.
+type TypeFields = (Vec<Py<Field>>, Vec<Py<MapField>>);
 
 pub(crate) struct Functions {
     version: String,
@@ -34,7 +39,7 @@ pub(crate) struct Functions {
     /// By the address of the function's object.
     ids: BTreeMap<usize, FunctionId>,
     /// By entity type.
-    fields: BTreeMap<String, Vec<Py<Field>>>,
+    fields: BTreeMap<String, TypeFields>,
     /// From an exception to its abort's code and message, and whether it is a mistake.
     explain: Py<PyAny>,
     /// Logs an exception with its traceback.
@@ -47,7 +52,7 @@ impl Application {
     fn new(
         version: String,
         functions: Vec<Py<Function>>,
-        fields: BTreeMap<String, Vec<Py<Field>>>,
+        fields: BTreeMap<String, TypeFields>,
         schema: &[u8],
         description: &[u8],
         explain: Py<PyAny>,
@@ -84,6 +89,13 @@ impl Functions {
                 format!("give the Kit `{entity}` too, or import it at the top of the app");
             Stop::abort("unlisted_entity", message)
         })
+    }
+
+    /// The plain field or the sorted map that is stored under this ID.
+    fn find_field(&self, entity: &str, id: FieldId) -> (Option<&Field>, Option<&MapField>) {
+        let Some((fields, maps)) = self.fields.get(entity) else { return (None, None) };
+        let field = fields.iter().map(Py::get).find(|field| field.ids.contains(&id.0));
+        (field, maps.iter().map(Py::get).find(|map| map.ids.contains(&id.0)))
     }
 
     fn abort_for(&self, py: Python<'_>, function: usize, error: PyErr) -> Stop {
@@ -138,9 +150,23 @@ impl epochwright_engine::Application for Functions {
     }
 
     fn check_field(&self, entity: &str, id: FieldId, value: &[u8]) -> Result<(), String> {
-        let mut fields = self.fields.get(entity).into_iter().flatten().map(Py::get);
-        let field = fields.find(|field| field.ids.contains(&id.0));
-        field.map_or(Ok(()), |field| attach(|py| isolated(py, || field.check(py, id, value))))
+        match self.find_field(entity, id) {
+            (Some(field), _) => attach(|py| isolated(py, || field.check(py, id, value))),
+            (None, map) => map.map_or(Ok(()), |map| Err(changed_kind(&map.name))),
+        }
+    }
+
+    fn check_entry(
+        &self,
+        entity: &str,
+        id: FieldId,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), String> {
+        match self.find_field(entity, id) {
+            (_, Some(map)) => attach(|py| isolated(py, || map.check(py, key, value))),
+            (field, None) => field.map_or(Ok(()), |field| Err(changed_kind(&field.name))),
+        }
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {

@@ -18,7 +18,7 @@ use crate::recursion::check_limit;
 /// The descriptor that stands in for one field in its class.
 #[pyclass(frozen, module = "epochwright._native")]
 pub(crate) struct Field {
-    name: String,
+    pub(crate) name: String,
     id: FieldId,
     /// The field's ID for each type that it has had, oldest first. The last is `id`.
     #[pyo3(get)]
@@ -93,14 +93,7 @@ impl Field {
             let bytes = self.convert(py, id, stored, true)?;
             self.check_parts.call1(py, (&bytes, self.decode.call1(py, (&bytes,))?)).map(drop)
         };
-        check().map_err(|error| {
-            format!(
-                "its field `{}` does not fit the new type ({}). Give it its old type back, or a \
-                 conversion from that type, with `field(default, convert=[...])`",
-                self.name,
-                error.value(py)
-            )
-        })
+        check().map_err(|error| misfit(&self.name, &error, py))
     }
 
     /// What a value that is stored under `id` is in the present type.
@@ -193,6 +186,15 @@ impl Field {
         let message = format!("the field `{}` cannot hold this: {}", self.name, error.value(py));
         Stop::abort("bad_field", message)
     }
+}
+
+/// Why an upgrade is refused.
+pub(crate) fn misfit(field: &str, error: &PyErr, py: Python<'_>) -> String {
+    format!(
+        "its field `{field}` does not fit the new type ({}). Give it its old type back, or a \
+         conversion from that type, with `field(default, convert=[...])`",
+        error.value(py)
+    )
 }
 
 /// A large immutable value, decoded once for all the runs that read it.

@@ -27,6 +27,7 @@ mod function;
 mod interpreter;
 mod kit;
 mod recursion;
+mod sorted_map;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -89,6 +90,7 @@ mod _native {
         kit::MemoryCluster,
         main,
         recursion::{call_with_full_limit, watch_recursion},
+        sorted_map::{MapField, decode_key, encode_key},
         warn,
     };
 

@@ -15,7 +15,7 @@ from epochwright.testing import Kit
 
 SOURCE = """
 import dataclasses, msgspec, uuid
-from epochwright import Entity, Value, field
+from epochwright import Entity, SortedMap, Value, field
 
 def to_cents(dollars: int) -> int:
     return dollars * 100
@@ -193,3 +193,19 @@ def test_declarations_that_cannot_work_are_refused() -> None:
     metaclass: Any = type(Entity)
     with pytest.raises(TypeError, match="as a list"):
         metaclass("Typo", (Entity,), {}, dropped="note")
+
+
+def test_a_sorted_map_is_checked_and_converted_by_entry(tmp_path: Path) -> None:
+    versions = Versions(tmp_path)
+    first = versions.make("funds: SortedMap[int, int]")
+    converted = "funds: SortedMap[int, int] = field(SortedMap(), convert=[to_cents])"
+    with up(first, versions.data) as cluster, Client(cluster.gateways) as client:
+        purse = client.entity("purse", "ada")
+        purse.do(code="self.funds[1] = 5")
+        versions.refuse(versions.make("funds: int = 0"), "is a sorted map in only one")
+        versions.refuse(versions.make("funds: SortedMap[str, int]"), "a key of its sorted map")
+        versions.refuse(versions.make("funds: SortedMap[int, str]"), "does not fit the new type")
+        versions.upgrade(versions.make(converted))
+        purse.do(code="self.funds[2] = 5")
+        purse.do(code="assert self.funds.all().ascending(9) == [(1, 500), (2, 5)]")
+        versions.refuse(first, "a later version has converted it")

@@ -28,6 +28,7 @@ pub struct Declaration {
 }
 
 type FieldCheck = fn(FieldId, &[u8]) -> Result<(), String>;
+type EntryCheck = fn(FieldId, &[u8], &[u8]) -> Result<(), String>;
 
 /// The entity types that one cluster runs. Made by [`application!`](crate::application!).
 pub struct Application {
@@ -37,7 +38,7 @@ pub struct Application {
     /// Each type, with the ID of its first function.
     types: Vec<(TypeId, u16)>,
     schema: Vec<TypeSchema>,
-    field_checks: Vec<(&'static str, FieldCheck)>,
+    field_checks: Vec<(&'static str, FieldCheck, EntryCheck)>,
     /// These two are indexed by function ID.
     functions: Vec<Function>,
     declarations: Vec<&'static Declaration>,
@@ -71,7 +72,7 @@ impl Application {
         );
         self.types.push((TypeId::of::<E>(), self.functions.len() as u16));
         self.declare(E::schema());
-        self.field_checks.push((E::NAME, E::check_field));
+        self.field_checks.push((E::NAME, E::check_field, E::check_entry));
         for declaration in E::DECLARATIONS {
             let Declaration { name, internal, .. } = *declaration;
             self.functions.push(Function { entity: E::NAME.into(), name: name.into(), internal });
@@ -173,8 +174,19 @@ impl epochwright_engine::Application for Application {
     }
 
     fn check_field(&self, entity: &str, field: FieldId, value: &[u8]) -> Result<(), String> {
-        let found = self.field_checks.iter().find(|(name, _)| *name == entity);
-        found.map_or(Ok(()), |(_, check)| check(field, value))
+        let found = self.field_checks.iter().find(|(name, ..)| *name == entity);
+        found.map_or(Ok(()), |(_, check, _)| check(field, value))
+    }
+
+    fn check_entry(
+        &self,
+        entity: &str,
+        field: FieldId,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), String> {
+        let found = self.field_checks.iter().find(|(name, ..)| *name == entity);
+        found.map_or(Ok(()), |(.., check)| check(field, key, value))
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {

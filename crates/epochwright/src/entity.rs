@@ -77,6 +77,9 @@ pub trait Entity: Sized + 'static {
     fn check_field(id: FieldId, value: &[u8]) -> Result<(), String>;
 
     #[doc(hidden)]
+    fn check_entry(id: FieldId, key: &[u8], value: &[u8]) -> Result<(), String>;
+
+    #[doc(hidden)]
     fn unread() -> Self;
 
     #[doc(hidden)]

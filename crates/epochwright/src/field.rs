@@ -21,7 +21,8 @@ use crate::scratch::Scratch;
 /// What a field's type must be able to do.
 #[diagnostic::on_unimplemented(
     message = "`{Self}` cannot be a field of an entity",
-    note = "mark a struct or an enum `#[value]`, and give it a `Default` or wrap it in an `Option`"
+    note = "mark a struct or an enum `#[value]`, and give it a `Default` or wrap it in an `Option`",
+    note = "write the type of a sorted map as `SortedMap<K, V>`, without an alias or a wrapper"
 )]
 pub trait Storable: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {}
 
@@ -141,7 +142,7 @@ impl<T: Storable, const ID: u32> Field<T, ID> {
 }
 
 #[cold]
-fn unreadable(field: &str, error: &str) -> Stop {
+pub(crate) fn unreadable(field: &str, error: &str) -> Stop {
     let message = format!(
         "the stored field `{field}` does not fit its type in this version of the application \
          ({error}); restore the old type, or give the field a conversion"

@@ -1,12 +1,13 @@
 //! Where one field is stored, and how values of its earlier types are read.
 
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use epochwright_engine::{Claim, FieldId, FieldSchema};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::item_counts::loses_items;
+use crate::sorted_map::field::changed_kind;
 
 /// One field, as `#[entity]` describes it.
 pub struct Layout<T: 'static> {
@@ -63,7 +64,36 @@ impl<T: Serialize + DeserializeOwned> Layout<T> {
         let mut types =
             self.earlier.iter().copied().chain([(current, decode_unconverted::<T> as Decode<T>)]);
         let Some((_, decode)) = types.find(|(known, _)| *known == id) else { return Ok(()) };
-        let decoded = catch_unwind(|| decode(bytes, Parts::Refuse).map(drop));
+        self.check_with(|| decode(bytes, Parts::Refuse))
+    }
+
+    /// Refuses an entry of a sorted map that was stored under this plain field's name.
+    pub fn check_not_entry(&self, id: FieldId) -> Result<(), String> {
+        if id == FieldId::named(self.stored) { Err(changed_kind(self.name)) } else { Ok(()) }
+    }
+
+    /// Whether all of a sorted map's value can be read.
+    pub(crate) fn check_entry_value(&self, stored: &[u8]) -> Result<(), String> {
+        self.check_with(|| {
+            let (decode, bytes) = self.entry_decoder(stored, decode_unconverted)?;
+            decode(bytes, Parts::Refuse)
+        })
+    }
+
+    /// How to read a sorted map's value, which is `current` if it has been through every conversion.
+    /// Also returns the bytes to give it.
+    pub(crate) fn entry_decoder<'a>(
+        &self,
+        stored: &'a [u8],
+        current: Decode<T>,
+    ) -> Result<(Decode<T>, &'a [u8]), String> {
+        let (&conversions, bytes) = stored.split_first().ok_or("it is empty")?;
+        let mut by_version = self.earlier.iter().rev().map(|(_, decode)| *decode).chain([current]);
+        Ok((by_version.nth(conversions.into()).ok_or("a later version has converted it")?, bytes))
+    }
+
+    fn check_with(&self, decode: impl FnOnce() -> Result<T, String>) -> Result<(), String> {
+        let decoded = catch_unwind(AssertUnwindSafe(|| decode().map(drop)));
         decoded.unwrap_or_else(|_| Err("its conversion panicked".into())).map_err(|problem| {
             format!(
                 "its field `{}` does not fit the new type ({problem}). Give it its old type back, \

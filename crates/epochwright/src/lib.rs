@@ -79,6 +79,7 @@ mod route;
 #[doc(hidden)]
 mod schema;
 mod scratch;
+pub mod sorted_map;
 mod stack;
 pub mod testing;
 
@@ -87,13 +88,14 @@ pub use entity::{Entity, Functions};
 pub use epochwright_node::Subcommands;
 pub use error::{Error, Result, abort, all};
 pub use integer::Integer;
+pub use sorted_map::SortedMap;
 
 /// Makes a struct an entity type.
 ///
 /// Clients know it by its name in snake case, or by `#[entity(name = "...")]`. Each field starts
 /// as its type's `Default` and is stored under its own name, so fields can be added and reordered.
 /// A field's type is anything that is `Clone + Default + Send + Sync` and that serde can write and
-/// read, such as a [`macro@value`].
+/// read, such as a [`macro@value`]. A field can also be a [`SortedMap`].
 ///
 /// An upgrade that would lose stored data is refused, unless the code says what became of it:
 /// `#[entity(stored_as = "old_name", dropped = ["old_field"])]` on the struct, and
@@ -120,6 +122,10 @@ struct ExamplesInTheGuide;
 #[doc = include_str!("../../../docs/guide/clients.md")]
 struct ExamplesOfClients;
 
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/sorted-maps.md")]
+struct ExamplesOfSortedMaps;
+
 /// What the macros expand to. Not for use by hand.
 #[doc(hidden)]
 pub mod glue {
@@ -137,6 +143,8 @@ pub mod glue {
     pub use crate::layout::{Layout, decode};
     pub use crate::route::Route;
     pub use crate::schema::{Described, Probe, Undescribed, signature};
+    pub use crate::sorted_map::field::{MapField, MapType, changed_key, changed_kind};
+    pub use crate::sorted_map::key::decode_part;
     pub use crate::testing::cluster::{Cluster as MemoryCluster, Finished};
 }
 

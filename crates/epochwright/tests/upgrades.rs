@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use epochwright::{Application, application, entity, functions, value};
+use epochwright::{Application, SortedMap, application, entity, functions, value};
 use epochwright_engine::{
     Action, Answer, Batch, BatchWriter, Call, Engine, GatewayId, Input, Lockstep, Placement, Reply,
     Request, SchemaHistory, Unmonitored, check_schema,
@@ -312,4 +312,66 @@ fn repeats_are_found_at_any_depth_and_behind_other_changes() {
     cluster.refuse(renamed(), "repeated items would be lost");
     cluster.set(r#"{"1":[{"coins":[2,1]}]}"#);
     cluster.upgrade(grown()).upgrade(renamed());
+}
+
+/// An application whose one field is a sorted map. `set` takes one entry, and `get` returns all.
+macro_rules! map_version {
+    ($(#[$attribute:meta])* $field:ident: $key:ty => $value:ty) => {{
+        #[entity]
+        struct Purse {
+            $(#[$attribute])*
+            $field: SortedMap<$key, $value>,
+        }
+
+        #[functions]
+        impl Purse {
+            pub fn get(&self) -> Vec<($key, $value)> {
+                self.$field.all().ascending(10)
+            }
+
+            pub fn set(&mut self, value: ($key, $value)) {
+                self.$field.insert(value.0, value.1);
+            }
+        }
+
+        application!(Purse)
+    }};
+}
+
+#[test]
+fn a_sorted_map_keeps_its_entries_through_a_renaming_and_wider_types() {
+    let mut cluster = Cluster::new(map_version!(funds: u16 => u8), "[300, 7]");
+    cluster.refuse(map_version!(coins: u16 => u8), "the data of the field `funds` would be lost");
+    cluster.refuse(map_version!(funds: u8 => u8), "a key of its sorted map `funds` does not fit");
+    cluster.refuse(map_version!(funds: (u16, u16) => u8), "a key of its sorted map");
+    cluster.refuse(map_version!(funds: u16 => String), "its field `funds` does not fit");
+    cluster.upgrade(map_version!(#[field(stored_as = "funds")] coins: i64 => i64)).set("[-1, -1]");
+    assert_eq!(cluster.get(), "[[-1,-1],[300,7]]");
+}
+
+#[test]
+fn a_field_cannot_turn_into_a_sorted_map_or_back() {
+    let reason = "`funds` is a sorted map in only one of the two versions";
+    Cluster::new(first(), "7").refuse(map_version!(funds: u64 => u64), reason);
+    Cluster::new(map_version!(funds: u64 => u64), "[1, 7]").refuse(first(), reason);
+}
+
+#[test]
+fn each_entry_of_a_sorted_map_is_converted_from_the_version_that_wrote_it() {
+    fn doubled(number: u64) -> u64 {
+        2 * number
+    }
+    fn spelled(number: u64) -> String {
+        number.to_string()
+    }
+    let plain = || map_version!(funds: u8 => u64);
+    let once = || map_version!(#[field(convert = [doubled])] funds: u8 => u64);
+    let twice = map_version!(#[field(convert = [doubled, spelled])] funds: u8 => String);
+    let mut cluster = Cluster::new(plain(), "[1, 5]");
+    assert_eq!(cluster.upgrade(once()).get(), "[[1,10]]");
+    assert_eq!(cluster.upgrade(plain()).get(), "[[1,5]]");
+    cluster.upgrade(once()).set("[2, 5]");
+    cluster.refuse(plain(), "a later version has converted it");
+    cluster.upgrade(twice).set(r#"[3, "5"]"#);
+    assert_eq!(cluster.get(), r#"[[1,"10"],[2,"5"],[3,"5"]]"#);
 }

@@ -9,6 +9,7 @@ use syn::{Error, Fields, ItemStruct};
 use crate::fingerprint::fingerprint;
 use crate::options::{EntityOptions, FieldOptions, storage};
 use crate::ordering::refuse_hash_order;
+use crate::signature::last_segment;
 
 pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<TokenStream> {
     let fingerprint = fingerprint(item.clone());
@@ -29,15 +30,17 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     let fields = fields.collect::<syn::Result<Vec<_>>>()?;
     let idents = Vec::from_iter(fields.iter().map(|field| &field.declared.ident));
     let layouts = Vec::from_iter(fields.iter().map(|field| &field.layout_name));
-    let types = fields.iter().map(|field| &field.declared.ty);
+    let types = fields.iter().map(|field| &field.described_type);
+    let wrappers = Vec::from_iter(fields.iter().map(|field| &field.wrapper));
+    let field_checks = fields.iter().map(|field| &field.field_check);
+    let entry_checks = fields.iter().map(|field| &field.entry_check);
     let definitions = fields.iter().map(|field| &field.layout);
-    let current_ids = Vec::from_iter(fields.iter().map(|field| field.ids.last()));
     let all_ids = Vec::from_iter(fields.iter().flat_map(|field| &field.ids));
-    let wrapped = fields.iter().zip(&current_ids).map(|(field, id)| {
-        let syn::Field { attrs, vis, ident, ty, .. } = &field.declared;
+    let wrapped = fields.iter().map(|Field { declared, wrapper, .. }| {
+        let syn::Field { attrs, vis, ident, ty, .. } = declared;
         quote_spanned! {ty.span()=>
             #(#attrs)*
-            #vis #ident: ::epochwright::glue::Field<#ty, { #id.0 }>
+            #vis #ident: #wrapper
         }
     });
     let collision_checks = fields.iter().map(|Field { declared, name, ids, .. }| {
@@ -90,13 +93,19 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
 
             #[allow(unused_variables)]
             fn check_field(id: ::epochwright::glue::FieldId, value: &[u8]) -> ::core::result::Result<(), ::std::string::String> {
-                #(Self::#layouts.check(const { #current_ids }, id, value)?;)*
+                #(#field_checks?;)*
+                ::core::result::Result::Ok(())
+            }
+
+            #[allow(unused_variables)]
+            fn check_entry(id: ::epochwright::glue::FieldId, key: &[u8], value: &[u8]) -> ::core::result::Result<(), ::std::string::String> {
+                #(#entry_checks?;)*
                 ::core::result::Result::Ok(())
             }
 
             fn unread() -> Self {
                 Self {
-                    #(#idents: ::epochwright::glue::Field::unread(Self::#layouts),)*
+                    #(#idents: <#wrappers>::unread(Self::#layouts),)*
                     __context: ::core::default::Default::default(),
                 }
             }
@@ -106,11 +115,11 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
             }
 
             fn save_fields(&self) {
-                #(::epochwright::glue::Field::save(&self.#idents);)*
+                #(<#wrappers>::save(&self.#idents);)*
             }
 
             fn expire_fields(&self) {
-                #(::epochwright::glue::Field::expire(&self.#idents);)*
+                #(<#wrappers>::expire(&self.#idents);)*
             }
         }
     })
@@ -124,6 +133,13 @@ struct Field {
     /// A constant `Layout`, and its definition.
     layout_name: Ident,
     layout: TokenStream,
+    /// The type that takes its place in the struct.
+    wrapper: TokenStream,
+    /// The type whose JSON Schema goes into the application's version.
+    described_type: TokenStream,
+    /// Its parts of `Entity::check_field` and `Entity::check_entry`.
+    field_check: TokenStream,
+    entry_check: TokenStream,
 }
 
 impl Field {
@@ -142,8 +158,26 @@ impl Field {
             quote!((#id, |bytes, parts| ::epochwright::glue::decode(bytes, parts)#(.map(#remaining))*))
         });
         let (ty, layout_name) = (&declared.ty, format_ident!("__layout_{name}"));
+        let is_map = last_segment(ty).is_some_and(|segment| segment.ident == "SortedMap");
+        let (value_type, wrapper, described_type, field_check, entry_check);
+        if is_map {
+            // Its entries stay under its first ID. Each says which conversions it has been through.
+            let (id, parts) = (&ids[0], quote!(<#ty as ::epochwright::glue::MapType>));
+            value_type = quote!(#parts::Value);
+            wrapper = quote_spanned!(ty.span()=> ::epochwright::glue::MapField<#ty, { #id.0 }>);
+            described_type = quote!((#parts::Key, #parts::Value));
+            field_check = quote!(<#wrapper>::check_field(Self::#layout_name, id));
+            entry_check = quote!(<#wrapper>::check_entry(Self::#layout_name, id, key, value));
+        } else {
+            let id = ids.last();
+            value_type = quote!(#ty);
+            wrapper = quote_spanned!(ty.span()=> ::epochwright::glue::Field<#ty, { #id.0 }>);
+            described_type = quote!(#ty);
+            field_check = quote!(Self::#layout_name.check(const { #id }, id, value));
+            entry_check = quote!(Self::#layout_name.check_not_entry(id));
+        }
         let layout = quote! {
-            const #layout_name: &'static ::epochwright::glue::Layout<#ty> = &::epochwright::glue::Layout {
+            const #layout_name: &'static ::epochwright::glue::Layout<#value_type> = &::epochwright::glue::Layout {
                 name: #name,
                 stored: #stored,
                 claim: #claim,
@@ -151,7 +185,17 @@ impl Field {
                 earlier: &[#(#earlier),*],
             };
         };
-        Ok(Self { declared, name, ids, layout_name, layout })
+        Ok(Self {
+            declared,
+            name,
+            ids,
+            layout_name,
+            layout,
+            wrapper,
+            described_type,
+            field_check,
+            entry_check,
+        })
     }
 }
 
