@@ -23,6 +23,7 @@ pub mod worker;
 pub use control::drain::{Drain, version_hash};
 pub use control::events::EventProgress;
 pub use control::intent::Intent;
+pub use control::lease::{Lease, Purpose};
 pub use control::placement::next_view;
 pub use control::view::{Member, View, ViewNumber};
 pub use control::{Checkpoint, CheckpointMetadata, ControlLog, ControlRecord, Cut, InputRecord};

@@ -15,6 +15,7 @@ mod tuning;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -73,6 +74,9 @@ pub enum LogError {
     Trimmed { wanted: Offset, first: Offset },
     #[error("the log is damaged: {0}")]
     Corrupt(String),
+    /// Only from [`Log::roll`].
+    #[error("{0}")]
+    Misconfigured(String),
 }
 
 impl LogError {
@@ -123,4 +127,20 @@ pub trait Log: Send + Sync {
 
     /// The topics of events. They cost nothing until they are used.
     fn topics(&self) -> Arc<dyn Topics>;
+
+    /// Prepares to remove from the log's disks every record that `stream` has now. A trim alone does
+    /// not do that, because it deletes only whole files, and never the newest.
+    ///
+    /// The caller then waits for [`Roll::append_after`], appends a record, has the stream trimmed
+    /// past that record, and waits for [`Roll::deleted_after`].
+    async fn roll(&self, stream: Stream) -> Result<Roll, LogError>;
+}
+
+/// The two waits of [`Log::roll`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Roll {
+    /// A record that is appended this much later goes into a newer file.
+    pub append_after: Duration,
+    /// Every running replica deletes a file within this time of the trim that freed it.
+    pub deleted_after: Duration,
 }

@@ -7,6 +7,9 @@ use std::time::Duration;
 pub(crate) struct Tuning {
     /// How long an append, a trim or a query may wait for the log. It outlasts a leader election.
     pub(crate) timeout: Duration,
+    /// Added to the times after which a log should have started or deleted a file. It covers a slow
+    /// disk, and small differences between brokers' clocks.
+    pub(crate) deletion_margin: Duration,
     /// Bounds the memory of one client's unacknowledged appends to one stream.
     pub(crate) max_pending_bytes: usize,
     /// A fetcher ends a batch at this size. Larger batches would save little, and use more memory.
@@ -43,6 +46,11 @@ pub(crate) struct EmbeddedTuning {
 /// The Kafka client. journal/log.md has the measurements.
 #[cfg(feature = "kafka")]
 pub(crate) struct KafkaTuning {
+    /// A new topic's `segment.ms`. Kafka deletes only closed segments, so a purge waits this long. Under
+    /// load segments fill much sooner.
+    pub(crate) segment_age: Duration,
+    /// A purge refuses a topic with a longer `segment.ms`, instead of waiting for days.
+    pub(crate) max_segment_age: Duration,
     /// A broker that takes longer over a request is treated as down.
     pub(crate) request_timeout: Duration,
     /// The pause before a retry. It is short, because it adds to the time of a failover.
@@ -83,6 +91,7 @@ pub(crate) struct KafkaTuning {
 
 pub(crate) const TUNING: Tuning = Tuning {
     timeout: Duration::from_secs(5),
+    deletion_margin: Duration::from_secs(2),
     max_pending_bytes: 64 << 20,
     read_batch_bytes: 1 << 20,
     read_batches_ahead: 4,
@@ -97,6 +106,8 @@ pub(crate) const TUNING: Tuning = Tuning {
     },
     #[cfg(feature = "kafka")]
     kafka: KafkaTuning {
+        segment_age: Duration::from_secs(30),
+        max_segment_age: Duration::from_secs(600),
         request_timeout: Duration::from_secs(1),
         retry_pause: Duration::from_millis(20),
         late: Duration::from_millis(200),

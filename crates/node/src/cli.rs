@@ -44,6 +44,8 @@ enum Command<S: Subcommands> {
     Scale(epochwright_local::scale::ScaleArgs),
     /// Upgrade a running cluster to this version of the application
     Upgrade(crate::upgrade::Args),
+    /// Remove deleted and overwritten data from a running cluster's log and store
+    Purge(crate::purge::Args),
     /// Make a cluster's certificates and tokens
     Credentials(epochwright_link::IssueArgs),
     /// Run the embedded log's server
@@ -127,6 +129,7 @@ fn run<S: Subcommands>(
             epochwright_local::up::run(&args, build, crate::upgrade::drain_for_shutdown)
         }
         Command::Upgrade(args) => crate::upgrade::run(args, &*application),
+        Command::Purge(args) => crate::purge::run(args),
         Command::Scale(args) => epochwright_local::scale::run(&args),
         Command::Credentials(args) => args.run(),
         Command::Log(args) => epochwright_log::embedded::serve(args),

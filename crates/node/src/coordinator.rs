@@ -92,7 +92,7 @@ async fn follow(shared: &Shared, log: &dyn Log, partitions: u32) -> anyhow::Resu
             let record = match record {
                 Ok(record) => record,
                 Err(LogError::Corrupt(damage)) => bail!("the control log is damaged: {damage}"),
-                Err(LogError::Trimmed { .. } | LogError::Unavailable(_)) => break,
+                Err(_) => break,
             };
             let decoded = ControlRecord::decode(&record.bytes)
                 .with_context(|| format!("the control log is damaged at {}", record.offset))?;

@@ -8,6 +8,8 @@ mod coordinator;
 mod extension;
 mod health;
 mod heap;
+mod purge;
+mod remote;
 mod tuning;
 mod upgrade;
 mod worker;

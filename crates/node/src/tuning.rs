@@ -13,6 +13,7 @@ pub(crate) struct Tuning {
     pub(crate) store: StoreTuning,
     pub(crate) shared_reads: SharedReadsTuning,
     pub(crate) pacing: PacingTuning,
+    pub(crate) remote: RemoteTuning,
     pub(crate) upgrade: UpgradeTuning,
     pub(crate) stats: StatsTuning,
 }
@@ -255,10 +256,21 @@ pub(crate) struct PacingTuning {
     pub(crate) max_slowdown: f64,
 }
 
+/// The commands that reach a cluster through its log and its store.
+pub(crate) struct RemoteTuning {
+    /// The wait for the log, and for its first checkpoint. After that the address is probably wrong.
+    pub(crate) connect_timeout: Duration,
+    /// How long a command waits for a checkpoint, or for the store. It outlasts any failover.
+    pub(crate) outage_timeout: Duration,
+    /// The pause between two attempts, and between two looks at the log's bounds.
+    pub(crate) retry_pause: Duration,
+    /// The least time between two lines of progress.
+    pub(crate) progress_interval: Duration,
+}
+
 /// The `upgrade` command, and draining when `up` stops.
 pub(crate) struct UpgradeTuning {
-    /// The wait for a first checkpoint, and for the workers to quiesce. Calls are delayed during
-    /// the latter.
+    /// The wait for the workers to quiesce. Calls are delayed meanwhile.
     pub(crate) timeout: Duration,
     /// The same when `up` is stopping, which must not hang on an unhealthy cluster.
     pub(crate) stop_timeout: Duration,
@@ -390,6 +402,12 @@ pub(crate) const TUNING: Tuning = Tuning {
         workers_at_full_rate: 8.0,
         prompt_checkpoint: Duration::from_millis(250),
         max_slowdown: 2.0,
+    },
+    remote: RemoteTuning {
+        connect_timeout: Duration::from_secs(15),
+        outage_timeout: Duration::from_secs(60),
+        retry_pause: Duration::from_millis(250),
+        progress_interval: Duration::from_secs(2),
     },
     upgrade: UpgradeTuning {
         timeout: Duration::from_secs(15),

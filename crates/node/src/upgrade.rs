@@ -11,77 +11,43 @@
 
 use std::convert::Infallible;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, bail};
 use epochwright_cluster::TUNING as CLUSTER_TUNING;
 use epochwright_cluster::{ControlLog, ControlRecord, Cut, Drain, version_hash};
 use epochwright_engine::{Application, Partition, check_schema};
-use epochwright_link::{Credentials, Links};
-use epochwright_local::{Manifest, Process, Role, relaunch};
-use epochwright_log::{Log, LogAddress, Stream};
-use epochwright_snapshot::{Snapshots, StoreAddress, TokioSpawner};
+use epochwright_local::{Process, relaunch};
+use epochwright_log::Stream;
 use tokio::runtime::Runtime;
-use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::remote::{Addresses, Cluster, ClusterArgs};
 use crate::tuning::TUNING;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The folder that `up` is running in
-    #[arg(long, default_value = "data")]
-    dir: PathBuf,
-    /// The log of a cluster whose nodes were started separately. You replace the nodes when
-    /// prompted
-    #[arg(long, requires = "store", conflicts_with = "dir")]
-    log: Option<LogAddress>,
-    /// That cluster's store
-    #[arg(long, requires = "log")]
-    store: Option<StoreAddress>,
-    /// That cluster's credentials, if it has any
-    #[arg(long, env = "EPOCHWRIGHT_CREDENTIALS", value_name = "DIR")]
-    credentials: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: ClusterArgs,
     /// Only check that this version can read the stored state
     #[arg(long)]
     check: bool,
 }
 
 pub(crate) fn run(args: Args, application: &dyn Application) -> anyhow::Result<()> {
-    let (log, links, store, dir) = if let (Some(log), Some(store)) = (args.log, args.store) {
-        (log, links(args.credentials)?, store, None)
-    } else {
-        let manifest = Manifest::read(&args.dir)?.with_context(|| {
-            format!("no cluster is running in {}; just run `up` there", args.dir.display())
-        })?;
-        let worker = manifest.with_role(Role::Worker).next().context("it has no workers")?;
-        let store = worker.option("--store")?.parse().map_err(anyhow::Error::msg)?;
-        (
-            worker.option("--log")?.parse()?,
-            links(worker.option("--credentials").ok())?,
-            store,
-            Some(args.dir),
-        )
-    };
-    let runtime = Runtime::new()?;
-    let outcome = runtime.block_on(async {
-        let cluster = timeout(TUNING.upgrade.timeout, Cluster::watch(&links, &log)).await;
-        let cluster = cluster.context("the log does not answer, or has no checkpoint yet")??;
-        cluster.check_schema(&store, application).await.context("nothing was changed")?;
+    let dir = args.cluster.dir();
+    args.cluster.run(async |cluster| {
+        cluster.check_schema(application).await.context("nothing was changed")?;
         println!("Version {} can read the stored state.", application.version());
         if args.check { Ok(()) } else { cluster.switch_version(application.version(), dir).await }
-    });
-    runtime.shutdown_background();
-    outcome
+    })
 }
 
 /// Drains the cluster of this worker to a checkpoint, so that any version can start it again.
 pub(crate) fn drain_for_shutdown(worker: &Process) {
     let draining = async {
-        let links = links(worker.option("--credentials").ok())?;
-        let cluster = Cluster::watch(&links, &worker.option("--log")?.parse()?).await?;
+        let cluster = Cluster::connect(&Addresses::of(worker)?).await?;
         cluster.while_draining(Drain { successor: None }, cluster.await_quiesced()).await;
         anyhow::Ok(())
     };
@@ -96,32 +62,9 @@ pub(crate) fn drain_for_shutdown(worker: &Process) {
     }
 }
 
-fn links(credentials: Option<impl Into<PathBuf>>) -> anyhow::Result<Links> {
-    credentials.map_or(Ok(Links::default()), |dir| Links::mutual(&Credentials::in_folder(dir)))
-}
-
-struct Cluster {
-    log: Arc<dyn Log>,
-    control: watch::Receiver<ControlLog>,
-}
-
 impl Cluster {
-    /// Follows the control log. Returns once the log has a checkpoint.
-    async fn watch(links: &Links, address: &LogAddress) -> anyhow::Result<Self> {
-        let log = epochwright_log::connect_over(links, address).await?;
-        let (follower, mut control) = watch::channel(ControlLog::default());
-        tokio::spawn(epochwright_gateway::follow_control(Arc::clone(&log), follower));
-        control.wait_for(|control| control.checkpoint().is_some()).await?;
-        Ok(Self { log, control })
-    }
-
-    async fn check_schema(
-        &self,
-        store: &StoreAddress,
-        application: &dyn Application,
-    ) -> anyhow::Result<()> {
-        let store = epochwright_snapshot::open(store)?;
-        let snapshots = Snapshots::new(store, Arc::new(TokioSpawner), Default::default());
+    async fn check_schema(&self, application: &dyn Application) -> anyhow::Result<()> {
+        let snapshots = self.snapshots().await?;
         let mut control = self.control.clone();
         let latest = control.borrow().last_cut().map(|cut| cut.epoch);
         let is_fresh = |control: &ControlLog| control.checkpoint().map(|it| it.epoch) >= latest;

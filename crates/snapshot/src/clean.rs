@@ -12,6 +12,10 @@
 //!
 //! None of this depends on the time, on the current members, or on the checkpoint being recent. An
 //! evicted worker that resumes minutes later still deletes only garbage.
+//!
+//! A command that reads one checkpoint for a long time *pins* it with a
+//! [`Lease`](epochwright_cluster::Lease). Clean-up then keeps that checkpoint's objects, and nothing
+//! else on its account.
 
 use std::collections::BTreeSet;
 
@@ -32,9 +36,29 @@ impl Snapshots {
     /// Deletes garbage. `oldest`, which must have been announced, and every later checkpoint stay
     /// restorable.
     pub async fn clean(&self, oldest: &Checkpoint) -> Result<Cleaned, Error> {
-        let manifests =
-            self.manifests(oldest, (0..oldest.view.placement.workers).collect()).await?;
-        let named: BTreeSet<_> = manifests.values().flat_map(|m| m.objects.keys()).collect();
+        self.clean_except(oldest, &[]).await
+    }
+
+    /// The same, but the `pinned` checkpoints also stay restorable, however old they are.
+    pub async fn clean_except(
+        &self,
+        oldest: &Checkpoint,
+        pinned: &[Checkpoint],
+    ) -> Result<Cleaned, Error> {
+        let manifests = self.all_manifests(oldest).await?;
+        let mut named =
+            BTreeSet::from_iter(manifests.values().flat_map(|m| m.objects.keys().copied()));
+        for checkpoint in pinned.iter().filter(|checkpoint| checkpoint.epoch < oldest.epoch) {
+            let manifests = match self.all_manifests(checkpoint).await {
+                // The pin came too late, and must not stop clean-up.
+                Err(Error::Missing { .. }) => continue,
+                manifests => manifests?,
+            };
+            for (worker, manifest) in manifests {
+                named.insert(ObjectName::of(checkpoint, worker));
+                named.extend(manifest.objects.into_keys());
+            }
+        }
         let too_old = |name: ObjectName| match name.origin {
             _ if name.view != oldest.view.number => name.view < oldest.view.number,
             Origin::Checkpoint { epoch } => epoch < oldest.epoch,
@@ -45,7 +69,7 @@ impl Snapshots {
 
         let (mut dead, kept): (Vec<_>, Vec<_>) =
             self.store.list().await?.into_iter().partition(|o| {
-                ObjectName::parse(&o.name)
+                ObjectName::of_listed(&o.name)
                     .is_some_and(|name| too_old(name) && !named.contains(&name))
             });
         dead.sort_unstable();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochwright_engine::{Secret, expiry, kind};
+use epochwright_engine::{Epoch, Secret, expiry, kind};
 
 use crate::name::{JobNumber, ObjectName, Origin};
 use crate::policy::{CompactionKind, Task};
@@ -85,6 +85,12 @@ impl Compaction {
         tasks.map(Task::bytes).sum()
     }
 
+    /// Whether a [purge](Writer::purge) is waiting for compactions. It may begin during this job.
+    pub fn delays_purge(&self) -> bool {
+        let state = self.writer.state.lock();
+        state.manifest.segments().any(|segment| state.policy.awaits_purge(segment))
+    }
+
     /// Roughly how many bytes the first step will read.
     pub fn step_bytes(&self) -> u64 {
         let first = self.waiting.front().into_iter().flatten().map(Task::bytes).sum::<u64>();
@@ -152,10 +158,11 @@ impl Group {
         let snapshots = &writer.snapshots;
         let batch = snapshots.fill(self.batches[0].clone()).await?;
         let bottom: Vec<_> = self.tasks.iter().map(|task| task.bottom).collect();
+        let clean_through = self.tasks.iter().map(|task| task.clean_through).min().unwrap_or(0);
         let tuning = snapshots.tuning;
         let (object, segments) = snapshots
             .spawner
-            .run(move || encode(name, secret, &tuning, &batch, &bottom, time))
+            .run(move || encode(name, secret, &tuning, &batch, &bottom, time, clean_through))
             .await?;
         if !object.is_empty() {
             snapshots.store.put(&name.to_string(), object.clone()).await?;
@@ -197,9 +204,10 @@ fn encode(
     batch: &[Slice],
     bottom: &[bool],
     time: u64,
+    clean_through: Epoch,
 ) -> Result<(Bytes, Vec<(usize, Segment)>), Error> {
     let entry_bytes = batch.iter().map(Slice::bytes).sum::<u64>() as usize;
-    let mut object = SegmentWriter::new(name, secret, tuning, entry_bytes);
+    let mut object = SegmentWriter::new(name, secret, tuning, entry_bytes, clean_through);
     for slice in batch {
         slice.merge(|(key, value)| {
             let has_expired = key[0] == kind::EXPIRING && expiry::has_expired(&key[1..], time);

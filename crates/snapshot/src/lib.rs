@@ -29,6 +29,7 @@
 //! Clocks, threads, retries and pacing are left to the caller, so that a simulator can run this
 //! crate on one thread. Only the `backend` module, which opens real stores, needs tokio.
 
+mod audit;
 mod backend;
 mod block;
 mod claim;
@@ -46,6 +47,7 @@ mod merge;
 mod name;
 mod policy;
 mod progress;
+mod purge;
 mod reply_lookup;
 mod segment;
 mod sharing;
@@ -62,6 +64,7 @@ use std::sync::Arc;
 #[cfg(doc)]
 use epochwright_cluster::Checkpoint;
 
+pub use audit::{StoredEntry, decode_object};
 pub use backend::{OpenError, StoreAddress, TokioSpawner, open};
 pub use clean::Cleaned;
 pub use compaction::Compaction;

@@ -19,7 +19,7 @@ use crate::name::{JobNumber, ObjectName};
 use crate::segment::Segment;
 use crate::{Error, Part, Snapshots};
 
-const FORMAT: u8 = 8;
+const FORMAT: u8 = 9;
 const MAGIC: [u8; 4] = *b"EWSN";
 const FOOTER_BYTES: usize = 9;
 
@@ -119,6 +119,13 @@ impl Snapshots {
         inherited.objects = manifests.into_values().flat_map(|manifest| manifest.objects).collect();
         inherited.forget_unused_objects();
         Ok(inherited)
+    }
+
+    pub(crate) async fn all_manifests(
+        &self,
+        checkpoint: &Checkpoint,
+    ) -> Result<BTreeMap<WorkerIndex, Manifest>, Error> {
+        self.manifests(checkpoint, (0..checkpoint.view.placement.workers).collect()).await
     }
 
     pub(crate) async fn manifests(

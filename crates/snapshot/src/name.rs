@@ -29,6 +29,11 @@ impl ObjectName {
         Self { view: checkpoint.view.number, worker, origin }
     }
 
+    /// The object that a listed name belongs to. It may be the [file of an unfinished PUT](crate::Listed).
+    pub(crate) fn of_listed(text: &str) -> Option<Self> {
+        Self::parse(text.split_once('#').map_or(text, |(name, _)| name))
+    }
+
     /// Accepts only what `Display` writes, so that a foreign object is never mistaken for a
     /// snapshot.
     pub(crate) fn parse(text: &str) -> Option<Self> {

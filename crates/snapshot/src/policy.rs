@@ -9,11 +9,14 @@
 //!   have been overwritten, which bounds the bytes. If neither is due, it moves segments out of
 //!   objects that are mostly garbage.
 //!
+//! During a [purge](crate::purge), both kinds also merge whatever is not clean enough yet.
+//!
 //! The two kinds never take the same segment, and at most one job of each kind runs at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use epochwright_engine::{PartitionId, kind};
+use epochwright_engine::{Epoch, PartitionId, kind};
 
 use crate::Tuning;
 use crate::manifest::{Manifest, StackId};
@@ -36,18 +39,11 @@ pub(crate) struct Task {
     /// Whether to count the live bytes first, and continue only if [`Policy::record_garbage`] says
     /// so.
     pub count_garbage: bool,
+    /// What [`Segment::clean_through`] would be if the output had an object to itself.
+    pub clean_through: Epoch,
 }
 
 impl Task {
-    fn new(stack: StackId, segments: &[Segment], start: usize, end: usize) -> Self {
-        Self {
-            stack,
-            inputs: segments[start..end].to_vec(),
-            bottom: start == 0,
-            count_garbage: false,
-        }
-    }
-
     pub(crate) fn bytes(&self) -> u64 {
         block_bytes(&self.inputs)
     }
@@ -67,26 +63,40 @@ pub(crate) struct Policy {
     busy: BTreeMap<CompactionKind, BTreeSet<Segment>>,
     /// The cluster's time at the newest checkpoint.
     pub time: u64,
+    /// The newest checkpoint that the manifest includes.
+    pub epoch: Epoch,
+    /// The newest checkpoint stored in this view, and the cluster's time then. Both are 0 at first.
+    counted: (Epoch, u64),
+    /// Segments are merged until they are clean through this epoch.
+    pub purge_through: Epoch,
     garbage_counts: BTreeMap<PartitionId, GarbageCount>,
     checkpoints: u64,
     last_minor_at: u64,
 }
 
 impl Policy {
-    pub(crate) fn new(tuning: Tuning) -> Self {
+    pub(crate) fn new(tuning: Tuning, epoch: Epoch) -> Self {
         assert!(tuning.fan_in >= 2, "a merge takes at least two runs");
         Self {
             tuning,
             busy: BTreeMap::new(),
             time: 0,
+            epoch,
+            counted: (0, 0),
+            purge_through: 0,
             garbage_counts: BTreeMap::new(),
             checkpoints: 0,
             last_minor_at: 0,
         }
     }
 
-    pub(crate) fn count_checkpoint(&mut self) {
-        self.checkpoints += 1;
+    /// An idle cluster takes few checkpoints, so each of those counts as several. Otherwise its store
+    /// would take half an hour to shrink after a deletion.
+    pub(crate) fn count_checkpoint(&mut self, epoch: Epoch) {
+        let (previous, time) = std::mem::replace(&mut self.counted, (epoch, self.time));
+        let gap = if previous == 0 { 0 } else { self.time - time };
+        self.checkpoints += (gap / self.tuning.usual_checkpoint_gap.as_micros() as u64).max(1);
+        self.epoch = epoch;
     }
 
     /// The next job, if one is due. No other job of its kind is planned until
@@ -132,6 +142,29 @@ impl Policy {
         merge
     }
 
+    /// A purge through a later epoch than the manifest's could never finish, so it waits.
+    pub(crate) fn awaits_purge(&self, segment: &Segment) -> bool {
+        segment.clean_through < self.purge_through && self.purge_through <= self.counted.0
+    }
+
+    fn task(&self, manifest: &Manifest, stack: StackId, range: Range<usize>) -> Task {
+        let segments = &manifest.partitions[&stack.partition][&stack.kind];
+        let (inputs, bottom) = (segments[range.clone()].to_vec(), range.start == 0);
+        let inherited = inputs.iter().map(|input| input.clean_through).min().unwrap_or(0);
+        let clean_through = match (stack.kind, segments.get(range.end)) {
+            // A reply is never overwritten, and any merge drops those that have expired.
+            (kind::REPLY, _) => Epoch::MAX,
+            (kind::EXPIRING, _) => self.counted.0,
+            _ if !bottom => 0,
+            // The output is exactly the state before the next run's first change.
+            (_, None) => self.epoch,
+            (_, Some(next)) if !next.continues => next.clean_through,
+            (_, Some(_)) => 0,
+        };
+        let clean_through = clean_through.max(inherited);
+        Task { stack, inputs, bottom, count_garbage: false, clean_through }
+    }
+
     fn awaits_minor(&self, segment: &Segment) -> bool {
         matches!(segment.object.origin, Origin::Checkpoint { .. })
             && segment.block_bytes < self.tuning.small_bytes()
@@ -147,14 +180,17 @@ impl Policy {
         // unmerged segments.
         let enough = self.tuning.minor_checkpoints;
         let overdue = self.checkpoints >= self.last_minor_at + 4 * enough as u64;
-        if self.unmerged_objects(manifest).len() < enough && !overdue {
+        if self.unmerged_objects(manifest).len() < enough
+            && !overdue
+            && !self.purge_needs_minor(manifest)
+        {
             return tasks;
         }
         for (id, stack) in manifest.stacks() {
             let mut start = 0;
             for stretch in stack.chunk_by(|a, b| self.awaits_minor(a) == self.awaits_minor(b)) {
                 if self.awaits_minor(&stretch[0]) {
-                    tasks.push(Task::new(id, stack, start, start + stretch.len()));
+                    tasks.push(self.task(manifest, id, start..start + stretch.len()));
                 }
                 start += stretch.len();
             }
@@ -162,10 +198,23 @@ impl Policy {
         tasks
     }
 
+    fn purge_needs_minor(&self, manifest: &Manifest) -> bool {
+        manifest.segments().any(|it| self.awaits_purge(it) && self.awaits_minor(it))
+    }
+
     fn plan_major(&self, manifest: &Manifest) -> Vec<Task> {
-        let due = manifest.stacks().filter_map(|(id, stack)| {
+        // A merge that came before that minor compaction would have to be repeated after it.
+        if self.purge_needs_minor(manifest) {
+            return Vec::new();
+        }
+        let due = manifest.stacks().flat_map(|(id, stack)| {
             let merged = stack.iter().take_while(|segment| !self.awaits_minor(segment)).count();
-            self.merge_due(id, &stack[..merged]).or_else(|| self.rewrite_due(id, &stack[..merged]))
+            let stack = &stack[..merged];
+            if stack.iter().any(|segment| self.awaits_purge(segment)) {
+                return self.purge_tasks(manifest, id, stack);
+            }
+            let merge = self.merge_due(manifest, id, stack);
+            Vec::from_iter(merge.or_else(|| self.rewrite_due(manifest, id, stack)))
         });
         // Take one long merge per job. More would delay the short merges, and fewer would starve
         // the long ones.
@@ -175,10 +224,18 @@ impl Policy {
         if tasks.is_empty() { self.rewrite_sparse_objects(manifest) } else { tasks }
     }
 
-    fn merge_due(&self, id: StackId, stack: &[Segment]) -> Option<Task> {
+    fn purge_tasks(&self, manifest: &Manifest, id: StackId, stack: &[Segment]) -> Vec<Task> {
+        if !matches!(id.kind, kind::REPLY | kind::EXPIRING) {
+            return vec![self.task(manifest, id, 0..stack.len())];
+        }
+        let places = (0..stack.len()).filter(|at| self.awaits_purge(&stack[*at]));
+        places.map(|at| self.task(manifest, id, at..at + 1)).collect()
+    }
+
+    fn merge_due(&self, manifest: &Manifest, id: StackId, stack: &[Segment]) -> Option<Task> {
         let runs: Vec<_> = runs(stack).collect();
         let [oldest, _, ..] = runs[..] else { return None };
-        let all = || Task::new(id, stack, 0, stack.len());
+        let all = || self.task(manifest, id, 0..stack.len());
         let bytes = block_bytes(stack);
         let mut biggest_tier = u64::MAX;
         match id.kind {
@@ -189,7 +246,12 @@ impl Policy {
             }
             // A run this big already reads at nearly the store's full speed.
             kind::FIELD => biggest_tier = self.tuning.merged_bytes() / 4,
-            _ if exceeds(bytes, block_bytes(oldest), self.tuning.rows_growth_percent) => {
+            _ if exceeds(
+                bytes + deleted_bytes(stack, oldest),
+                block_bytes(oldest),
+                self.tuning.rows_growth_percent,
+            ) =>
+            {
                 return Some(all());
             }
             _ => {}
@@ -206,12 +268,12 @@ impl Policy {
             }
             newer += block_bytes(run);
         }
-        outgrown.map(|start| Task::new(id, stack, start, stack.len()))
+        outgrown.map(|start| self.task(manifest, id, start..stack.len()))
     }
 
-    fn rewrite_due(&self, id: StackId, stack: &[Segment]) -> Option<Task> {
+    fn rewrite_due(&self, manifest: &Manifest, id: StackId, stack: &[Segment]) -> Option<Task> {
         let is_due = |it: &Segment| it.expiry.is_some_and(|it| it.is_worth_rewriting(self.time));
-        stack.iter().position(is_due).map(|at| Task::new(id, stack, at, at + 1))
+        stack.iter().position(is_due).map(|at| self.task(manifest, id, at..at + 1))
     }
 
     fn garbage_count_due(&self, id: StackId, bytes: u64) -> bool {
@@ -247,7 +309,7 @@ impl Policy {
         let mut tasks = Vec::new();
         for (id, stack) in manifest.stacks() {
             let places = (0..stack.len()).filter(|&i| sparse.contains(&stack[i].object));
-            tasks.extend(places.map(|i| Task::new(id, stack, i, i + 1)));
+            tasks.extend(places.map(|i| self.task(manifest, id, i..i + 1)));
         }
         tasks
     }
@@ -255,6 +317,16 @@ impl Policy {
 
 pub(crate) fn runs(stack: &[Segment]) -> impl Iterator<Item = &[Segment]> {
     stack.chunk_by(|_, next| next.continues)
+}
+
+/// Estimates the garbage that a stack's tombstones have made, which is far more than their own bytes.
+fn deleted_bytes(stack: &[Segment], oldest: &[Segment]) -> u64 {
+    let sum = |segments: &[Segment], count: fn(&Segment) -> u64| {
+        segments.iter().map(count).fold(0, u64::saturating_add)
+    };
+    let entries = sum(oldest, |it| it.entries).max(1);
+    let share = sum(stack, |it| it.tombstones).min(entries) as f64 / entries as f64;
+    (block_bytes(oldest) as f64 * share) as u64
 }
 
 fn exceeds(bytes: u64, base: u64, by_percent: u64) -> bool {

@@ -17,7 +17,7 @@
 use std::borrow::Cow;
 
 use epochwright_engine::expiry::{self, Second};
-use epochwright_engine::{Secret, append, expiring_hash, id_hash, kind};
+use epochwright_engine::{Epoch, Secret, append, expiring_hash, id_hash, kind};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -44,6 +44,12 @@ pub(crate) struct Segment {
     pub continues: bool,
     /// When its entries expire, if it holds replies that expire.
     pub expiry: Option<Expiry>,
+    /// Its number of entries, and how many of those are tombstones.
+    pub entries: u64,
+    pub tombstones: u64,
+    /// Its object holds nothing that had been overwritten, deleted or expired at the checkpoint of
+    /// this epoch: see [`purge`](crate::purge).
+    pub clean_through: Epoch,
 }
 
 impl Segment {
@@ -124,6 +130,9 @@ pub(crate) struct SegmentWriter<L> {
     framing: Framing,
     secret: Secret,
     block_bytes: u64,
+    clean_through: Epoch,
+    entries: u64,
+    tombstones: u64,
     bytes: Vec<u8>,
     segment_start: usize,
     block_start: usize,
@@ -144,11 +153,15 @@ impl<L> SegmentWriter<L> {
         secret: Secret,
         tuning: &Tuning,
         entry_bytes: usize,
+        clean_through: Epoch,
     ) -> Self {
         Self {
             framing: Framing::new(object),
             secret,
             block_bytes: tuning.block_bytes,
+            clean_through,
+            entries: 0,
+            tombstones: 0,
             bytes: Vec::with_capacity(entry_bytes + entry_bytes / 8),
             segment_start: 0,
             block_start: 0,
@@ -171,6 +184,8 @@ impl<L> SegmentWriter<L> {
             key.clone_into(&mut self.first_key);
         }
         key.clone_into(&mut self.last_key);
+        self.entries += 1;
+        self.tombstones += u64::from(value.is_none());
         append(&mut self.bytes, &(Bytes::new(key), value.map(Bytes::new)));
         match key {
             [kind::REPLY, id @ ..] => self.hashes.extend(id_hash(&self.secret, id)),
@@ -215,6 +230,9 @@ impl<L> SegmentWriter<L> {
             hash_bytes,
             continues,
             expiry: Expiry::of(std::mem::take(&mut self.expiries)),
+            entries: std::mem::take(&mut self.entries),
+            tombstones: std::mem::take(&mut self.tombstones),
+            clean_through: self.clean_through,
         };
         self.ended.push((label, segment, std::mem::take(&mut self.hashes)));
     }

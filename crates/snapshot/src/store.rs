@@ -43,6 +43,7 @@ impl Part {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Listed {
+    /// A folder also lists what unfinished PUTs have written, as the object's name, `#` and a number.
     pub name: String,
     pub bytes: u64,
 }

@@ -43,6 +43,9 @@ pub struct Tuning {
     /// Objects are rewritten while their dead segments add more than this to the live ones, so that
     /// an idle partition cannot pin large objects.
     pub pinned_percent: u64,
+    /// The time between a busy cluster's checkpoints. The limits that are counted in checkpoints also
+    /// count this much time as one, so that they are reached in an idle cluster too.
+    pub usual_checkpoint_gap: Duration,
 }
 
 impl Default for Tuning {
@@ -67,6 +70,7 @@ impl Tuning {
         fields_garbage_percent: 15,
         garbage_count_checkpoints: 64,
         pinned_percent: 25,
+        usual_checkpoint_gap: Duration::from_millis(500),
     };
 
     /// For tests and simulation: a few hundred bytes of state reach every path.
@@ -96,7 +100,7 @@ impl Tuning {
 }
 
 /// The values of the real stores in `backend`.
-#[cfg_attr(not(feature = "s3"), expect(dead_code))]
+#[cfg(feature = "s3")]
 pub(crate) struct BackendTuning {
     /// A request also goes to the next gateway after this, plus the time for its bytes at
     /// `slowest_rate`. A healthy store answers sooner.
@@ -114,11 +118,9 @@ pub(crate) struct BackendTuning {
     pub(crate) avoid_for: Duration,
     /// More reads would only queue in the store, and look late there.
     pub(crate) parallel_reads: usize,
-    /// An unfinished PUT's file is deleted after this long. Other processes share the folder, so a
-    /// younger one may still be in use.
-    pub(crate) abandoned_put_age: Duration,
 }
 
+#[cfg(feature = "s3")]
 pub(crate) const BACKEND: BackendTuning = BackendTuning {
     hedge_delay: Duration::from_millis(250),
     slowest_rate: 16e6,
@@ -126,5 +128,4 @@ pub(crate) const BACKEND: BackendTuning = BackendTuning {
     slowness_decay: 0.9,
     avoid_for: Duration::from_secs(10),
     parallel_reads: 48,
-    abandoned_put_age: Duration::from_secs(600),
 };

@@ -70,7 +70,8 @@ impl Snapshots {
         };
         let manifest = Manifest { incarnation: incarnation(view, worker), ..manifest };
         self.value_indexes.keep_only(&manifest);
-        let (policy, index_reads) = (Policy::new(self.tuning), BTreeMap::new());
+        let policy = Policy::new(self.tuning, from.map_or(0, |checkpoint| checkpoint.epoch));
+        let index_reads = BTreeMap::new();
         let state = State { manifest, policy, index_reads, staged: None, stored: None };
         let state = Arc::new(Mutex::new(state));
         Ok(Writer {
@@ -107,7 +108,10 @@ impl Writer {
     fn encode(self, epoch: Epoch, changes: &[(PartitionId, Changes)]) -> Staged {
         let name = self.name(Origin::Checkpoint { epoch });
         let entry_bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
-        let mut object = SegmentWriter::new(name, self.secret, &self.snapshots.tuning, entry_bytes);
+        // A tombstone has the key of something that was deleted after the previous checkpoint.
+        let previous = self.state.lock().policy.epoch;
+        let mut object =
+            SegmentWriter::new(name, self.secret, &self.snapshots.tuning, entry_bytes, previous);
         for ((kind, partition), entries) in by_stack(changes) {
             entries.into_iter().for_each(|entry| object.push(entry));
             object.end_segment(StackId { partition, kind });
@@ -155,7 +159,7 @@ impl Staged {
         if state.stored < Some(self.epoch) {
             state.stored = Some(self.epoch);
             state.manifest.push(&self.segments);
-            state.policy.count_checkpoint();
+            state.policy.count_checkpoint(self.epoch);
         }
         Ok(())
     }

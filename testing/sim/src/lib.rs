@@ -18,6 +18,7 @@ mod census;
 mod checker;
 mod clients;
 mod coordinator;
+mod deletions;
 #[cfg(test)]
 mod detection;
 mod events;
@@ -48,6 +49,7 @@ use parking_lot::Mutex;
 
 pub use crate::additions::additions;
 pub use crate::census::{Census, census};
+pub use crate::deletions::deletions;
 pub use crate::events::events;
 pub use crate::poison::poison;
 use crate::world::World;

@@ -154,6 +154,7 @@ impl World {
                 self.count("attempts");
             }
             ControlRecord::Intent(_) | ControlRecord::Drain(_) => {}
+            ControlRecord::Lease(lease) => self.trace(format_args!("{from:?}: {lease:?}")),
             ControlRecord::Cut(cut) => {
                 let (view, epoch, ends) = (cut.view, cut.epoch, &cut.ends);
                 let checkpoint = cut.checkpoint.as_ref().map(|checkpoint| checkpoint.epoch);

@@ -49,6 +49,9 @@ struct Kind {
     /// Add events, and topics that fail
     #[arg(long, conflicts_with_all = ["poison", "additions"])]
     events: bool,
+    /// Delete entities, pin checkpoints and purge the store
+    #[arg(long, conflicts_with_all = ["poison", "additions", "events"])]
+    deletions: bool,
 }
 
 impl Kind {
@@ -57,6 +60,7 @@ impl Kind {
             Self { poison: true, .. } => epochwright_sim::poison,
             Self { additions: true, .. } => epochwright_sim::additions,
             Self { events: true, .. } => epochwright_sim::events,
+            Self { deletions: true, .. } => epochwright_sim::deletions,
             _ => epochwright_sim::run,
         }
     }

@@ -1,5 +1,6 @@
 //! The configuration of one run, and its phases.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -123,6 +124,11 @@ impl RunConfig {
 }
 
 pub(crate) async fn play(world: Rc<World>) {
+    play_and_then(world, async {}).await;
+}
+
+/// The same, but it awaits `last_check` before the verdict. That must set its own time limit.
+pub(crate) async fn play_and_then(world: Rc<World>, last_check: impl Future<Output = ()>) {
     world.trace(format_args!("{:?}", world.config));
     nemesis::resize(&world, world.config.workers);
     (0..world.config.coordinators).for_each(|index| world.start_coordinator(index));
@@ -133,14 +139,17 @@ pub(crate) async fn play(world: Rc<World>) {
     let readers =
         (0..if world.config.has_additions { 3 } else { 0 }).map(|_| world.act_as_reader(end));
     let clients = join(join(clients, world.send_hot_bursts(end)), join_all(readers));
+    let is_in_last_check = Rc::new(Cell::new(false));
     let faults = async {
         nemesis::inject_faults(&world, end).await;
         nemesis::resize(&world, world.size.get());
         world.trace(format_args!("calm"));
-        let late = Rc::clone(&world);
-        world
-            .scheduler
-            .after(REJOIN_TIMEOUT, move || late.fail("no progress after the faults".into()));
+        let (late, is_in_last_check) = (Rc::clone(&world), Rc::clone(&is_in_last_check));
+        world.scheduler.after(REJOIN_TIMEOUT, move || {
+            if !is_in_last_check.get() {
+                late.fail("no progress after the faults".into());
+            }
+        });
         world.scheduler.now()
     };
     let (_, calm) = join(clients, faults).await;
@@ -149,6 +158,9 @@ pub(crate) async fn play(world: Rc<World>) {
     }
     settle(&world).await;
     audit(&world).await;
+    is_in_last_check.set(true);
+    last_check.await;
+    is_in_last_check.set(false);
     conclude(&world).await;
 }
 

@@ -21,9 +21,9 @@ use crate::world::World;
 
 #[derive(Default)]
 pub(crate) struct Objects {
-    present: Arc<MemoryStore>,
+    pub(crate) present: Arc<MemoryStore>,
     /// Everything that was ever stored, to catch a name that is used for two objects.
-    ever: Mutex<BTreeMap<String, Bytes>>,
+    pub(crate) ever: Mutex<BTreeMap<String, Bytes>>,
 }
 
 impl World {
@@ -45,23 +45,31 @@ impl World {
         Snapshots::new(Arc::new(remote), Arc::new(InlineSpawner), self.config.snapshots)
     }
 
+    /// The store as a check sees it, with no network in between. Use it with [`at_once`].
+    pub(crate) fn direct_snapshots(&self) -> Snapshots {
+        let store = Arc::clone(&self.objects.present);
+        Snapshots::new(store, Arc::new(InlineSpawner), self.config.snapshots)
+    }
+
     /// Every worker could die now, so the newest checkpoint must be whole at every moment.
     pub(crate) fn inspect_checkpoint(&self) {
         let Some(checkpoint) = self.log.borrow().control.checkpoint().cloned() else { return };
-        let store = Arc::clone(&self.objects.present);
-        let snapshots = Snapshots::new(store, Arc::new(InlineSpawner), self.config.snapshots);
+        let snapshots = self.direct_snapshots();
         let partitions = Vec::from_iter(0..self.config.partitions);
         let load = async {
             snapshots.check_claim(checkpoint.view.secret).await?;
             snapshots.load::<Discard>(&checkpoint, &partitions).await
         };
-        // Combinators may yield although the store never waits.
-        let mut load = std::pin::pin!(load);
-        let loaded = std::iter::repeat_with(|| load.as_mut().now_or_never()).flatten().next();
-        if let Some(Err(error)) = loaded {
+        if let Err(error) = at_once(load) {
             self.fail(format!("checkpoint {} cannot be restored: {error}", checkpoint.epoch));
         }
     }
+}
+
+/// Finishes work that never waits for the store. Its combinators may yield nevertheless.
+pub(crate) fn at_once<T>(work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(work);
+    std::iter::repeat_with(|| work.as_mut().now_or_never()).flatten().next().expect("it repeats")
 }
 
 struct Discard;

@@ -163,3 +163,23 @@ fn what_a_worker_sends_grows_with_the_square_root_of_their_number() {
         assert!(found.reply_frames_an_epoch <= 2.0, "{found:?}");
     }
 }
+
+fn purge_what_was_deleted(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(epochwright_sim::deletions, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    survey.counts
+}
+
+#[test]
+fn a_few_seeds_purge_what_was_deleted() {
+    purge_what_was_deleted(0..24);
+}
+
+#[test]
+#[ignore = "slow: two hundred clusters"]
+fn two_hundred_more_seeds_purge_what_was_deleted() {
+    let counts = purge_what_was_deleted(24..224);
+    for rarity in ["purges after a deletion", "reads of a pinned checkpoint"] {
+        assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
+    }
+}

@@ -26,6 +26,7 @@
 pub(crate) mod drain;
 pub(crate) mod events;
 pub(crate) mod intent;
+pub(crate) mod lease;
 pub(crate) mod placement;
 pub(crate) mod view;
 
@@ -38,7 +39,8 @@ use serde::{Deserialize, Serialize};
 use self::events::{EventProgress, TopicEnds};
 use crate::health::strikes::{ScreenedBatches, Strikes};
 use crate::{
-    CrashReport, Drain, Intent, Quarantine, QuarantineDecisions, ScreenedBatch, View, ViewNumber,
+    CrashReport, Drain, Intent, Lease, Quarantine, QuarantineDecisions, ScreenedBatch, View,
+    ViewNumber,
 };
 
 const FORMAT: u8 = 1;
@@ -138,6 +140,7 @@ pub enum ControlRecord {
     Intent(Intent),
     Drain(Drain),
     ScreenedBatch(ScreenedBatch),
+    Lease(Lease),
 }
 
 impl ControlRecord {
@@ -243,7 +246,7 @@ impl ControlLog {
                 is_accepted
             }
             ControlRecord::Intent(intent) => intent.view.number == self.view_number() + 1,
-            ControlRecord::Drain(_) => true,
+            ControlRecord::Drain(_) | ControlRecord::Lease(_) => true,
             ControlRecord::ScreenedBatch(screened) => {
                 screened.view == self.view_number()
                     && self.metadata.quarantine.strikes.accept(screened, &mut self.screened_batches)
@@ -281,6 +284,11 @@ impl ControlLog {
     /// The offset of the checkpoint cut that the newest one names. No reader needs earlier records.
     pub(crate) fn trim_offset(&self) -> u64 {
         self.metadata.checkpoint_cut
+    }
+
+    /// The offset after the last record that was read.
+    pub fn next_offset(&self) -> u64 {
+        self.next_offset
     }
 
     pub fn view(&self) -> Option<&View> {

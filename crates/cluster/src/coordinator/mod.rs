@@ -124,7 +124,8 @@ impl Coordinator {
         match record {
             ControlRecord::CrashReport(_)
             | ControlRecord::ScreenedBatch(_)
-            | ControlRecord::Drain(_) => {
+            | ControlRecord::Drain(_)
+            | ControlRecord::Lease(_) => {
                 return;
             }
             ControlRecord::Intent(intent) => return self.moves.read(now, intent),

@@ -52,6 +52,11 @@ pub struct Views {
     /// A drain request expires after this long without a repeat. It is the pause that a dead
     /// upgrade command causes.
     pub(crate) drain_ttl: Duration,
+    /// How often a command repeats its lease.
+    pub lease_interval: Duration,
+    /// A lease expires after this much of the cluster's time without a repeat. It outlasts a short
+    /// outage of the command, and bounds how long a dead command keeps garbage in the store.
+    pub lease_ttl: Duration,
     /// How long a worker keeps its preload after the last intent. Preloads are expensive, so they
     /// outlast a coordinator's hesitation.
     pub(crate) planned_view_ttl: Duration,
@@ -86,6 +91,8 @@ pub(super) const VIEWS: Views = Views {
     intent_timeout: Duration::from_secs(120),
     drain_interval: Duration::from_millis(200),
     drain_ttl: Duration::from_secs(2),
+    lease_interval: Duration::from_secs(1),
+    lease_ttl: Duration::from_secs(30),
     planned_view_ttl: Duration::from_secs(10),
     handover_relaxation: 0.1,
     preload_checkpoints: 32,

@@ -126,6 +126,8 @@ pub enum Effect {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrimPoint {
     pub checkpoint: Checkpoint,
+    /// Older checkpoints that commands are reading, and that the store must keep too.
+    pub pinned: Vec<Checkpoint>,
     /// The first offset to keep in the control log.
     pub control: u64,
     /// The first offset to keep in each shard.

@@ -305,6 +305,10 @@ impl Log for Cluster {
         stream::try_unfold((self.clone(), from), next).boxed()
     }
 
+    async fn roll(&self, _: Stream) -> Result<epochwright_log::Roll, LogError> {
+        unreachable!("a gateway never purges")
+    }
+
     async fn bounds(&self, _: Stream) -> Result<Range<Offset>, LogError> {
         let state = self.state();
         Ok(state.control_start..state.control.len() as Offset)

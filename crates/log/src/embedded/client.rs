@@ -23,7 +23,7 @@ use super::wire::{self, Action, Remote, Request};
 use crate::address::AttemptError;
 use crate::feed::Feed;
 use crate::tuning::TUNING;
-use crate::{Log, LogError, Offset, Record, Stream, Topics};
+use crate::{Log, LogError, Offset, Record, Roll, Stream, Topics};
 
 struct Client {
     server: Remote,
@@ -92,6 +92,11 @@ impl Log for Client {
 
     fn topics(&self) -> Arc<dyn Topics> {
         self.topics.clone()
+    }
+
+    async fn roll(&self, stream: Stream) -> Result<Roll, LogError> {
+        let () = ask(&self.server, &Request::Use(self.identity, stream, Action::Roll)).await?;
+        Ok(Roll { deleted_after: TUNING.deletion_margin, ..Roll::default() })
     }
 }
 

@@ -216,6 +216,7 @@ async fn act(
             let bounds: wire::Bounds = writer.confirmed.borrow().bounds();
             outgoing.answer(Ok(bounds)).await
         }
+        Action::Roll => outgoing.answer(writer.roll().await).await,
         Action::Trim { first } => outgoing.answer(writer.trim(first).await).await,
     }
 }

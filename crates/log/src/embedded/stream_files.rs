@@ -156,8 +156,13 @@ impl StreamFiles {
         Ok(())
     }
 
-    fn roll(&mut self) -> io::Result<()> {
+    /// Starts a new segment, unless the newest is empty.
+    pub(super) fn roll(&mut self) -> io::Result<()> {
+        self.truncate_partial_write()?;
         let Range { start: first, end } = self.confirmed.borrow().bounds();
+        if self.confirmed.borrow().newest().base == end {
+            return Ok(());
+        }
         let segment = Segment::create(&self.folder, end)?;
         folder::save(&self.folder.join("extent"), &StreamMetadata { first, newest_segment: end })?;
         self.confirmed.send_modify(|confirmed| confirmed.segments.push_back(segment));

@@ -38,6 +38,8 @@ pub(super) enum Action {
     Bounds,
     /// Answered with `()`.
     Trim { first: Offset },
+    /// Starts a new segment. Answered with `()`.
+    Roll,
 }
 
 pub(super) type Bounds = Range<Offset>;

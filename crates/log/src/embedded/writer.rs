@@ -19,6 +19,7 @@ enum Job {
     /// Records that are stored together or not at all. The outcome is the offset of the first.
     Append(Vec<Bytes>, Outcome<Offset>, OwnedSemaphorePermit),
     Trim(Offset, Outcome<Vec<PathBuf>>),
+    Roll(Outcome<()>),
 }
 
 /// The handle of a stream's thread, which ends when this is dropped.
@@ -60,6 +61,12 @@ impl Writer {
         async { receiver.await.map_err(LogError::unavailable)? }
     }
 
+    pub(super) async fn roll(&self) -> Result<(), LogError> {
+        let (outcome, receiver) = oneshot::channel();
+        let _ = self.jobs.send(Job::Roll(outcome)).await;
+        receiver.await.map_err(LogError::unavailable)?
+    }
+
     pub(super) async fn trim(&self, first: Offset) -> Result<(), LogError> {
         let (outcome, receiver) = oneshot::channel();
         let _ = self.jobs.send(Job::Trim(first, outcome)).await;
@@ -81,6 +88,9 @@ fn work(stream: &str, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) {
                 Job::Append(more, outcome, permits) => {
                     waiters.push((records.len() as u64, outcome, permits));
                     records.extend(more);
+                }
+                Job::Roll(outcome) => {
+                    let _ = outcome.send(files.roll().map_err(LogError::unavailable));
                 }
                 Job::Trim(first, outcome) => {
                     let _ = outcome.send(files.trim(first).map_err(LogError::unavailable));

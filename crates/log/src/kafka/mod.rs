@@ -19,6 +19,7 @@ mod brokers;
 mod events;
 mod leader_search;
 mod reader;
+mod roll;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -37,7 +38,7 @@ use futures::stream::BoxStream;
 
 use crate::address::AttemptError;
 use crate::tuning::TUNING;
-use crate::{Log, LogError, Offset, Record, Stream, Topics};
+use crate::{Log, LogError, Offset, Record, Roll, Stream, Topics};
 use admin::Admin;
 use appender::Appender;
 use brokers::Brokers;
@@ -146,6 +147,10 @@ impl Log for KafkaLog {
 
     fn topics(&self) -> Arc<dyn Topics> {
         self.topics.clone()
+    }
+
+    async fn roll(&self, stream: Stream) -> Result<Roll, LogError> {
+        roll::waits(self.trimmer.client()?, &self.streams[&stream].0.topic).await
     }
 }
 

@@ -175,11 +175,9 @@ async fn create(admin: &Client, topic: &str, shape: TopicConfig) -> Result<(), A
         config.insert("segment.bytes", EVENT_SEGMENT_BYTES.to_string());
     } else {
         config.insert("segment.bytes", SEGMENT_BYTES.to_string());
+        config.extend(super::roll::topic_settings());
     }
     config.insert("index.interval.bytes", shape.index_interval_bytes.to_string());
-    // Nothing reads Kafka's timestamps, so a client's wrong clock must not cause a record to be
-    // refused.
-    config.insert("message.timestamp.after.max.ms", i64::MAX.to_string());
     let new =
         NewTopic::new(topic, shape.partitions.into(), TopicReplication::Fixed(REPLICAS as i32));
     let new = config.iter().fold(new, |new, (name, value)| new.set(name, value));

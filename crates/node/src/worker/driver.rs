@@ -161,7 +161,7 @@ impl Driver {
             }
             Effect::Trim(trim_point) => {
                 self.logs.trim(trim_point.control, trim_point.shards);
-                self.storage.clean(trim_point.checkpoint);
+                self.storage.clean(trim_point.checkpoint, trim_point.pinned);
             }
             Effect::Observe(observation) => self.observe(&observation),
             Effect::Exit => return ControlFlow::Break(()),

@@ -1,21 +1,30 @@
 //! A store in a folder. A PUT writes `name#n`, syncs it, renames it and syncs the folder.
+//!
+//! A crash in a PUT leaves that file behind, with users' data in it. The `object_store` crate hides
+//! such files, so listing and deleting are done here. Clean-up then finds them like any other garbage.
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use object_store::local::LocalFileSystem;
+use tokio::task::spawn_blocking;
 
 use super::adapter::Adapter;
-use crate::ObjectStore;
-use crate::name::ObjectName;
-use crate::tuning::BACKEND;
+use crate::{Error, Listed, ObjectStore, Part};
+
+struct Folder {
+    path: PathBuf,
+    objects: Adapter<LocalFileSystem>,
+}
 
 pub(super) fn open(path: &Path) -> io::Result<Arc<dyn ObjectStore>> {
     create_durably(path)?;
-    remove_abandoned_puts(path)?;
-    Ok(Arc::new(Adapter(LocalFileSystem::new_with_prefix(path)?.with_fsync(true))))
+    let objects = Adapter(LocalFileSystem::new_with_prefix(path)?.with_fsync(true));
+    Ok(Arc::new(Folder { path: path.canonicalize()?, objects }))
 }
 
 fn create_durably(path: &Path) -> io::Result<()> {
@@ -24,18 +33,42 @@ fn create_durably(path: &Path) -> io::Result<()> {
     path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
-/// Deletes the temporary files of PUTs that crashed. No listing shows them, so clean-up would never
-/// find them.
-fn remove_abandoned_puts(path: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        let file_name = entry.file_name();
-        let staged = file_name.to_str().and_then(|name| ObjectName::parse(name.split_once('#')?.0));
-        let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-        if staged.is_some() && age() > Some(BACKEND.abandoned_put_age) {
-            // Another process may have deleted it first.
-            fs::remove_file(entry.path()).ok();
+#[async_trait]
+impl ObjectStore for Folder {
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        self.objects.put(name, bytes).await
+    }
+
+    async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
+        self.objects.get(name, part).await
+    }
+
+    async fn list(&self) -> Result<Vec<Listed>, Error> {
+        let path = self.path.clone();
+        let listed = spawn_blocking(move || list(&path)).await.map_err(Error::unavailable)?;
+        listed.map_err(Error::unavailable)
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Error> {
+        let path = self.path.join(name);
+        match spawn_blocking(|| fs::remove_file(path)).await.map_err(Error::unavailable)? {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(Error::unavailable(error)),
+            _ => Ok(()),
         }
     }
-    Ok(())
+}
+
+fn list(folder: &Path) -> io::Result<Vec<Listed>> {
+    let mut listed = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        match (entry.file_name().into_string(), entry.metadata()) {
+            (Ok(name), Ok(file)) if !file.is_dir() => {
+                listed.push(Listed { name, bytes: file.len() })
+            }
+            (_, Err(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(listed)
 }

@@ -6,6 +6,7 @@ mod damage;
 mod expiry;
 mod identity;
 mod model;
+mod purge;
 mod reply_lookup;
 mod sharing;
 mod unreliable;

@@ -6,6 +6,7 @@ mod client;
 mod clients;
 mod memory;
 mod profiles;
+mod purge;
 mod reads;
 mod sale;
 mod scale;

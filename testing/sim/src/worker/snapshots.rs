@@ -136,6 +136,7 @@ impl StoreTasks {
                 host.spawn(&scope, |host| fetch(host, inner, view.number, reader, wanted));
                 while let Some(snapshot) = queue.next().await {
                     let epoch = snapshot.epoch();
+                    writer.purge(snapshot.purge_through());
                     let staged = writer.stage(epoch, snapshot.into_changes()).await;
                     persist(&host, async || staged.store().await).await?;
                     host.world.scheduler.sleep(host.world.checkpoint_delay.get()).await;
@@ -177,8 +178,10 @@ impl StoreTasks {
             if world.one_in(4) {
                 world.sleep_random(0..3000).await;
             }
-            let cleaning =
-                host.during("crashes in a clean-up", snapshots.clean(&trim_point.checkpoint));
+            let cleaning = host.during(
+                "crashes in a clean-up",
+                snapshots.clean_except(&trim_point.checkpoint, &trim_point.pinned),
+            );
             if cleaning.await.is_ok_and(|cleaned| cleaned.objects > 0) {
                 world.count("clean-ups");
                 world.inspect_checkpoint();

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use epochwright_engine::Epoch;
 
+use crate::control::lease::Leases;
 use crate::worker::{Halt, TrimPoint};
 use crate::{Checkpoint, ControlLog, ControlRecord, Cut, Drain, Intent, View, ViewNumber};
 
@@ -14,6 +15,7 @@ pub(crate) struct History {
     next_offset: u64,
     /// Consecutive.
     cuts: VecDeque<AcceptedCut>,
+    pub(crate) leases: Leases,
 }
 
 /// A cut that was read from the control log and accepted. Only this module can make one.
@@ -51,6 +53,16 @@ impl History {
         // Several records are accepted at once only while catching up, when entries are ignored.
         let mut entry = Entry::Other;
         self.log.read(offset, &record, |_, accepted| entry = Self::keep(&mut self.cuts, accepted));
+        match record {
+            // A lease also stands if it lies before the cut from which this reader decides.
+            ControlRecord::Lease(lease) => self.leases.read(offset, lease),
+            ControlRecord::Cut(cut)
+                if self.last_cut().is_some_and(|last| last.stamp == cut.stamp) =>
+            {
+                self.leases.expire(cut.stamp.time);
+            }
+            _ => {}
+        }
         Ok(entry)
     }
 
@@ -58,7 +70,9 @@ impl History {
         let cut = match record {
             ControlRecord::Cut(cut) => cut,
             ControlRecord::View(_) => return Entry::View,
-            ControlRecord::CrashReport(_) | ControlRecord::ScreenedBatch(_) => return Entry::Other,
+            ControlRecord::CrashReport(_)
+            | ControlRecord::ScreenedBatch(_)
+            | ControlRecord::Lease(_) => return Entry::Other,
             ControlRecord::Intent(intent) => return Entry::Intent(intent.clone()),
             ControlRecord::Drain(drain) => return Entry::Drain(*drain),
         };
@@ -120,6 +134,6 @@ impl History {
     pub(crate) fn trim_point(&self) -> Option<TrimPoint> {
         let checkpoint = self.checkpoint()?.clone();
         let shards = self.accepted(checkpoint.epoch)?.0.ends.clone();
-        Some(TrimPoint { checkpoint, control: self.log.trim_offset(), shards })
+        Some(TrimPoint { checkpoint, pinned: Vec::new(), control: self.log.trim_offset(), shards })
     }
 }

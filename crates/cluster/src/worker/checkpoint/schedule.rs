@@ -29,6 +29,8 @@ pub(crate) struct CheckpointSchedule {
     pub(crate) is_wanted_for_change: bool,
     /// Input is waiting for a checkpoint to free some worker's unsaved state.
     pub(crate) is_wanted_for_memory: bool,
+    /// A command's [`Lease`](crate::Lease) asks for checkpoints.
+    pub(crate) is_wanted_by_lease: bool,
 }
 
 /// This worker's part of the checkpoint in flight.
@@ -43,7 +45,9 @@ impl CheckpointSchedule {
     /// When to take the next, unless one is in flight.
     pub(crate) fn due(&self, settings: &Settings) -> Option<Duration> {
         // Reads change nothing, but a recovery would still have to go through their epochs.
-        let is_active = self.changed || self.epochs_since > TUNING.worker.max_idle_epochs;
+        let is_active = self.changed
+            || self.is_wanted_by_lease
+            || self.epochs_since > TUNING.worker.max_idle_epochs;
         let gap = if is_active { settings.checkpoint_gap } else { settings.idle_checkpoint_gap };
         let gap = if self.is_wanted_for_change || self.is_wanted_for_memory {
             gap.min(settings.handover_gap)

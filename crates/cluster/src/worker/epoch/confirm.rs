@@ -20,6 +20,7 @@ pub(crate) struct Unconfirmed {
 pub(crate) struct Taken {
     pub(crate) changes: Vec<(PartitionId, Changes)>,
     pub(crate) leeway: Duration,
+    pub(crate) purge_through: Epoch,
 }
 
 /// The replies of a confirmed epoch.
@@ -92,6 +93,11 @@ impl Snapshot {
     /// How long storing the snapshot can be delayed before calls are refused.
     pub fn leeway(&self) -> Duration {
         self.taken.leeway
+    }
+
+    /// The epoch through which a command has asked for a purge of the store, or 0.
+    pub fn purge_through(&self) -> Epoch {
+        self.taken.purge_through
     }
 
     pub fn into_changes(self) -> Vec<(PartitionId, Changes)> {

@@ -202,6 +202,8 @@ impl CutWriter {
                 let first = (trim_point.checkpoint, now + TUNING.views.intent_timeout);
                 trim_point.checkpoint = self.kept_for_preloads.get_or_insert(first).0.clone();
             }
+            trim_point.pinned = cx.history.leases.pinned();
+            trim_point.control = trim_point.control.min(cx.history.leases.oldest_offset());
             cx.effects.push_back(Effect::Trim(trim_point));
         }
         if self.next_trim.is_none() {

@@ -147,6 +147,7 @@ impl Running {
         }
         self.spiller.advance(cx, (self.membership.view.number, self.membership.me));
         let late = self.membership.input_reader.next_report(now);
+        self.schedule.is_wanted_by_lease = cx.history.leases.want_checkpoints();
         self.schedule.is_wanted_for_change =
             cx.planned_view.as_ref().is_some_and(|it| it.ready_for(now).is_some())
                 || (cx.is_draining() && !self.schedule.is_settled());
@@ -324,7 +325,8 @@ impl Running {
             self.schedule.taken(epoch, now);
             let left = cx.settings.unsaved_time.saturating_sub(self.schedule.unsaved_time());
             let leeway = if status.full { Duration::ZERO } else { left };
-            Taken { changes: cx.engine.checkpoint(epoch), leeway }
+            let purge_through = cx.history.leases.purge_through();
+            Taken { changes: cx.engine.checkpoint(epoch), leeway, purge_through }
         });
         let (input_reader, took) = (&mut self.membership.input_reader, now - self.last_start);
         let functions = cx.engine.application().functions();

@@ -132,6 +132,7 @@ impl World {
         self.control.records.push(bytes);
         let counts = self.decided.accept(offset as u64, &record);
         let line = match record {
+            ControlRecord::Lease(_) => "lease".into(),
             ControlRecord::Drain(_) => "drain".into(),
             ControlRecord::View(view) => {
                 let owners = view.placement.owners.iter();

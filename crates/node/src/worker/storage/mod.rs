@@ -262,14 +262,16 @@ impl Storage {
     }
 
     /// Starts a clean-up, unless the previous one is still running.
-    pub(super) fn clean(&mut self, oldest_kept: Checkpoint) {
+    pub(super) fn clean(&mut self, oldest_kept: Checkpoint, pinned: Vec<Checkpoint>) {
         if self.clean.as_ref().is_some_and(|clean| !clean.is_finished()) {
             return;
         }
         let (snapshots, metrics) = (self.snapshots.clone(), self.metrics.clone());
         self.clean = Some(self.inbox.spawn(|_| async move {
-            match async { snapshots.get(&oldest_kept.view).await?.clean(&oldest_kept).await }.await
-            {
+            let cleaning = async {
+                snapshots.get(&oldest_kept.view).await?.clean_except(&oldest_kept, &pinned).await
+            };
+            match cleaning.await {
                 Ok(cleaned) => metrics.cleaned(cleaned.bytes + cleaned.kept_bytes),
                 Err(error) => {
                     tracing::warn!(%error, "cannot clean the store; will try again later")

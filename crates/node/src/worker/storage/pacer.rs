@@ -81,6 +81,11 @@ impl Pacer {
         Self { min_bytes, ..self.for_minor(job.minor_bytes()) }
     }
 
+    /// An operator is waiting for a purge, so it runs at the rate of an idle cluster's compactions.
+    pub(super) fn for_purge(&self) -> Self {
+        Self { min_bytes: TUNING.pacing.idle_compaction_rate, ..self.clone() }
+    }
+
     fn for_minor(&self, bytes: u64) -> Self {
         Self {
             minor_rate: bytes as f64 / TUNING.pacing.max_minor_time.as_secs_f64(),

@@ -72,6 +72,7 @@ impl Saver {
                 snapshot = queued.recv() => {
                     let Some(snapshot) = snapshot else { return Ok(()) };
                     let (epoch, began) = (snapshot.epoch(), Instant::now());
+                    writer.purge(snapshot.purge_through());
                     let (leeway, changes) = (snapshot.leeway(), snapshot.into_changes());
                     let bytes = changes.iter().map(|(_, changes)| changes.bytes()).sum();
                     sleep(self.pacer.before_encoding(bytes, leeway)).await;
@@ -102,13 +103,15 @@ impl Saver {
 /// Damage does not stop the worker. Its memory may hold the only good copy, and its heir would meet
 /// the same object.
 async fn compact(mut job: Compaction, pacer: Pacer, retry: Retry, metrics: Metrics) {
-    sleep_until(pacer.before_merging(job.step_bytes())).await;
+    let pacer =
+        |job: &Compaction| if job.delays_purge() { pacer.for_purge() } else { pacer.clone() };
+    sleep_until(pacer(&job).before_merging(job.step_bytes())).await;
     loop {
         match job.step().await {
             Ok(None) => return,
             Ok(Some(bytes)) => {
                 metrics.compacted(bytes);
-                sleep_until(pacer.after_merging(bytes)).await;
+                sleep_until(pacer(&job).after_merging(bytes)).await;
             }
             Err(error) if error.is_transient() => sleep(retry.0).await,
             Err(damage) => {

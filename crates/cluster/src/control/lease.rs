@@ -1,0 +1,97 @@
+//! What an operator's command asks of the workers for as long as it runs.
+//!
+//! `export`, `backup` and `purge` each append a [`Lease`] to the control log, and repeat it. A lease is
+//! only advice, and no answer depends on it. It expires unless it is repeated, so nobody has to
+//! clean up after a command that dies.
+//!
+//! A lease that pins a checkpoint is safe if it is appended while that checkpoint is the newest.
+//! Whoever deletes that checkpoint's objects has read a later announcement, and so has read the lease
+//! too. The control log is not trimmed past the newest record of a standing lease, so that also holds
+//! for a worker that starts later.
+
+use epochwright_engine::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::Checkpoint;
+use crate::tuning::TUNING;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// Chosen at random by the command. It may hold leases for several purposes.
+    pub id: u64,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Take checkpoints and trim behind them as often as a busy cluster does, even if idle.
+    Checkpoints,
+    /// Keep this checkpoint in the store.
+    Pin(Checkpoint),
+    /// Take checkpoints, and remove from the store all that was dead at the checkpoint of this epoch.
+    Purge(Epoch),
+    /// The command has ended, and so do all of its leases.
+    Released,
+}
+
+/// The leases that stand. An append that seemed to fail can still land behind a newer one. So a lease
+/// never replaces one with another purpose, and a release is remembered for as long as a lease.
+#[derive(Default)]
+pub(crate) struct Leases(Vec<Standing>);
+
+struct Standing {
+    lease: Lease,
+    /// Of its newest record, unless the log need not keep that.
+    offset: u64,
+    /// The time of the first cut after its record. So a lease does not age while no epoch runs.
+    since: Option<u64>,
+}
+
+impl Leases {
+    pub(crate) fn read(&mut self, offset: u64, lease: Lease) {
+        let released = Lease { id: lease.id, purpose: Purpose::Released };
+        if self.0.iter().all(|it| it.lease != released) {
+            let is_release = lease == released;
+            self.0
+                .retain(|it| if is_release { it.lease.id != lease.id } else { it.lease != lease });
+            let offset = if is_release { u64::MAX } else { offset };
+            self.0.push(Standing { lease, offset, since: None });
+        }
+    }
+
+    /// Takes the time of an accepted cut.
+    pub(crate) fn expire(&mut self, time: u64) {
+        let ttl = TUNING.views.lease_ttl.as_micros() as u64;
+        self.0.retain_mut(|it| time.saturating_sub(*it.since.get_or_insert(time)) < ttl);
+    }
+
+    pub(crate) fn want_checkpoints(&self) -> bool {
+        self.purposes().any(|purpose| matches!(purpose, Purpose::Checkpoints | Purpose::Purge(_)))
+    }
+
+    pub(crate) fn pinned(&self) -> Vec<Checkpoint> {
+        let pinned = self.purposes().filter_map(|purpose| match purpose {
+            Purpose::Pin(checkpoint) => Some(checkpoint.clone()),
+            _ => None,
+        });
+        pinned.collect()
+    }
+
+    /// 0 if no purge is running.
+    pub(crate) fn purge_through(&self) -> Epoch {
+        let epochs = self.purposes().map(|purpose| match purpose {
+            Purpose::Purge(epoch) => *epoch,
+            _ => 0,
+        });
+        epochs.max().unwrap_or(0)
+    }
+
+    /// The first offset of the control log that must be kept for them.
+    pub(crate) fn oldest_offset(&self) -> u64 {
+        self.0.iter().map(|it| it.offset).min().unwrap_or(u64::MAX)
+    }
+
+    fn purposes(&self) -> impl Iterator<Item = &Purpose> {
+        self.0.iter().map(|it| &it.lease.purpose)
+    }
+}

@@ -1,0 +1,146 @@
+//! The `purge` command, which removes dead data from the disks of the log and the store.
+//!
+//! It has the workers take a checkpoint, and then does two things side by side:
+//!
+//! - It asks the workers to rewrite every segment that may hold what was dead at that checkpoint, and
+//!   reads their manifests until they have. Then it watches the replaced objects leave the store.
+//! - It has each stream of the log start a new file, and waits until the workers have trimmed the
+//!   stream into that file.
+//!
+//! The command deletes nothing itself. The workers do, by the same rules as always, so it can be
+//! stopped at any moment and run again.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::time::Instant;
+
+use bytes::Bytes;
+use epochwright_cluster::{Checkpoint, Purpose};
+use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Request};
+use epochwright_log::Stream;
+use epochwright_snapshot::{Error, Snapshots};
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::remote::{Cluster, ClusterArgs, HeldLease, position_line, until_available};
+use crate::tuning::TUNING;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<()> {
+    args.cluster.run(async |cluster| {
+        let (snapshots, began) = (cluster.snapshots().await?, Instant::now());
+        let (checkpoint, lease) = cluster.fresh_checkpoint().await?;
+        eprintln!(
+            "Purging what was deleted, overwritten or expired by epoch {}.",
+            checkpoint.epoch
+        );
+        lease.change(Purpose::Purge(checkpoint.epoch)).await?;
+        let purged = tokio::try_join!(
+            purge_store(cluster, &snapshots, checkpoint.epoch),
+            purge_log(cluster, &lease)
+        );
+        lease.release().await;
+        purged?;
+        eprintln!("The purge took {:.1?}.", began.elapsed());
+        println!("{}", position_line(&checkpoint));
+        Ok(())
+    })
+}
+
+async fn purge_store(
+    cluster: &Cluster,
+    snapshots: &Snapshots,
+    through: Epoch,
+) -> anyhow::Result<()> {
+    let mut watch = StoreWatch { cluster, next: through, reported: Instant::now() };
+    while let bytes @ 1.. =
+        watch.read(async |it| snapshots.unpurged_bytes(it, through).await).await?
+    {
+        watch.report(format_args!("{:.1} MB are still to be rewritten", bytes as f64 / 1e6));
+    }
+    let mut replaced = watch.read(async |it| snapshots.unused_objects(it).await).await?;
+    while !replaced.is_empty() {
+        watch.report(format_args!(
+            "{} old objects are still to be deleted; a running export or backup keeps them",
+            replaced.len()
+        ));
+        let unused: BTreeSet<_> = watch.read(async |it| snapshots.unused_objects(it).await).await?;
+        replaced.retain(|name| unused.contains(name));
+    }
+    eprintln!("Store: done.");
+    Ok(())
+}
+
+/// Looks at one checkpoint after another.
+struct StoreWatch<'a> {
+    cluster: &'a Cluster,
+    next: Epoch,
+    reported: Instant,
+}
+
+impl StoreWatch<'_> {
+    /// Reads from a newer checkpoint than the last time.
+    async fn read<T>(
+        &mut self,
+        read: impl AsyncFn(&Checkpoint) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        loop {
+            let checkpoint = self.cluster.checkpoint_from(self.next).await;
+            self.next = checkpoint.epoch + 1;
+            match read(&checkpoint).await {
+                // Clean-up overtakes a slow read. If the object is really lost, the workers halt.
+                Err(error) if error.is_transient() || matches!(error, Error::Missing { .. }) => {
+                    self.report(format_args!("trying again: {error}"));
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn report(&mut self, progress: impl Display) {
+        if self.reported.elapsed() >= TUNING.remote.progress_interval {
+            self.reported = Instant::now();
+            eprintln!("Store: {progress}.");
+        }
+    }
+}
+
+async fn purge_log(cluster: &Cluster, lease: &HeldLease) -> anyhow::Result<()> {
+    let log = &*cluster.log;
+    let streams = Vec::from_iter((0..log.shards()).map(Stream::Shard).chain([Stream::Control]));
+    let rolls =
+        try_join_all(streams.iter().map(|stream| until_available(|| log.roll(*stream)))).await?;
+    let append_after = rolls.iter().map(|roll| roll.append_after).max().unwrap_or_default();
+    if !append_after.is_zero() {
+        eprintln!("Log: waiting {append_after:.0?}, until it can start new files.");
+        sleep(append_after).await;
+    }
+    let trim = async |stream: &Stream| {
+        let marker = match stream {
+            Stream::Control => lease.repeat().await?,
+            _ => until_available(|| log.append(*stream, harmless_input())).await?,
+        };
+        while until_available(|| log.bounds(*stream)).await?.start <= marker {
+            sleep(TUNING.remote.retry_pause).await;
+        }
+        anyhow::Ok(())
+    };
+    try_join_all(streams.iter().map(trim)).await?;
+    let deleted_after = rolls.iter().map(|roll| roll.deleted_after).max().unwrap_or_default();
+    eprintln!("Log: trimmed. Waiting {deleted_after:.0?}, until it has deleted the old files.");
+    sleep(deleted_after).await;
+    eprintln!("Log: done.");
+    Ok(())
+}
+
+/// A lookup, whose reply goes to no gateway. A shard is trimmed only behind input that an epoch took.
+fn harmless_input() -> Bytes {
+    let mut record = BatchWriter::new(GatewayId(rand::random()));
+    record.push(&Request { ticket: 0, id: "purge", action: Action::Lookup });
+    record.finish().into()
+}

@@ -1,0 +1,214 @@
+//! How an operator's command reaches a running cluster: through its log and its store, never its nodes.
+//!
+//! The command follows the control log like any other reader. To ask something of the workers, it
+//! appends a [lease](lease). So it works through any failover, and needs no address of a worker.
+
+mod lease;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Context;
+use epochwright_cluster::{Checkpoint, ControlLog, Purpose};
+use epochwright_engine::{Epoch, Position};
+use epochwright_link::{Credentials, Links};
+use epochwright_local::{Manifest, Process, Role};
+use epochwright_log::{Log, LogAddress, LogError, Stream};
+use epochwright_snapshot::{Snapshots, StoreAddress, TokioSpawner};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::lease::HeldLease;
+use crate::tuning::TUNING;
+
+#[derive(clap::Args)]
+pub(crate) struct ClusterArgs {
+    /// The folder that `up` is running in
+    #[arg(long, default_value = "data")]
+    dir: PathBuf,
+    /// The log of a cluster whose nodes were started separately
+    #[arg(long, requires = "store", conflicts_with = "dir")]
+    log: Option<LogAddress>,
+    /// That cluster's store
+    #[arg(long, requires = "log")]
+    store: Option<StoreAddress>,
+    /// That cluster's credentials, if it has any
+    #[arg(long, env = "EPOCHWRIGHT_CREDENTIALS", value_name = "DIR")]
+    credentials: Option<PathBuf>,
+}
+
+impl ClusterArgs {
+    /// The folder of `up`, unless the nodes were started separately.
+    pub(crate) fn dir(&self) -> Option<PathBuf> {
+        self.log.is_none().then(|| self.dir.clone())
+    }
+
+    /// Connects to the cluster, and runs a command on it.
+    pub(crate) fn run<T>(
+        self,
+        command: impl AsyncFnOnce(&Cluster) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let addresses = if let (Some(log), Some(store)) = (self.log, self.store) {
+            Addresses { log, store, credentials: self.credentials }
+        } else {
+            let manifest = Manifest::read(&self.dir)?.with_context(|| {
+                format!("no cluster is running in {}; just run `up` there", self.dir.display())
+            })?;
+            Addresses::of(manifest.with_role(Role::Worker).next().context("it has no workers")?)?
+        };
+        let runtime = Runtime::new()?;
+        let outcome = runtime.block_on(async {
+            let cluster =
+                timeout(TUNING.remote.connect_timeout, Cluster::connect(&addresses)).await;
+            command(&cluster.context("the log does not answer, or has no checkpoint yet")??).await
+        });
+        runtime.shutdown_background();
+        outcome
+    }
+}
+
+pub(crate) struct Addresses {
+    log: LogAddress,
+    store: StoreAddress,
+    credentials: Option<PathBuf>,
+}
+
+impl Addresses {
+    /// Those on a worker's command line.
+    pub(crate) fn of(worker: &Process) -> anyhow::Result<Self> {
+        Ok(Self {
+            log: worker.option("--log")?.parse()?,
+            store: worker.option("--store")?.parse().map_err(anyhow::Error::msg)?,
+            credentials: worker.option("--credentials").ok().map(PathBuf::from),
+        })
+    }
+}
+
+pub(crate) struct Cluster {
+    pub(crate) log: Arc<dyn Log>,
+    pub(crate) control: watch::Receiver<ControlLog>,
+    store: StoreAddress,
+}
+
+/// A checkpoint that stays in the store until its lease is released, or the process ends.
+#[allow(dead_code, reason = "export and backup are its users")]
+pub(crate) struct Pinned {
+    pub(crate) checkpoint: Checkpoint,
+    /// The control log while that checkpoint was the newest, with its schema and a time after it.
+    pub(crate) control: ControlLog,
+    pub(crate) lease: HeldLease,
+}
+
+impl Cluster {
+    /// Follows the control log. Returns once the log has a checkpoint.
+    pub(crate) async fn connect(addresses: &Addresses) -> anyhow::Result<Self> {
+        let links = match &addresses.credentials {
+            Some(dir) => Links::mutual(&Credentials::in_folder(dir))?,
+            None => Links::default(),
+        };
+        let log = epochwright_log::connect_over(&links, &addresses.log).await?;
+        let (follower, mut control) = watch::channel(ControlLog::default());
+        tokio::spawn(epochwright_gateway::follow_control(Arc::clone(&log), follower));
+        control.wait_for(|control| control.checkpoint().is_some()).await?;
+        Ok(Self { log, control, store: addresses.store.clone() })
+    }
+
+    /// Opens the store, and makes sure that it is this cluster's.
+    pub(crate) async fn snapshots(&self) -> anyhow::Result<Snapshots> {
+        let store = epochwright_snapshot::open(&self.store)?;
+        let snapshots = Snapshots::new(store, Arc::new(TokioSpawner), Default::default());
+        let secret = self.checkpoint_from(0).await.view.secret;
+        with_retries(|| snapshots.check_claim(secret)).await?;
+        Ok(snapshots)
+    }
+
+    /// Waits until the newest checkpoint is that of `epoch` or a later one, and returns it.
+    pub(crate) async fn checkpoint_from(&self, epoch: Epoch) -> Checkpoint {
+        let is_late_enough = |it: &ControlLog| it.checkpoint().is_some_and(|it| it.epoch >= epoch);
+        self.wait_for(is_late_enough).await.checkpoint().expect("it was waited for").clone()
+    }
+
+    /// Has the workers take a checkpoint with every transaction that has been answered so far.
+    /// The lease goes on asking for checkpoints.
+    pub(crate) async fn fresh_checkpoint(&self) -> anyhow::Result<(Checkpoint, HeldLease)> {
+        let lease = HeldLease::new(Arc::clone(&self.log), Purpose::Checkpoints);
+        let taking = async {
+            // No reply leaves before its epoch's cut is in the log.
+            let end = until_available(|| self.log.bounds(Stream::Control)).await?.end;
+            let control = self.wait_for(|control| control.next_offset() >= end).await;
+            anyhow::Ok(self.checkpoint_from(control.last_cut().map_or(0, |cut| cut.epoch)).await)
+        };
+        let taken = timeout(TUNING.remote.outage_timeout, taking).await;
+        let advice = "the workers take no checkpoint; check that they run and can reach the store";
+        Ok((taken.context(advice)??, lease))
+    }
+
+    /// Pins a [fresh checkpoint](Self::fresh_checkpoint).
+    #[allow(dead_code, reason = "export and backup are its users")]
+    pub(crate) async fn pin_checkpoint(&self) -> anyhow::Result<Pinned> {
+        let (_, lease) = self.fresh_checkpoint().await?;
+        let pinning = async {
+            loop {
+                let checkpoint = self.checkpoint_from(0).await;
+                let offset = lease.change(Purpose::Pin(checkpoint.clone())).await?;
+                // The pin is safe only if no later checkpoint was announced before it.
+                let control = self.wait_for(|control| control.next_offset() > offset).await;
+                if control.checkpoint() == Some(&checkpoint) {
+                    return anyhow::Ok((checkpoint, control));
+                }
+            }
+        };
+        let pinned = timeout(TUNING.remote.outage_timeout, pinning).await;
+        let (checkpoint, control) =
+            pinned.context("cannot pin a checkpoint; is the log slow?")??;
+        Ok(Pinned { checkpoint, control, lease })
+    }
+
+    async fn wait_for(&self, condition: impl Fn(&ControlLog) -> bool) -> ControlLog {
+        let mut control = self.control.clone();
+        control.wait_for(|it| condition(it)).await.expect("the follower never ends").clone()
+    }
+}
+
+/// The last line of a command's output. The checkpoint has exactly the transactions up to this position.
+pub(crate) fn position_line(checkpoint: &Checkpoint) -> String {
+    let Position { epoch, rank } = Position::after(checkpoint.epoch);
+    format!(r#"{{"position":[{epoch},{rank}]}}"#)
+}
+
+/// Repeats a request to the log for as long as the log is unavailable.
+pub(crate) async fn until_available<T, F>(request: impl Fn() -> F) -> Result<T, LogError>
+where
+    F: Future<Output = Result<T, LogError>>,
+{
+    loop {
+        match request().await {
+            Err(LogError::Unavailable(_)) => sleep(TUNING.remote.retry_pause).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Repeats a request to the store through an outage, unless that lasts too long.
+pub(crate) async fn with_retries<T, F>(
+    request: impl Fn() -> F,
+) -> Result<T, epochwright_snapshot::Error>
+where
+    F: Future<Output = Result<T, epochwright_snapshot::Error>>,
+{
+    let mut first_failure = None;
+    loop {
+        match request().await {
+            Err(error)
+                if error.is_transient()
+                    && first_failure.get_or_insert_with(Instant::now).elapsed()
+                        < TUNING.remote.outage_timeout =>
+            {
+                sleep(TUNING.remote.retry_pause).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}

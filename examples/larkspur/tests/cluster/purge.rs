@@ -1,0 +1,149 @@
+//! After `purge`, nothing that was deleted is stored anywhere.
+//!
+//! Each secret is a random text. The test decodes every object in the store, and searches every byte of
+//! every other file of the cluster, its nodes' own output included. Kafka compresses with LZ4, which leaves a
+//! random text as it is. Only Ceph's raw devices are left out, since they keep freed blocks.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::SystemTime;
+
+use epochwright_infra::Cluster;
+use epochwright_local::Role;
+use epochwright_snapshot::{Error, Part, decode_object};
+use rand::distr::{Alphanumeric, SampleString};
+use serde_json::{Value, json};
+
+use crate::client::{Client, eventually};
+use crate::{LARKSPUR, start};
+
+fn secret() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), 24)
+}
+
+fn found_in<'a>(bytes: &[u8], secrets: &[&'a str]) -> Vec<&'a str> {
+    let text = String::from_utf8_lossy(bytes);
+    secrets.iter().copied().filter(|secret| text.contains(secret)).collect()
+}
+
+fn in_files<'a>(path: &Path, skipped: &[&Path], secrets: &[&'a str]) -> BTreeSet<&'a str> {
+    match fs::read_dir(path) {
+        _ if skipped.contains(&path) => BTreeSet::new(),
+        Ok(entries) => {
+            entries.flatten().flat_map(|it| in_files(&it.path(), skipped, secrets)).collect()
+        }
+        // A file may have been deleted since it was listed.
+        Err(_) => found_in(&fs::read(path).unwrap_or_default(), secrets).into_iter().collect(),
+    }
+}
+
+fn in_store<'a>(cluster: &Cluster, secrets: &[&'a str]) -> BTreeSet<&'a str> {
+    let worker = cluster.manifest().with_role(Role::Worker).next().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let store = epochwright_snapshot::open(&worker.option("--store").unwrap().parse().unwrap())
+            .unwrap();
+        let mut found = BTreeSet::new();
+        for object in store.list().await.unwrap().into_iter().filter(|object| object.bytes > 0) {
+            let bytes = match store.get(&object.name, Part::Last(object.bytes)).await {
+                Err(Error::Missing { .. }) => continue,
+                bytes => bytes.unwrap(),
+            };
+            found.extend(found_in(&bytes, secrets));
+            for (key, value) in decode_object(&object.name, &bytes).unwrap() {
+                found.extend(found_in(&[key, value.unwrap_or_default()].concat(), secrets));
+            }
+        }
+        found
+    })
+}
+
+fn await_checkpoint(client: &Client, epoch: i64) {
+    let checkpoint = || client.get("/v1/status").body["checkpoint_epoch"].as_i64();
+    eventually("a checkpoint", || (checkpoint() >= Some(epoch)).then_some(()));
+}
+
+fn purge_leaves_no_trace(options: &[&str]) {
+    let (dir, mut cluster) = start(options);
+    let client = Client::of(&cluster, 0);
+    let call = |path: &str, arguments: Value| {
+        let reply = client.call(&secret(), &format!("wallet/{path}"), &arguments.to_string());
+        assert_eq!(reply.status, 200, "{reply:?}");
+        reply.position()[0]
+    };
+    let set_profile =
+        |key: &str, text: &str| call(&format!("{key}/set_profile"), json!({"profile": text}));
+
+    // With this many neighbours, no ordinary compaction finds it worth merging a few dead entries away.
+    let neighbours = (0..3000).map(|n| {
+        let (id, args) = (format!("n{n}"), json!({"profile": secret().repeat(1 + n % 2 * 20)}));
+        format!("{}\n", json!({"id": id, "entity": "wallet", "key": id, "function": "set_profile", "args": args}))
+    });
+    client.batch(&String::from_iter(neighbours));
+
+    let [small, large, key, blanked, in_expired_reply, in_kept_reply, live] =
+        [(); 7].map(|()| secret());
+    let doomed = [&*small, &large, &key, &blanked, &in_expired_reply];
+    let all = [&doomed[..], &[&*in_kept_reply, &live]].concat();
+    set_profile("small", &small);
+    set_profile("large", &format!("{large}{}", "x".repeat(10_000)));
+    set_profile(&key, "hello");
+    set_profile("blanked", &blanked);
+    set_profile("live", &live);
+    set_profile("asked-briefly", &in_expired_reply);
+    set_profile("asked", &in_kept_reply);
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let expiring = format!("until:{}:profile", now + 5);
+    client.call(&expiring, "wallet/asked-briefly/profile", "");
+    let kept_reply = client.call("for-ever", "wallet/asked/profile", "");
+    await_checkpoint(&client, kept_reply.position()[0]);
+    assert_eq!(in_store(&cluster, &all).len(), all.len());
+
+    let lookup = format!("/v1/requests/{expiring}");
+    eventually("the ID to expire", || (client.get(&lookup).status == 410).then_some(()));
+    for key in ["small", "large", &key, "asked-briefly", "asked"] {
+        call(&format!("{key}/close"), json!({}));
+    }
+    let last_epoch = set_profile("blanked", "");
+    let manifest = cluster.manifest().clone();
+    let folders =
+        |role| Vec::from_iter(manifest.with_role(role).filter_map(|it| it.data_dir.as_deref()));
+    for log in folders(Role::Log) {
+        assert_eq!(in_files(log, &[], &all).len(), all.len());
+    }
+    assert!(doomed[..4].iter().all(|secret| in_store(&cluster, &[secret]).len() == 1));
+
+    let mut purge = Command::new(LARKSPUR);
+    let purge =
+        purge.args(["purge", "--dir"]).arg(dir.path()).stdout(Stdio::piped()).spawn().unwrap();
+    // The purge needs several checkpoints, and the worker that trims and cleans dies after the first.
+    await_checkpoint(&client, last_epoch);
+    cluster.kill("worker-0").unwrap();
+    let output = purge.wait_with_output().unwrap();
+    assert!(output.status.success());
+    let position: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(position["position"][0].as_i64() >= Some(last_epoch), "{position}");
+
+    assert_eq!(in_store(&cluster, &all), [&*in_kept_reply, &live].into());
+    assert_eq!(in_files(dir.path(), &folders(Role::Store), &doomed), [].into());
+
+    cluster.kill_everything().unwrap();
+    cluster.start_again(options).unwrap();
+    let client = Client::of(&cluster, 0);
+    assert_eq!(client.call("for-ever", "wallet/asked/profile", ""), kept_reply);
+    assert_eq!(client.read("wallet/live/profile", "").body["result"]["profile"], live);
+    assert_eq!(client.read("wallet/large/profile", "").body["result"]["profile"], "");
+    assert_eq!(client.read("wallet/n1/get", "").body["result"]["profile_bytes"], 24 * 21);
+}
+
+#[test]
+fn a_purge_leaves_no_trace_in_the_embedded_log_or_a_folder() {
+    purge_leaves_no_trace(&["--workers", "3", "--partitions", "8"]);
+}
+
+#[test]
+#[ignore = "slow: Kafka and Ceph, and Kafka closes a segment only after half a minute"]
+fn a_purge_leaves_no_trace_in_kafka_or_ceph() {
+    purge_leaves_no_trace(&["--workers", "3", "--partitions", "8", "--replicated"]);
+}
