@@ -4,19 +4,22 @@ import random
 import re
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime, timedelta
-from typing import TYPE_CHECKING, Any, ClassVar, TypeVar, dataclass_transform
+from typing import TYPE_CHECKING, Any, ClassVar, Self, TypeVar, dataclass_transform, overload
 
 import msgspec
 
 from . import _native
 from ._hashing import hash_value
 from ._schema import FieldOptions, names
+from ._timer import Timer
 
 T = TypeVar("T")
 R = TypeVar("R")
+E = TypeVar("E", bound="Entity")
 F = TypeVar("F", bound=Callable[..., Any])
 
 START_OF_TIME = datetime(1970, 1, 1, tzinfo=UTC)
+_MICROSECOND = timedelta(microseconds=1)
 
 
 class Abort(BaseException):
@@ -177,6 +180,36 @@ class Entity(metaclass=_EntityType):
         name writes `Entity.delete(self)`.
         """
         _native.delete()
+
+    @overload
+    def after(self, delay: timedelta, name: str | None = None) -> Self: ...
+    @overload
+    def after(self, delay: timedelta, name: str | None = None, *, on: E) -> E: ...
+    def after(self, delay: timedelta, name: str | None = None, *, on: Any = None) -> Any:
+        """Schedules a call, as in `self.after(timedelta(minutes=10), name="lapse").lapse()`.
+
+        It runs once, as a transaction of its own. It replaces this entity's timer of the same
+        `name`, if there is one. With `on=Wallet(key)` it calls that entity instead of this one.
+        """
+        return _timer(self, _native.now() + delay // _MICROSECOND, name, on)
+
+    @overload
+    def at(self, time: datetime, name: str | None = None) -> Self: ...
+    @overload
+    def at(self, time: datetime, name: str | None = None, *, on: E) -> E: ...
+    def at(self, time: datetime, name: str | None = None, *, on: Any = None) -> Any:
+        """Like `after`, for a `time` that has a time zone. One that has passed runs soon."""
+        if time.utcoffset() is None:
+            raise Abort("bad_time", "a timer's time needs a time zone")
+        return _timer(self, (time - START_OF_TIME) // _MICROSECOND, name, on)
+
+    def cancel(self, name: str) -> None:
+        """Cancels this entity's timer of that name, if it has one that has not run."""
+        _native.cancel_timer(name)
+
+
+def _timer(owner: Entity, time: int, name: str | None, on: Any) -> Timer:
+    return Timer(time, name, type(owner)(owner.key) if on is None else on)
 
 
 _RANDOM = _ReplayedRandom()

@@ -7,7 +7,7 @@ Any other call counts as used, which costs time but is always right.
 
 import dis
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from types import CodeType, MethodType, NoneType
 from typing import TYPE_CHECKING, Any
 
@@ -35,12 +35,13 @@ class _Reference:
         )
 
 
-def reference_type(name: str, functions: Iterable["Function"]) -> type[_Reference]:
+def reference_type(name: str, functions: Collection["Function"]) -> type[_Reference]:
     methods = {
         f.name: _caller(f, result_used=False) if f.result_type is NoneType else _Choice(f)
         for f in functions
     }
-    return type(name, (_Reference,), {"__slots__": (), **methods})
+    by_name = {f.name: f for f in functions}
+    return type(name, (_Reference,), {"__slots__": (), "_functions": by_name, **methods})
 
 
 def _caller(function: "Function", result_used: bool) -> Callable[..., Any]:

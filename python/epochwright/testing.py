@@ -63,6 +63,7 @@ class Kit:
         return START_OF_TIME + timedelta(microseconds=self._cluster.advance(0))
 
     def advance(self, by: timedelta) -> None:
+        """Moves the time forward, and runs the timers that fall due, each at its own time."""
         self._cluster.advance(by // timedelta(microseconds=1))
 
 

@@ -5,9 +5,12 @@ Fans keep money in wallets and buy seats or floor tickets with it. A purchase ho
 charges the fan, pays the promoter and issues a ticket, or does none of these. Money is whole cents.
 """
 
+from datetime import timedelta
+
 from epochwright import Abort, Entity, Value, gather, internal, read_only
 
 MAX_PROFILE_BYTES = 256 * 1024
+MAX_HOLD_SECONDS = 86_400
 
 
 def check(amount: int) -> None:
@@ -287,3 +290,55 @@ class Report(Entity):
         """A consistent sum of many balances."""
         accounts: list[Wallet | Promoter] = [*map(Wallet, wallets), *map(Promoter, promoters)]
         return Total(sum(gather(lambda account: account.get().balance, accounts)))
+
+
+class Held(Value):
+    fan: str
+    seat: str
+    ticket: str
+
+
+class HeldTicket(Value):
+    ticket: str
+
+
+class Hold(Entity):
+    """A purchase that lapses unless it is confirmed."""
+
+    held: Held | None = None
+
+    def place(self, fan: str, seat: str, seconds: int) -> HeldTicket:
+        """Buys the seat, and gives it back after so many seconds unless the fan confirms."""
+        if not 1 <= seconds <= MAX_HOLD_SECONDS:
+            raise Abort("bad_amount", "a hold lasts 1 to 86,400 seconds")
+        if self.held:
+            raise Abort("exists", "this hold has already been placed")
+        ticket = Seat(seat).purchase(fan).ticket
+        self.held = Held(fan, seat, ticket)
+        self.after(timedelta(seconds=seconds), name="lapse").lapse()
+        return HeldTicket(ticket)
+
+    def confirm(self) -> HeldTicket:
+        held = self._current()
+        self.cancel("lapse")
+        self.emit("tickets", {"fan": held.fan, "ticket": held.ticket})
+        self.delete()
+        return HeldTicket(held.ticket)
+
+    @internal
+    def lapse(self) -> None:
+        """If the refund aborts, the hold stays, and can still be confirmed."""
+        held = self._current()
+        if Seat(held.seat).get().ticket == held.ticket:
+            Seat(held.seat).refund(held.fan)
+        self.emit("lapses", {"fan": held.fan, "ticket": held.ticket})
+        self.delete()
+
+    @read_only
+    def get(self) -> Held | None:
+        return self.held
+
+    def _current(self) -> Held:
+        if not self.held:
+            raise Abort("no_hold", "there is no such hold")
+        return self.held

@@ -179,3 +179,8 @@ pub(crate) fn emit(topic: &str, json: &[u8]) -> PyResult<()> {
         Ok(())
     })
 }
+
+#[pyfunction]
+pub(crate) fn cancel_timer(name: &str) -> PyResult<()> {
+    Frame::with(|frame| epochwright_engine::cancel_timer(frame.scope, name))
+}

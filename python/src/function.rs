@@ -71,6 +71,24 @@ impl Function {
             })
         })
     }
+
+    /// Has the running function set a timer that calls it.
+    fn schedule(
+        this: &Bound<'_, Self>,
+        name: Option<&str>,
+        time: u64,
+        key: &str,
+        arguments: &[u8],
+    ) -> PyResult<()> {
+        Frame::with(|frame| {
+            let function = frame.functions.id_of(this)?;
+            frame.scope.schedule(
+                name,
+                time,
+                Invocation { function, key, arguments, result_used: false },
+            )
+        })
+    }
 }
 
 impl Function {

@@ -50,16 +50,9 @@ impl MemoryCluster {
 
     /// Returns the call's position, and its result or its abort.
     fn finish(&self, py: Python<'_>, ticket: usize) -> PyResult<(Position, Either<Vec<u8>>)> {
-        match py.detach(|| self.0.lock().finish(ticket)) {
-            Ok(Finished { position, outcome }) => {
-                Ok(((position.epoch, position.rank), outcome.into()))
-            }
-            Err(Function { entity, name, .. }) => Err(PyAssertionError::new_err(format!(
-                "{entity}.{name} is not deterministic: two runs on the same state differed. Look \
-                 in it, and in what it calls, for a global variable, a cache, IO or id(). Keep \
-                 what changes in fields."
-            ))),
-        }
+        let finished = py.detach(|| self.0.lock().finish(ticket));
+        let Finished { position, outcome } = finished.map_err(not_deterministic)?;
+        Ok(((position.epoch, position.rank), outcome.into()))
     }
 
     /// A topic's events so far, as a JSON array.
@@ -73,11 +66,15 @@ impl MemoryCluster {
     }
 
     /// Moves the clock on, and returns the time. Both are in microseconds.
-    fn advance(&self, py: Python<'_>, by: u64) -> u64 {
-        py.detach(|| {
-            let mut cluster = self.0.lock();
-            cluster.time += by;
-            cluster.time
-        })
+    fn advance(&self, py: Python<'_>, by: u64) -> PyResult<u64> {
+        py.detach(|| self.0.lock().advance(by)).map_err(not_deterministic)
     }
+}
+
+fn not_deterministic(Function { entity, name, .. }: Function) -> PyErr {
+    PyAssertionError::new_err(format!(
+        "{entity}.{name} is not deterministic: two runs on the same state differed. Look in it, \
+         and in what it calls, for a global variable, a cache, IO or id(). Keep what changes in \
+         fields."
+    ))
 }

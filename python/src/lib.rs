@@ -84,7 +84,10 @@ mod _native {
         collisions::{collides, json_entries},
         events::EventReader,
         field::Field,
-        frame::{Aborting, AuditHook, Pending, abort, delete, emit, is_running, key, now, random},
+        frame::{
+            Aborting, AuditHook, Pending, abort, cancel_timer, delete, emit, is_running, key, now,
+            random,
+        },
         function::Function,
         interpreter::set_class_attribute,
         kit::MemoryCluster,

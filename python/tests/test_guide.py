@@ -14,3 +14,10 @@ def test_the_guides_examples_work(tmp_path: Path, monkeypatch: pytest.MonkeyPatc
     (tmp_path / "guide.py").write_text("\n".join(examples))
     monkeypatch.syspath_prepend(tmp_path)
     importlib.import_module("guide").test_transfers()
+
+
+def test_the_example_of_timers_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    [example] = re.findall(r"```python\n(.*?)```", GUIDE.with_stem("timers").read_text(), re.DOTALL)
+    (tmp_path / "timers_guide.py").write_text(example)
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("timers_guide").test_a_reservation_ends()

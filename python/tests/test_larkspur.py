@@ -1,5 +1,7 @@
 """The example, tested as its authors would. `test_cluster.py` puts it to the checker."""
 
+from datetime import timedelta
+
 import pytest
 
 import larkspur
@@ -57,3 +59,13 @@ def test_best_available_skips_what_is_sold(kit: Kit) -> None:
 def test_an_amount_out_of_range_aborts(kit: Kit, amount: int) -> None:
     with pytest.raises(Aborted, match="bad_amount"):
         kit.entity(Wallet, "ada").deposit(amount)
+
+
+def test_a_hold_lapses_unless_it_is_confirmed(kit: Kit) -> None:
+    for fan, seat in zip(FANS, "AB", strict=False):
+        kit.entity(larkspur.Hold, seat).place(fan, seat, seconds=600)
+    kit.entity(larkspur.Hold, "A").confirm()
+    kit.advance(timedelta(minutes=10))
+    assert [kit.entity(Seat, seat).get().owner for seat in "AB"] == [FANS[0], None]
+    assert [event.key for event in kit.events("tickets") + kit.events("lapses")] == ["A", "B"]
+    assert kit.entity(larkspur.Hold, "B").get() is None

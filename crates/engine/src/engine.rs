@@ -11,6 +11,8 @@ use crate::epoch::dedup::{DedupOptions, Requests};
 use crate::epoch::dispatch::{self, Dispatched};
 use crate::epoch::events;
 use crate::epoch::reply_lookup::ReplyLookups;
+use crate::epoch::timer_quota::Quotas;
+use crate::epoch::timers::Timers;
 use crate::model::transaction::Order;
 use crate::reads::{self, Reads};
 use crate::run::{DecodedFields, Runner};
@@ -32,6 +34,7 @@ pub struct Engine {
     state: State,
     runner: Runner,
     policy: Policy,
+    timer_quotas: Quotas,
     /// The copies that the next epoch needs.
     loans: Loans,
     /// How the next epoch divides its serial lane. It is the same on every worker.
@@ -52,6 +55,7 @@ struct RunningEpoch {
     directives: Directives,
     lent: Lent,
     requests: Requests,
+    timers: Timers,
     /// The calls that were not admitted, in the whole cluster.
     cancelled: Vec<Order>,
     stats: EpochStats,
@@ -76,6 +80,7 @@ impl Engine {
             reads: Reads::new(&runner),
             runner,
             policy: Policy::default(),
+            timer_quotas: Quotas::default(),
             loans: Loans::default(),
             sublanes: Sublanes::default(),
             retention: Retention::default(),
@@ -142,6 +147,11 @@ impl Engine {
         RequestHash::of(&self.state.secret, id)
     }
 
+    /// The time of the earliest timer that has yet to run, in microseconds since 1970.
+    pub fn next_timer(&self) -> Option<u64> {
+        self.partitions().flat_map(|held| held.timers.queues()).map(|(_, first)| first).min()
+    }
+
     /// Starts an epoch, and takes its first step.
     pub fn begin(&mut self, mut epoch_input: EpochInput) -> Outbox {
         assert!(self.running.is_none(), "an epoch began while another was running");
@@ -168,7 +178,12 @@ impl Engine {
         for (shard, batches) in &epoch_input.shards {
             dispatch::send_input(*shard, batches, &epoch_input.refusals, cx);
         }
-        let requests = Requests::resume(&self.repeat_room, cx);
+        let mut deferred =
+            Vec::from_iter(cx.state.partitions_mut().flat_map(Partition::take_deferred));
+        deferred.sort_unstable_by_key(|admitted| admitted.claim.order);
+        let timers = deferred.extract_if(.., |admitted| admitted.claim.order.is_timer()).collect();
+        let timers = Timers::resume(timers, epoch_input.timer_budget, cx);
+        let requests = Requests::resume(deferred, &self.repeat_room, cx);
         let mut loans = std::mem::take(&mut self.loans);
         for copy_request in
             directives.hints().filter(|it| cx.state.owner(it.key.hash()) == cx.state.me)
@@ -177,7 +192,7 @@ impl Engine {
         }
         dispatch::send_copies(loans, cx);
         let (epoch, cancelled) = (epoch_input.epoch, Vec::new());
-        let running = RunningEpoch { epoch, directives, lent, requests, cancelled, stats };
+        let running = RunningEpoch { epoch, directives, lent, requests, timers, cancelled, stats };
         self.running =
             Some((Phase::Dispatching { skips_repeats: epoch_input.skips_repeats }, running));
         self.send(outbox)
@@ -280,8 +295,9 @@ impl Engine {
         self.reads.receive(&mut inbox);
         let Inbox { message_batches, summary } = inbox;
         let (phase, mut running) = self.running.take().expect("a running epoch");
-        let RunningEpoch { epoch, directives, lent, requests, cancelled, stats } = &mut running;
-        let Self { state, runner, policy, lookups, retention, .. } = self;
+        let RunningEpoch { epoch, directives, lent, requests, timers, cancelled, stats } =
+            &mut running;
+        let Self { state, runner, policy, timer_quotas, lookups, retention, .. } = self;
         let mut outbox = OutboxBuilder::new(state.placement.workers);
         stats.steps += 1;
         cancelled.extend(&summary.cancelled);
@@ -291,7 +307,7 @@ impl Engine {
             Phase::Dispatching { skips_repeats } => {
                 cx.runner.stamp = summary.stamp.expect("worker 0 stamps every epoch");
                 cx.policy.note_store(summary.store_is_late);
-                let Dispatched { arrivals, transactions, copies } =
+                let Dispatched { arrivals, mut transactions, copies } =
                     dispatch::receive(&message_batches);
                 let (mistake_one_in, short_of_memory) =
                     (retention.mistake_one_in, summary.short_of_memory);
@@ -300,6 +316,8 @@ impl Engine {
                     DedupOptions { lookups, mistake_one_in, short_of_memory, skips_repeats },
                     cx,
                 );
+                timers.start(short_of_memory, timer_quotas, cx);
+                transactions.extend(timers.transactions());
                 let (commit, activity) = Commit::start(&transactions, &copies, cx);
                 (Box::new(commit), activity)
             }
@@ -314,7 +332,7 @@ impl Engine {
         if activity == StepActivity::Idle {
             cx.outbox.summary.quiet = 1;
             if !commit.has_remainder(cx) {
-                closing::offer(*epoch, &mut commit, cx);
+                closing::offer(*epoch, &mut commit, &timers.started, cx);
             }
         }
         self.running = Some((Phase::Committing(commit), running));
@@ -323,7 +341,7 @@ impl Engine {
 
     fn finish(
         &mut self,
-        RunningEpoch { epoch, directives, requests, cancelled, mut stats, .. }: RunningEpoch,
+        RunningEpoch { epoch, directives, requests, timers, cancelled, mut stats, .. }: RunningEpoch,
         mut commit: Commit,
         offers: &[Bytes],
         summary: &StepSummary,
@@ -334,11 +352,17 @@ impl Engine {
         self.reads.before_writes(commit.rows());
         self.state.write(commit.rows());
         let logged = if self.state.me == 0 { &cancelled[..] } else { &[] };
-        let Closing { dispositions, events, loans, sublanes, plan } =
+        let Closing { mut dispositions, events, loans, sublanes, plan } =
             closing::receive(offers, summary, logged);
         let events = events::keep(epoch, events, &mut self.state);
         (self.loans, self.sublanes) = (loans, sublanes);
         commit.lend_unasked(&mut self.loans);
+        let of_timers = dispositions.extract_if(.., |(order, _)| order.is_timer()).collect();
+        timers.close(
+            of_timers,
+            (&self.runner, &mut self.state, &mut stats),
+            &mut self.timer_quotas,
+        );
         let mut replies = requests.close(dispositions, &self.runner, &mut self.state);
         self.evict_replies();
         let (reads, cx) = &mut self.reads();

@@ -64,16 +64,20 @@ pub use model::schema_history::SchemaHistory;
 pub use model::secret::Secret;
 pub use model::stamp::{Epoch, Stamp};
 pub use model::text::text;
+pub use model::timer::TimerRun;
 pub use model::{expiry, kind};
 pub use reads::Router;
 pub use run::limits;
 pub use run::sample::Sample;
+pub use run::schedule::cancel_timer;
 pub use run::schema_check::{Unreadable, check_schema, check_value_schemas};
 pub use state::changes::Changes;
 pub use state::writes::Writes;
 pub use state::{ExpiringHash, IdHash, Partition, expiring_hash, id_hash};
 pub use step::plan::Plan;
-pub use step::{Cost, EpochInput, EpochReport, EpochStats, Inbox, Outbox, Progress, StepSummary};
+pub use step::{
+    Cost, EpochInput, EpochReport, EpochStats, Inbox, Outbox, Progress, StepSummary, TimerStats,
+};
 
 /// Bytes that are not what their format says they should be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,11 +1,15 @@
 //! Several engines in one thread, which exchange their messages in memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::{
     Application, Batch, Engine, Epoch, EpochInput, EpochReport, Inbox, Monitor, Outbox, Partition,
     Placement, Plan, Progress, QuarantineDecision, RequestHash, Secret, Stamp, StepSummary,
 };
+
+/// What a worker gives to timers in a busy cluster.
+const TIMER_BUDGET: Duration = Duration::from_millis(2);
 
 /// One epoch's input.
 #[derive(Clone, Debug, Default)]
@@ -65,6 +69,7 @@ impl Lockstep {
                 shards: (0..).zip(input.shards.clone()).skip(me).step_by(workers).collect(),
                 replay: input.replay.clone(),
                 decisions: input.decisions.clone(),
+                timer_budget: TIMER_BUDGET,
                 ..EpochInput::default()
             }));
             watch(me, outboxes.last());

@@ -19,6 +19,7 @@ pub(crate) struct Tuning {
     pub(crate) reads: Reads,
     pub(crate) replies: Replies,
     pub(crate) state: State,
+    pub(crate) timers: Timers,
     pub(crate) maps: Maps,
     pub(crate) events: Events,
     /// A transaction is shed after it has waited this many epochs for the store, which is a second
@@ -85,6 +86,14 @@ pub(crate) const TUNING: Tuning = Tuning {
         chunk_bytes: 16 << 10,
         index_divisor: 8,
         min_indexed: 64,
+    },
+    timers: Timers {
+        max_started: 1 << 14,
+        max_started_bytes: 8 << 20,
+        first_cost: Duration::from_micros(100),
+        overhead: Duration::from_micros(3),
+        kept: 0.75,
+        page_bytes: 2 << 10,
     },
     state: State {
         prefetch_batch: 64,
@@ -280,6 +289,25 @@ pub(crate) struct State {
     pub(crate) min_cached_epochs: u64,
     /// How many cached values are examined at a time, so that eviction does not delay a step.
     pub(crate) max_examined_values: usize,
+}
+
+/// How many timers an epoch starts, and how they are indexed.
+pub(crate) struct Timers {
+    /// One worker starts no more in an epoch, however cheap they seem. That bounds the epoch's memory
+    /// and its cut, and leaves a slot for each in a cluster of 65,536 partitions.
+    pub(crate) max_started: usize,
+    /// The same for the bytes of their arguments.
+    pub(crate) max_started_bytes: usize,
+    /// The cost that is assumed of a function's first timers. It is high, so that a slow function's
+    /// first epoch has few of them.
+    pub(crate) first_cost: Duration,
+    /// What a timer costs in each of its epochs beyond its run: finding it, checking it, removing it.
+    pub(crate) overhead: Duration,
+    /// How much of a function's past costs is left after one more epoch with its timers.
+    pub(crate) kept: f64,
+    /// A page of the index is searched from its start, so longer ones are slower. Each costs about
+    /// 120 bytes, so shorter ones take more memory.
+    pub(crate) page_bytes: usize,
 }
 
 /// Sorted maps.

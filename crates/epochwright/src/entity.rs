@@ -1,10 +1,13 @@
 //! What `#[entity]` and `#[functions]` give a struct.
 
+use std::time::Duration;
+
 use epochwright_engine::{FieldId, TypeSchema};
 
 use crate::application::Declaration;
 use crate::frame::{Context, Frame};
 use crate::route::{ResultDropped, ResultUsed};
+use crate::timer::{self, Timer};
 
 /// What every entity can do. Inside a `#[functions]` block it needs no import.
 #[diagnostic::on_unimplemented(
@@ -53,6 +56,30 @@ pub trait Entity: Sized + 'static {
     /// `event_too_large`. `docs/guide/events.md` describes how events are read.
     fn emit(&self, topic: &str, value: impl serde::Serialize) {
         self.context().emit(topic, &value);
+    }
+
+    /// Schedules a call, as in `self.after(delay).lapse()`. If this transaction commits, the call runs
+    /// once, as a transaction of its own. `docs/guide/timers.md` has the details.
+    fn after(&self, delay: Duration) -> Timer<'_, Self>
+    where
+        Self: Functions,
+    {
+        let delay = delay.as_micros().try_into().unwrap_or(u64::MAX);
+        Timer::at(self.context().now().saturating_add(delay), self.context().key())
+    }
+
+    /// The same for a `time` in microseconds since 1970, as [`now`](Self::now) gives. A call whose
+    /// time has passed runs soon.
+    fn at(&self, time: u64) -> Timer<'_, Self>
+    where
+        Self: Functions,
+    {
+        Timer::at(time, self.context().key())
+    }
+
+    /// Cancels this entity's timer of that [name](Timer::named), if it has one that has not run.
+    fn cancel(&self, name: &str) {
+        timer::cancel(name);
     }
 
     #[doc(hidden)]

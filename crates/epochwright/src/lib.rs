@@ -82,6 +82,7 @@ mod scratch;
 pub mod sorted_map;
 mod stack;
 pub mod testing;
+mod timer;
 
 pub use application::Application;
 pub use entity::{Entity, Functions};
@@ -89,6 +90,7 @@ pub use epochwright_node::Subcommands;
 pub use error::{Error, Result, abort, all};
 pub use integer::Integer;
 pub use sorted_map::SortedMap;
+pub use timer::Timer;
 
 /// Makes a struct an entity type.
 ///
@@ -125,6 +127,10 @@ struct ExamplesOfClients;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/sorted-maps.md")]
 struct ExamplesOfSortedMaps;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/timers.md")]
+struct ExamplesOfTimers;
 
 /// What the macros expand to. Not for use by hand.
 #[doc(hidden)]

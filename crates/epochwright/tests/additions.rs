@@ -225,6 +225,10 @@ impl Scope for Adder {
         unreachable!("there are no sorted maps here")
     }
 
+    fn schedule(&mut self, _: Option<&str>, _: u64, _: Invocation<'_>) -> Result<(), Stop> {
+        unreachable!("these functions set no timer")
+    }
+
     fn clear_entries(&mut self, _: FieldId) -> Result<(), Stop> {
         unreachable!("there are no sorted maps here")
     }

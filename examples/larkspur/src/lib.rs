@@ -5,6 +5,7 @@
 
 mod amount;
 pub mod floor;
+pub mod hold;
 pub mod order;
 pub mod promoter;
 pub mod report;
@@ -15,6 +16,7 @@ pub mod ticket;
 pub mod wallet;
 
 pub use floor::Floor;
+pub use hold::Hold;
 pub use order::Order;
 pub use promoter::Promoter;
 pub use report::Report;
@@ -24,5 +26,5 @@ pub use ticket::Ticket;
 pub use wallet::Wallet;
 
 pub fn application() -> epochwright::Application {
-    epochwright::application!(Wallet, Promoter, Ticket, Seat, Floor, Section, Order, Report)
+    epochwright::application!(Wallet, Promoter, Ticket, Seat, Floor, Section, Order, Report, Hold)
 }

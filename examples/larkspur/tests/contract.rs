@@ -1,14 +1,26 @@
 //! Every function's checks, effects and exact JSON, as a client sees them.
 
+use std::time::Duration;
+
 use epochwright::testing::{Kit, Value, json};
 use larkspur::{Floor, Promoter, Report, Seat, Section, Wallet};
 
 /// Runs one call a line: `entity/key/function arguments => result`, or `=> !code` for an error.
+/// `wait N` moves the clock on by N seconds, and `events TOPIC => values` lists a topic.
 fn transcript(lines: &str) {
     for workers in [1, 3] {
         let kit = Kit::with_workers(larkspur::application(), workers);
         for line in lines.lines().map(str::trim).filter(|line| !line.is_empty()) {
+            if let Some(seconds) = line.strip_prefix("wait ") {
+                kit.advance(Duration::from_secs(seconds.parse().unwrap()));
+                continue;
+            }
             let (call, expected) = line.split_once(" => ").unwrap();
+            if let Some(topic) = call.strip_prefix("events ") {
+                let values = kit.events(topic).into_iter().map(|it| it.value::<Value>().unwrap());
+                assert_eq!(Value::from_iter(values), expected.parse::<Value>().unwrap(), "{line}");
+                continue;
+            }
             let (path, arguments) = call.split_once(' ').unwrap_or((call, "{}"));
             let [entity, key, function] = path.split('/').collect::<Vec<_>>()[..] else {
                 panic!("bad path in {line}");
@@ -268,5 +280,58 @@ fn a_rush_sells_nothing_twice_and_loses_no_money() {
     assert_eq!(
         json!(kit.entity::<Promoter>("p").get().unwrap()),
         json!({"balance": 150, "sales": 15})
+    );
+}
+
+#[test]
+fn hold() {
+    transcript(
+        r#"
+        wallet/ada/deposit {"amount":100} => {"balance":100}
+        seat/A/list {"price":60,"promoter":"pat"} => null
+        hold/h/get => null
+        hold/h/confirm => !no_hold
+        hold/h/lapse => !unknown_function
+        hold/h/place {"fan":"ada","seat":"A","seconds":0} => !bad_amount
+        hold/h/place {"fan":"bo","seat":"A","seconds":10} => !insufficient_funds
+        hold/h/place {"fan":"ada","seat":"A","seconds":10} => {"ticket":"seat:A#1"}
+        hold/h/place {"fan":"ada","seat":"A","seconds":86401} => !bad_amount
+        hold/h/place {"fan":"ada","seat":"A","seconds":10} => !exists
+        wait 9
+        hold/h/get => {"fan":"ada","seat":"A","ticket":"seat:A#1"}
+        wait 1
+        hold/h/get => null
+        wallet/ada/get => {"balance":100,"profile_bytes":0}
+        events lapses => [{"fan":"ada","ticket":"seat:A#1"}]
+
+        hold/h/place {"fan":"ada","seat":"A","seconds":10} => {"ticket":"seat:A#2"}
+        seat/A/refund {"fan":"ada"} => {"ticket":"seat:A#2"}
+        hold/i/place {"fan":"ada","seat":"A","seconds":86400} => {"ticket":"seat:A#3"}
+        wait 10
+        seat/A/get => {"owner":"ada","ticket":"seat:A#3"}
+        hold/i/confirm => {"ticket":"seat:A#3"}
+        hold/i/confirm => !no_hold
+        wait 86400
+        seat/A/get => {"owner":"ada","ticket":"seat:A#3"}
+        events lapses => [{"fan":"ada","ticket":"seat:A#1"},{"fan":"ada","ticket":"seat:A#2"}]
+        events tickets => [{"fan":"ada","ticket":"seat:A#3"}]
+        events failed_timers => []
+        "#,
+    );
+}
+
+#[test]
+fn a_hold_whose_refund_aborts_stays_and_can_be_confirmed() {
+    transcript(
+        r#"
+        wallet/ada/deposit {"amount":100} => {"balance":100}
+        seat/A/list {"price":60,"promoter":"pat"} => null
+        hold/h/place {"fan":"ada","seat":"A","seconds":1} => {"ticket":"seat:A#1"}
+        promoter/pat/payout {"to":"pat","amount":1} => {"balance":59}
+        wait 100
+        events failed_timers => [{"function":"lapse","error":{"code":"insufficient_funds","message":"the promoter's balance is too low"}}]
+        events lapses => []
+        hold/h/confirm => {"ticket":"seat:A#1"}
+        "#,
     );
 }

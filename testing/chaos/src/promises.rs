@@ -23,6 +23,9 @@ pub(crate) struct Evidence {
     duplicates: u64,
     delayed: u64,
     violations: BTreeMap<Violation, u64>,
+    had_holds: bool,
+    timers: u64,
+    events: u64,
     pub examples: Vec<String>,
     rounds: usize,
     /// `Duration::MAX` if commits once never resumed.
@@ -41,6 +44,11 @@ impl Evidence {
             let verdict = report.check.as_ref().expect("a run of one part is checked");
             self.replayed += verdict.replayed;
             self.duplicates += verdict.duplicates;
+            if let Some(holds) = &verdict.holds {
+                self.had_holds = true;
+                self.timers += holds.lapsed + holds.failed_timers;
+                self.events += holds.lapsed + holds.failed_timers + holds.confirmed;
+            }
             self.delayed += report.refused.max(report.lost);
             self.examples.extend_from_slice(&verdict.examples);
             for (&violation, count) in &verdict.violations {
@@ -76,7 +84,7 @@ impl Evidence {
             wait => format!("{wait:.1?}"),
         };
         let promise = |promise, kept, evidence| Promise { promise, kept, evidence };
-        vec![
+        let mut promises = vec![
             self.about(DURABLE, format!("the state was read back after {rounds} rounds of faults")),
             self.about(SERIALIZABLE, format!("{replayed} requests replayed in position order")),
             self.about(AT_MOST_ONCE, format!("{duplicates} repeats and lookups compared")),
@@ -101,7 +109,12 @@ impl Evidence {
                 deaths.is_empty(),
                 format!("died by themselves: {deaths:?}"),
             ),
-        ]
+        ];
+        if self.had_holds {
+            promises.push(self.about(TIMERS, format!("{} timers replayed", self.timers)));
+            promises.push(self.about(EVENTS, format!("{} events compared", self.events)));
+        }
+        promises
     }
 
     fn about(&self, promise: &'static str, evidence: String) -> Promise {
@@ -116,6 +129,8 @@ const DURABLE: &str = "What committed survives";
 const SERIALIZABLE: &str = "The history is serializable, and aborts leave no trace";
 const AT_MOST_ONCE: &str = "An ID takes effect once, and repeats its first reply";
 const ANSWERED: &str = "A call is delayed or told to retry, then properly answered";
+const TIMERS: &str = "A timer runs once, and on time, unless it is cancelled";
+const EVENTS: &str = "Every committed event appears, in order, and no other";
 
 /// From outside, a lost commit and a wrong order look the same: a later reply does not match.
 fn broken_by(violation: Violation) -> &'static [&'static str] {
@@ -128,6 +143,9 @@ fn broken_by(violation: Violation) -> &'static [&'static str] {
         ForgottenRequest => &[DURABLE, AT_MOST_ONCE],
         DuplicateDiffers | IdReuse => &[AT_MOST_ONCE],
         ImproperReply | Unanswered => &[ANSWERED],
+        LostTimer => &[TIMERS, EVENTS],
+        EarlyTimer | LateTimer | StrayTimer => &[TIMERS],
+        MissingEvent | WrongEvent => &[EVENTS],
     }
 }
 

@@ -41,7 +41,7 @@ pub fn additions(seed: u64, trace: bool) -> Run {
 }
 
 /// Sets one machine's clocks a few seconds wrong now and then, either way, in one run of two.
-async fn nudge_clocks(world: &World) {
+pub(crate) async fn nudge_clocks(world: &World) {
     let is_steady = world.one_in(2);
     while world.is_fault_period() && !is_steady {
         world.sleep_random(0..2000).await;

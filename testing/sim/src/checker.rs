@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 
 use epochwright_engine::testing::{Oracle, OwnedCall};
-use epochwright_engine::{Answer, Epoch, Position, Reply, Stamp, expiry};
+use epochwright_engine::{Answer, Epoch, Position, Reply, Stamp, TimerRun, expiry};
 
 use crate::reads::Read;
+use crate::timers::check_none_lost;
 use crate::worker::BadCalls;
 
 /// An ID with its call, or without one for a lookup.
@@ -159,6 +160,7 @@ impl Checker {
     pub(crate) fn check_history(
         &self,
         oracle: &mut Oracle,
+        mut timers: BTreeMap<Position, TimerRun>,
         stamps: &BTreeMap<Epoch, Stamp>,
         bad_calls: &BadCalls,
     ) -> Result<(), String> {
@@ -196,7 +198,17 @@ impl Checker {
         times.dedup_by_key(|time| *time / 1_000_000);
         let mut unexplained = Vec::new();
         for (&epoch, stamp) in stamps {
+            let mut run_timers_before = |end: Position, oracle: &mut Oracle| {
+                while let Some(next) = timers.first_entry().filter(|it| *it.key() <= end) {
+                    if *next.key() == end {
+                        return Err(format!("a timer and a call are both at {end:?}"));
+                    }
+                    oracle.check_timer(&next.remove(), *stamp)?;
+                }
+                Ok(())
+            };
             while let Some(next) = serial.first_entry().filter(|it| it.key().epoch == epoch) {
+                run_timers_before(*next.key(), oracle)?;
                 match next.remove() {
                     (id, _, Answer::Aborted { code: "set_aside", .. })
                         if bad_calls.is_fatal(id) => {}
@@ -206,6 +218,7 @@ impl Checker {
                     (id, call, answer) => oracle.check(id, call.borrow(), *stamp, &answer)?,
                 }
             }
+            run_timers_before(Position::after(epoch), oracle)?;
             unexplained.extend(std::iter::from_fn(|| reads.pop_if(|it| *it.0.start() <= epoch)));
             for (epochs, read) in std::mem::take(&mut unexplained) {
                 match read.check(oracle, &times, *stamp) {
@@ -217,7 +230,7 @@ impl Checker {
         match serial.first_key_value() {
             Some((_, (id, ..))) => Err(format!("{id} ran in an epoch that has no cut")),
             None if !reads.is_empty() => Err("a read saw an epoch that has no cut".into()),
-            None => Ok(()),
+            None => check_none_lost(oracle, stamps.values().last().map_or(0, |it| it.time)),
         }
     }
 }

@@ -26,7 +26,7 @@ use crate::world::World;
 use crate::{Run, scenario};
 
 const PARTITIONS: usize = 3;
-const NAMES: [&str; 2] = ["even", "odd"];
+const NAMES: [&str; 3] = ["even", "odd", "failed_timers"];
 
 #[derive(Default)]
 pub(crate) struct Topics {
@@ -40,19 +40,21 @@ pub(crate) struct Topics {
 
 /// Runs one seed. `trace` prints what happens.
 pub fn events(seed: u64, trace: bool) -> Run {
-    let reshape = |world: &mut World| {
-        world.config.has_additions = true;
-        world.application = Arc::new((*world.application).clone().emitting(seed));
-        let choices = [0; 3].map(|_| world.below(3));
-        let settings = &mut world.config.settings;
-        settings.publish_bytes = [1, 300, settings.publish_bytes][choices[0]];
-        settings.outbox_bytes = [500, 20_000, settings.outbox_bytes][choices[1]];
-        settings.publish_timeout = Duration::from_millis([300, 1000, 5000][choices[2]]);
-    };
-    let play = async |world: Rc<World>| {
-        join(scenario::play(Rc::clone(&world)), refuse_topics(&world)).await;
-    };
-    crate::simulate(seed, trace, reshape, play)
+    crate::simulate(seed, trace, |world| add_events(world, seed), play)
+}
+
+pub(crate) fn add_events(world: &mut World, seed: u64) {
+    world.config.has_additions = true;
+    world.application = Arc::new((*world.application).clone().emitting(seed));
+    let choices = [0; 3].map(|_| world.below(3));
+    let settings = &mut world.config.settings;
+    settings.publish_bytes = [1, 300, settings.publish_bytes][choices[0]];
+    settings.outbox_bytes = [500, 20_000, settings.outbox_bytes][choices[1]];
+    settings.publish_timeout = Duration::from_millis([300, 1000, 5000][choices[2]]);
+}
+
+pub(crate) async fn play(world: Rc<World>) {
+    join(scenario::play(Rc::clone(&world)), refuse_topics(&world)).await;
 }
 
 async fn refuse_topics(world: &World) {

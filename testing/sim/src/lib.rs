@@ -32,6 +32,7 @@ mod scheduler;
 #[cfg(test)]
 mod slow_load;
 mod store;
+mod timers;
 mod upgrade;
 mod worker;
 mod world;
@@ -52,6 +53,7 @@ pub use crate::census::{Census, census};
 pub use crate::deletions::deletions;
 pub use crate::events::events;
 pub use crate::poison::poison;
+pub use crate::timers::timers;
 use crate::world::World;
 
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.

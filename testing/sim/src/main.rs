@@ -52,6 +52,9 @@ struct Kind {
     /// Delete entities, pin checkpoints and purge the store
     #[arg(long, conflicts_with_all = ["poison", "additions", "events"])]
     deletions: bool,
+    /// Add timers, events and clocks that jump
+    #[arg(long, conflicts_with_all = ["poison", "additions", "events", "deletions"])]
+    timers: bool,
 }
 
 impl Kind {
@@ -61,6 +64,7 @@ impl Kind {
             Self { additions: true, .. } => epochwright_sim::additions,
             Self { events: true, .. } => epochwright_sim::events,
             Self { deletions: true, .. } => epochwright_sim::deletions,
+            Self { timers: true, .. } => epochwright_sim::timers,
             _ => epochwright_sim::run,
         }
     }

@@ -161,6 +161,7 @@ pub(crate) async fn play_and_then(world: Rc<World>, last_check: impl Future<Outp
     is_in_last_check.set(true);
     last_check.await;
     is_in_last_check.set(false);
+    world.await_timers().await;
     conclude(&world).await;
 }
 
@@ -172,8 +173,10 @@ pub(crate) async fn conclude(world: &World) {
     let secret = world.log.borrow().control.view().expect("a view was accepted").secret;
     let mut oracle = Oracle::new(world.application.clone(), secret);
     let verdict = world.reveal_outcomes().and_then(|()| {
+        let timers = world.accepted_timers()?;
         world.checker.borrow().check_history(
             &mut oracle,
+            timers,
             &world.log.borrow().stamps,
             &world.bad_calls,
         )

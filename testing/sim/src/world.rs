@@ -23,6 +23,7 @@ use crate::poison::Poison;
 use crate::scenario::RunConfig;
 use crate::scheduler::Scheduler;
 use crate::store::Objects;
+use crate::timers::Timers;
 use crate::upgrade::Releases;
 use crate::{Counts, Run, coordinator, worker};
 
@@ -47,6 +48,7 @@ pub(crate) struct World {
     pub(crate) bad_calls: worker::BadCalls,
     pub(crate) poison: Poison,
     pub(crate) clocks: RefCell<Clocks>,
+    pub(crate) timers: RefCell<Timers>,
     /// Of the calls whose IDs expire, each with the view of the worker that ran it.
     pub(crate) outcomes: RefCell<Vec<(ViewNumber, Outcome)>>,
     /// By machine, the crash marker that its next worker will find.
@@ -95,6 +97,7 @@ impl World {
             bad_calls: worker::BadCalls::draw(SeededRng(!seed), &secrets),
             poison: Poison::default(),
             clocks: RefCell::default(),
+            timers: RefCell::default(),
             outcomes: RefCell::default(),
             crash_markers: RefCell::default(),
             damaged_views: RefCell::default(),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use epochwright_sim::{
-    COUNTING_SEEDS, Counts, additions, census, events, poison, run, survey, survey_of,
+    COUNTING_SEEDS, Counts, additions, census, events, poison, run, survey, survey_of, timers,
 };
 
 #[global_allocator]
@@ -141,6 +141,27 @@ fn three_hundred_more_seeds_publish_every_event() {
         "replies: topic blocked",
     ] {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
+    }
+}
+
+fn keep_the_promises_of_timers(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(timers, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    survey.counts
+}
+
+#[test]
+fn a_few_seeds_lose_no_timer_and_run_none_early_or_twice() {
+    assert!(keep_the_promises_of_timers(0..24)["timers: committed"] > 100);
+}
+
+#[test]
+#[ignore = "slow: three hundred clusters"]
+fn three_hundred_more_seeds_keep_the_promises_of_timers() {
+    let counts = keep_the_promises_of_timers(24..324);
+    for rarity in ["timers: aborted", "timers: deferred", "timers: replayed", "timers: taken back"]
+    {
+        assert!(counts.get(rarity) >= Some(&20), "too few {rarity}: {counts:#?}");
     }
 }
 

@@ -16,8 +16,8 @@ pub struct Usage {
     pub(super) took: Duration,
     /// The calls that were deferred to it, and those that it deferred.
     pub(super) deferred: [u64; 2],
-    /// The new calls that counted against the readers' quotas.
-    pub(super) metered: u64,
+    /// The new calls that counted against the readers' quotas, and the timers that were started.
+    pub(crate) metered: u64,
     /// Those that did not, and whose flows have lost no call lately.
     pub(super) other_calls: u64,
     /// The calls that readers shed, and that gateways throttled.

@@ -12,6 +12,16 @@ pub(crate) struct Worker {
     /// The most time that one epoch adds to the estimate of a replay. A longer epoch was waiting
     /// for something, and its replay would not.
     pub(crate) max_epoch_work: Duration,
+    /// A worker spends about this share of an epoch's time on its timers. Calls then wait about a
+    /// third longer while timers have a backlog.
+    pub(crate) timer_share: f64,
+    /// The least that it may spend, which is what a backlog gets where epochs are short.
+    pub(crate) min_timer_budget: Duration,
+    /// The most, so that the epoch after a stall is not a long one too.
+    pub(crate) max_timer_budget: Duration,
+    /// A worker gives no input to an epoch whose time may be older than this. It is half of what the
+    /// cluster's time may differ from the clocks, and longer than the gap between idle epochs.
+    pub(crate) max_stamp_age: Duration,
     /// How many previews may wait for their records, and by how many records a preview may be late.
     /// Both lists are searched linearly.
     pub(crate) max_previews: usize,
@@ -68,6 +78,10 @@ pub(super) const WORKER: Worker = Worker {
     max_topic_ends: 4096,
     max_deferred: 500_000,
     max_epoch_work: Duration::from_secs(1),
+    timer_share: 0.25,
+    min_timer_budget: Duration::from_millis(2),
+    max_timer_budget: Duration::from_millis(20),
+    max_stamp_age: Duration::from_secs(1),
     max_previews: 64,
     load_window: Duration::from_secs(1),
     read_queue_bytes: 8 << 20,

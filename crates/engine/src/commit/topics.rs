@@ -19,7 +19,7 @@ pub(crate) struct TopicGate {
 }
 
 impl TopicGate {
-    pub(super) fn admits(&mut self, events: &Emissions, now: u64) -> bool {
+    pub(crate) fn admits(&mut self, events: &Emissions, now: u64) -> bool {
         let mut new = BTreeSet::new();
         for topic in events.iter().map(|event| event.topic) {
             match self.in_use.get_mut(topic) {

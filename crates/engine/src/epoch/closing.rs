@@ -12,6 +12,7 @@ use crate::commit::Context;
 use crate::commit::{self, Attempt, Borrower, Commit, Loans, Policy, SerialFootprints, Status};
 use crate::epoch::dedup::Disposition;
 use crate::epoch::events::{self, Committed};
+use crate::epoch::failed_timers;
 use crate::model::application::OUT_OF_STACK;
 use crate::model::encoding::append;
 use crate::model::extent::CopyExtent;
@@ -20,7 +21,7 @@ use crate::model::map::Spans;
 use crate::model::transaction::{Lane, Order, Transaction};
 use crate::run::{CopyRequest, Footprint};
 use crate::step::outbox::{OutboxBuilder, likely_messages, messages};
-use crate::step::plan::{Exception, Hints};
+use crate::step::plan::{Exception, Hints, Started};
 use crate::step::sublanes::Sublanes;
 use crate::{Answer, Epoch, EpochStats, Outbox, Plan, Position, StepSummary};
 
@@ -37,6 +38,7 @@ pub(crate) enum Message<'a> {
     Hints(Footprint),
     /// To the owner of the entity that emitted it.
     Event(Committed<'a>),
+    Timers(Started),
 }
 
 /// What the offers have brought to one worker.
@@ -52,7 +54,7 @@ pub(crate) struct Closing<'a> {
 }
 
 /// Offers this worker's part of the outcome.
-pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
+pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, timers: &Started, cx: &mut Context) {
     let (mut outbox, mut encoded) = (OutboxBuilder::new(cx.state.placement.workers), Vec::new());
     let rows = commit.rows().map(|(key, old, new)| new.digest(old, key.hash()));
     outbox.summary.digest = rows.fold(0, u64::wrapping_add);
@@ -66,6 +68,9 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
             attempt.status = Status::Shed;
         }
         let Transaction { order, request, history, .. } = attempt.transaction;
+        if order.is_timer() {
+            report_if_failed(epoch, attempt, &mut outbox, cx);
+        }
         let disposition = match (answer(epoch, attempt), &attempt.status) {
             (Some(answer), _) => {
                 encoded.clear();
@@ -101,6 +106,9 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
             outbox.send(0, &Message::Exception(order, exception));
         }
     }
+    if !timers.is_empty() {
+        outbox.send(0, &Message::Timers(timers.clone()));
+    }
     for (key, extent) in commit.popular() {
         outbox.send(cx.state.owner(key.hash()), &Message::Fetch(key, extent, Spans::default()));
     }
@@ -112,6 +120,27 @@ pub(crate) fn offer(epoch: Epoch, commit: &mut Commit, cx: &mut Context) {
         commit::send_offer(to, &message_batch, cx.outbox);
     }
     cx.outbox.summary.merge(&summary);
+}
+
+/// While the topic takes no events the timer is shed instead, and so runs again. It has had no effect.
+fn report_if_failed(
+    epoch: Epoch,
+    timer: &mut Attempt,
+    outbox: &mut OutboxBuilder,
+    cx: &mut Context,
+) {
+    let report = |answer| failed_timers::report(&timer.transaction, answer, &cx.runner.catalog);
+    let Some(report) = answer(epoch, timer).and_then(report) else { return };
+    if cx.directives.is_replay() || cx.policy.topics.admits(&report, cx.runner.stamp.time) {
+        events::send(
+            Position { epoch, rank: timer.transaction.order.0 },
+            report.iter(),
+            outbox,
+            cx,
+        );
+    } else {
+        timer.status = Status::Shed;
+    }
 }
 
 fn ask_for_copies(attempt: &Attempt, lane: Lane, outbox: &mut OutboxBuilder, cx: &Context) {
@@ -140,6 +169,7 @@ pub(crate) fn receive<'a>(
     let mut dispositions = Vec::with_capacity(likely_messages(offers));
     let mut exceptions = Vec::from_iter(cancelled.iter().map(|order| (*order, Exception::Dropped)));
     let (mut loans, mut hints, mut events) = (Loans::default(), Hints::default(), Vec::new());
+    let mut timers = Started::default();
     for (from, message) in messages(offers) {
         match message {
             Message::Disposition(order, disposition) => dispositions.push((order, disposition)),
@@ -151,28 +181,36 @@ pub(crate) fn receive<'a>(
             Message::Exception(order, exception) => exceptions.push((order, exception)),
             Message::Hints(footprint) => hints.add(&footprint),
             Message::Event(event) => events.push(event),
+            Message::Timers(started) => started.iter().for_each(|count| timers.add(count)),
         }
     }
-    Closing { dispositions, events, loans, sublanes, plan: Plan::encode(exceptions, &hints) }
+    Closing {
+        dispositions,
+        events,
+        loans,
+        sublanes,
+        plan: Plan::encode(exceptions, &timers, &hints),
+    }
 }
 
 pub(crate) fn count(commit: &mut Commit, stats: &mut EpochStats) {
     for Attempt { transaction, status, .. } in commit.attempts() {
+        let is_call = u64::from(!transaction.order.is_timer());
         let count = match status {
             Status::Finished(Ok(_)) => &mut stats.committed,
             Status::Finished(Err(_)) | Status::SetAside | Status::OutOfStack => &mut stats.aborted,
             Status::Shed => {
-                stats.shed += 1;
+                stats.shed += is_call;
                 continue;
             }
             _ => continue,
         };
-        *count += 1;
+        *count += is_call;
         let cost = stats.cost(transaction.function);
         cost.finished += 1;
         cost.deferrals = cost.deferrals.saturating_add(transaction.order.age());
         let last = stats.epochs_to_finish.len() - 1;
-        stats.epochs_to_finish[last.min(transaction.order.age() as usize)] += 1;
+        stats.epochs_to_finish[last.min(transaction.order.age() as usize)] += is_call;
     }
 }
 

@@ -64,14 +64,15 @@ pub(crate) struct DedupOptions<'a> {
 }
 
 impl Requests {
-    /// Takes up the deferred calls, and sends them to run again.
-    pub(crate) fn resume(repeat_room: &Reservation, context: &mut Context) -> Self {
+    /// Takes up the deferred calls, which are in order, and sends them to run again.
+    pub(crate) fn resume(
+        deferred: Vec<Admitted>,
+        repeat_room: &Reservation,
+        context: &mut Context,
+    ) -> Self {
         let replies = Answers::new(repeat_room.clone());
         let (admitted, bytes, by_id) = Default::default();
         let mut requests = Self { admitted, bytes, by_id, replies };
-        let partitions = context.state.partitions_mut();
-        let mut deferred = Vec::from_iter(partitions.flat_map(|held| held.take_deferred()));
-        deferred.sort_unstable_by_key(|admitted| admitted.claim.order);
         for Admitted { claim, bytes } in deferred {
             let (id, call) = bytes.split_at(claim.id_length as usize);
             let hash = RequestHash::of(&context.state.secret, id);

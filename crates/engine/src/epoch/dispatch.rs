@@ -45,11 +45,11 @@ pub(crate) struct Dispatched<'a> {
 /// Sends the requests of one shard.
 pub(crate) fn send_input(shard: u16, batches: &[Batch], refusals: &Refusals, cx: &mut Context) {
     let first = u8::try_from(shard).expect("at most 256 shards");
-    let mut slots = (Slot::from(first)..=Slot::MAX).step_by(256);
+    let mut slots = (Slot::from(first)..Order::FIRST_TIMER).step_by(256);
     for batch in batches {
         let gateway = batch.gateway().0.to_le_bytes();
         for (Request { id, action, .. }, request) in batch.encoded() {
-            let slot = slots.next().expect("at most 64 MiB of a shard in an epoch");
+            let slot = slots.next().expect("at most 32 MiB of a shard in an epoch");
             let hash = RequestHash::of(&cx.state.secret, id);
             let refusal = refusals.get(&(shard, slot as usize / 256)).copied();
             if let (Action::Run(call), None) = (action, refusal) {
@@ -73,12 +73,16 @@ pub(crate) fn send_call(
 ) {
     let function = cx.runner.catalog.find(entity, function);
     let key = cx.runner.catalog.entity(function, key);
-    let runner = match order.lane() {
-        Lane::Serial => cx.directives.serial_worker_for(order),
-        Lane::Retry | Lane::New => cx.state.owner(key.hash()),
+    let root = key.as_ref();
+    send_transaction(PackedTransaction { order, request, history, root, function, arguments }, cx);
+}
+
+#[inline]
+pub(crate) fn send_transaction(packed: PackedTransaction, cx: &mut Context) {
+    let runner = match packed.order.lane() {
+        Lane::Serial => cx.directives.serial_worker_for(packed.order),
+        Lane::Retry | Lane::New => cx.state.owner(packed.root.hash()),
     };
-    let packed =
-        PackedTransaction { order, request, history, root: key.as_ref(), function, arguments };
     cx.outbox.send(runner, &Message::Transaction(packed));
 }
 

@@ -5,4 +5,7 @@ pub(crate) mod closing;
 pub(crate) mod dedup;
 pub(crate) mod dispatch;
 pub(crate) mod events;
+mod failed_timers;
 pub(crate) mod reply_lookup;
+pub(crate) mod timer_quota;
+pub(crate) mod timers;

@@ -119,6 +119,11 @@ pub trait Scope {
     /// Removes all the entries of a sorted map.
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop>;
 
+    /// Sets a timer on the running entity, which makes `call` at `time`, in microseconds since 1970. It
+    /// replaces any that has the same name. See also [`cancel_timer`](crate::cancel_timer).
+    fn schedule(&mut self, name: Option<&str>, time: u64, call: Invocation<'_>)
+    -> Result<(), Stop>;
+
     /// Calls another function, as part of the same transaction.
     ///
     /// A [`Stop`] is remembered, so a function that swallows one changes nothing: after an abort

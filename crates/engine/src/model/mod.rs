@@ -24,5 +24,6 @@ pub(crate) mod schema_history;
 pub(crate) mod secret;
 pub(crate) mod stamp;
 pub(crate) mod text;
+pub(crate) mod timer;
 pub(crate) mod transaction;
 pub(crate) mod waiter;

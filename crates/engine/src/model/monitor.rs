@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Function, FunctionId, Secret, WorkerIndex};
+use crate::{Function, FunctionId, Placement, Secret, TimerRun, WorkerIndex};
 
 /// A request ID, hashed: small enough for a signal handler to pass on, and wide enough to stand
 /// for the ID.
@@ -44,6 +44,13 @@ impl RequestHash {
     /// Whether it stands for a read. This is also true of one request ID in four billion.
     pub fn is_of_read(self) -> bool {
         self == self.of_read()
+    }
+
+    /// Changes it so that it has the same owner as the entity with this hash, in any placement.
+    #[must_use]
+    pub(crate) fn in_partition_of(self, entity: u64) -> Self {
+        let bits = u128::from(Placement::PARTITION_BITS);
+        Self(self.0 & !bits | u128::from(entity) & bits)
     }
 
     /// Enough of it to choose a partition or a place in a table, but not to tell IDs apart.
@@ -125,6 +132,9 @@ pub trait Monitor: Send {
     /// Called on the owner of a call's ID when the call has its final answer. Both are encoded. The
     /// simulator uses it to learn of calls whose IDs expire before any client hears the answer.
     fn finished(&self, _id: &[u8], _call: &[u8], _answer: &[u8]) {}
+
+    /// A timer has run, on the owner of its entity. The simulator learns so, since no client does.
+    fn timer_ran(&self, _describe: &dyn Fn() -> TimerRun) {}
 
     /// One run in this many is made twice, to catch non-deterministic code. Zero for none.
     fn repeat_one_in(&self) -> u32 {

@@ -18,10 +18,13 @@ pub struct Placement {
 }
 
 impl Placement {
+    /// The bits of a hash that choose its partition.
+    pub(crate) const PARTITION_BITS: u64 = (u32::MAX as u64) << 24;
+
     /// The partition of the entity or request ID with this hash.
     pub(crate) fn partition_of(&self, hash: u64) -> PartitionId {
         // The middle bits, because a partition's tables use the lowest, and an epoch's the highest.
-        let middle = u64::from((hash >> 24) as u32);
+        let middle = (hash & Self::PARTITION_BITS) >> Self::PARTITION_BITS.trailing_zeros();
         ((middle * self.owners.len() as u64) >> 32) as PartitionId
     }
 

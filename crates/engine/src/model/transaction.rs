@@ -31,6 +31,17 @@ impl Order {
     /// A transaction of this age cannot be deferred again.
     pub(crate) const MAX_AGE: u32 = (Self::LANE >> Slot::BITS) as u32 - 1;
 
+    /// The slots from this one on are for timers, which so come after an epoch's new calls.
+    pub(crate) const FIRST_TIMER: Slot = 1 << 31;
+
+    pub(crate) fn of_timer(number: u32) -> Self {
+        Self::new(Self::FIRST_TIMER.checked_add(number).expect("an epoch's timers are bounded"))
+    }
+
+    pub(crate) fn is_timer(self) -> bool {
+        self.0 as Slot >= Self::FIRST_TIMER
+    }
+
     pub(crate) fn new(slot: Slot) -> Self {
         Self(slot.into())
     }
@@ -75,6 +86,7 @@ pub(crate) struct Transaction {
     pub(crate) history: DeferralHistory,
     pub(crate) root: EntityKey,
     pub(crate) function: FunctionId,
+    /// For a timer, an encoded [`DueTimer`](super::timer::DueTimer).
     arguments: Json,
 }
 

@@ -141,6 +141,10 @@ impl Scope for Blind<'_> {
         self.needs_entity()
     }
 
+    fn schedule(&mut self, _: Option<&str>, _: u64, _: Invocation<'_>) -> Result<(), Stop> {
+        self.needs_entity()
+    }
+
     fn clear_entries(&mut self, _: FieldId) -> Result<(), Stop> {
         self.needs_entity()
     }

@@ -16,7 +16,7 @@ pub(crate) struct Catalog {
 
 impl Catalog {
     /// Stands for a function that was in the version that logged a call, but is not in this one.
-    const MISSING: FunctionId = FunctionId(u16::MAX);
+    pub(crate) const MISSING: FunctionId = FunctionId(u16::MAX);
 
     pub(crate) fn new(application: &dyn Application) -> Self {
         let functions = application.functions();
@@ -52,6 +52,23 @@ impl Catalog {
             })
         };
         self.by_name.find(name_hash(entity, name), named).copied().unwrap_or(Self::MISSING)
+    }
+
+    /// A function as a timer names it: by its own name, and the stored name of its type.
+    pub(crate) fn stored(&self, id: FunctionId) -> Option<(&str, TypeTag)> {
+        self.functions.get(usize::from(id.0)).map(|(function, tag)| (&function.name[..], *tag))
+    }
+
+    /// The reverse of [`stored`](Self::stored). It finds internal functions too.
+    pub(crate) fn find_stored(&self, tag: TypeTag, name: &str) -> FunctionId {
+        let found = self.functions.iter().position(|it| it.1 == tag && it.0.name == name);
+        found.map_or(Self::MISSING, |at| FunctionId(at as u16))
+    }
+
+    /// Any function of a type, unless an upgrade has dropped it.
+    pub(crate) fn any_of(&self, tag: TypeTag) -> FunctionId {
+        let found = self.functions.iter().position(|it| it.1 == tag);
+        found.map_or(Self::MISSING, |at| FunctionId(at as u16))
     }
 
     pub(crate) fn get(&self, id: FunctionId) -> Option<&Function> {

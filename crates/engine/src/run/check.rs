@@ -2,8 +2,9 @@
 
 use super::decoded::{Decoded, DecodedFields};
 use super::entity::WorkingCopy;
+use super::schedule::Scheduled;
 use super::trace::Event;
-use super::{Runner, limits, maps};
+use super::{Catalog, Runner, limits, maps};
 use crate::model::key::EntityKey;
 use crate::model::map::Tree;
 use crate::model::row::{Row, Value};
@@ -40,9 +41,10 @@ pub(super) fn check(
     trace: &[u8],
     row: &Row,
 ) -> Checked {
-    let Runner { application, decoded, stamp, stack_factor, .. } = runner;
+    let Runner { application, catalog, decoded, stamp, stack_factor, .. } = runner;
     let mut check = Check {
         application: &**application,
+        catalog,
         decoded,
         stamp: *stamp,
         stack_factor: *stack_factor,
@@ -68,6 +70,7 @@ pub(super) fn check(
 
 struct Check<'a> {
     application: &'a dyn Application,
+    catalog: &'a Catalog,
     decoded: &'a mut DecodedFields,
     stamp: Stamp,
     stack_factor: usize,
@@ -195,6 +198,15 @@ impl Scope for Check<'_> {
     fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
         self.output += key.len() + value.map_or(0, <[u8]>::len);
         self.use_map(|copy| Ok(((), copy.put_entry(field, key, value)?)))
+    }
+
+    fn schedule(
+        &mut self,
+        name: Option<&str>,
+        time: u64,
+        call: Invocation<'_>,
+    ) -> Result<(), Stop> {
+        Scheduled::new((self.catalog, self.key, self.stamp.time), name, time, call)?.store(self)
     }
 
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {

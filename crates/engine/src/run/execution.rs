@@ -1,9 +1,12 @@
 //! One run of a whole transaction.
 
+mod timer;
+
 use super::access::{Access, Accesses, Blind};
 use super::decoded::Decoded;
 use super::entity::WorkingCopy;
 use super::maps::{self, MapReads};
+use super::schedule::Scheduled;
 use super::trace::Event;
 use super::{Outcome, Runner, limits, too_large};
 use crate::model::event::{Emission, Emissions};
@@ -157,7 +160,10 @@ pub(super) fn run(
         guesses: 0,
         stop: None,
     };
-    let returned = execution.enter(&transaction.root, transaction.invocation());
+    let returned = match transaction.order.is_timer() {
+        true => execution.enter_timer(transaction),
+        false => execution.enter(&transaction.root, transaction.invocation()),
+    };
     let outcome = match execution.stop.map_or(returned, Err) {
         Ok(result) => Some(Ok(result)),
         Err(Stop::Abort(abort)) => {
@@ -227,9 +233,8 @@ impl Execution<'_, '_> {
     }
 
     fn check(&self, invocation: &Invocation) -> Result<(), Stop> {
-        if invocation.key.is_empty() || invocation.key.len() > limits::KEY_BYTES {
-            Err(Stop::abort("bad_key", format!("a key must be 1 to {} bytes", limits::KEY_BYTES)))
-        } else if invocation.arguments.len() > limits::VALUE_BYTES {
+        super::check_key(invocation.key)?;
+        if invocation.arguments.len() > limits::VALUE_BYTES {
             Err(too_large("arguments", invocation.arguments.len()))
         } else if self.depth >= limits::DEPTH {
             Err(Stop::abort("too_deep", format!("calls may nest {} deep", limits::DEPTH)))
@@ -240,11 +245,11 @@ impl Execution<'_, '_> {
         }
     }
 
-    fn enter(&mut self, key: &EntityKey, invocation: Invocation) -> Result<Json, Stop> {
-        let Invocation { function, arguments, result_used, .. } = invocation;
-        self.calls += 1;
-        self.produce(invocation.key.len() + arguments.len())?;
-        let (mut bytes, is_traced) = (0, self.mode == RunMode::Optimistic && self.depth > 0);
+    /// Finds an entity among those that the run has touched, or else adds it.
+    #[inline]
+    fn touch(&mut self, key: &EntityKey, function: FunctionId) -> Result<usize, Stop> {
+        let (mut bytes, is_traced) =
+            (0, self.mode == RunMode::Optimistic && self.run.touches.len() > 0);
         let callee = self.run.touches.find_or_push(key, || {
             let row = (self.source)(key);
             bytes = limits::ENTITY_BYTES + row.as_ref().map_or(0, |row| row.small.len());
@@ -263,7 +268,14 @@ impl Execution<'_, '_> {
                 accesses,
             }
         });
-        self.produce(bytes)?;
+        self.produce(bytes).map(|()| callee)
+    }
+
+    fn enter(&mut self, key: &EntityKey, invocation: Invocation) -> Result<Json, Stop> {
+        let Invocation { function, arguments, result_used, .. } = invocation;
+        self.calls += 1;
+        self.produce(invocation.key.len() + arguments.len())?;
+        let callee = self.touch(key, function)?;
         self.run.touches[callee].is_read |= result_used;
         self.run.touches[callee].has_writer.0 |= self.runner.guesses.may_write(function);
         let entry = Event::Enter { function, arguments, result_used };
@@ -462,6 +474,16 @@ impl Scope for Execution<'_, '_> {
         self.run.touches[self.current].accesses.give_up();
         let bytes = self.copy().put_entry(field, key, value).map_err(|abort| self.fail(abort))?;
         self.produce(bytes)
+    }
+
+    fn schedule(
+        &mut self,
+        name: Option<&str>,
+        time: u64,
+        call: Invocation<'_>,
+    ) -> Result<(), Stop> {
+        let context = (&self.runner.catalog, self.run.touches.key(self.current), self.now());
+        Scheduled::new(context, name, time, call)?.store(self)
     }
 
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {

@@ -15,6 +15,7 @@ mod footprint;
 mod guesses;
 mod maps;
 pub(crate) mod sample;
+pub(crate) mod schedule;
 pub(crate) mod schema_check;
 mod trace;
 
@@ -74,6 +75,12 @@ pub mod limits {
     /// The topics that one worker's transactions emit to within an hour. This one is not an abort:
     /// a call that would pass it gets `retry`.
     pub const TOPICS: usize = 256;
+    /// How far ahead a timer may be: `bad_time`.
+    pub const TIMER_DELAY: std::time::Duration = std::time::Duration::from_secs(3660 * 86_400);
+    /// `bad_timer_name`, which an empty name gets too.
+    pub const TIMER_NAME_BYTES: usize = u8::MAX as usize;
+    /// A timer's arguments, as JSON: `timer_too_large`.
+    pub const TIMER_BYTES: usize = 64 << 10;
     /// An abort's code and its message are each cut to this length.
     pub const MESSAGE_BYTES: usize = 4096;
 }
@@ -221,7 +228,7 @@ pub(crate) fn invoke(
     scope: &mut dyn Scope,
 ) -> Result<Json, Stop> {
     if usize::from(invocation.function.0) >= application.functions().len() {
-        return Err(Stop::abort("unknown_function", "the application no longer has this function"));
+        return Err(unknown_function());
     }
     match catch_unwind(AssertUnwindSafe(|| application.invoke(invocation, scope))) {
         Ok(Ok(_)) if !invocation.result_used => Ok(Json::new()),
@@ -260,6 +267,17 @@ fn check_event(topic: &str, value: &[u8]) -> Result<(), Stop> {
 /// The abort of a function that returns a `Pending` that it kept from another run.
 fn stray_pending() -> Stop {
     Stop::abort("panic", "the function returned an error that came from another call")
+}
+
+fn unknown_function() -> Stop {
+    Stop::abort("unknown_function", "the application no longer has this function")
+}
+
+fn check_key(key: &str) -> Result<(), Stop> {
+    if (1..=limits::KEY_BYTES).contains(&key.len()) {
+        return Ok(());
+    }
+    Err(Stop::abort("bad_key", format!("a key must be 1 to {} bytes", limits::KEY_BYTES)))
 }
 
 fn too_large(what: &str, bytes: usize) -> Stop {

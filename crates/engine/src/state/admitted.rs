@@ -10,7 +10,8 @@ use crate::model::waiter::{Fingerprint, Waiter};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Admitted {
     pub(crate) claim: IdClaim,
-    /// The ID, and then the encoded [`Call`](crate::Call).
+    /// The ID, and then the encoded [`Call`](crate::Call). For a timer, which has no ID, an encoded
+    /// [`DueTimer`](crate::model::timer::DueTimer).
     #[serde(with = "serde_bytes")]
     pub(crate) bytes: Vec<u8>,
 }
@@ -25,4 +26,11 @@ pub(crate) struct IdClaim {
     pub(crate) waiters: SmallVec<[Waiter; 1]>,
     #[serde(skip)]
     pub(crate) history: DeferralHistory,
+}
+
+impl IdClaim {
+    pub(crate) fn of_timer(order: Order, history: DeferralHistory) -> Self {
+        let (id_length, fingerprint, waiters) = Default::default();
+        Self { order, id_length, fingerprint, waiters, history }
+    }
 }

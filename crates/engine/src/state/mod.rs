@@ -23,6 +23,7 @@ mod records;
 mod remainders;
 mod replies;
 mod table;
+mod timer_index;
 mod values;
 mod work;
 pub(crate) mod writes;
@@ -98,6 +99,10 @@ impl State {
 
     pub(crate) fn partition(&self, hash: u64) -> &Partition {
         self.partitions[self.partition_id(hash) as usize].as_ref().expect("an owned partition")
+    }
+
+    pub(crate) fn held(&self, id: PartitionId) -> Option<&Partition> {
+        self.partitions.get(id as usize)?.as_ref()
     }
 
     pub(crate) fn partition_mut(&mut self, hash: u64) -> &mut Partition {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::EpochInput;
-use super::plan::{Exception, Hints, Plan};
+use super::plan::{Exception, Hints, Plan, Started};
 use super::sublanes::{Sublane, Sublanes};
 use crate::model::transaction::{Lane, Order, Transaction};
 use crate::run::CopyRequest;
@@ -34,6 +34,7 @@ pub(crate) struct Directives {
     replay: Option<BTreeMap<Order, Exception>>,
     decisions: BTreeMap<RequestHash, QuarantineDecision>,
     cool_down: CoolDown,
+    timers: Started,
     hints: Hints,
     /// This replay makes dry runs of the calls that it defers, to learn what they need. The
     /// original epoch may not have run them, so this is off while input is suspected of killing
@@ -55,7 +56,9 @@ impl Directives {
             });
         // Isolated retries on different workers take turns.
         let turn = epoch_input.epoch as usize % isolated_retries.clone().count().max(1);
-        let (replay, hints) = epoch_input.replay.as_ref().map(Plan::decode).unzip();
+        let (exceptions, timers, hints) =
+            epoch_input.replay.as_ref().map(Plan::decode).unwrap_or_default();
+        let replay = epoch_input.replay.is_some().then_some(exceptions);
         let may_divide = replay.is_none() && isolated_retries.clone().count() == 0;
         Self {
             sublanes: if may_divide { sublanes } else { Sublanes::default() },
@@ -67,7 +70,8 @@ impl Directives {
                 .min(workers - 1),
             dry_runs_deferred: replay.is_some() && !epoch_input.skips_repeats,
             replay,
-            hints: hints.unwrap_or_default(),
+            timers,
+            hints,
             decisions: epoch_input.decisions.drain(..).collect(),
             cool_down: std::mem::take(&mut epoch_input.cool_down),
         }
@@ -79,6 +83,11 @@ impl Directives {
 
     pub(crate) fn serial_worker_for(&self, order: Order) -> WorkerIndex {
         self.worker_of(self.sublanes.of(order))
+    }
+
+    /// The timers that the first run started, if this is a replay.
+    pub(crate) fn started_timers(&self) -> Option<&Started> {
+        self.is_replay().then_some(&self.timers)
     }
 
     pub(crate) fn is_replay(&self) -> bool {

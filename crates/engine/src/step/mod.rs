@@ -28,13 +28,15 @@ pub struct EpochInput {
     /// Given by worker 0 alone, and passed on by the engine.
     pub stamp: Option<Stamp>,
     /// The records of each shard that this worker reads, in order. A shard has exactly one reader,
-    /// is numbered below 256, and gives an epoch at most 64 MiB.
+    /// is numbered below 256, and gives an epoch at most 32 MiB.
     pub shards: Vec<(u16, Vec<Batch>)>,
     /// Those of the shards' requests that are to be dropped. Empty in a replay.
     pub refusals: Refusals,
     /// This replay drops every request that its first run did not admit, without an answer, and
     /// runs none that it defers.
     pub skips_repeats: bool,
+    /// About how long this worker may spend on new timers. A replay ignores it.
+    pub timer_budget: Duration,
     /// The logged plan, on every worker, if this is a replay.
     pub replay: Option<Plan>,
     /// The same on every worker. In a replay they only keep requests from running on guessed state.
@@ -164,9 +166,24 @@ pub struct EpochStats {
     pub serial: u64,
     /// How many transactions took 1, 2, ... epochs. The last entry also counts all longer ones.
     pub epochs_to_finish: [u64; 8],
+    pub timers: Box<TimerStats>,
     pub samples: Vec<Sample>,
     /// By the function that the client called.
     pub costs: Vec<(FunctionId, Cost)>,
+}
+
+/// Of the timers whose entities one worker owns. The counts of calls leave them out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TimerStats {
+    pub started: u64,
+    /// For each that committed or aborted, how long it had been due at the epoch's time.
+    pub lateness: Vec<Duration>,
+    pub aborted: u64,
+    /// Those that have yet to run, and how long the oldest has been due.
+    pub pending: u64,
+    pub overdue: Duration,
+    /// How long after the epoch's time another epoch could start one.
+    pub next_in: Option<Duration>,
 }
 
 impl EpochStats {

@@ -2,7 +2,7 @@
 //!
 //! Apart from these exceptions, an epoch's outcome is a serial run of its transactions in their
 //! [`Order`]. An exception may depend on clocks and on placement, so each is logged, and a replay
-//! follows it.
+//! follows it. So is the number of timers that the epoch started from each queue.
 //!
 //! A plan also has hints, which cannot change the outcome. They list the entities that long
 //! transactions took many epochs to find. A replay that starts in the middle would otherwise need a
@@ -13,7 +13,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::PartitionId;
 use crate::model::encoding::{append, read_all};
+use crate::model::timer::QueueId;
 use crate::model::transaction::Order;
 use crate::run::Footprint;
 use crate::tuning::TUNING;
@@ -47,8 +49,29 @@ impl Exception {
     ];
 }
 
+/// The kind of entry that is followed by the timers that were started.
+const TIMERS: i64 = 6;
 /// The kind of entry after which the rest of a plan is its hints.
 const HINTS: i64 = 7;
+
+/// By queue, how many timers each partition has started.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Started(BTreeMap<QueueId, BTreeMap<PartitionId, usize>>);
+
+impl Started {
+    pub(crate) fn add(&mut self, (queue, partition, count): (QueueId, PartitionId, usize)) {
+        *self.0.entry(queue).or_default().entry(partition).or_default() += count;
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (QueueId, PartitionId, usize)> {
+        let counts = self.0.iter().flat_map(|(queue, all)| all.iter().map(move |it| (queue, it)));
+        counts.map(|(queue, (partition, count))| (*queue, *partition, *count))
+    }
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Hints(pub(super) Footprint);
@@ -65,7 +88,11 @@ impl Hints {
 
 impl Plan {
     /// Each entry is a kind in the three lowest bits, and above them the distance from the entry before.
-    pub(crate) fn encode(mut exceptions: Vec<(Order, Exception)>, hints: &Hints) -> Self {
+    pub(crate) fn encode(
+        mut exceptions: Vec<(Order, Exception)>,
+        timers: &Started,
+        hints: &Hints,
+    ) -> Self {
         exceptions.sort_unstable();
         assert!(exceptions.is_sorted_by(|a, b| a.0 < b.0), "a transaction has two dispositions");
         let (mut bytes, mut previous) = (Vec::new(), 0);
@@ -73,22 +100,27 @@ impl Plan {
             append(&mut bytes, &((order - previous) << 3 | exception as i64));
             previous = order;
         }
+        if !timers.is_empty() {
+            append(&mut bytes, &(TIMERS, timers));
+        }
         if hints.0.bytes() > 0 {
             append(&mut bytes, &(HINTS, hints));
         }
         Self(bytes.into())
     }
 
-    pub(super) fn decode(&self) -> (BTreeMap<Order, Exception>, Hints) {
+    pub(super) fn decode(&self) -> (BTreeMap<Order, Exception>, Started, Hints) {
+        let mut timers = Started::default();
         let (mut rest, mut order, mut exceptions) = (&self.0[..], 0, Vec::new());
         while let Ok((entry, tail)) = postcard::take_from_bytes::<i64>(rest) {
             (rest, order) = (tail, order + (entry >> 3));
-            if entry == HINTS {
-                break;
+            match entry {
+                HINTS => break,
+                TIMERS => (timers, rest) = postcard::take_from_bytes(rest).unwrap_or_default(),
+                _ => exceptions.push((Order(order), Exception::ALL[(entry & 7) as usize])),
             }
-            exceptions.push((Order(order), Exception::ALL[(entry & 7) as usize]));
         }
-        (exceptions.into_iter().collect(), read_all(rest).next().unwrap_or_default())
+        (exceptions.into_iter().collect(), timers, read_all(rest).next().unwrap_or_default())
     }
 }
 
@@ -103,7 +135,7 @@ mod tests {
         for shards in [1, 8, 256] {
             let orders = (0..CALLS).map(|call| Order::new(call / shards * 256 + call % shards));
             let exceptions = Vec::from_iter(orders.zip(Exception::ALL.into_iter().cycle()));
-            let plan = Plan::encode(exceptions.clone(), &Hints::default());
+            let plan = Plan::encode(exceptions.clone(), &Started::default(), &Hints::default());
             assert!(plan.0.len() <= 3 * CALLS as usize);
             assert!(plan.decode().0.into_iter().eq(exceptions));
         }

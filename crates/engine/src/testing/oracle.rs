@@ -4,10 +4,13 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::model::key::EntityKey;
+use crate::model::timer::{TIMERS, Timer, TimerId};
+use crate::run::schedule::Scheduled;
 use crate::run::{self, Catalog};
 use crate::{
-    Answer, Application, Call, Entries, FieldId, FunctionId, Invocation, Json, RequestHash, Scope,
-    Secret, Span, Stamp, Stop, Stored,
+    Answer, Application, Call, Entries, FieldId, FunctionId, Invocation, Json, Position,
+    RequestHash, Scope, Secret, Span, Stamp, Stop, Stored, TimerRun,
 };
 
 /// A field of a deleted entity is `None`.
@@ -55,13 +58,17 @@ impl Oracle {
         compare(id, call, &expected, answer)?;
         self.fields.extend(written.into_iter().filter(|_| expected.is_ok()));
         if let Answer::Committed { position, .. } = answer {
-            for (index, (topic, mut event)) in emitted.into_iter().enumerate() {
-                event["position"] = serde_json::json!([position.epoch, position.rank]);
-                event["index"] = index.into();
-                self.events.push((topic, event));
-            }
+            self.note_events(*position, emitted);
         }
         Ok(())
+    }
+
+    fn note_events(&mut self, position: Position, emitted: Vec<ExpectedEvent>) {
+        for (index, (topic, mut event)) in emitted.into_iter().enumerate() {
+            event["position"] = serde_json::json!([position.epoch, position.rank]);
+            event["index"] = index.into();
+            self.events.push((topic, event));
+        }
     }
 
     /// The same for a read of the current state. It reached its worker at the cluster's time `arrived`.
@@ -86,10 +93,67 @@ impl Oracle {
         }
     }
 
+    /// The same for a timer, which must be pending and due. It is spent whatever its outcome.
+    pub fn check_timer(&mut self, run: &TimerRun, stamp: Stamp) -> Result<(), String> {
+        let (id, what) = (TimerId(&run.id), format!("the timer at {:?}", run.position));
+        let (name, entity) = id.name_and_entity();
+        let stored = match self.fields.get_mut(&(entity.to_vec(), TIMERS)) {
+            Some(Some(Value::Map(timers))) => timers.remove(name),
+            _ => None,
+        };
+        let timer = stored.as_deref().map(Timer::decode).filter(|timer| timer.due == id.due());
+        let timer = timer.ok_or(format!("{what} had been cancelled, or had already run"))?;
+        if timer.due > stamp.time {
+            return Err(format!("{what} ran at {}, before its time {}", stamp.time, timer.due));
+        }
+        let entity = EntityKey::from_bytes(&self.catalog.secret, entity);
+        let invocation = Invocation {
+            function: self.catalog.find_stored(timer.tag(entity.bytes()), timer.function),
+            key: timer.target.map_or(entity.name(), |(_, key)| key),
+            arguments: timer.arguments,
+            result_used: false,
+        };
+        let (expected, written, emitted) = self.invoke(run.request, invocation, stamp);
+        let abort = run.abort.as_ref().map(|(code, message)| Stop::abort(code, message));
+        if expected.as_ref().err() != abort.as_ref() {
+            return Err(format!("{what} got {abort:?}, but a serial run gives {expected:?}"));
+        }
+        self.fields.extend(written.into_iter().filter(|_| expected.is_ok()));
+        let failure = run.abort.as_ref().map(|(code, message)| {
+            let kind = self.catalog.get(self.catalog.any_of(entity.tag())).map(|it| &it.entity);
+            let error = serde_json::json!({"code": code, "message": message});
+            let value = serde_json::json!({"function": timer.function, "error": error});
+            let event = serde_json::json!({"entity": kind, "key": entity.name(), "value": value});
+            vec![("failed_timers".into(), event)]
+        });
+        self.note_events(run.position, failure.unwrap_or(emitted));
+        Ok(())
+    }
+
+    /// The time of the earliest timer that has yet to run.
+    pub fn next_timer(&self) -> Option<u64> {
+        let maps = self.fields.iter().filter_map(|((_, field), value)| match value {
+            Some(Value::Map(timers)) if *field == TIMERS => Some(timers),
+            _ => None,
+        });
+        maps.flat_map(Map::values).map(|stored| Timer::decode(stored).due).min()
+    }
+
     fn run(
         &self,
         request: RequestHash,
         call: Call,
+        stamp: Stamp,
+    ) -> (Result<Json, Stop>, Fields, Vec<ExpectedEvent>) {
+        let function = self.catalog.find(call.entity.as_bytes(), call.function.as_bytes());
+        let Call { key, arguments, .. } = call;
+        self.invoke(request, Invocation { function, key, arguments, result_used: true }, stamp)
+    }
+
+    fn invoke(
+        &self,
+        request: RequestHash,
+        invocation: Invocation,
         stamp: Stamp,
     ) -> (Result<Json, Stop>, Fields, Vec<ExpectedEvent>) {
         let mut serial = Serial {
@@ -104,9 +168,7 @@ impl Oracle {
             revision: 0,
             stop: None,
         };
-        let function = serial.oracle.catalog.find(call.entity.as_bytes(), call.function.as_bytes());
-        let Call { key, arguments, .. } = call;
-        let expected = serial.call(Invocation { function, key, arguments, result_used: true });
+        let expected = serial.call(invocation);
         (expected, serial.written, serial.emitted)
     }
 }
@@ -137,7 +199,7 @@ struct Serial<'a> {
     /// The one that is running.
     function: FunctionId,
     draws: BTreeMap<u64, u64>,
-    stack: Vec<crate::model::key::EntityKey>,
+    stack: Vec<EntityKey>,
     revision: u32,
     stop: Option<Stop>,
 }
@@ -197,6 +259,17 @@ impl Scope for Serial<'_> {
             Some(value) => _ = map.insert(key.into(), value.into()),
             None => _ = map.remove(key),
         })
+    }
+
+    fn schedule(
+        &mut self,
+        name: Option<&str>,
+        time: u64,
+        call: Invocation<'_>,
+    ) -> Result<(), Stop> {
+        let entity = self.stack.last().expect("a running entity");
+        Scheduled::new((&self.oracle.catalog, entity, self.stamp.time), name, time, call)?
+            .store(self)
     }
 
     fn clear_entries(&mut self, field: FieldId) -> Result<(), Stop> {

@@ -58,6 +58,13 @@ enum Statement {
     Map(MapStatement),
     /// Emits the value, unless that is a multiple of 3, to one of two topics.
     Emit,
+    /// Sets a timer that calls the caller's own key, or one that the value chooses.
+    Schedule {
+        function: FunctionId,
+        own_key: bool,
+        is_named: bool,
+    },
+    Cancel,
 }
 
 const TYPES: u64 = 2;
@@ -81,6 +88,8 @@ pub struct RandomApplication {
     has_hot_entities: bool,
     /// The width of its integer fields, which decides how often they overflow.
     bits: u32,
+    /// Its timers are up to five times this many microseconds ahead. Zero if it sets none.
+    delay_unit: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -133,6 +142,25 @@ impl RandomApplication {
         Self { keys: application.keys.min(12), ..application }
     }
 
+    /// One that often sets, replaces and cancels timers, and sometimes deletes an entity that has some.
+    pub fn with_timers(seed: u64, delay_unit: u64) -> Self {
+        let application = Self::of_statements(seed, |rng| match rng.below(16) {
+            0..5 => Statement::Schedule {
+                function: FunctionId((TYPES + rng.below(FUNCTIONS - TYPES)) as u16),
+                own_key: rng.below(2) == 0,
+                is_named: rng.below(3) > 0,
+            },
+            5 => Statement::Cancel,
+            6 => Statement::Delete(1 + rng.below(4)),
+            _ => statement(rng),
+        });
+        Self { delay_unit, ..application }
+    }
+
+    pub fn has_timers(&self) -> bool {
+        self.delay_unit > 0
+    }
+
     fn of_statements(seed: u64, statement: fn(&mut SeededRng) -> Statement) -> Self {
         let rng = &mut SeededRng(seed);
         let functions = (0..FUNCTIONS).map(|n| Function {
@@ -153,6 +181,7 @@ impl RandomApplication {
             is_bulky: rng.below(4) == 0,
             has_hot_entities: false,
             bits: [10, 14, 17, 64][rng.below(4) as usize],
+            delay_unit: 0,
         }
     }
 
@@ -247,6 +276,15 @@ fn write_integer(scope: &mut dyn Scope, field: FieldId, value: i128) {
     }
     .expect("a vector takes any write");
     scope.write(field, &bytes);
+}
+
+/// The long one makes its entity's timers too many to be copied whole.
+fn timer_name(value: u64) -> &'static str {
+    const LONG: &str = match str::from_utf8(&[b'n'; 250]) {
+        Ok(name) => name,
+        Err(_) => unreachable!(),
+    };
+    ["a", "b", LONG, &LONG[1..]][value as usize / 6 % 4]
 }
 
 fn arguments(argument: u64) -> String {
@@ -357,6 +395,17 @@ impl Application for RandomApplication {
                         value = mix(value, &result?);
                     }
                 }
+                Statement::Schedule { function, own_key, is_named } if depth > 0 => {
+                    let (chosen, name) = ((value % self.keys).to_string(), timer_name(value));
+                    let key = if own_key { invocation.key } else { &chosen };
+                    let arguments = arguments(value * DEPTHS + depth - 1);
+                    let arguments = arguments.as_bytes();
+                    let time = scope.now() + value % 6 * self.delay_unit;
+                    let call = Invocation { function, key, arguments, result_used: false };
+                    scope.schedule(is_named.then_some(name), time, call)?;
+                }
+                Statement::Schedule { .. } => {}
+                Statement::Cancel => crate::cancel_timer(scope, timer_name(value))?,
                 Statement::Map(statement) => value = statement.run(value, scope)?,
                 Statement::Refuse(_) | Statement::Call { .. } | Statement::FanOut(_) => {}
             }

@@ -15,6 +15,9 @@ use crate::client::Event;
 
 const PARTITIONS: u32 = 64;
 const GATEWAY: GatewayId = GatewayId(0);
+/// The least time between two epochs of timers, in microseconds. A real cluster has such a gap too, and
+/// without it a timer that sets itself again at once would run a million times for each second.
+const EPOCH_GAP: u64 = 1000;
 
 pub struct Cluster {
     application: Arc<dyn Application>,
@@ -81,17 +84,9 @@ impl Cluster {
     /// with a function that turned out not to be deterministic.
     pub fn finish(&mut self, ticket: usize) -> Result<Finished, Function> {
         if self.replies[ticket].is_none() {
-            // A test's own stack is too small for the deepest chain of calls that a worker allows.
-            thread::scope(|threads| {
-                let engine_thread = thread::Builder::new().stack_size(Engine::STACK_BYTES);
-                let running = engine_thread.spawn_scoped(threads, || while self.run_epoch() {});
-                running.expect("a thread can be started").join()
-            })
-            .unwrap_or_else(|payload| panic::resume_unwind(payload));
+            on_engine_thread(|| while self.run_epoch() {});
         }
-        if let Some(function) = self.repeater.diverged.get() {
-            return Err(function.clone());
-        }
+        self.check_determinism()?;
         Ok(self.replies[ticket].clone().expect("the engine answers every call"))
     }
 
@@ -119,6 +114,38 @@ impl Cluster {
         }
     }
 
+    /// Moves the time on by so many microseconds, running each timer at its time, and returns the new
+    /// time. Calls that are waiting go on waiting. Fails as [`finish`](Self::finish) does.
+    pub fn advance(&mut self, by: u64) -> Result<u64, Function> {
+        let end = self.time + by;
+        if self.next_timer().is_some_and(|due| due <= end) {
+            let waiting = mem::replace(&mut self.waiting, BatchWriter::new(GATEWAY));
+            let reads = mem::replace(&mut self.reads, BatchWriter::new(GATEWAY));
+            on_engine_thread(|| self.run_timers(end));
+            (self.waiting, self.reads) = (waiting, reads);
+            self.check_determinism()?;
+        }
+        self.time = end;
+        Ok(end)
+    }
+
+    fn run_timers(&mut self, end: u64) {
+        while let Some(due) = self.next_timer().filter(|due| *due <= end) {
+            if due > self.time {
+                self.time = due.max(self.time + EPOCH_GAP).min(end);
+            }
+            while self.run_epoch() {}
+        }
+    }
+
+    fn next_timer(&self) -> Option<u64> {
+        self.engines.engines.iter().filter_map(Engine::next_timer).min()
+    }
+
+    fn check_determinism(&self) -> Result<(), Function> {
+        self.repeater.diverged.get().map_or(Ok(()), |function| Err(function.clone()))
+    }
+
     /// Returns whether some calls or reads need another epoch.
     fn run_epoch(&mut self) -> bool {
         let record = mem::replace(&mut self.waiting, BatchWriter::new(GATEWAY)).finish();
@@ -143,6 +170,15 @@ impl Cluster {
         }
         reports[0].deferred > 0 || self.engines.engines[0].has_reads()
     }
+}
+
+/// A test's own stack is too small for the deepest chain of calls that a worker allows.
+fn on_engine_thread(run: impl FnOnce() + Send) {
+    thread::scope(|threads| {
+        let engine_thread = thread::Builder::new().stack_size(Engine::STACK_BYTES);
+        engine_thread.spawn_scoped(threads, run).expect("a thread can be started").join()
+    })
+    .unwrap_or_else(|payload| panic::resume_unwind(payload));
 }
 
 /// The checks that a gateway makes against the application.

@@ -113,9 +113,9 @@ impl Kit {
         self.cluster.borrow().time
     }
 
-    /// Moves the cluster's time forward.
+    /// Moves the cluster's time forward, and runs the timers that fall due, each at its own time.
     pub fn advance(&self, by: Duration) {
-        self.cluster.borrow_mut().time += by.as_micros() as u64;
+        self.cluster.borrow_mut().advance(by.as_micros() as u64).unwrap_or_else(not_deterministic);
     }
 
     /// Runs the current test again in a new process, and panics unless the kit there comes to the
@@ -146,12 +146,14 @@ impl Kit {
     }
 
     fn finish(&self, ticket: usize) -> Finished {
-        self.cluster.borrow_mut().finish(ticket).unwrap_or_else(|Function { entity, name, .. }| {
-            panic!(
-                "{entity}.{name} is not deterministic: two runs on the same state differed. Look in \
-                 it, and in what it calls, for a clock, a random number, a static variable, IO or a \
-                 HashMap. Use self.now(), self.random(), fields and BTreeMap instead."
-            )
-        })
+        self.cluster.borrow_mut().finish(ticket).unwrap_or_else(not_deterministic)
     }
+}
+
+fn not_deterministic<T>(Function { entity, name, .. }: Function) -> T {
+    panic!(
+        "{entity}.{name} is not deterministic: two runs on the same state differed. Look in it, and \
+         in what it calls, for a clock, a random number, a static variable, IO or a HashMap. Use \
+         self.now(), self.random(), fields and BTreeMap instead."
+    )
 }

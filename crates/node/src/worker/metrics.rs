@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
 use epochwright_cluster::worker::Observation;
+use epochwright_engine::TimerStats;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -39,6 +40,10 @@ struct Instruments {
     runs: Counter,
     serial: Counter,
     finished: By<Counter>,
+    timers: By<Counter>,
+    timers_pending: Gauge,
+    timer_lateness_seconds: Histogram,
+    timer_overdue_seconds: Gauge<f64, AtomicU64>,
     busy: Gauge<f64, AtomicU64>,
     work: Gauge<f64, AtomicU64>,
     unsaved_bytes: Gauge,
@@ -112,6 +117,19 @@ impl Default for Metrics {
                 r,
                 "finished",
                 "Finished transactions, by the number of epochs that they took",
+            ),
+            timers: new(r, "timers", "Timers that have run, by outcome"),
+            timers_pending: new(r, "timers_pending", "Timers that have yet to run"),
+            timer_lateness_seconds: add(
+                r,
+                "timer_lateness_seconds",
+                "How long each timer had been due when it ran",
+                Histogram::new(exponential_buckets(0.001, 2.0, 16)),
+            ),
+            timer_overdue_seconds: new(
+                r,
+                "timer_overdue_seconds",
+                "How long the oldest pending timer has been due",
             ),
             busy: new(r, "busy", "The fraction of the last second in which the engine was busy"),
             work: new(
@@ -234,6 +252,7 @@ impl Metrics {
                 for (epochs, count) in EPOCHS.into_iter().zip(stats.epochs_to_finish) {
                     m.finished.get_or_create(&[("epochs", epochs)]).inc_by(count);
                 }
+                self.record_timers(&stats.timers);
             }
             Observation::Load(load) => {
                 m.busy.set(load.busy.into());
@@ -287,6 +306,17 @@ impl Metrics {
         let histogram =
             self.0.step_straggler_seconds.get_or_create(&[("peer", straggler.peer.into())]);
         histogram.observe(straggler.margin.as_secs_f64());
+    }
+
+    fn record_timers(&self, TimerStats { lateness, aborted, pending, overdue, .. }: &TimerStats) {
+        let m = &self.0;
+        let committed = lateness.len() as u64 - aborted;
+        for (outcome, count) in [("committed", committed), ("aborted", *aborted)] {
+            m.timers.get_or_create(&[("outcome", outcome)]).inc_by(count);
+        }
+        lateness.iter().for_each(|late| m.timer_lateness_seconds.observe(late.as_secs_f64()));
+        m.timers_pending.set(*pending as i64);
+        m.timer_overdue_seconds.set(overdue.as_secs_f64());
     }
 
     /// Returns how often that function has now diverged.

@@ -29,6 +29,25 @@ pub(crate) enum Call {
     Order { fan: u32, seats: Span },
     Report { wallets: Span, promoters: Span },
     Close { wallet: u32 },
+    PlaceHold { hold: u32, fan: u32, seat: u32, seconds: u32 },
+    ConfirmHold { hold: u32 },
+    GetHold { hold: u32 },
+}
+
+/// The topics on which holds emit events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Topic {
+    Tickets,
+    Lapses,
+    FailedTimers,
+}
+
+impl Topic {
+    pub(crate) const ALL: [Self; 3] = [Self::Tickets, Self::Lapses, Self::FailedTimers];
+
+    pub(crate) fn name(self) -> &'static str {
+        ["tickets", "lapses", "failed_timers"][self as usize]
+    }
 }
 
 /// A list of evenly spaced entities. With a step of 0 it repeats one entity.
@@ -77,8 +96,9 @@ impl Profile {
 }
 
 /// A call's result, or the reason for its abort.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Answer {
+    #[default]
     Null,
     Balance(i64),
     Wallet {
@@ -101,7 +121,8 @@ pub(crate) enum Answer {
         ticket: Ticket,
         price: u32,
     },
-    Refunded(Ticket),
+    /// Of a refund, and of placing or confirming a hold.
+    TicketKey(Ticket),
     FreeSeat,
     SoldSeat {
         owner: u32,
@@ -111,6 +132,16 @@ pub(crate) enum Answer {
     Next(u32),
     Ordered(Box<[Ticket]>),
     Total(i64),
+    Held {
+        fan: u32,
+        seat: u32,
+        ticket: Ticket,
+    },
+    /// The value of a hold's event.
+    Notice {
+        fan: u32,
+        ticket: Ticket,
+    },
     Aborted(Code),
     /// A result or an abort that Larkspur never gives, as it was received.
     Foreign(Box<str>),
@@ -144,4 +175,5 @@ pub(crate) enum Code {
     UnknownFloor,
     SoldOut,
     NotEmpty,
+    NoHold,
 }

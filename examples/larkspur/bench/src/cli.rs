@@ -35,6 +35,10 @@ enum Command {
     Profiles(RunArgs),
     /// Every function, with duplicates, reused IDs and lookups, on few entities
     Mixed(RunArgs),
+    /// Holds that are confirmed, lapse or fail to, with every timer and event checked
+    Hold(RunArgs),
+    /// Every call holds a fresh seat, and every hold lapses
+    Lapse(RunArgs),
     /// Check and measure a run from the saved histories of all its parts
     Check {
         #[arg(required = true)]
@@ -72,6 +76,8 @@ impl BenchArgs {
             Command::Reports(arguments) => arguments.run(Workload::Reports),
             Command::Profiles(arguments) => arguments.run(Workload::Profiles),
             Command::Mixed(arguments) => arguments.run(Workload::Mixed),
+            Command::Hold(arguments) => arguments.run(Workload::Hold),
+            Command::Lapse(arguments) => arguments.run(Workload::Lapse),
             Command::Check { histories, clock_skew, timeline } => {
                 print_report(&check_files(&histories, clock_skew, timeline)?)
             }

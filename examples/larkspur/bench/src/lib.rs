@@ -15,6 +15,7 @@ mod breakdown;
 mod call;
 mod check;
 mod cli;
+mod events;
 mod history;
 mod load;
 mod measure;
@@ -32,7 +33,7 @@ mod wire;
 mod workload;
 
 pub use breakdown::{Breakdown, Epochs, Stage, Straggler};
-pub use check::{Verdict, Violation};
+pub use check::{HoldFigures, Verdict, Violation};
 pub use cli::BenchArgs;
 pub use options::{Options, Part, Scale, Transport, Wave, count};
 pub use progress::{Display, Phase, Progress};

@@ -93,7 +93,7 @@ pub struct Options {
 #[derive(Args, Clone)]
 #[command(next_help_heading = "Workload")]
 pub struct Scale {
-    /// Wallets [default: 9M; 10k for transfer and profiles; 200 for mixed]
+    /// Wallets [default: 9M; 10k for transfer, profiles and hold; 200 for mixed]
     #[arg(long, value_parser = count::<u32>)]
     pub fans: Option<u32>,
     /// Fund every fan, not only those whom the run will use
@@ -124,6 +124,12 @@ pub struct Scale {
     /// reports: wallets in each report
     #[arg(long, default_value = "5k", value_parser = count::<u16>)]
     pub report_wallets: u16,
+    /// hold: the longest that a hold lasts; lapse: how long each lasts
+    #[arg(long, default_value = "6", value_parser = clap::value_parser!(u32).range(1..=86_400))]
+    pub hold_seconds: u32,
+    /// lapse: shorten later holds, so that all lapse in the same second
+    #[arg(long)]
+    pub together: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

@@ -7,7 +7,7 @@ use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use crate::breakdown::Breakdown;
-use crate::check::Verdict;
+use crate::check::{HoldFigures, Verdict};
 use crate::history::Micros;
 use crate::load::unix_micros;
 use crate::measure::{histogram, longest_gap, millis};
@@ -179,6 +179,15 @@ impl fmt::Display for Report {
             writeln!(f, "{} reads were sent again.", self.reads_retried)?;
         }
         writeln!(f, "Calls were sent up to {:.1} ms late (p99 {:.1} ms).", lag.max_ms, lag.p99_ms)?;
+        if let Some(holds) = self.check.as_ref().and_then(|verdict| verdict.holds.as_ref()) {
+            let HoldFigures { confirmed, lapsed, failed_timers: failed, .. } = holds;
+            writeln!(
+                f,
+                "{confirmed} holds were confirmed, {lapsed} lapsed and {failed} failed to."
+            )?;
+            let (p99, max) = (holds.lateness_p99_ms, holds.lateness_max_ms);
+            writeln!(f, "Their timers were seen up to {max:.1} ms late (p99 {p99:.1} ms).")?;
+        }
         match &self.check {
             Some(verdict) => write!(f, "Check {verdict}"),
             None => write!(f, "Not checked yet: give the histories of all parts to `bench check`."),

@@ -4,9 +4,10 @@ use std::fs::File;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::unistd::close;
@@ -14,13 +15,14 @@ use rand::Rng;
 
 use crate::breakdown::Breakdown;
 use crate::call::Call;
+use crate::events::Events;
 use crate::history::{self, Heading, History};
 use crate::load::{Clock, Sender, Tally};
 use crate::options::Options;
 use crate::progress::{Phase, Progress};
 use crate::report::Report;
 use crate::review::review;
-use crate::runner::Runner;
+use crate::runner::{Load, Runner};
 use crate::schedule::Schedule;
 use crate::target::Target;
 use crate::watcher::Watcher;
@@ -43,10 +45,11 @@ pub fn run(
     mut watch: impl FnMut(&Progress) -> ControlFlow<()>,
 ) -> anyhow::Result<Report> {
     options.validate()?;
+    ensure!(options.part.count == 1 || !workload.has_holds(), "holds cannot be sent in parts");
     let schedule = Schedule::new(options)?;
     let seed = options.seed.unwrap_or_else(fresh_seed);
     let run = options.run.clone().unwrap_or_else(fresh_name);
-    let script = Script::new(workload, &options.scale, seed, schedule.calls());
+    let script = Script::new(workload, &options.scale, seed, &schedule);
     let history_file = options.history.as_ref().map(|path| {
         File::create(path).with_context(|| format!("cannot create {}", path.display()))
     });
@@ -62,18 +65,16 @@ pub fn run(
 
     let mut watcher = Watcher::new(&sender, &mut watch);
     let (load, blocks) = history::record(options.history_memory, |recorder| {
-        let mut runner = Runner::new(&sender, &mut watcher, recorder, &schedule);
-        let footprint = Footprint::of(&script);
-        runner.set_up(footprint.set_up())?;
-        runner.meet(Phase::SetUp, script.spare_wallet())?;
-        runner.set_up(footprint.presales())?;
-        runner.meet(Phase::SetUp, script.spare_wallet())?;
-        let load = runner.load(&script, &schedule)?;
-        if runner.all_is_well() && runner.meet(Phase::ReadBack, script.spare_wallet()).is_ok() {
-            let tickets = load.tickets.iter().map(|&ticket| Call::GetTicket { ticket });
-            runner.read_back(footprint.closing_reads(options.closing_reads), tickets)?;
-        }
-        Ok(load)
+        let (events, for_events) = (Events::default(), recorder.clone());
+        let runner = Runner::new(&sender, &mut watcher, recorder, &schedule);
+        thread::scope(|scope| {
+            let follow = || events.follow(&sender, for_events);
+            let reader = workload.has_holds().then(|| scope.spawn(follow));
+            let load = send_all(runner, (&script, &schedule, options), &events);
+            events.close();
+            let read = reader.map_or(Ok(()), |it| it.join().expect("reading does not panic"));
+            load.and_then(|load| read.map(|()| load))
+        })
     })?;
 
     let (part, origin) = (options.part, sender.clock.origin);
@@ -94,6 +95,26 @@ pub fn run(
     )?;
     let [before, after] = &load.readings;
     Ok(Report { breakdown: Breakdown::between(before, after, report.mean_ms()), ..report })
+}
+
+/// Sends the set-up, the load and the closing reads.
+fn send_all(
+    mut runner: Runner,
+    (script, schedule, options): (&Script, &Schedule, &Options),
+    events: &Events,
+) -> anyhow::Result<Load> {
+    let footprint = Footprint::of(script);
+    runner.set_up(footprint.set_up())?;
+    runner.meet(Phase::SetUp, script.spare_wallet())?;
+    runner.set_up(footprint.presales())?;
+    runner.meet(Phase::SetUp, script.spare_wallet())?;
+    let load = runner.load(script, schedule)?;
+    if runner.all_is_well() && runner.meet(Phase::ReadBack, script.spare_wallet()).is_ok() {
+        runner.await_timers(events);
+        let tickets = load.tickets.iter().map(|&ticket| Call::GetTicket { ticket });
+        runner.read_back(footprint.closing_reads(options.closing_reads), tickets)?;
+    }
+    Ok(load)
 }
 
 /// A random seed that is small enough for any JSON reader to keep exactly.

@@ -12,8 +12,10 @@ use itertools::Either;
 
 use crate::breakdown::Reading;
 use crate::call::{Answer, Call, Ticket};
+use crate::check::MAX_LATENESS;
+use crate::events::Events;
 use crate::history::{Micros, Purpose, Recorder, RequestKind};
-use crate::load::{Keep, Pace, Sender, Task, drive};
+use crate::load::{CLOCK_TOLERANCE, Keep, Pace, Sender, Task, drive};
 use crate::options::{Part, Transport};
 use crate::progress::Phase;
 use crate::schedule::Schedule;
@@ -219,6 +221,21 @@ impl<'a, 'w> Runner<'a, 'w> {
             tickets: purchases.iter().flat_map(Answer::tickets_bought).copied().collect(),
             readings: [before, Reading::take(target)],
         })
+    }
+
+    /// Waits until every hold of the load has ended, or should have.
+    pub(crate) fn await_timers(&mut self, events: &Events) {
+        let Sender { options, clock, tally, .. } = &**self.sender;
+        let longest = Micros::from(options.scale.hold_seconds) * 1_000_000;
+        let deadline = clock.now() + longest + CLOCK_TOLERANCE + MAX_LATENESS;
+        let holds = tally.counts.lock().holds;
+        self.watcher.begin(Phase::ReadBack, clock.now());
+        let wait = || {
+            while events.ended_holds() < holds && clock.now() < deadline {
+                thread::sleep(Duration::from_millis(20));
+            }
+        };
+        self.watcher.during(holds, || events.ended_holds(), wait);
     }
 
     pub(crate) fn all_is_well(&self) -> bool {

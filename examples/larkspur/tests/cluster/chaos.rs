@@ -49,3 +49,11 @@ fn a_worker_that_no_gateway_reaches_still_answers() {
 fn a_kafka_node_that_nobody_can_reach_gives_up_its_partitions() {
     chaos("--replicated --fault cut-log-inbound --repeat 3 --hold 1s");
 }
+
+#[test]
+#[ignore = "slow: under faults for twenty seconds"]
+fn random_faults_lose_no_timer_and_no_event() {
+    let line = chaos("--workload hold --duration 20s --seed 2");
+    let promises = line["promises"].as_array().unwrap();
+    assert!(promises.iter().any(|it| it["promise"].as_str().unwrap().contains("timer")), "{line}");
+}

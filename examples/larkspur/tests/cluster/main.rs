@@ -4,6 +4,7 @@ mod calls;
 mod chaos;
 mod client;
 mod clients;
+mod holds;
 mod memory;
 mod profiles;
 mod purge;

@@ -77,6 +77,8 @@ impl Driver {
             let outcomes = std::mem::take(&mut process.observed.lock().outcomes);
             let view = self.worker.condition().view;
             world.outcomes.borrow_mut().extend(outcomes.into_iter().map(|it| (view, it)));
+            let timers = std::mem::take(&mut process.observed.lock().timers);
+            world.timers.borrow_mut().runs.extend(timers.into_iter().map(|it| (view, it)));
             let crash_kind = process.observed.lock().crash_kind;
             if let Some((running, crash_kind)) = crash_kind {
                 return world.restart_after_crash(&process, running, crash_kind);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use epochwright_cluster::CrashKind;
 use epochwright_engine::testing::SeededRng;
-use epochwright_engine::{Function, Monitor, RequestHash, Running, Secret, expiry};
+use epochwright_engine::{Function, Monitor, RequestHash, Running, Secret, TimerRun, expiry};
 use parking_lot::Mutex;
 
 use crate::additions::Outcome;
@@ -61,6 +61,7 @@ pub(super) struct Observed {
     pub(super) crash_kind: Option<(Running, CrashKind)>,
     pub(super) requests: Vec<RequestHash>,
     pub(super) outcomes: Vec<Outcome>,
+    pub(super) timers: Vec<TimerRun>,
     /// Bounds the clock's ticks, and so what a call seems to cost.
     pub(super) tick_limit_micros: Option<u64>,
 }
@@ -125,6 +126,10 @@ impl Monitor for ErraticMonitor {
             let id = String::from_utf8_lossy(id).into();
             self.observed.lock().outcomes.push((id, call.into(), answer.into()));
         }
+    }
+
+    fn timer_ran(&self, describe: &dyn Fn() -> TimerRun) {
+        self.observed.lock().timers.push(describe());
     }
 
     fn repeat_one_in(&self) -> u32 {

@@ -43,6 +43,9 @@ pub(crate) struct Running {
     /// until the view has a checkpoint or has waited for one as long as the replay took.
     began: Duration,
     last_start: Duration,
+    /// When an epoch could start this worker's next timer, and the time that it would give to timers.
+    timer_due: Wake,
+    timer_budget: Duration,
     /// How long an epoch has recently waited for its cut.
     usual_wait: Duration,
     /// The transactions that the last epoch left to the next, in the whole cluster.
@@ -89,6 +92,8 @@ impl Running {
             unconfirmed_bytes: 0,
             began: cx.now.elapsed + if is_at_risk { replay } else { Duration::ZERO },
             last_start: cx.now.elapsed,
+            timer_due: cx.engine.next_timer().map(|_| cx.now.elapsed),
+            timer_budget: TUNING.worker.min_timer_budget,
             usual_wait: Duration::ZERO,
             deferred,
             is_hurried: false,
@@ -231,6 +236,7 @@ impl Running {
             (self.schedule.has_unreported_save() || self.publisher.has_news())
                 .then(|| self.last_start + settings.news_delay),
             self.schedule.due(settings).filter(|_| first),
+            self.timer_due.filter(|_| self.takes_input(cx)),
             first.then(|| self.last_start + settings.idle_epoch_gap),
             (first && cx.is_draining() && !self.quiesced)
                 .then(|| self.last_start + settings.news_delay),
@@ -251,7 +257,12 @@ impl Running {
         let running_for = now.saturating_sub(self.began);
         let mut usage = std::mem::take(&mut self.membership.input_reader.usage);
         cx.size.report(&mut usage, std::mem::take(&mut cx.meter.epoch_work));
-        let (shards, refusals) = if self.takes_input(cx) {
+        // An epoch's time is when most workers began it. If that may be long ago, a call that has come
+        // since must not see it: a timer that the call sets would run early.
+        let is_stale = now - self.last_start > TUNING.worker.max_stamp_age
+            && cx.mailbox.has_begun(self.membership.view.number, epoch);
+        let takes_input = self.takes_input(cx);
+        let (shards, refusals) = if takes_input && !is_stale {
             self.screening.take(cx, &mut self.membership, running_for).begin_reads(cx)
         } else {
             Default::default()
@@ -283,6 +294,7 @@ impl Running {
             stamp,
             shards,
             refusals,
+            timer_budget: if takes_input { self.timer_budget } else { Duration::ZERO },
             decisions,
             cool_down,
             ..EpochInput::default()
@@ -297,7 +309,11 @@ impl Running {
             self.began = self.began.min(now);
         }
         cx.engine.remove_published(epoch, &status.events.unpublished);
-        if !status.shards.is_empty() || self.deferred > 0 || !status.events.ends.is_empty() {
+        if !status.shards.is_empty()
+            || self.deferred > 0
+            || report.finished > 0
+            || !status.events.ends.is_empty()
+        {
             self.schedule.note_changes();
         }
         cx.reads.epoch_finished(self.last_start);
@@ -336,6 +352,10 @@ impl Running {
             &report.stats.costs,
             functions,
         );
+        input_reader.usage.metered += report.stats.timers.started;
+        self.timer_due = report.stats.timers.next_in.map(|delay| self.last_start + delay);
+        self.timer_budget = (took.mul_f64(TUNING.worker.timer_share))
+            .clamp(TUNING.worker.min_timer_budget, TUNING.worker.max_timer_budget);
         let usage = status.usage.as_ref().expect("every worker tells it");
         cx.size.epoch_finished(usage, took, report.deferred, now);
         (self.deferred, self.anyone_full) = (report.deferred, status.full);

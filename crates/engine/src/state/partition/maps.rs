@@ -12,6 +12,7 @@ use crate::model::key::EntityKey;
 use crate::model::kind::ENTRY;
 use crate::model::map::Change;
 use crate::model::row::Row;
+use crate::model::timer::TIMERS;
 use crate::{FieldId, Malformed};
 
 /// An entry's key in a snapshot, taken apart.
@@ -42,9 +43,12 @@ impl<'a> EntryKey<'a> {
 
 impl Partition {
     /// Sees every change to an entry: of an epoch, a redo, a rollback, a load or a later checkpoint.
-    fn note_entry(&mut self, _entity: &EntityKey, _field: FieldId, change: Change) {
+    fn note_entry(&mut self, entity: &EntityKey, field: FieldId, change: Change) {
         self.map_entries += usize::from(change.new.is_some());
         self.map_entries -= usize::from(change.old.is_some());
+        if field == TIMERS {
+            self.timers.note(entity.bytes(), change);
+        }
     }
 
     /// Notes the entries that a write changes, for the next checkpoint and for a rollback.

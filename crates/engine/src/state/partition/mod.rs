@@ -17,6 +17,7 @@ use super::event_outbox::EventOutbox;
 use super::expiring::{self, ExpiringHash, ExpiringIds};
 use super::ids::{self, IdHash, Ids, shorten};
 use super::replies::{Mark, Replies};
+use super::timer_index::TimerIndex;
 use crate::model::encoding::{append, read_all};
 use crate::model::expiry;
 use crate::model::key::EntityKey;
@@ -61,6 +62,7 @@ pub struct Partition {
     pub(super) entities: Entities,
     /// How many entries their sorted maps have.
     map_entries: usize,
+    pub(crate) timers: TimerIndex,
     pub(super) replies: Replies,
     pub(super) ids: Ids,
     expiring: ExpiringIds,
@@ -83,6 +85,7 @@ impl Partition {
             id,
             entities: Entities::new(id, secret),
             map_entries: 0,
+            timers: TimerIndex::default(),
             replies: Replies::default(),
             ids: Ids::default(),
             expiring: ExpiringIds::default(),
@@ -127,6 +130,7 @@ impl Partition {
             + self.unsaved_values.bytes()
             + self.reply_bytes()
             + self.event_outbox.bytes()
+            + self.timers.bytes()
             + (self.ids.len() + self.expiring.len()) * 4
     }
 

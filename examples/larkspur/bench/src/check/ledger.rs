@@ -23,7 +23,11 @@ impl Ledger {
     }
 
     pub(super) fn enter(&mut self, id: u64, call: Call, answer: &Answer, verdict: &mut Verdict) {
-        for &ticket in answer.tickets_bought() {
+        let bought = match (call, answer) {
+            (Call::PlaceHold { .. }, Answer::TicketKey(ticket)) => std::slice::from_ref(ticket),
+            _ => answer.tickets_bought(),
+        };
+        for &ticket in bought {
             self.tickets_held += 1;
             if self.set_held(ticket, true) {
                 let details = format_args!("request {id} bought {ticket:?}, which was taken");
@@ -34,14 +38,16 @@ impl Ledger {
             (Call::Deposit { amount, .. }, Answer::Balance(_)) => {
                 self.deposited += i128::from(amount);
             }
-            (_, &Answer::Refunded(ticket)) => {
-                self.tickets_held -= 1;
-                if !self.set_held(ticket, false) {
-                    let details = format_args!("request {id} was refunded for unsold {ticket:?}");
-                    verdict.flag(Violation::TicketMismatch, details);
-                }
-            }
+            (Call::Refund { .. }, &Answer::TicketKey(ticket)) => self.refund(id, ticket, verdict),
             _ => {}
+        }
+    }
+
+    pub(super) fn refund(&mut self, id: u64, ticket: Ticket, verdict: &mut Verdict) {
+        self.tickets_held -= 1;
+        if !self.set_held(ticket, false) {
+            let details = format_args!("request {id} was refunded for unsold {ticket:?}");
+            verdict.flag(Violation::TicketMismatch, details);
         }
     }
 

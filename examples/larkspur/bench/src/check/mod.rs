@@ -5,13 +5,15 @@
 //! are unique and agree with real time, and that all uses of one ID agree. Set-up calls and closing
 //! reads are checked like any other request. A read through `/v1/read` may share its position with
 //! a call, and is then ordered after that call. A stale read either gets a wrong reply at its
-//! position, or is placed before a request that was answered before the read was sent.
+//! position, or is placed before a request that was answered before the read was sent. Timers and
+//! events are replayed in the same pass: see [`holds`].
 //!
 //! Memory grows with the entities in the model, and by one bit for each request.
 //!
 //! The checker cannot see wrong state that nobody reads. It does not trust a replay in which a call
 //! was left unanswered.
 
+mod holds;
 mod inherited;
 mod ledger;
 mod model;
@@ -23,6 +25,9 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use fixedbitset::FixedBitSet;
+pub use holds::HoldFigures;
+use holds::Holds;
+pub(crate) use holds::MAX_LATENESS;
 use inherited::Inherited;
 use ledger::Ledger;
 use model::Model;
@@ -36,11 +41,13 @@ pub(crate) struct Checker {
     model: Model,
     ledger: Ledger,
     inherited: Option<Inherited>,
+    holds: Holds,
     real_time: RealTime,
     verdict: Verdict,
     /// The records at the newest position, each with the part of the run that made it.
     tied: Vec<(usize, Record)>,
     tied_reads: Vec<(usize, Record)>,
+    tied_events: Vec<Record>,
     replayed: FixedBitSet,
     /// The `id_reused` and "not found" replies, by ID. They have no position, so they come first,
     /// and wait here for the final reply that shows whether they were right.
@@ -53,10 +60,12 @@ impl Checker {
             model: Model::default(),
             ledger: Ledger::default(),
             inherited: inherits_wallets.then(Inherited::default),
+            holds: Holds::new(),
             real_time: RealTime::new(parts, clock_skew),
             verdict: Verdict::new(),
             tied: Vec::new(),
             tied_reads: Vec::new(),
+            tied_events: Vec::new(),
             replayed: FixedBitSet::new(),
             denials: BTreeMap::new(),
         }
@@ -67,12 +76,18 @@ impl Checker {
         let Record { id, ask, .. } = record;
         match &record.reply {
             Reply::Final { position, .. } => {
-                let last = self.tied.last().or(self.tied_reads.last());
-                if last.is_some_and(|(_, last)| last.position() != &position[..]) {
+                let last = self.tied.last().or(self.tied_reads.last()).map(|(_, last)| last);
+                if last
+                    .or(self.tied_events.last())
+                    .is_some_and(|last| last.position() != &position[..])
+                {
                     self.close_position();
                 }
-                let is_read = matches!(ask, RequestKind::Read(_));
-                if is_read { &mut self.tied_reads } else { &mut self.tied }.push((part, record));
+                match ask {
+                    RequestKind::Call(_) | RequestKind::Lookup => self.tied.push((part, record)),
+                    RequestKind::Read(_) => self.tied_reads.push((part, record)),
+                    RequestKind::Event { .. } => self.tied_events.push(record),
+                }
             }
             Reply::IdReused | Reply::NotFound => self.denials.entry(id).or_default().push(record),
             Reply::Expired => self.verdict.expired += 1,
@@ -97,6 +112,7 @@ impl Checker {
                 self.verdict.flag(Violation::IdReuse, details);
             }
         }
+        self.holds.finish(&self.model, &mut self.verdict);
         self.ledger.balance(&self.model, &mut self.verdict);
         self.verdict
     }
@@ -112,6 +128,8 @@ impl Checker {
             }
             self.check_request(uses);
         }
+        let Self { holds, tied_events, model, ledger, verdict, .. } = self;
+        holds.check_events(tied_events, !tied.is_empty(), (model, ledger, verdict));
         tied.clear();
         self.tied = tied;
         if !self.tied_reads.is_empty() {
@@ -173,7 +191,10 @@ impl Checker {
             self.verdict.flag(Violation::RealTimeOrder, details);
         }
         self.check_denials(first, received);
-        self.replay(first, call, answer);
+        self.holds.pass_time(received, &self.model, &mut self.verdict);
+        if self.replay(first, call, answer) {
+            self.holds.note_call(call, &self.model, sent, received);
+        }
     }
 
     fn compare_duplicate(&mut self, first: &Record, other: &Record) {
@@ -209,7 +230,8 @@ impl Checker {
         }
     }
 
-    fn replay(&mut self, record: &Record, call: Call, answer: &Answer) {
+    /// Says whether the call commits in the model.
+    fn replay(&mut self, record: &Record, call: Call, answer: &Answer) -> bool {
         self.verdict.replayed += 1;
         let expected = self.expect(call, answer);
         if *answer != expected {
@@ -228,5 +250,6 @@ impl Checker {
             self.verdict.flag(violation, details);
         }
         self.ledger.enter(record.id, call, answer, &mut self.verdict);
+        !matches!(expected, Answer::Aborted(_))
     }
 }

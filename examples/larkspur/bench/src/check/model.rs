@@ -7,6 +7,7 @@ use super::table::Table;
 use crate::call::{Answer, Call, Code, Profile, Span, Ticket};
 
 const MAX_AMOUNT: i64 = 1_000_000_000_000;
+const MAX_HOLD_SECONDS: u32 = 86_400;
 const MAX_PROFILE_BYTES: u32 = 256 * 1024;
 
 #[derive(Default)]
@@ -16,6 +17,9 @@ pub(super) struct Model {
     seats: Table<Seat>,
     floors: Table<Floor>,
     sections: Table<Section>,
+    holds: Table<Option<Hold>>,
+    /// The event of the last hold that was confirmed or lapsed.
+    pub(super) last_notice: Answer,
     /// The fan of every ticket except a seat's newest, which the seat holds. An entry is read only
     /// if its sale has been counted, so an entry left by an aborted call does no harm.
     ticket_holders: HashMap<Ticket, u32>,
@@ -58,16 +62,51 @@ struct Section {
     next: u32,
 }
 
+#[derive(Clone, Copy)]
+struct Hold {
+    fan: u32,
+    seat: u32,
+    ticket: Ticket,
+    has_timer: bool,
+}
+
 impl Model {
     pub(super) fn apply(&mut self, call: Call) -> Answer {
         let outcome = self.run(call);
-        let commit = outcome.is_ok();
+        self.finish(outcome.is_ok());
+        outcome.unwrap_or_else(Answer::Aborted)
+    }
+
+    pub(super) fn has_timer(&self, hold: u32) -> bool {
+        self.holds.get(hold).is_some_and(|hold| hold.has_timer)
+    }
+
+    /// Runs a hold's timer, which is spent even if it aborts. Returns the ticket that it refunded.
+    pub(super) fn lapse(&mut self, hold: u32) -> Result<Option<Ticket>, Code> {
+        let Hold { fan, seat, ticket, .. } = self.holds.get(hold).ok_or(Code::NoHold)?;
+        self.holds.edit(hold).iter_mut().for_each(|hold| hold.has_timer = false);
+        self.finish(true);
+        let Seat { sold, sales: sale, .. } = self.seats.get(seat);
+        let refund = (sold && ticket == Ticket::Seat { seat, sale }).then_some(ticket);
+        let refunded = if refund.is_some() { self.refund(seat, fan).map(drop) } else { Ok(()) };
+        let outcome = refunded.and_then(|()| self.end_hold(hold));
+        self.finish(outcome.is_ok());
+        outcome.map(|_| refund)
+    }
+
+    fn end_hold(&mut self, hold: u32) -> Result<Ticket, Code> {
+        let Hold { fan, ticket, .. } = self.holds.edit(hold).take().ok_or(Code::NoHold)?;
+        self.last_notice = Answer::Notice { fan, ticket };
+        Ok(ticket)
+    }
+
+    fn finish(&mut self, commit: bool) {
         self.wallets.finish(commit);
         self.promoters.finish(commit);
         self.seats.finish(commit);
         self.floors.finish(commit);
         self.sections.finish(commit);
-        outcome.unwrap_or_else(Answer::Aborted)
+        self.holds.finish(commit);
     }
 
     pub(super) fn inherit_balance(&mut self, wallet: u32, amount: i64) {
@@ -173,6 +212,18 @@ impl Model {
                 let promoters = promoters.iter().map(|key| self.promoters.get(key).balance);
                 Answer::Total(wallets.chain(promoters).sum())
             }
+            Call::PlaceHold { hold, fan, seat, seconds } => {
+                require((1..=MAX_HOLD_SECONDS).contains(&seconds), Code::BadAmount)?;
+                require(self.holds.get(hold).is_none(), Code::Exists)?;
+                let ticket = self.purchase(seat, fan)?.tickets_bought()[0];
+                *self.holds.edit(hold) = Some(Hold { fan, seat, ticket, has_timer: true });
+                Answer::TicketKey(ticket)
+            }
+            Call::ConfirmHold { hold } => Answer::TicketKey(self.end_hold(hold)?),
+            Call::GetHold { hold } => match self.holds.get(hold) {
+                Some(Hold { fan, seat, ticket, .. }) => Answer::Held { fan, seat, ticket },
+                None => Answer::Null,
+            },
         })
     }
 
@@ -196,7 +247,7 @@ impl Model {
         withdraw(&mut promoter.balance, price.into())?;
         promoter.sales -= 1;
         self.wallets.edit(fan).balance += i64::from(price);
-        Ok(Answer::Refunded(Ticket::Seat { seat, sale: sales }))
+        Ok(Answer::TicketKey(Ticket::Seat { seat, sale: sales }))
     }
 
     fn purchase_floor(&mut self, floor: u32, fan: u32) -> Result<Answer, Code> {

@@ -5,6 +5,8 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::HoldFigures;
+
 const EXAMPLES_OF_EACH_KIND: u64 = 3;
 
 #[derive(Clone, Debug, Serialize)]
@@ -18,6 +20,9 @@ pub struct Verdict {
     pub reads: u64,
     /// Further uses of IDs that correctly got `id_expired`.
     pub expired: u64,
+    /// If the run placed any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub holds: Option<HoldFigures>,
     pub violations: BTreeMap<Violation, u64>,
     /// The first few violations of each kind, in position order. Later ones often just follow from
     /// the first.
@@ -49,6 +54,18 @@ pub enum Violation {
     ImproperReply,
     /// A call never got a final reply. It may have taken effect, so the replay proves nothing.
     Unanswered,
+    /// A timer never ran, or its event is missing.
+    LostTimer,
+    /// A timer ran before its time.
+    EarlyTimer,
+    /// A timer had not run 30 s after its time, although calls were committing.
+    LateTimer,
+    /// A timer ran a second time, or after it was cancelled.
+    StrayTimer,
+    /// A committed transaction's event never appeared.
+    MissingEvent,
+    /// No committed transaction emitted this event, or it came out of order.
+    WrongEvent,
 }
 
 impl Verdict {
@@ -60,6 +77,7 @@ impl Verdict {
             duplicates: 0,
             reads: 0,
             expired: 0,
+            holds: None,
             violations,
             examples,
         }

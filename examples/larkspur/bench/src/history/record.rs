@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::call::{Answer, Call};
+use crate::call::{Answer, Call, Topic};
 
 pub(crate) type Micros = u64;
 pub(crate) type Position = SmallVec<[i64; 3]>;
@@ -44,6 +44,11 @@ pub(crate) enum RequestKind {
     Lookup,
     /// A call that is sent as a read. Its ID is only a label.
     Read(Call),
+    /// An event that was read at the time `sent`. Its ID counts the events before it.
+    Event {
+        topic: Topic,
+        hold: u32,
+    },
 }
 
 /// Everything is checked, but only the load is timed.
@@ -58,6 +63,7 @@ pub(crate) enum Purpose {
     Duplicate,
     /// A read that runs alongside the load, and is timed separately.
     Read,
+    Event,
 }
 
 /// The attempts that brought no answer.

@@ -133,6 +133,7 @@ impl Exchange {
         let wire = &send_loop.sender.wire;
         let id = wire.request_id(task.id, task.until);
         let response = match task.ask {
+            RequestKind::Event { .. } => unreachable!("events are read, not sent"),
             RequestKind::Lookup => {
                 self.send(Method::GET, format!("/v1/requests/{id}"), None, Vec::new()).await?
             }

@@ -15,7 +15,7 @@ mod tally;
 
 use std::time::{Instant, SystemTime};
 
-pub(crate) use send_loop::{Keep, Pace, Task, drive};
+pub(crate) use send_loop::{CLOCK_TOLERANCE, Keep, Pace, Task, drive};
 pub(crate) use tally::Tally;
 
 use crate::history::Micros;

@@ -20,7 +20,7 @@ use crate::options::Transport;
 
 const TICK: Micros = 1_000;
 /// How far the cluster's time may be from this machine's.
-const CLOCK_TOLERANCE: Micros = 2_000_000;
+pub(crate) const CLOCK_TOLERANCE: Micros = 2_000_000;
 const TALLY_EVERY: Micros = 50_000;
 /// The wait before the second attempt, the third and so on. The last one repeats.
 const BACKOFFS: [Micros; 6] = [20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000];
@@ -209,6 +209,11 @@ impl SendLoop {
             }
             Reply::Missing => queue.counts.failed += 1,
             _ => {}
+        }
+        if let RequestKind::Call(Call::PlaceHold { .. }) = task.ask
+            && let Reply::Final { answer: Answer::TicketKey(_), .. } = reply
+        {
+            queue.counts.holds += u64::from(task.purpose != Purpose::Duplicate);
         }
         if let Reply::Final { answer, .. } = &reply
             && self.pace.keep.wants(task.id, answer)

@@ -21,6 +21,8 @@ pub(crate) struct Counts {
     pub committed: u64,
     pub aborted: u64,
     pub refused: u64,
+    /// Those that placed a hold.
+    pub holds: u64,
     pub commit_latency: Histogram<u64>,
 }
 
@@ -43,6 +45,7 @@ impl Counts {
         self.committed += std::mem::take(&mut send_loop.committed);
         self.aborted += std::mem::take(&mut send_loop.aborted);
         self.refused += std::mem::take(&mut send_loop.refused);
+        self.holds += std::mem::take(&mut send_loop.holds);
         self.commit_latency += &send_loop.commit_latency;
         send_loop.commit_latency.reset();
     }
@@ -51,6 +54,14 @@ impl Counts {
 impl Default for Counts {
     fn default() -> Self {
         let commit_latency = Histogram::new(2).expect("two digits are a valid precision");
-        Self { settled: 0, failed: 0, committed: 0, aborted: 0, refused: 0, commit_latency }
+        Self {
+            settled: 0,
+            failed: 0,
+            committed: 0,
+            aborted: 0,
+            refused: 0,
+            holds: 0,
+            commit_latency,
+        }
     }
 }

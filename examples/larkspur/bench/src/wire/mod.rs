@@ -3,9 +3,11 @@
 //! Every key and request ID begins with the name of the run, so runs can share a cluster: in run
 //! `k3x9`, wallet 7 is `k3x9-w7` and request 7 is `k3x9-7`.
 
+mod event;
 mod reply;
 mod request;
 
+pub(crate) use event::Event;
 pub(crate) use reply::ParsedReply;
 
 const WALLET: &str = "w";
@@ -13,6 +15,7 @@ const PROMOTER: &str = "p";
 const SEAT: &str = "s";
 const FLOOR: &str = "f";
 const SECTION: &str = "b";
+const HOLD: &str = "h";
 const REQUEST: &str = "";
 
 /// Writes and reads the messages of one run.

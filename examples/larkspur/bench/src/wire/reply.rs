@@ -86,7 +86,7 @@ impl Wire {
         Some((self.read_name(REQUEST, id)?, heard))
     }
 
-    fn read_result(&self, result: &str) -> Option<Answer> {
+    pub(super) fn read_result(&self, result: &str) -> Option<Answer> {
         if result == "null" {
             return Some(Answer::Null);
         }
@@ -109,7 +109,14 @@ impl Wire {
             [("fan", fan), ("price", price), ("void", void)] => {
                 Answer::Ticket { fan: wallet(fan)?, price: price.parse().ok()?, void: parse(void)? }
             }
-            [("ticket", key)] => Answer::Refunded(ticket(key)?),
+            [("ticket", key)] => Answer::TicketKey(ticket(key)?),
+            [("fan", fan), ("ticket", key)] => {
+                Answer::Notice { fan: wallet(fan)?, ticket: ticket(key)? }
+            }
+            [("fan", fan), ("seat", seat), ("ticket", key)] => {
+                let seat = self.read_name(SEAT, unquote(seat)?)?;
+                Answer::Held { fan: wallet(fan)?, seat, ticket: ticket(key)? }
+            }
             [("owner", "null"), ("ticket", "null")] => Answer::FreeSeat,
             [("owner", owner), ("ticket", key)] => {
                 Answer::SoldSeat { owner: wallet(owner)?, ticket: ticket(key)? }
@@ -135,7 +142,7 @@ impl Wire {
         }
     }
 
-    fn read_name<N: FromStr>(&self, kind: &str, name: &str) -> Option<N> {
+    pub(super) fn read_name<N: FromStr>(&self, kind: &str, name: &str) -> Option<N> {
         name.strip_prefix(self.prefix(kind))?.strip_prefix(kind)?.parse().ok()
     }
 }

@@ -1,7 +1,7 @@
 //! Writes calls. The JSON is written by hand, because keys exist only as numbers and never need
 //! escaping.
 
-use super::{FLOOR, PROMOTER, REQUEST, SEAT, SECTION, WALLET, Wire};
+use super::{FLOOR, HOLD, PROMOTER, REQUEST, SEAT, SECTION, WALLET, Wire};
 use crate::call::{Call, Profile, Span, Ticket};
 use crate::history::RequestKind;
 
@@ -104,7 +104,14 @@ impl Wire {
             Call::Report { wallets, promoters } => {
                 &[("wallets", Keys(WALLET, wallets)), ("promoters", Keys(PROMOTER, promoters))]
             }
-            Call::Close { .. }
+            Call::PlaceHold { fan, seat, seconds, .. } => &[
+                ("fan", Key(WALLET, fan)),
+                ("seat", Key(SEAT, seat)),
+                ("seconds", Number(seconds.into())),
+            ],
+            Call::ConfirmHold { .. }
+            | Call::GetHold { .. }
+            | Call::Close { .. }
             | Call::GetProfile { .. }
             | Call::GetWallet { .. }
             | Call::GetPromoter { .. }
@@ -182,6 +189,9 @@ fn route(call: Call) -> (&'static str, Key, &'static str) {
         Call::GetSection { section } => ("section", Numbered(SECTION, section), "get"),
         Call::Order { fan, .. } => ("order", Numbered(WALLET, fan), "place"),
         Call::Report { wallets, .. } => ("report", Numbered(WALLET, wallets.first), "total"),
+        Call::PlaceHold { hold, .. } => ("hold", Numbered(HOLD, hold), "place"),
+        Call::ConfirmHold { hold } => ("hold", Numbered(HOLD, hold), "confirm"),
+        Call::GetHold { hold } => ("hold", Numbered(HOLD, hold), "get"),
     }
 }
 

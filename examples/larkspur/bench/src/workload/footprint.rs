@@ -21,17 +21,24 @@ pub(crate) struct Footprint<'a> {
     seats: FixedBitSet,
     floors: FixedBitSet,
     sections: FixedBitSet,
+    holds: FixedBitSet,
 }
 
 impl<'a> Footprint<'a> {
     pub(crate) fn of(script: &'a Script) -> Self {
         let openings = script.traffic.openings();
         let presales = script.traffic.presales(&mut script.rng(0, 2));
-        let [mut wallets, mut seats, mut floors, mut sections] = [const { FixedBitSet::new() }; 4];
+        let [mut wallets, mut seats, mut floors, mut sections, mut holds] =
+            [const { FixedBitSet::new() }; 5];
         let load = (0..script.calls).map(|number| script.call(number));
         for call in openings.iter().chain(&presales).copied().chain(load) {
             match call {
                 Call::Purchase { seat, fan } => {
+                    mark(&mut seats, [seat]);
+                    mark(&mut wallets, [fan]);
+                }
+                Call::PlaceHold { hold, fan, seat, .. } => {
+                    mark(&mut holds, [hold]);
                     mark(&mut seats, [seat]);
                     mark(&mut wallets, [fan]);
                 }
@@ -57,7 +64,7 @@ impl<'a> Footprint<'a> {
         if script.scale.all_fans {
             mark(&mut wallets, 0..script.traffic.fans());
         }
-        Self { script, openings, presales, wallets, seats, floors, sections }
+        Self { script, openings, presales, wallets, seats, floors, sections, holds }
     }
 
     pub(crate) fn set_up(&self) -> impl Calls {
@@ -95,6 +102,7 @@ impl<'a> Footprint<'a> {
             .chain(sample(&self.seats, most).map(|seat| Call::GetSeat { seat }))
             .chain(sample(&self.floors, most).map(|floor| Call::GetFloor { floor }))
             .chain(sample(&self.sections, most).map(|section| Call::GetSection { section }))
+            .chain(sample(&self.holds, most).map(|hold| Call::GetHold { hold }))
     }
 }
 

@@ -4,6 +4,7 @@
 mod best_available;
 mod closings;
 mod footprint;
+mod holds;
 mod mixed;
 mod plain;
 mod sale;
@@ -17,6 +18,7 @@ pub(crate) use footprint::{Calls, Footprint};
 use crate::call::{Call, Span};
 use crate::history::RequestKind;
 use crate::options::Scale;
+use crate::schedule::Schedule;
 
 const FANS: u32 = 9_000_000;
 const AMPLE_FUNDS: i64 = 10_000_000_000;
@@ -36,6 +38,14 @@ pub enum Workload {
     Mixed,
     Profiles,
     Closings,
+    Hold,
+    Lapse,
+}
+
+impl Workload {
+    pub(crate) fn has_holds(self) -> bool {
+        matches!(self, Self::Hold | Self::Lapse)
+    }
 }
 
 /// What sets one workload apart from the others.
@@ -90,7 +100,8 @@ pub(crate) struct Script {
 }
 
 impl Script {
-    pub(crate) fn new(workload: Workload, scale: &Scale, seed: u64, calls: u64) -> Self {
+    pub(crate) fn new(workload: Workload, scale: &Scale, seed: u64, schedule: &Schedule) -> Self {
+        let (calls, rate) = (schedule.calls(), schedule.peak_rate());
         let fans = scale.fans.unwrap_or(FANS);
         let traffic: Box<dyn Traffic> = match workload {
             Workload::Sale => Box::new(sale::Sale::new(fans, scale.seats)),
@@ -104,6 +115,11 @@ impl Script {
             Workload::Profiles => Box::new(plain::Profiles::new(scale)),
             Workload::Closings => Box::new(closings::Closings::new(scale)),
             Workload::Mixed => Box::new(mixed::Mixed::new(scale, calls)),
+            Workload::Hold => Box::new(holds::Holds::new(scale, rate)),
+            Workload::Lapse => {
+                let together = scale.together.then_some(rate);
+                Box::new(holds::Lapses { fans, seconds: scale.hold_seconds, together })
+            }
         };
         Self { traffic, scale: scale.clone(), seed, calls }
     }
@@ -158,7 +174,9 @@ impl Script {
                 wallets: Span::consecutive(fan.saturating_sub(8), 9),
                 promoters: Span::consecutive(0, 1),
             },
+            Call::PlaceHold { hold, .. } | Call::ConfirmHold { hold } => Call::GetHold { hold },
             read @ (Call::GetProfile { .. }
+            | Call::GetHold { .. }
             | Call::GetWallet { .. }
             | Call::GetPromoter { .. }
             | Call::GetTicket { .. }

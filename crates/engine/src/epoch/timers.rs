@@ -1,0 +1,289 @@
+//! Running the [timers](crate::model::timer) that are due.
+//!
+//! A timer's transaction has the entity that scheduled it as its root, so it starts where it is kept,
+//! in the step that tells the epoch's time, and costs no message and no step of its own. It comes
+//! after the epoch's new calls in the order. From there on it is like any call, and may be deferred.
+//!
+//! It first reads its own entry. If an earlier transaction has cancelled or replaced the timer, or
+//! deleted the entity, it does nothing more. The commit rule checks that read as it does any other.
+//!
+//! Its disposition comes back to the same worker, which removes the entry when the epoch closes, whether the
+//! function committed or aborted. The transaction does not remove the entry itself: an abort would undo
+//! that, and all the timers of one entity would conflict. A timer that is shed simply stays due.
+//!
+//! How many timers an epoch starts depends on [clocks](super::timer_quota), so the counts go into the
+//! plan. Which ones they are, and their places in the order, follow from the counts and the state.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use super::dedup::Disposition;
+use super::dispatch;
+use super::timer_quota::{Quotas, Spent};
+use crate::commit::Context;
+use crate::model::encoding::append;
+use crate::model::key::EntityKey;
+use crate::model::timer::{CANCELLED, DueTimer, QueueId, TIMERS, Timer, TimerId, TimerRun};
+use crate::model::transaction::{DeferralHistory, Order, PackedTransaction};
+use crate::run::Runner;
+use crate::state::admitted::{Admitted, IdClaim};
+use crate::state::{State, Work};
+use crate::step::plan::Started;
+use crate::tuning::TUNING;
+use crate::{Answer, EpochStats, FunctionId, PartitionId, RequestHash};
+
+/// A timer whose transaction is in this epoch.
+struct Running {
+    order: Order,
+    history: DeferralHistory,
+    request: RequestHash,
+    root: EntityKey,
+    queue: QueueId,
+    function: FunctionId,
+    /// An encoded [`DueTimer`].
+    bytes: Vec<u8>,
+}
+
+impl Running {
+    fn new(
+        order: Order,
+        history: DeferralHistory,
+        root: EntityKey,
+        bytes: Vec<u8>,
+        runner: &Runner,
+    ) -> Self {
+        let DueTimer { id, stored } = DueTimer::decode(&bytes);
+        let (timer, catalog) = (Timer::decode(stored), &runner.catalog);
+        let function = catalog.find_stored(timer.tag(root.bytes()), timer.function);
+        let (request, queue) = (id.request(&catalog.secret, &root), timer.queue(root.bytes()));
+        Self { order, history, request, root, queue, function, bytes }
+    }
+
+    fn pack(&self) -> PackedTransaction<'_> {
+        let Self { order, request, history, function, .. } = *self;
+        let (root, arguments) = (self.root.as_ref(), &self.bytes[..]);
+        PackedTransaction { order, request, history, root, function, arguments }
+    }
+}
+
+/// The timers of one epoch whose entities this worker owns.
+#[derive(Default)]
+pub(crate) struct Timers {
+    /// In order, so the deferred ones come first.
+    running: Vec<Running>,
+    deferred: usize,
+    /// About how long this worker may spend on new ones.
+    budget: Duration,
+    /// No call is admitted, so no timer is started either.
+    is_paused: bool,
+    pub(crate) started: Started,
+}
+
+impl Timers {
+    /// Takes up the deferred timers, which are in order, and sends them to run again.
+    pub(crate) fn resume(deferred: Vec<Admitted>, budget: Duration, cx: &mut Context) -> Self {
+        let running = Vec::from_iter(deferred.into_iter().map(|Admitted { claim, bytes }| {
+            let (_, entity) = DueTimer::decode(&bytes).id.name_and_entity();
+            let root = EntityKey::from_bytes(&cx.state.secret, entity);
+            Running::new(claim.order, claim.history, root, bytes, cx.runner)
+        }));
+        running.iter().for_each(|timer| dispatch::send_transaction(timer.pack(), cx));
+        Self { deferred: running.len(), running, budget, ..Self::default() }
+    }
+
+    /// Starts timers that are due, as many as the budget allows, or else as the plan says.
+    pub(crate) fn start(&mut self, is_paused: bool, quotas: &Quotas, cx: &mut Context) {
+        self.is_paused = is_paused;
+        let (state, time) = (&*cx.state, cx.runner.stamp.time);
+        let deferred = self.running.iter().map(|timer| DueTimer::decode(&timer.bytes).id);
+        let due = Due { state, time, deferred: deferred.collect() };
+        let mut chosen = match cx.directives.started_timers() {
+            Some(started) => due.take_listed(started),
+            None if is_paused || self.budget.is_zero() => return,
+            None => due.take_oldest(self.budget, quotas),
+        };
+        if chosen.is_empty() {
+            return;
+        }
+        chosen.sort_by(|a, b| a.partition.cmp(&b.partition).then_with(|| a.id().cmp(&b.id())));
+        let partitions = state.placement.owners.len() as u32;
+        for (_, timers) in &chosen.into_iter().chunk_by(|it| it.partition) {
+            for (nth, Chosen { partition, root, bytes }) in (0..).zip(timers) {
+                let order = Order::of_timer(nth * partitions + partition);
+                let timer = Running::new(order, DeferralHistory::default(), root, bytes, cx.runner);
+                self.started.add((timer.queue, partition, 1));
+                self.running.push(timer);
+            }
+        }
+        self.running[self.deferred..].sort_unstable_by_key(|timer| timer.order);
+        cx.stats.timers.started = (self.running.len() - self.deferred) as u64;
+    }
+
+    /// The transactions of those that were started, in order. They run here.
+    pub(crate) fn transactions(&self) -> impl Iterator<Item = PackedTransaction<'_>> {
+        self.running[self.deferred..].iter().map(Running::pack)
+    }
+
+    /// Removes the timers that have run, and keeps the deferred ones. The epoch's rows have been written.
+    pub(crate) fn close(
+        self,
+        mut dispositions: Vec<(Order, Disposition)>,
+        (runner, state, stats): (&Runner, &mut State, &mut EpochStats),
+        quotas: &mut Quotas,
+    ) {
+        dispositions.sort_by_key(|(order, _)| *order);
+        let expected = self.running.iter().map(|timer| timer.order);
+        assert!(
+            dispositions.iter().map(|(order, _)| *order).eq(expected),
+            "each timer has one disposition"
+        );
+
+        let (mut spent, mut finished) = (BTreeMap::new(), Vec::new());
+        for (timer, (order, disposition)) in self.running.into_iter().zip(dispositions) {
+            state.charge(timer.root.hash(), Work::Request);
+            let spent = spent.entry(timer.queue).or_insert_with(|| Spent::on(timer.function));
+            spent.attempts += 1;
+            match disposition {
+                Disposition::Finished(answer) => {
+                    spent.finished += 1;
+                    count(&timer, answer, runner, stats);
+                    finished.push(timer);
+                }
+                Disposition::Deferred(lane, history) => {
+                    let claim = IdClaim::of_timer(order.deferred(lane), history);
+                    let partition = state.partition_mut(timer.root.hash());
+                    partition.deferred.push(Admitted { claim, bytes: timer.bytes });
+                }
+                Disposition::Shed | Disposition::TopicBlocked => {}
+            }
+        }
+        remove(finished, state);
+        quotas.learn(spent, &stats.costs);
+        let (mut next, time) = (None, runner.stamp.time);
+        for index in state.partitions().map(|partition| &partition.timers) {
+            next = index.queues().map(|(_, first)| first).chain(next).min();
+            stats.timers.pending += index.len() as u64;
+        }
+        let between = |from: u64, to: u64| Duration::from_micros(to.saturating_sub(from));
+        stats.timers.overdue = between(next.unwrap_or(time), time);
+        stats.timers.next_in = next.filter(|_| !self.is_paused).map(|next| between(time, next));
+    }
+}
+
+fn count(timer: &Running, answer: &[u8], runner: &Runner, stats: &mut EpochStats) {
+    let (position, abort) = match postcard::from_bytes(answer).expect("an engine's answer") {
+        Answer::Committed { result: CANCELLED, .. } => return,
+        Answer::Committed { position, .. } => (position, None),
+        Answer::Aborted { position, code, message } => (position, Some((code, message))),
+        _ => unreachable!("a transaction commits or aborts"),
+    };
+    let DueTimer { id, stored } = DueTimer::decode(&timer.bytes);
+    stats.timers.aborted += u64::from(abort.is_some());
+    stats.timers.lateness.push(Duration::from_micros(runner.stamp.time - id.due()));
+    runner.monitor.timer_ran(&|| TimerRun {
+        position,
+        request: timer.request,
+        function: Timer::decode(stored).function.into(),
+        abort: abort.map(|(code, message)| (code.into(), message.into())),
+        id: id.0.into(),
+    });
+}
+
+/// Removes the entries of these timers, except those that the epoch has replaced.
+fn remove(mut timers: Vec<Running>, state: &mut State) {
+    timers.sort_unstable_by_key(|timer| timer.root.hash());
+    for of_entity in timers.chunk_by(|a, b| a.root == b.root) {
+        let key = &of_entity[0].root;
+        let old = state.read(key);
+        let mut new = old.clone();
+        for DueTimer { id, stored } in of_entity.iter().map(|it| DueTimer::decode(&it.bytes)) {
+            let (name, _) = id.name_and_entity();
+            if old.timer(name) == Some(stored) {
+                new.edit_maps(|maps| maps.put(TIMERS, name, None));
+            }
+        }
+        state.write([(key, &old, &new)].into_iter());
+    }
+}
+
+/// A timer that is about to be started.
+struct Chosen {
+    partition: PartitionId,
+    root: EntityKey,
+    /// An encoded [`DueTimer`].
+    bytes: Vec<u8>,
+}
+
+impl Chosen {
+    fn id(&self) -> TimerId<'_> {
+        DueTimer::decode(&self.bytes).id
+    }
+}
+
+/// This worker's timers that are due, and are not running yet.
+struct Due<'a> {
+    state: &'a State,
+    time: u64,
+    deferred: BTreeSet<TimerId<'a>>,
+}
+
+impl<'a> Due<'a> {
+    /// Oldest first.
+    fn of(
+        &self,
+        queue: QueueId,
+        id: PartitionId,
+    ) -> impl Iterator<Item = (TimerId<'a>, PartitionId)> {
+        let index = self.state.held(id).map(|partition| &partition.timers);
+        let timers = index.into_iter().flat_map(move |index| index.due(queue, self.time));
+        timers.filter(|timer| !self.deferred.contains(timer)).map(move |timer| (timer, id))
+    }
+
+    fn choose(&self, (id, partition): (TimerId, PartitionId)) -> Chosen {
+        let (name, entity) = id.name_and_entity();
+        let root = EntityKey::from_bytes(&self.state.secret, entity);
+        let row = self.state.read(&root);
+        let stored = row.timer(name).expect("the index has only timers that exist");
+        let mut bytes = Vec::with_capacity(id.0.len() + stored.len() + 4);
+        append(&mut bytes, &DueTimer { id, stored });
+        Chosen { partition, root, bytes }
+    }
+
+    fn take_listed(&self, started: &Started) -> Vec<Chosen> {
+        let listed = started.iter().flat_map(|(queue, id, count)| self.of(queue, id).take(count));
+        listed.map(|timer| self.choose(timer)).collect()
+    }
+
+    /// Each function gets an equal part of the budget, and what one leaves goes to the others.
+    fn take_oldest(&self, mut budget: Duration, quotas: &Quotas) -> Vec<Chosen> {
+        let mut queues: BTreeMap<QueueId, (u64, Vec<PartitionId>)> = BTreeMap::new();
+        for partition in self.state.partitions() {
+            for (queue, first) in partition.timers.queues().filter(|it| it.1 <= self.time) {
+                let (oldest, partitions) = queues.entry(queue).or_insert((first, Vec::new()));
+                *oldest = first.min(*oldest);
+                partitions.push(partition.id());
+            }
+        }
+        // Those with a backlog go last, since only they can use what the others leave.
+        let queues = queues.into_iter().sorted_by_key(|(_, (oldest, _))| *oldest).enumerate().rev();
+        let (mut chosen, mut bytes) = (Vec::new(), 0);
+        for (others, (queue, (_, partitions))) in queues {
+            let (cost, parts, before) = (quotas.cost(queue), others + 1, chosen.len());
+            let quota = budget.div_duration_f64(cost) as usize / parts;
+            let quota =
+                quota.max(1).min(TUNING.timers.max_started.saturating_sub(before).div_ceil(parts));
+            let last_byte = bytes + TUNING.timers.max_started_bytes.saturating_sub(bytes) / parts;
+            for timer in partitions.into_iter().map(|id| self.of(queue, id)).kmerge().take(quota) {
+                chosen.push(self.choose(timer));
+                bytes += chosen[chosen.len() - 1].bytes.len();
+                if bytes > last_byte {
+                    break;
+                }
+            }
+            budget = budget.saturating_sub(cost * (chosen.len() - before) as u32);
+        }
+        chosen
+    }
+}
