@@ -17,6 +17,7 @@ usage: $0 ROLE INDEX FOLDER KAFKA_HOSTS CEPH_HOSTS GATEWAY_HOSTS WORKER_HOSTS
   LOGS          the folder for logs [FOLDER/logs]
   PREFIX        a new one gives an empty cluster on the same Kafka and Ceph [sales]
   WORKERS_EACH  workers on each worker machine [8]
+  MEMORY_MIB    each worker's memory limit [its share of the machine]
   KAFKA_FLAGS   such as --no-watchdog
 USAGE
     exit 2
@@ -75,7 +76,7 @@ worker)
     mebibytes=$(awk -v each="$each" '/MemTotal/ { print int($2 / 1024 / each) }' /proc/meminfo)
     for ((i = 0; i < each; i++)); do
         name=$(printf w%03d $((index * each + i)))
-        start "$name" worker --name "$name" --data-dir "$folder/$name" --memory-limit "$mebibytes" \
+        start "$name" worker --name "$name" --data-dir "$folder/$name" --memory-limit "${MEMORY_MIB:-$mebibytes}" \
             --listen "0.0.0.0:$((7500 + i))" --advertise "${workers[index]}:$((7500 + i))" \
             --metrics-listen "0.0.0.0:$((7600 + i))" \
             --log "$log" --store "$store" --coordinators "$(list %s:7300 "${gateways[@]}")"

@@ -3,6 +3,7 @@
 //! `cargo xtask large whole-sale`.
 
 mod stages;
+mod two_hours;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -43,6 +44,8 @@ pub(crate) enum Axis {
     Size,
     /// Where the time went, with two bars for each rate: all calls, and the slowest 1%
     Stages,
+    /// Sizes and latency over the run of xtask/two-hours.sh. Name its machines' log folders
+    TwoHours,
 }
 
 impl Chart {
@@ -55,6 +58,8 @@ impl Chart {
     pub(crate) fn draw(&self) -> anyhow::Result<()> {
         if self.against == Axis::Stages {
             return stages::draw(&self.files, &self.title, &self.output);
+        } else if self.against == Axis::TwoHours {
+            return two_hours::draw(&self.files, &self.output);
         }
         let mut lines = Vec::new();
         for file in &self.files {
@@ -65,8 +70,8 @@ impl Chart {
                 ensure!(!points.is_empty(), "{} has no commits, or no --timeline", file.display());
                 let name = file.file_stem().unwrap_or_default().display();
                 let label = match self.against {
-                    Axis::Checkpoints | Axis::Size | Axis::Stages => name.to_string(),
                     Axis::Load | Axis::Time => format!("{name}, {latency}"),
+                    _ => name.to_string(),
                 };
                 lines.push((label, points));
             }
@@ -90,7 +95,7 @@ impl Axis {
             Self::Time => ("seconds", "latency of committed calls, ms"),
             Self::Checkpoints => ("checkpoints", "time of a restore, ms"),
             Self::Size => ("seconds", "GB"),
-            Self::Stages => unreachable!("stages are not drawn as lines"),
+            Self::Stages | Self::TwoHours => unreachable!("these have modules of their own"),
         }
     }
 
@@ -120,7 +125,7 @@ impl Axis {
                 .iter()
                 .filter_map(|it| Some((it["at_s"].as_f64()?, it["bytes"].as_f64()? / 1e9)))
                 .collect(),
-            Self::Stages => unreachable!("stages are not drawn as lines"),
+            Self::Stages | Self::TwoHours => unreachable!("these have modules of their own"),
         };
         // Of several runs at one rate, the worst is drawn.
         points.sort_by(|a, b| a.0.total_cmp(&b.0).then(b.1.total_cmp(&a.1)));
