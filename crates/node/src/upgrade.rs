@@ -11,14 +11,20 @@
 
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Instant;
 
 use anyhow::{Context, bail};
 use epochwright_cluster::TUNING as CLUSTER_TUNING;
-use epochwright_cluster::{ControlLog, ControlRecord, Cut, Drain, version_hash};
-use epochwright_engine::{Application, Partition, check_schema};
+use epochwright_cluster::{Checkpoint, ControlLog, ControlRecord, Cut, Drain, version_hash};
+use epochwright_engine::{
+    Application, Partition, PartitionId, SchemaHistory, Unreadable, check_schema,
+    check_value_schemas,
+};
 use epochwright_local::{Process, relaunch};
 use epochwright_log::Stream;
+use epochwright_snapshot::Snapshots;
+use futures::TryStreamExt;
 use tokio::runtime::Runtime;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -62,6 +68,26 @@ pub(crate) fn drain_for_shutdown(worker: &Process) {
     }
 }
 
+/// Checks the rows of `partitions`, and then their large values, which may not fit in memory.
+/// Removes the partitions that are done.
+async fn check_part(
+    snapshots: &Snapshots,
+    checkpoint: &Checkpoint,
+    partitions: &mut &[PartitionId],
+    application: &dyn Application,
+    schema: &SchemaHistory,
+) -> anyhow::Result<()> {
+    for partition in snapshots.load_without_values::<Partition>(checkpoint, partitions).await? {
+        check_schema(application, schema, &partition, || ())?;
+    }
+    let mut slices = pin!(snapshots.values(checkpoint, partitions).await?);
+    while let Some((id, values)) = slices.try_next().await? {
+        check_value_schemas(application, schema, values.iter())?;
+        *partitions = &partitions[partitions.partition_point(|done| *done < id)..];
+    }
+    Ok(())
+}
+
 impl Cluster {
     async fn check_schema(&self, application: &dyn Application) -> anyhow::Result<()> {
         let snapshots = self.snapshots().await?;
@@ -72,18 +98,21 @@ impl Cluster {
 
         let newest = || self.control.borrow().checkpoint().cloned().context("the log was replaced");
         let ids = Vec::from_iter(0..newest()?.view.placement.owners.len() as u32);
+        let schema = self.control.borrow().schema().clone();
         for part in ids.chunks(TUNING.upgrade.part_partitions) {
-            let mut loaded = snapshots.load::<Partition>(&newest()?, part).await;
-            for _ in 1..TUNING.upgrade.attempts {
-                if loaded.is_err() {
-                    loaded = snapshots.load(&newest()?, part).await;
+            // A retry starts from the newest checkpoint, at the partition that it had reached.
+            let (mut rest, mut failures) = (part, 0);
+            loop {
+                let (checkpoint, before) = (newest()?, rest.len());
+                let checking = check_part(&snapshots, &checkpoint, &mut rest, application, &schema);
+                let Err(error) = checking.await else { break };
+                failures = if rest.len() < before { 1 } else { failures + 1 };
+                if error.is::<Unreadable>() {
+                    return Err(error);
+                } else if failures == TUNING.upgrade.attempts {
+                    return Err(error.context("the newest checkpoint cannot be read"));
                 }
             }
-            let partitions = loaded.context("the newest checkpoint cannot be read")?;
-            let schema = self.control.borrow().schema().clone();
-            partitions.iter().try_for_each(|partition| {
-                check_schema(application, &schema, partition, || ()).map(drop)
-            })?;
         }
         Ok(())
     }

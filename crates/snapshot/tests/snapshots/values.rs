@@ -4,7 +4,7 @@ use epochwright_engine::{Absent, Partition, Placement, Secret};
 use epochwright_snapshot::{Error, Tuning};
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::executor::block_on;
+use futures::executor::{block_on, block_on_stream};
 
 use crate::cluster::Cluster;
 
@@ -85,4 +85,33 @@ fn a_value_takes_one_request_however_many_segments_there_are_and_a_short_one_bri
     };
     assert!(matches!(fetch(7, 30_000), (1, ..30_100)));
     assert!(matches!(fetch(2500, 300), (150.., ..=65_536)));
+}
+
+#[test]
+fn a_scan_gives_each_live_value_once_and_a_few_at_a_time() {
+    let mut cluster = Cluster::new(Tuning::TINY, Placement::even(2, 1));
+    for round in 0..2 {
+        for entity in 0..100 {
+            let value = (round == 0 || entity % 10 > 0).then(|| noise(entity + round));
+            cluster.write(entity as usize % 2, key("f", entity), value);
+        }
+        cluster.checkpoint();
+    }
+    let scan =
+        block_on(cluster.snapshots.values(cluster.announced.last().unwrap(), &[0, 1])).unwrap();
+    let slices = Vec::from_iter(block_on_stream(Box::pin(scan)).map(Result::unwrap));
+    assert!(slices.is_sorted_by_key(|(id, _)| *id));
+    assert!(slices.iter().all(|(_, values)| values.len() <= 20));
+    let found = Vec::from_iter(slices.iter().flat_map(|(_, values)| values));
+    assert_eq!(found.len(), 90);
+    for entity in (0..100).filter(|entity| entity % 10 > 0) {
+        let wanted = absent(entity, &noise(entity + 1));
+        assert!(found.iter().any(|found| wanted.matches(found)), "entity {entity}");
+    }
+}
+
+fn noise(seed: u32) -> Vec<u8> {
+    let mut bytes = vec![0; 300];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
 }
