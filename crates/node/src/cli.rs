@@ -58,6 +58,8 @@ enum Command<S: Subcommands> {
     Coordinator(crate::coordinator::Args),
     #[command(flatten)]
     Ask(crate::client_commands::ClientCommand),
+    /// Post a topic's events to a URL, each at least once
+    Webhook(crate::webhook::Args),
     /// Print the application's HTTP API as an OpenAPI document
     Openapi,
     /// Print the application's version
@@ -137,6 +139,7 @@ fn run<S: Subcommands>(
         Command::Worker(args) => crate::worker::run(args, application),
         Command::Coordinator(args) => crate::coordinator::run(args),
         Command::Ask(question) => question.run(),
+        Command::Webhook(args) => crate::webhook::run(args),
         Command::Own(own) => own.run(),
         Command::Openapi => {
             let document = epochwright_gateway::openapi(&*application);

@@ -1,5 +1,6 @@
-//! The subcommands that query a running cluster: `call`, `request` and `status`.
+//! The subcommands that query a running cluster: `call`, `request`, `events` and `status`.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -27,10 +28,28 @@ pub(crate) enum ClientCommand {
         read: bool,
         #[command(flatten)]
         cluster: Cluster,
+        /// Print the gateway's whole answer, as one line of JSON
+        #[arg(long)]
+        json: bool,
     },
     /// Look up the outcome of a request
     Request {
         id: String,
+        #[command(flatten)]
+        cluster: Cluster,
+        /// Print the gateway's whole answer, as one line of JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print a topic's events as they come, one JSON object a line
+    Events {
+        topic: String,
+        /// Start after the event with this cursor [default: the oldest kept event]
+        #[arg(long, value_name = "CURSOR")]
+        after: Option<String>,
+        /// Stop after the events of the calls that have been answered so far
+        #[arg(long)]
+        no_follow: bool,
         #[command(flatten)]
         cluster: Cluster,
     },
@@ -38,6 +57,9 @@ pub(crate) enum ClientCommand {
     Status {
         #[command(flatten)]
         cluster: Cluster,
+        /// Print the gateway's whole answer, as one line of JSON
+        #[arg(long)]
+        json: bool,
     },
 }
 
@@ -59,9 +81,6 @@ pub(crate) struct Cluster {
     /// How long to keep trying
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// Print the gateway's whole answer, as one line of JSON
-    #[arg(long)]
-    json: bool,
 }
 
 impl ClientCommand {
@@ -80,19 +99,30 @@ impl ClientCommand {
 
     async fn ask(self) -> anyhow::Result<()> {
         match self {
-            Self::Call { entity, key, function, arguments, id, read, cluster } => {
+            Self::Call { entity, key, function, arguments, id, read, cluster, json } => {
                 let call = Call::new(&entity, &key, &function, &object(&arguments)?)?;
                 let call = id.into_iter().fold(call, Call::with_id);
                 let call = if read { call.into_read() } else { call };
-                show_reply(cluster.client()?.send(call).await?, cluster.json)
+                show_reply(cluster.client()?.send(call).await?, json)
             }
-            Self::Request { id, cluster } => match cluster.client()?.request(&id).await? {
-                Some(reply) => show_reply(reply, cluster.json),
+            Self::Request { id, cluster, json } => match cluster.client()?.request(&id).await? {
+                Some(reply) => show_reply(reply, json),
                 None => bail!("no request with the ID `{id}` has been run"),
             },
-            Self::Status { cluster } => {
+            Self::Events { topic, after, no_follow, cluster } => {
+                let events = cluster.client()?.events(&topic).after(after);
+                let mut events = if no_follow { events.until_now() } else { events };
+                while let Some(event) = events.next().await? {
+                    // A reader that has seen enough, as `head` has, is no error.
+                    if writeln!(std::io::stdout(), "{}", serde_json::to_string(&event)?).is_err() {
+                        break;
+                    }
+                }
+                Ok(())
+            }
+            Self::Status { cluster, json } => {
                 let status = cluster.client()?.status().await?;
-                println!("{}", if cluster.json { status.to_string() } else { table(&status) });
+                println!("{}", if json { status.to_string() } else { table(&status) });
                 Ok(())
             }
         }
@@ -100,7 +130,11 @@ impl ClientCommand {
 }
 
 impl Cluster {
-    fn client(&self) -> anyhow::Result<Client> {
+    pub(crate) fn token(&self) -> anyhow::Result<Option<String>> {
+        epochwright_link::client_token(self.token_file.as_deref())
+    }
+
+    pub(crate) fn client(&self) -> anyhow::Result<Client> {
         let (gateways, ca) = match &self.dir {
             None => (self.gateways.clone(), self.ca.clone()),
             Some(dir) => {
@@ -109,7 +143,7 @@ impl Cluster {
                 (manifest.gateways, self.ca.clone().or(manifest.ca))
             }
         };
-        let token = epochwright_link::client_token(self.token_file.as_deref())?;
+        let token = self.token()?;
         Ok(Client::with_options(
             gateways,
             Options { token, ca, timeout: self.timeout, ..Options::default() },

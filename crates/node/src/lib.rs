@@ -5,6 +5,9 @@
 mod cli;
 mod client_commands;
 mod coordinator;
+#[cfg(test)]
+#[path = "../../gateway/src/metrics/documented.rs"]
+mod documented;
 mod extension;
 mod health;
 mod heap;
@@ -12,6 +15,7 @@ mod purge;
 mod remote;
 mod tuning;
 mod upgrade;
+mod webhook;
 mod worker;
 
 pub use cli::{main, main_with};

@@ -16,6 +16,7 @@ pub(crate) struct Tuning {
     pub(crate) remote: RemoteTuning,
     pub(crate) upgrade: UpgradeTuning,
     pub(crate) stats: StatsTuning,
+    pub(crate) webhook: WebhookTuning,
 }
 
 /// A worker's and a coordinator's connections.
@@ -302,7 +303,38 @@ pub(crate) struct StatsTuning {
     pub(crate) open_steps: usize,
 }
 
+/// The `webhook` subcommand.
+pub(crate) struct WebhookTuning {
+    /// How far beyond an event that has not been accepted it reads, so that one slow entity does
+    /// not stop the others at once. At most this many are repeated after a crash, and those of one save.
+    pub(crate) window_events: usize,
+    /// The same in bytes, which bounds its memory.
+    pub(crate) window_bytes: usize,
+    /// A request that takes longer has failed. Receivers commonly expect 15 to 30 s.
+    pub(crate) request_timeout: Duration,
+    /// The pause before an event's first retry. It doubles with each.
+    pub(crate) first_backoff: Duration,
+    /// The limit of that pause, which bounds the delay after an outage ends.
+    pub(crate) max_backoff: Duration,
+    /// The least time between two saves of the cursor, each of which is a sync.
+    pub(crate) save_interval: Duration,
+    /// How often a gateway is asked for the size of the backlog.
+    pub(crate) backlog_interval: Duration,
+    /// The least time between two warnings about the receiver.
+    pub(crate) warning_interval: Duration,
+}
+
 pub(crate) const TUNING: Tuning = Tuning {
+    webhook: WebhookTuning {
+        window_events: 4096,
+        window_bytes: 64 << 20,
+        request_timeout: Duration::from_secs(30),
+        first_backoff: Duration::from_millis(250),
+        max_backoff: Duration::from_secs(30),
+        save_interval: Duration::from_millis(250),
+        backlog_interval: Duration::from_secs(2),
+        warning_interval: Duration::from_secs(10),
+    },
     network: NetworkTuning {
         max_publish_pause: Duration::from_secs(1),
         coordinator_retry_pause: Duration::from_millis(200),

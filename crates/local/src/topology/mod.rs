@@ -142,7 +142,10 @@ impl TopologyBuilder<'_> {
     fn embedded(&mut self) -> anyhow::Result<Storage> {
         let name = "log-0";
         let listen = self.free_address(name, 1)?.to_string();
-        self.add(name, Role::Log, &["log", "--listen", &listen], Some("--dir"));
+        let retention = self.args.event_retention.map(|time| format!("--event-retention={time}"));
+        let mut words = vec!["log", "--listen", &listen];
+        words.extend(retention.as_deref());
+        self.add(name, Role::Log, &words, Some("--dir"));
         let store = self.dir.join("store");
         std::fs::create_dir_all(&store)?;
         Ok(Storage { log: format!("embedded://{listen}"), store: store.display().to_string() })

@@ -5,20 +5,22 @@ use std::time::{Duration, Instant};
 
 use epochwright_log::{Stream, connect};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::consumer::{Consumer, StreamConsumer};
 use rdkafka::producer::{FutureProducer, FutureRecord};
+use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use tokio::time::sleep;
 
-use crate::conformance;
 use crate::kafka_cluster::{ALL, KafkaCluster};
 use crate::traffic::Traffic;
+use crate::{conformance, topics};
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow: starts Kafka"]
 async fn conforms_and_refuses_unsafe_topics() {
     let cluster = KafkaCluster::start().await;
     conformance::check(&cluster.address("new")).await;
+    any_consumer_reads_a_topic_of_events(&cluster).await;
 
     let mut wide = NewTopic::new("wide-input", 12, TopicReplication::Fixed(3));
     wide.config = vec![
@@ -382,4 +384,31 @@ async fn a_deposed_leader_that_wakes_alone_is_not_taken_for_a_loss() {
     sleep(Duration::from_secs(8)).await;
     others.into_iter().for_each(|node| cluster.signal(node, SIGCONT));
     traffic.check(&cluster.address("test")).await;
+}
+
+/// It also checks that a topic which could lose an event is given none.
+async fn any_consumer_reads_a_topic_of_events(cluster: &KafkaCluster) {
+    let log = connect(&cluster.address("new")).await.unwrap();
+    let sent = topics::message(5, 520 << 10);
+    topics::publish(&*log.topics(), "tickets", std::slice::from_ref(&sent)).await;
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", cluster.broker(0)).set("group.id", "any");
+    let (consumer, mut first) =
+        (config.create::<StreamConsumer>().unwrap(), TopicPartitionList::new());
+    first.add_partition_offset("new-events-tickets", 0, Offset::Beginning).unwrap();
+    consumer.assign(&first).unwrap();
+    let message = consumer.recv().await.unwrap();
+    assert_eq!((message.key(), message.payload()), (Some(&sent.key[..]), Some(&sent.value[..])));
+
+    let compacted = NewTopic::new("new-events-compacted", 2, TopicReplication::Fixed(3));
+    let compacted = compacted.set("cleanup.policy", "compact");
+    cluster.admin().create_topics([&compacted], &AdminOptions::new()).await.unwrap();
+    let refusal = loop {
+        let refusal =
+            log.topics().publish("compacted", std::slice::from_ref(&sent)).await.unwrap_err();
+        if refusal.to_string().contains("not safe") {
+            break refusal;
+        }
+    };
+    assert!(refusal.to_string().contains("cleanup.policy=delete"), "{refusal}");
 }

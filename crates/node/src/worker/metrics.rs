@@ -1,9 +1,5 @@
 //! A worker's Prometheus metrics. `docs/operations/metrics.md` describes each.
 
-#[cfg(test)]
-#[path = "../../../gateway/src/metrics/documented.rs"]
-mod documented;
-
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
@@ -373,6 +369,6 @@ mod tests {
         metrics.record(&Observation::Recovered(Default::default()));
         metrics.record_straggler(&Straggler { step: 1, peer: "a", margin: took });
         metrics.diverged("a.b");
-        documented::assert_documented(&metrics.0.registry, "Worker");
+        crate::documented::assert_documented(&metrics.0.registry, "Worker");
     }
 }

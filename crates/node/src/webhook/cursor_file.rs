@@ -1,0 +1,47 @@
+//! The file in which a webhook keeps its place.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+
+pub(super) struct CursorFile {
+    path: PathBuf,
+    /// Two processes with one file would post each event twice, and out of order.
+    _lock: File,
+}
+
+impl CursorFile {
+    pub(super) fn lock(path: &Path) -> anyhow::Result<Self> {
+        let unusable = || format!("cannot keep a cursor in {}", path.display());
+        let lock = File::create(path.with_added_extension("lock")).with_context(unusable)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another webhook is using {}", path.display()),
+            locked => locked.with_context(unusable)?,
+        }
+        Ok(Self { path: path.into(), _lock: lock })
+    }
+
+    pub(super) fn load(&self) -> anyhow::Result<Option<String>> {
+        match fs::read_to_string(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            text => {
+                let text = text.with_context(|| format!("cannot read {}", self.path.display()))?;
+                Ok(Some(text.trim().into()))
+            }
+        }
+    }
+
+    /// A power cut leaves this cursor or an earlier one. This call blocks.
+    pub(super) fn save(&self, cursor: &str) -> anyhow::Result<()> {
+        let draft = self.path.with_added_extension("draft");
+        let replace = || {
+            let mut file = File::create(&draft)?;
+            writeln!(file, "{cursor}")?;
+            file.sync_all()?;
+            fs::rename(&draft, &self.path)
+        };
+        replace().with_context(|| format!("cannot save the cursor in {}", self.path.display()))
+    }
+}
