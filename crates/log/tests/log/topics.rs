@@ -8,7 +8,7 @@ use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 
 pub(crate) fn message(number: u32, bytes: usize) -> Message {
-    let value = format!("{number:0bytes$}").into();
+    let value = format!("{}{number}", "0".repeat(bytes)).into();
     Message { group: number % 5, key: format!("entity/{}", number % 5).into(), value }
 }
 
