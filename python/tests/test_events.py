@@ -1,9 +1,19 @@
-"""Events, in the test kit. `test_clients.py` reads them from a cluster."""
+"""Events, in the test kit, and the examples of `docs/guide/events.md` on a cluster."""
+
+import asyncio
+import importlib
+import re
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
-from epochwright import Abort, Aborted, Entity, Rejected, Value, read_only
+from cluster import up, wait_until
+from epochwright import Abort, Aborted, AsyncClient, Client, Entity, Rejected, Value, read_only
 from epochwright.testing import Kit
+
+GUIDE = Path(__file__).parents[2] / "docs" / "guide" / "events.md"
 
 
 class Change(Value):
@@ -70,3 +80,39 @@ def test_bad_input_aborts_and_changes_nothing() -> None:
     with pytest.raises(Rejected, match="not_read_only"):
         ada.peek(True)
     assert (ada.peek(False), kit.events("big"), kit.events("audit")) == (0, [], [])
+
+
+def test_the_guides_payment_works(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    app = tmp_path / "shop.py"
+    app.write_text("\n".join(re.findall(r"```python\n(.*?)```", GUIDE.read_text(), re.DOTALL)))
+    monkeypatch.syspath_prepend(tmp_path)
+    shop = importlib.import_module("shop")
+    shop.test_checking_out_asks_for_one_charge()
+    charged: dict[str, int] = {}
+
+    def charge(card: str, cents: int, idempotency_key: str) -> str:
+        charged[idempotency_key] = cents
+        return "paid"
+
+    async def first_receipt(gateways: list[str]) -> str:
+        async with AsyncClient(gateways) as client:
+            return (await anext(client.events("receipts"))).id
+
+    with up(app, tmp_path / "data") as cluster, ThreadPoolExecutor() as threads:
+        with Client(cluster.gateways) as client:
+            charger = threads.submit(shop.charge_orders, client, charge, tmp_path / "cursor")
+            for number in range(6):
+                client.entity(shop.Order, str(number)).check_out("card", number)
+                if number == 2:
+                    cluster.signal("gateway-0", signal.SIGKILL)
+            wait_until(lambda: client.backlog("receipts").events == 6 or charger.done())
+            receipts = list(client.events("receipts", follow=False))
+            assert [it.value for it in receipts] == ["paid"] * 6
+            assert shop.print_receipts(client, receipts[0].cursor) == receipts[-1].cursor
+            assert asyncio.run(first_receipt(cluster.gateways)) == receipts[0].id
+            with pytest.raises(Rejected, match="bad_request"):
+                next(client.events("charges", after=receipts[0].cursor))
+            wait_until(lambda: (tmp_path / "cursor").read_text() == client.backlog("charges").end)
+        # Closing the client has ended its reader.
+        charger.result(timeout=60)
+    assert sorted(charged.values()) == list(range(6))

@@ -272,7 +272,7 @@ const EVENT_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "a transaction that runs again keeps the events of its first run",
-        edits: &[("engine/src/commit/pass.rs", "|| !own.attempt.take_events(&mut run, self.cx)", "")],
+        edits: &[("engine/src/commit/pass.rs", "|| !local.attempt.take_events(&mut run, self.cx)", "")],
     },
     Mutant {
         bug: "a replay sheds the calls whose topic is blocked",

@@ -125,6 +125,10 @@ struct ExamplesInTheGuide;
 struct ExamplesOfClients;
 
 #[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/events.md")]
+struct ExamplesOfEvents;
+
+#[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/sorted-maps.md")]
 struct ExamplesOfSortedMaps;
 
