@@ -550,3 +550,21 @@ fn a_call_that_just_fitted_commits_in_a_replay_that_needs_more_stack() {
         assert_eq!(dig_and_replay(0, extra_kib), vec![Ok("null".into()); 16]);
     }
 }
+
+#[test]
+fn events_cost_epochs_only_where_a_callee_emits() {
+    for (emits, is_hot, epochs) in
+        [("root", true, 1), ("amount", true, 2), ("total", false, 2), ("total", true, 3)]
+    {
+        let mut cluster = Cluster::new();
+        for epoch in 0..10 {
+            for payer in epoch * 200..(epoch + 1) * 200 {
+                let to = if is_hot { "shop".into() } else { format!("shop-{payer}") };
+                cluster.send(payer, "pay_aloud", &format!(r#"{{"to":"{to}","emits":"{emits}"}}"#));
+            }
+            cluster.epoch();
+        }
+        cluster.finish();
+        assert_eq!(cluster.share_within(epochs), 1.0, "{emits}");
+    }
+}

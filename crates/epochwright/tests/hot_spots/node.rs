@@ -40,6 +40,23 @@ pub struct Node {
 
 #[functions]
 impl Node {
+    /// Emits the payment itself, or has the payee emit the amount or its new total.
+    pub fn pay_aloud(&mut self, to: &str, emits: &str) -> Result<()> {
+        if emits == "root" {
+            self.emit("payments", 1);
+        }
+        self.entity::<Node>(to).add_aloud(emits)
+    }
+
+    pub fn add_aloud(&mut self, emits: &str) {
+        self.value += 1;
+        match emits {
+            "amount" => self.emit("payments", 1),
+            "total" => self.emit("payments", self.value),
+            _ => {}
+        }
+    }
+
     /// Uses a field with `kib` of stack in use, and goes on even if that unwinds.
     pub fn dig(&mut self, kib: usize) {
         let top = 0u8;
