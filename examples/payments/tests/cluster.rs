@@ -254,6 +254,11 @@ async fn old_events_expire_and_their_readers_are_told() -> Result<()> {
         read(&client, "charges", None).await.is_ok_and(|it| it.is_empty())
     })
     .await;
+    let files = || fs::read_dir(dir.path().join("log-0/topics/charges")).unwrap().flatten();
+    let has_event = |file: fs::DirEntry| {
+        fs::read(file.path()).is_ok_and(|it| it.windows(4).any(|it| it == b"card"))
+    };
+    eventually("they leave the disk", async || !files().any(has_event)).await;
     let behind = read(&client, "charges", Some(cursors[0].clone())).await;
     assert!(matches!(behind, Err(Error::Rejected(problem)) if problem.code == "cursor_expired"));
     assert!(read(&client, "charges", Some(cursors[1].clone())).await?.is_empty());

@@ -36,6 +36,11 @@ impl Confirmed {
         self.first..self.newest().end()
     }
 
+    /// Whether a trim to `first` would leave some of its records on disk, in the newest segment.
+    pub(super) fn newest_starts_before(&self, first: Offset) -> bool {
+        self.newest().base < first
+    }
+
     fn newest(&self) -> &Segment {
         &self.segments[self.segments.len() - 1]
     }
