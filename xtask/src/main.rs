@@ -3,6 +3,7 @@
 
 mod chart;
 mod compare;
+mod deploy;
 mod figures;
 mod large;
 mod links;
@@ -54,6 +55,8 @@ enum Task {
     Typescript,
     /// Make the crates, the wheel and the npm package, and use each in an empty folder
     Packages,
+    /// Validate the Dockerfiles, the Compose file and the Helm chart, and run their commands
+    Deploy,
     /// Time changes in the number of workers during a sale
     Rescale(rescale::Rescale),
     /// Plant protocol bugs in a copy of the sources, and check that the simulator finds each
@@ -76,6 +79,7 @@ fn main() -> anyhow::Result<()> {
         Task::Tutorial => python::install().and_then(|_| tutorial::follow()),
         Task::Typescript => typescript::test(),
         Task::Packages => packages::check(),
+        Task::Deploy => deploy::test(),
         Task::Mutants => mutants::run(),
         Task::Figures(figures) => figures.run(),
         Task::Compare(comparison) => comparison.run(),
@@ -107,6 +111,7 @@ fn test(quick: bool) -> anyhow::Result<()> {
         tutorial::follow()?;
         typescript::test()?;
         packages::check()?;
+        deploy::test()?;
         let at_once = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SLOW_TEST);
         cargo(&format!(
             "test --workspace --locked --no-fail-fast --tests -- --ignored --test-threads {at_once}"

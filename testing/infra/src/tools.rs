@@ -37,28 +37,62 @@ pub fn install(
     name: &str,
     fill: impl FnOnce(&Path) -> anyhow::Result<()>,
 ) -> anyhow::Result<PathBuf> {
-    let node_dir = std::path::absolute(tools.join(name))?;
-    if node_dir.is_dir() {
-        return Ok(node_dir);
+    let folder = std::path::absolute(tools.join(name))?;
+    if folder.is_dir() {
+        return Ok(folder);
     }
     fs::create_dir_all(tools)
         .with_context(|| format!("cannot create {}; choose another --tools", tools.display()))?;
-    let lock = File::create(node_dir.with_added_extension("lock"))?;
+    let lock = File::create(folder.with_added_extension("lock"))?;
     if lock.try_lock().is_err() {
         info!("waiting for another process to install {name}");
         lock.lock()?;
     }
-    if !node_dir.is_dir() {
-        let staging = node_dir.with_added_extension("partial");
+    if !folder.is_dir() {
+        let staging = folder.with_added_extension("partial");
         if staging.exists() {
             fs::remove_dir_all(&staging)?;
         }
         fs::create_dir(&staging)?;
         fill(&staging)
             .with_context(|| format!("cannot install {name} into {}", tools.display()))?;
-        fs::rename(staging, &node_dir)?;
+        fs::rename(staging, &folder)?;
     }
-    Ok(node_dir)
+    Ok(folder)
+}
+
+/// Unpacks Debian's `packages`, and those dependencies that the machine lacks, into the folder `name`
+/// under `tools`. Unlike installing them, this starts no services.
+pub fn unpack(tools: &Path, name: &str, packages: &[&str]) -> anyhow::Result<PathBuf> {
+    install(tools, name, |root| {
+        let apt = root.join("apt");
+        for folder in ["lists/partial", "archives/partial"] {
+            fs::create_dir_all(apt.join(folder))?;
+        }
+        // One unreachable source makes this fail, although another source may have the packages.
+        let updated = run("reading Debian's package lists", apt_get(&apt).arg("update"));
+
+        let mut download = apt_get(&apt);
+        download.args(["install", "--download-only", "--reinstall", "--no-install-recommends"]);
+        run(&format!("downloading {name}"), download.args(packages))
+            .or_else(|error| updated.and(Err(error)))?;
+
+        let extract =
+            r#"for package in "$0"/archives/*.deb; do dpkg-deb --extract "$package" "$1"; done"#;
+        let unpacking = format!("unpacking {name} into {}", tools.display());
+        run(&unpacking, Command::new("sh").args(["-ec", extract]).arg(&apt).arg(root))?;
+        Ok(fs::remove_dir_all(apt)?)
+    })
+}
+
+/// An `apt-get` that keeps its lists and downloads in `state`, so it changes nothing on the machine.
+fn apt_get(state: &Path) -> Command {
+    let mut command = Command::new("apt-get");
+    command.args(["--yes", "-o", "Debug::NoLocking=true"]);
+    command.arg("-o").arg(format!("Dir::State::Lists={}/lists", state.display()));
+    command.arg("-o").arg(format!("Dir::Cache={}", state.display()));
+    command.arg("-o").arg(format!("Dir::Cache::Archives={}/archives", state.display()));
+    command
 }
 
 /// Finds a program, installing its Debian package if need be.

@@ -23,6 +23,17 @@ pub(super) fn whole(status: StatusCode, kind: &'static str, text: impl Into<Byte
     build(status, kind, Either::Left(Full::new(text.into())))
 }
 
+/// The answer to `/healthz`.
+pub(super) fn healthy() -> Response {
+    whole(StatusCode::OK, JSON, r#"{"healthy":true}"#)
+}
+
+/// The answer to `/readyz`.
+pub(super) fn readiness(is_ready: bool) -> Response {
+    let status = if is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    whole(status, JSON, format!(r#"{{"ready":{is_ready}}}"#))
+}
+
 pub(super) fn streamed(kind: &'static str, frames: Frames) -> Response {
     build(StatusCode::OK, kind, Either::Right(StreamBody::new(frames)))
 }

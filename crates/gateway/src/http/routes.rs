@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::access::{Access, Permission};
 use super::batcher::Reply;
-use super::response::{JSON, NDJSON, Response, streamed, whole};
+use super::response::{JSON, NDJSON, Response, healthy, readiness, streamed, whole};
 use super::{Frontend, Handler, body};
 use crate::control::Status;
 use crate::outcome::Refusal;
@@ -170,11 +170,8 @@ impl Frontend {
                 let text = self.metrics.render(&self.backpressure, &self.events, &status());
                 whole(StatusCode::OK, metrics::CONTENT_TYPE, text)
             }
-            Route::Health => whole(StatusCode::OK, JSON, r#"{"healthy":true}"#),
-            Route::Readiness if Box::pin(self.is_ready()).await => {
-                whole(StatusCode::OK, JSON, r#"{"ready":true}"#)
-            }
-            Route::Readiness => whole(StatusCode::SERVICE_UNAVAILABLE, JSON, r#"{"ready":false}"#),
+            Route::Health => healthy(),
+            Route::Readiness => readiness(Box::pin(self.is_ready()).await),
         })
     }
 

@@ -35,7 +35,7 @@ pub(crate) struct WorkerArgs {
     /// A scratch folder for this worker. Losing its contents is safe
     #[arg(long, value_name = "DIR")]
     pub(super) data_dir: PathBuf,
-    /// Serve Prometheus metrics here, at /metrics, with a gateway's TLS and tokens
+    /// Serve /metrics, /healthz and /readyz here, with a gateway's TLS and tokens
     #[arg(long, value_name = "HOST:PORT")]
     pub(super) metrics_listen: Option<String>,
     #[command(flatten)]

@@ -88,17 +88,19 @@ async fn serve(
     tracing::info!(name = me.name, address = me.address, "listening");
 
     let metrics = Metrics::default();
+    let status_recorder = StatusRecorder::new(application.clone());
     if let Some(address) = &args.metrics_listen {
         let (listener, metrics) = (bind(address).await?, metrics.clone());
         let tokens = args.tokens.read(args.security.credentials().as_ref())?;
         let access = Access::new(listener.local_addr()?, &args.security, &tokens)?;
-        tokio::spawn(serve_metrics(listener, access, move || metrics.render()));
+        let (status, incarnation) = (status_recorder.clone(), me.incarnation);
+        let is_ready = move || status.is_serving(incarnation);
+        tokio::spawn(serve_metrics(listener, access, move || metrics.render(), is_ready));
     }
     let poll = mio::Poll::new()?;
     let (inbox, arrivals) = inbox::open(poll.registry())?;
     let health = HealthReporter::start(me.clone(), links.clone(), args.coordinators)?;
     let gateways = Gateways::start();
-    let status_recorder = StatusRecorder::new(application.clone());
     let handlers = Handlers {
         incarnation: me.incarnation,
         links: links.clone(),

@@ -56,6 +56,12 @@ impl StatusRecorder {
         newest.iter().find(|member| member.incarnation == incarnation).cloned()
     }
 
+    /// Whether this incarnation has loaded partitions and run with them, and is still a member.
+    pub(super) fn is_serving(&self, incarnation: u64) -> bool {
+        let views = &self.0.lock().members;
+        views.iter().all(|members| members.iter().any(|member| member.incarnation == incarnation))
+    }
+
     pub(super) fn worked(&self, time: Duration) {
         self.0.lock().worker_stats.busy_seconds += time.as_secs_f64();
     }

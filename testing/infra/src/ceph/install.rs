@@ -1,13 +1,9 @@
 //! Unpacking Debian's Ceph packages into the tools folder.
 
-use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::Context;
-use tracing::info;
 
-use super::cli::output;
 use crate::tools;
 
 /// The first three packages depend on the rest, but apt skips those that the machine has, and their
@@ -17,40 +13,8 @@ const PACKAGES: [&str; 6] =
 
 /// Returns the root of the unpacked packages, fetching them first if they are missing.
 pub fn install(tools: &Path) -> anyhow::Result<PathBuf> {
-    tools::install(tools, "ceph", |root| {
-        let apt = root.join("apt");
-        for folder in ["lists/partial", "archives/partial"] {
-            fs::create_dir_all(apt.join(folder))?;
-        }
-        info!("installing Ceph (1/3): reading Debian's package lists");
-        // One unreachable source makes this fail, although another source may have Ceph.
-        let updated = output(apt_get(&apt).arg("update"));
-
-        info!("installing Ceph (2/3): downloading about 70 MB");
-        let mut download = apt_get(&apt);
-        download.args(["install", "--download-only", "--reinstall", "--no-install-recommends"]);
-        output(download.args(PACKAGES)).or_else(|error| updated.and(Err(error))).context(
-            "this needs apt-get and Debian's packages; \
-             without them, start the nodes by hand on an S3 store of your own",
-        )?;
-
-        info!("installing Ceph (3/3): unpacking into {}", tools.display());
-        for entry in fs::read_dir(apt.join("archives"))? {
-            let package = entry?.path();
-            if package.extension().is_some_and(|extension| extension == "deb") {
-                output(Command::new("dpkg-deb").arg("--extract").arg(package).arg(root))?;
-            }
-        }
-        Ok(fs::remove_dir_all(apt)?)
-    })
-}
-
-/// An `apt-get` that keeps its lists and downloads in `state`, so it changes nothing on the machine.
-fn apt_get(state: &Path) -> Command {
-    let mut command = Command::new("apt-get");
-    command.args(["--yes", "-o", "Debug::NoLocking=true"]);
-    command.arg("-o").arg(format!("Dir::State::Lists={}/lists", state.display()));
-    command.arg("-o").arg(format!("Dir::Cache={}", state.display()));
-    command.arg("-o").arg(format!("Dir::Cache::Archives={}/archives", state.display()));
-    command
+    tools::unpack(tools, "ceph", &PACKAGES).context(
+        "this needs apt-get and Debian's packages; \
+         without them, start the nodes by hand on an S3 store of your own",
+    )
 }

@@ -14,14 +14,19 @@ const INSTALLATION: &str = "kafka-4.4.0";
 /// A Kafka that is ready to run.
 pub struct Installation {
     java: PathBuf,
-    node_dir: PathBuf,
+    folder: PathBuf,
 }
 
 impl Installation {
+    /// The folder whose `libs` has the jars.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// A JVM with Kafka on its class path.
     pub(super) fn java(&self) -> Command {
         let mut java = Command::new(&self.java);
-        java.arg("-cp").arg(self.node_dir.join("libs/*")).stdin(Stdio::null());
+        java.arg("-cp").arg(self.folder.join("libs/*")).stdin(Stdio::null());
         java
     }
 
@@ -29,21 +34,21 @@ impl Installation {
     pub(super) fn fingerprint(&self) -> io::Result<u64> {
         let identify = |path: &Path| Ok((path.canonicalize()?, path.metadata()?.modified()?));
         let both: io::Result<Vec<_>> =
-            [&*self.java, &self.node_dir].into_iter().map(identify).collect();
+            [&*self.java, &self.folder].into_iter().map(identify).collect();
         Ok(xxh3_64(format!("{:?}", both?).as_bytes()))
     }
 }
 
 /// Installs Kafka under `tools` unless it is there. Any number of processes may ask at once.
 pub fn install(tools: &Path) -> anyhow::Result<Installation> {
-    let node_dir = tools::install(tools, INSTALLATION, |staging| {
+    let folder = tools::install(tools, INSTALLATION, |staging| {
         java()?;
         let mut maven = Command::new(program("mvn", "maven")?);
         fs::write(staging.join("pom.xml"), include_str!("pom.xml"))?;
         maven.args(["--batch-mode", "dependency:copy-dependencies", "-DoutputDirectory=libs"]);
         run("downloading Kafka (55 MB)", maven.current_dir(staging))
     })?;
-    Ok(Installation { java: java()?, node_dir })
+    Ok(Installation { java: java()?, folder })
 }
 
 fn java() -> anyhow::Result<PathBuf> {

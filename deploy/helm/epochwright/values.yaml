@@ -1,0 +1,85 @@
+# The application's image, made with deploy/Dockerfile or deploy/python.Dockerfile. Required.
+# Use a tag that never moves, because a new image is an upgrade.
+image: ""
+imagePullSecrets: []
+
+# Such as kafka://kafka-0:9092,kafka-1:9092,kafka-2:9092/sales. Required.
+log: ""
+# Such as s3://sales or s3://sales?endpoint=https://s3.example.com. Required.
+store: ""
+
+# The number of partitions of a new cluster. It cannot be changed later.
+partitions: 1024
+
+secrets:
+  # A Secret with the files that `APP credentials` made. Required, unless `insecure` is true.
+  credentials: ""
+  # A Secret whose keys become the workers' environment variables, such as AWS_ACCESS_KEY_ID.
+  environment: ""
+  # A Secret that is mounted at /run/secrets/files, for the files that `log` and `store` name.
+  files: ""
+
+# Run without TLS and tokens. Anyone who can reach a pod can then read and change everything.
+insecure: false
+
+# More environment variables for every node, such as EPOCHWRIGHT_CALL_TIME.
+environment: {}
+
+serviceAccount:
+  # For example, the role that gives access to the bucket.
+  annotations: {}
+
+workers:
+  # Ignored while autoscaling is enabled.
+  replicas: 4
+  # A worker takes its memory limit from here. Do not limit its CPU: a throttled worker stalls all the others.
+  resources:
+    requests: { cpu: "1", memory: 4Gi }
+    limits: { memory: 4Gi }
+  # A worker that is told to stop waits for up to two minutes while others load its partitions.
+  terminationGracePeriodSeconds: 180
+  nodeSelector: {}
+  tolerations: []
+  affinity: {}
+  autoscaling:
+    # Needs a metrics adapter that serves `epochwright_busy_workers` as an external metric.
+    enabled: false
+    minReplicas: 4
+    maxReplicas: 16
+
+gateways:
+  replicas: 2
+  resources:
+    requests: { cpu: "1", memory: 1Gi }
+    limits: { memory: 2Gi }
+  serviceType: ClusterIP
+  nodeSelector: {}
+  tolerations: []
+  affinity: {}
+
+coordinators:
+  replicas: 2
+  resources:
+    requests: { cpu: 100m, memory: 128Mi }
+    limits: { memory: 512Mi }
+  nodeSelector: {}
+  tolerations: []
+  affinity: {}
+
+# The Job that switches the cluster to a new image.
+upgrades:
+  timeoutSeconds: 3600
+  resources:
+    requests: { cpu: 100m, memory: 256Mi }
+    limits: { memory: 1Gi }
+  nodeSelector: {}
+  tolerations: []
+  affinity: {}
+
+monitoring:
+  # Create a PodMonitor and a PrometheusRule, which need the Prometheus Operator.
+  prometheus: false
+  # Create a ConfigMap that Grafana's sidecar loads as a dashboard.
+  grafana: false
+  # Labels by which your Prometheus selects those objects.
+  labels: {}

@@ -1,0 +1,90 @@
+"""The services of `compose.yaml`, as processes. The chart's tests use its Kafka and store too."""
+
+import json
+import os
+import shutil
+import ssl
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+import yaml
+
+from containers import Container, Network
+
+DEPLOY = Path(__file__).parent.parent
+CHART = DEPLOY / "helm" / "epochwright"
+COMPOSE = yaml.safe_load((DEPLOY / "compose.yaml").read_text())["services"]
+ENTRYPOINT = json.loads((DEPLOY / "Dockerfile").read_text().split("\nENTRYPOINT")[1])
+#: The folder with the workspace's programs.
+PROGRAMS = Path(os.environ["PROGRAMS"])
+
+#: What Kafka's image does, with Kafka's own class for turning the environment into settings.
+KAFKA = """
+mkdir /tmp/defaults /tmp/mounted /tmp/final
+touch /tmp/defaults/server.properties /tmp/defaults/log4j2.yaml /tmp/defaults/tools-log4j2.yaml
+java -cp '/image/libs/*' kafka.docker.KafkaDockerWrapper setup \
+    --default-configs-dir /tmp/defaults --mounted-configs-dir /tmp/mounted \
+    --final-configs-dir /tmp/final
+exec java $KAFKA_HEAP_OPTS -cp '/image/libs/*' kafka.Kafka /tmp/final/server.properties
+"""
+
+
+def start_service(network: Network, name: str) -> Container:
+    service = COMPOSE[name]
+    mounts = {"/tmp": network.new_folder(f"{name}-tmp")}
+    for volume in service.get("volumes", []):
+        source, target = volume.split(":")
+        mounts[target] = network.new_folder(source)
+    if service["image"].startswith("apache/kafka:"):
+        kafka = Path(os.environ["KAFKA"])
+        assert kafka.name == "kafka-" + service["image"].split(":")[1]
+        command, mounts["/image"] = ["sh", "-ec", KAFKA], kafka
+    elif service["image"].startswith("versity/versitygw:"):
+        command = service["entrypoint"]
+        mounts["/image/versitygw"] = Path(shutil.which("versitygw") or "")
+    else:
+        command = [*ENTRYPOINT, *service["command"]]
+        mounts[ENTRYPOINT[-1]] = PROGRAMS / "larkspur"
+    return network.start(name, command, service["environment"], mounts)
+
+
+@pytest.fixture(scope="session")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    """A network on which Kafka and the store are starting."""
+    network = Network(tmp_path_factory.mktemp("containers"))
+    for name in COMPOSE:
+        network.address(name)
+    for name, service in COMPOSE.items():
+        if "command" not in service:
+            start_service(network, name)
+    yield network
+    network.close()
+    for log in sorted(network.folder.glob("*.log")):
+        print(f"--- {log.name}", *log.read_text().splitlines()[-15:], sep="\n")
+    shutil.rmtree(network.folder)
+
+
+def http(url: str, body: Any = None, token: str = "") -> Any:
+    """Returns the JSON answer, or `None` for any failure. It accepts any certificate."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    handlers = [urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)]
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"})
+    try:
+        with urllib.request.build_opener(*handlers).open(request, timeout=10) as response:
+            return json.load(response)
+    except OSError:
+        return None
+
+
+def wait_for(what: str, condition: Callable[[], Any], seconds: int = 120) -> Any:
+    deadline = time.monotonic() + seconds
+    while not (outcome := condition()):
+        assert time.monotonic() < deadline, f"waited for {seconds} s for {what}"
+        time.sleep(0.1)
+    return outcome
