@@ -84,7 +84,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         let tokens = Tokens { call: args.cluster.token()?, admin: None };
         let access = Access::new(listener.local_addr()?, &args.security, &tokens)?;
         let metrics = metrics.clone();
-        tokio::spawn(serve_metrics(listener, access, move || metrics.render()));
+        tokio::spawn(serve_metrics(listener, access, move || metrics.render(), || true));
     }
     tracing::info!(topic, origin = args.url.origin().ascii_serialization(), "posting events");
     let ((read, events), accepted) = (mpsc::channel(1), watch::Sender::new(cursor.clone()));
