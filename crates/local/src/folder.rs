@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::readiness::wait_until;
 use crate::tuning::TUNING;
 
-const LAYOUT_FILE: &str = "shape.json";
+pub(crate) const LAYOUT_FILE: &str = "shape.json";
 
 /// A cluster's folder, locked by this process.
 pub(crate) struct Folder {
@@ -87,6 +87,11 @@ impl Folder {
 /// The folder that holds one log file for each node of the cluster in `dir`.
 pub fn logs(dir: &Path) -> PathBuf {
     dir.join("logs")
+}
+
+/// The store of the cluster in `dir`, unless it is replicated.
+pub(crate) fn store(dir: &Path) -> PathBuf {
+    dir.join("store")
 }
 
 /// The last lines of a log file, under its name and indented, for an error message.

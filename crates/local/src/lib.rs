@@ -28,6 +28,7 @@ mod program;
 mod readiness;
 pub mod relaunch;
 mod requests;
+pub mod restore;
 pub mod scale;
 mod security;
 mod supervisor;

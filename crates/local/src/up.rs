@@ -17,6 +17,7 @@ use crate::launcher::{Build, DEFAULT_STORE_GIB};
 use crate::manifest::{Manifest, Process};
 use crate::readiness::Check;
 use crate::requests::Requests;
+use crate::restore::{self, FinishRestore};
 use crate::supervisor::Supervisor;
 use crate::topology::{Host, Topology};
 use crate::tuning::TUNING;
@@ -77,13 +78,19 @@ pub struct UpArgs {
 
 /// Runs a cluster until SIGTERM or SIGINT. It then calls `drain` with a live worker, so that the
 /// cluster can stop at a checkpoint.
-pub fn run(args: &UpArgs, build: Build, drain: impl FnOnce(&Process)) -> anyhow::Result<()> {
+pub fn run(
+    args: &UpArgs,
+    build: Build,
+    finish_restore: FinishRestore,
+    drain: impl FnOnce(&Process),
+) -> anyhow::Result<()> {
     let folder = Folder::lock(&args.dir)?;
     let dir = folder.path();
     Manifest::withdraw(dir)?;
     let mut supervisor = Supervisor::new(folder::logs(dir))?;
-    let topology =
-        Topology::new(args, build, dir, folder.read_layout(args.partitions, args.replicated)?)?;
+    let restored = restore::waiting_partitions(dir, args.partitions)?;
+    let known = folder.read_layout(args.partitions, args.replicated)?;
+    let mut topology = Topology::new(args, build, dir, known, restored.or(args.partitions))?;
     folder.write_layout(&topology.layout)?;
 
     let requests = Requests::open(dir)?;
@@ -91,6 +98,11 @@ pub fn run(args: &UpArgs, build: Build, drain: impl FnOnce(&Process)) -> anyhow:
     raise_open_file_limit()?;
     let (count, started) = (topology.processes.len(), Instant::now());
     info!("starting {count} processes; their logs are in {}", folder::logs(dir).display());
+    if restored.is_some()
+        && !restore::finish(dir, &mut topology, &mut supervisor, &interrupt, finish_restore)?
+    {
+        return Ok(());
+    }
     for process in topology.processes {
         supervisor.start(process)?;
     }
@@ -131,7 +143,7 @@ pub fn run(args: &UpArgs, build: Build, drain: impl FnOnce(&Process)) -> anyhow:
 }
 
 /// Waits until all `checks` pass or `timeout` has passed. Returns false if interrupted first.
-fn await_ready(
+pub(crate) fn await_ready(
     supervisor: &mut Supervisor,
     checks: Vec<Check>,
     timeout: Duration,

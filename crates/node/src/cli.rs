@@ -46,6 +46,10 @@ enum Command<S: Subcommands> {
     Upgrade(crate::upgrade::Args),
     /// Remove deleted and overwritten data from a running cluster's log and store
     Purge(crate::purge::Args),
+    /// Back up a running cluster, or list or verify backups
+    Backup(crate::backup::Args),
+    /// Make a new cluster from a backup
+    Restore(crate::backup::restore::Args),
     /// Make a cluster's certificates and tokens
     Credentials(epochwright_link::IssueArgs),
     /// Run the embedded log's server
@@ -128,10 +132,18 @@ fn run<S: Subcommands>(
                 kafka: cfg!(feature = "kafka"),
                 s3: cfg!(feature = "s3"),
             };
-            epochwright_local::up::run(&args, build, crate::upgrade::drain_for_shutdown)
+            let finish_restore = crate::backup::restore::finish_for_up;
+            epochwright_local::up::run(
+                &args,
+                build,
+                finish_restore,
+                crate::upgrade::drain_for_shutdown,
+            )
         }
         Command::Upgrade(args) => crate::upgrade::run(args, &*application),
         Command::Purge(args) => crate::purge::run(args),
+        Command::Backup(args) => crate::backup::run(args),
+        Command::Restore(args) => crate::backup::restore::run(args, &*application),
         Command::Scale(args) => epochwright_local::scale::run(&args),
         Command::Credentials(args) => args.run(),
         Command::Log(args) => epochwright_log::embedded::serve(args),

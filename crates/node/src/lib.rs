@@ -2,6 +2,7 @@
 
 #![warn(missing_docs)]
 
+mod backup;
 mod cli;
 mod client_commands;
 mod coordinator;
@@ -11,6 +12,7 @@ mod documented;
 mod extension;
 mod health;
 mod heap;
+mod paced_store;
 mod purge;
 mod remote;
 mod tuning;

@@ -14,6 +14,7 @@ pub(crate) struct Tuning {
     pub(crate) shared_reads: SharedReadsTuning,
     pub(crate) pacing: PacingTuning,
     pub(crate) remote: RemoteTuning,
+    pub(crate) backup: BackupTuning,
     pub(crate) upgrade: UpgradeTuning,
     pub(crate) stats: StatsTuning,
     pub(crate) webhook: WebhookTuning,
@@ -269,6 +270,18 @@ pub(crate) struct RemoteTuning {
     pub(crate) progress_interval: Duration,
 }
 
+/// The `backup` and `restore` commands.
+pub(crate) struct BackupTuning {
+    /// The default limit on a backup's reads, in MB a second. `journal/backup.md` has what higher rates
+    /// cost a call.
+    pub(crate) megabytes_per_second: u32,
+    /// How many checkpoints a backup tries. A command that was paused loses its pin, and starts again
+    /// from a newer one. If that keeps happening, an object is really lost.
+    pub(crate) attempts: u32,
+    /// How many objects `up --replicated` moves into its store at a time.
+    pub(crate) parallel_moves: usize,
+}
+
 /// The `upgrade` command, and draining when `up` stops.
 pub(crate) struct UpgradeTuning {
     /// The wait for the workers to quiesce. Calls are delayed meanwhile.
@@ -441,6 +454,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         retry_pause: Duration::from_millis(250),
         progress_interval: Duration::from_secs(2),
     },
+    backup: BackupTuning { megabytes_per_second: 100, attempts: 3, parallel_moves: 16 },
     upgrade: UpgradeTuning {
         timeout: Duration::from_secs(15),
         stop_timeout: Duration::from_secs(3),

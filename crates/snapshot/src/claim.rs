@@ -14,8 +14,8 @@ use epochwright_engine::Secret;
 use crate::name::ObjectName;
 use crate::{Error, Part, Snapshots};
 
-const OBJECT: &str = "cluster";
-const BID: &str = "bid-";
+pub(crate) const OBJECT: &str = "cluster";
+pub(crate) const BID: &str = "bid-";
 
 impl Snapshots {
     /// Marks the store as this cluster's, unless it belongs to another. Call this only while the
@@ -32,13 +32,17 @@ impl Snapshots {
         };
         let names = self.store.list().await?.into_iter().map(|object| object.name);
         let Some(object) = names.filter(is_another).min() else {
-            return self.store.put(OBJECT, format!("{:032x}", ours.reveal()).into()).await;
+            return self.write_claim(ours).await;
         };
         // Another worker of this log may have succeeded meanwhile.
         match self.check_claim(ours).await {
             Err(Error::Missing { .. }) => Err(Error::NotEmpty { object }),
             checked => checked,
         }
+    }
+
+    pub(crate) async fn write_claim(&self, ours: Secret) -> Result<(), Error> {
+        self.store.put(OBJECT, format!("{:032x}", ours.reveal()).into()).await
     }
 
     /// Checks that the store belongs to this cluster. This must succeed before anything is loaded,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochwright_engine::{Epoch, Secret, expiry, kind};
 
+use crate::manifest::Contents;
 use crate::name::{JobNumber, ObjectName, Origin};
 use crate::policy::{CompactionKind, Task};
 use crate::segment::{Segment, SegmentWriter};
@@ -37,6 +38,8 @@ struct Group {
     batches: VecDeque<Vec<Slice>>,
     /// The output segments of each task.
     outputs: Vec<Vec<Segment>>,
+    /// The objects that hold them.
+    objects: Vec<(ObjectName, Contents)>,
 }
 
 impl Writer {
@@ -144,7 +147,7 @@ impl Group {
         let stacks = tasks.iter().map(|task| &task.inputs[..]).collect();
         let batches =
             writer.snapshots.batches(stacks, writer.snapshots.tuning.merged_bytes()).await?.into();
-        Ok(Self { outputs: vec![Vec::new(); tasks.len()], tasks, batches })
+        Ok(Self { outputs: vec![Vec::new(); tasks.len()], objects: Vec::new(), tasks, batches })
     }
 
     /// A retry produces the same bytes, so it may use the same name.
@@ -160,12 +163,13 @@ impl Group {
         let bottom: Vec<_> = self.tasks.iter().map(|task| task.bottom).collect();
         let clean_through = self.tasks.iter().map(|task| task.clean_through).min().unwrap_or(0);
         let tuning = snapshots.tuning;
-        let (object, segments) = snapshots
+        let Encoded { object, contents, segments } = snapshots
             .spawner
             .run(move || encode(name, secret, &tuning, &batch, &bottom, time, clean_through))
             .await?;
         if !object.is_empty() {
             snapshots.store.put(&name.to_string(), object.clone()).await?;
+            self.objects.push((name, contents));
         }
 
         self.batches.pop_front();
@@ -181,10 +185,8 @@ impl Group {
 
     fn replace_inputs(self, writer: &Writer) {
         let manifest = &mut writer.state.lock().manifest;
+        manifest.objects.extend(self.objects);
         for (task, output) in self.tasks.iter().zip(self.outputs) {
-            for segment in &output {
-                *manifest.objects.entry(segment.object).or_default() += segment.bytes();
-            }
             let stack = manifest.stack_mut(task.stack);
             let start = stack.windows(task.inputs.len()).position(|window| window == task.inputs);
             let start = start.expect("no other job touches this one's inputs");
@@ -195,8 +197,13 @@ impl Group {
     }
 }
 
-/// Returns an object with one segment for each slice that is not empty, and the task of each
-/// segment.
+struct Encoded {
+    object: Bytes,
+    contents: Contents,
+    /// One for each slice that is not empty, each with its task.
+    segments: Vec<(usize, Segment)>,
+}
+
 fn encode(
     name: ObjectName,
     secret: Secret,
@@ -205,7 +212,7 @@ fn encode(
     bottom: &[bool],
     time: u64,
     clean_through: Epoch,
-) -> Result<(Bytes, Vec<(usize, Segment)>), Error> {
+) -> Result<Encoded, Error> {
     let entry_bytes = batch.iter().map(Slice::bytes).sum::<u64>() as usize;
     let mut object = SegmentWriter::new(name, secret, tuning, entry_bytes, clean_through);
     for slice in batch {
@@ -219,7 +226,7 @@ fn encode(
         object.end_segment(slice.stack);
     }
     let (object, segments) = object.finish();
-    Ok((object.into(), segments))
+    Ok(Encoded { contents: Contents::of(&object), object: object.into(), segments })
 }
 
 /// Drops the tasks whose inputs have too little garbage. Counting it needs only the value indexes.

@@ -31,6 +31,7 @@
 
 mod audit;
 mod backend;
+pub mod backup;
 mod block;
 mod claim;
 mod clean;

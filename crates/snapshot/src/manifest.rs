@@ -13,13 +13,14 @@ use epochwright_cluster::{Checkpoint, View};
 use epochwright_engine::{PartitionId, WorkerIndex};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::block::Framing;
 use crate::name::{JobNumber, ObjectName};
 use crate::segment::Segment;
 use crate::{Error, Part, Snapshots};
 
-const FORMAT: u8 = 9;
+pub(crate) const FORMAT: u8 = 10;
 const MAGIC: [u8; 4] = *b"EWSN";
 const FOOTER_BYTES: usize = 9;
 
@@ -42,8 +43,8 @@ pub(crate) type Stacks = BTreeMap<u8, Vec<Segment>>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub partitions: BTreeMap<PartitionId, Stacks>,
-    /// The objects that hold those segments, each with the total size of its segments, live or not.
-    pub objects: BTreeMap<ObjectName, u64>,
+    /// The objects that hold those segments.
+    pub objects: BTreeMap<ObjectName, Contents>,
     /// How many compactions this worker has begun in this view.
     pub jobs_begun: JobNumber,
     /// The compactions that may still add objects to a later manifest.
@@ -51,6 +52,21 @@ pub(crate) struct Manifest {
     /// The writer's incarnation. It distinguishes two copies of a cluster, which give their objects
     /// the same names.
     pub incarnation: Option<u64>,
+}
+
+/// Identifies all of an object's segments, live or not. A manifest may follow them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    pub bytes: u64,
+    /// It tells a [backup](crate::backup) whether it has these bytes already, without reading them.
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u64,
+}
+
+impl Contents {
+    pub(crate) fn of(segments: &[u8]) -> Self {
+        Self { bytes: segments.len() as u64, checksum: xxh3_64(segments) }
+    }
 }
 
 pub(crate) fn incarnation(view: &View, worker: WorkerIndex) -> Option<u64> {
@@ -74,10 +90,10 @@ impl Manifest {
     }
 
     /// Puts each of one new object's segments on top of its stack.
-    pub(crate) fn push(&mut self, segments: &[(StackId, Segment)]) {
+    pub(crate) fn push(&mut self, contents: Contents, segments: &[(StackId, Segment)]) {
         for (id, segment) in segments {
             self.stack_mut(*id).push(*segment);
-            *self.objects.entry(segment.object).or_default() += segment.bytes();
+            self.objects.insert(segment.object, contents);
         }
     }
 
@@ -167,8 +183,8 @@ impl Snapshots {
             ));
         }
         let is_placed = |segment: &Segment| {
-            let size = manifest.objects.get(&segment.object);
-            size.is_some_and(|&size| size <= MAX_OBJECT_BYTES && segment.lies_within(size))
+            let size = manifest.objects.get(&segment.object).map(|contents| contents.bytes);
+            size.is_some_and(|size| size <= MAX_OBJECT_BYTES && segment.lies_within(size))
         };
         if !manifest.segments().all(is_placed) {
             return Err(Error::corrupt(name, "it names a segment outside its objects"));

@@ -31,7 +31,7 @@ impl ObjectName {
 
     /// The object that a listed name belongs to. It may be the [file of an unfinished PUT](crate::Listed).
     pub(crate) fn of_listed(text: &str) -> Option<Self> {
-        Self::parse(text.split_once('#').map_or(text, |(name, _)| name))
+        Self::parse(without_put_number(text))
     }
 
     /// Accepts only what `Display` writes, so that a foreign object is never mistaken for a
@@ -50,6 +50,11 @@ impl ObjectName {
         let name = Self { view: view.parse().ok()?, worker: worker.parse().ok()?, origin };
         (name.to_string() == text).then_some(name)
     }
+}
+
+/// The name that a [listed](crate::Listed) file has, or will have once its PUT is finished.
+pub(crate) fn without_put_number(listed: &str) -> &str {
+    listed.split_once('#').map_or(listed, |(name, _)| name)
 }
 
 impl fmt::Display for ObjectName {

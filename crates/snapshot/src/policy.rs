@@ -293,16 +293,16 @@ impl Policy {
             *live.entry(segment.object).or_default() += segment.bytes();
         }
         let all_live = live.values().sum();
-        let mut pinned = live.keys().map(|object| manifest.objects[object]).sum();
+        let mut pinned = live.keys().map(|object| manifest.objects[object].bytes).sum();
 
         let mut emptiest_first: Vec<_> = live.into_iter().collect();
-        emptiest_first.sort_by_key(|(object, live)| live * 1000 / manifest.objects[object]);
+        emptiest_first.sort_by_key(|(object, live)| live * 1000 / manifest.objects[object].bytes);
         let mut sparse = BTreeSet::new();
         for (object, live) in emptiest_first {
             if !exceeds(pinned, all_live, self.tuning.pinned_percent) {
                 break;
             }
-            pinned -= manifest.objects[&object] - live;
+            pinned -= manifest.objects[&object].bytes - live;
             sparse.insert(object);
         }
 

@@ -46,6 +46,9 @@ pub struct Tuning {
     /// The time between a busy cluster's checkpoints. The limits that are counted in checkpoints also
     /// count this much time as one, so that they are reached in an idle cluster too.
     pub usual_checkpoint_gap: Duration,
+    /// A backup or a restore begins no further object while it holds this many slices in memory. It is
+    /// enough to keep all its parallel requests busy with merged objects.
+    pub copied_slices: u64,
 }
 
 impl Default for Tuning {
@@ -71,6 +74,7 @@ impl Tuning {
         garbage_count_checkpoints: 64,
         pinned_percent: 25,
         usual_checkpoint_gap: Duration::from_millis(500),
+        copied_slices: 16,
     };
 
     /// For tests and simulation: a few hundred bytes of state reach every path.

@@ -8,7 +8,7 @@ use epochwright_cluster::{Checkpoint, View, ViewNumber};
 use epochwright_engine::{Changes, Epoch, PartitionId, Secret, WorkerIndex, kind};
 use parking_lot::Mutex;
 
-use crate::manifest::{Manifest, StackId, Stacks, incarnation};
+use crate::manifest::{Contents, Manifest, StackId, Stacks, incarnation};
 use crate::name::{ObjectName, Origin};
 use crate::policy::Policy;
 use crate::reply_lookup::Cache;
@@ -42,6 +42,7 @@ pub struct Staged {
     writer: Writer,
     epoch: Epoch,
     object: Bytes,
+    contents: Contents,
     segments: Vec<(StackId, Segment)>,
 }
 
@@ -121,10 +122,11 @@ impl Writer {
             self.snapshots.value_indexes.add_written(&self.secret, segment, &object);
         }
 
+        let contents = Contents::of(&object);
         let mut manifest = self.state.lock().manifest.clone();
-        manifest.push(&segments);
+        manifest.push(contents, &segments);
         manifest.append_to(name, &mut object);
-        Staged { writer: self, epoch, object: object.into(), segments }
+        Staged { writer: self, epoch, object: object.into(), contents, segments }
     }
 }
 
@@ -158,7 +160,7 @@ impl Staged {
         let mut state = self.writer.state.lock();
         if state.stored < Some(self.epoch) {
             state.stored = Some(self.epoch);
-            state.manifest.push(&self.segments);
+            state.manifest.push(self.contents, &self.segments);
             state.policy.count_checkpoint(self.epoch);
         }
         Ok(())

@@ -156,6 +156,23 @@ impl Checker {
         finished.map(|(id, history)| ClientRequest { id: id.clone(), call: history.winner.clone() })
     }
 
+    /// Forgets all that happened after `epoch`, except for the highest position. Returns the calls
+    /// that had finished since.
+    pub(crate) fn forget_after(&mut self, epoch: Epoch) -> Vec<ClientRequest> {
+        self.reads.retain(|read| read.epochs().is_some_and(|epochs| *epochs.end() <= epoch));
+        let is_kept = |history: &History| match history.reply.as_deref().map(decode) {
+            Some(Answer::Committed { position, .. } | Answer::Aborted { position, .. }) => {
+                position.epoch <= epoch
+            }
+            _ => false,
+        };
+        let lost = self.ids.iter_mut().filter(|(_, history)| !is_kept(history));
+        let request = |(id, history): (&String, &mut History)| {
+            Some(ClientRequest { id: id.clone(), call: Some(std::mem::take(history).winner?) })
+        };
+        lost.filter_map(request).collect()
+    }
+
     /// Once every call has been answered: checks the order of positions, and runs them in it.
     pub(crate) fn check_history(
         &self,

@@ -99,7 +99,7 @@ impl World {
     /// Appends a record, and mostly previews it too. Sometimes the gateway dies between the two.
     fn submit(self: &Rc<Self>, gateway: Node, record: Bytes) {
         let shard = self.below(self.config.shards.into()) as u16;
-        let reader = self.log.borrow().control.view().map(|view| {
+        let reader = self.log.borrow().staffed_view().map(|view| {
             let index = shard_reader(shard, self.config.shards.into(), view.members.len());
             machine_of(&view.members[usize::from(index)])
         });

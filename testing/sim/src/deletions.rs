@@ -62,23 +62,23 @@ fn time_to_purge(world: &World) -> Duration {
     Duration::from_secs(20) + steps * (4 * world.config.store_latency + Duration::from_millis(10))
 }
 
-struct Command<'a> {
+pub(crate) struct Command<'a> {
     world: &'a Rc<World>,
     id: u64,
 }
 
 impl<'a> Command<'a> {
-    fn new(world: &'a Rc<World>) -> Self {
+    pub(crate) fn new(world: &'a Rc<World>) -> Self {
         Self { world, id: world.below(usize::MAX) as u64 }
     }
 
     /// Returns whether the lease is known to be in the log.
-    async fn lease(&self, purpose: Purpose) -> bool {
+    pub(crate) async fn lease(&self, purpose: Purpose) -> bool {
         let record = ControlRecord::Lease(Lease { id: self.id, purpose }).encode();
         self.world.append(Node::Coordinator(0), Stream::Control, record.into()).await.is_some()
     }
 
-    fn newest(&self) -> Option<Checkpoint> {
+    pub(crate) fn newest(&self) -> Option<Checkpoint> {
         self.world.log.borrow().control.checkpoint().cloned()
     }
 
@@ -87,7 +87,7 @@ impl<'a> Command<'a> {
     }
 
     /// Repeats the lease until there is a checkpoint of `epoch` or a later one.
-    async fn checkpoint_from(&self, epoch: Epoch, purpose: &Purpose) -> Checkpoint {
+    pub(crate) async fn checkpoint_from(&self, epoch: Epoch, purpose: &Purpose) -> Checkpoint {
         loop {
             self.lease(purpose.clone()).await;
             self.world.sleep_random(0..200).await;
@@ -175,7 +175,7 @@ fn stored_names(world: &World) -> BTreeSet<String> {
     listed.into_iter().map(|object| object.name).collect()
 }
 
-fn load(world: &World, checkpoint: &Checkpoint) -> Result<BTreeSet<StoredEntry>, Error> {
+pub(crate) fn load(world: &World, checkpoint: &Checkpoint) -> Result<BTreeSet<StoredEntry>, Error> {
     let partitions = Vec::from_iter(0..world.config.partitions);
     let loaded = at_once(world.direct_snapshots().load::<Entries>(checkpoint, &partitions))?;
     Ok(loaded.into_iter().flat_map(|Entries(entries)| entries).collect())

@@ -38,6 +38,21 @@ pub(crate) struct Topics {
     reports: BTreeMap<Epoch, (ViewNumber, EventProgress, [Vec<u64>; NAMES.len()])>,
 }
 
+impl Topics {
+    /// Keeps only the events that the cut of `epoch` reported as published. A cluster that is restored
+    /// to that epoch must publish all the others again.
+    pub(crate) fn forget_after(&mut self, epoch: Epoch) {
+        self.reports.split_off(&(epoch + 1));
+        for (name, ends) in NAMES.iter().zip(&self.reports[&epoch].2) {
+            for (partition, records) in
+                self.records.get_mut(*name).into_iter().flatten().enumerate()
+            {
+                records.truncate(ends.get(partition).map_or(0, |end| *end as usize));
+            }
+        }
+    }
+}
+
 /// Runs one seed. `trace` prints what happens.
 pub fn events(seed: u64, trace: bool) -> Run {
     crate::simulate(seed, trace, |world| add_events(world, seed), play)
@@ -57,7 +72,7 @@ pub(crate) async fn play(world: Rc<World>) {
     join(scenario::play(Rc::clone(&world)), refuse_topics(&world)).await;
 }
 
-async fn refuse_topics(world: &World) {
+pub(crate) async fn refuse_topics(world: &World) {
     while world.is_fault_period() {
         world.topics.borrow_mut().refusing = NAMES.get(world.below(4)).copied();
         world.sleep_random(0..2500).await;

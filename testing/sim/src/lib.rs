@@ -27,6 +27,7 @@ mod nemesis;
 mod network;
 mod poison;
 mod reads;
+mod restores;
 mod scenario;
 mod scheduler;
 #[cfg(test)]
@@ -53,6 +54,7 @@ pub use crate::census::{Census, census};
 pub use crate::deletions::deletions;
 pub use crate::events::events;
 pub use crate::poison::poison;
+pub use crate::restores::restores;
 pub use crate::timers::timers;
 use crate::world::World;
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochwright_cluster::{ControlLog, ControlRecord, InputRecord, ViewNumber};
+use epochwright_cluster::{ControlLog, ControlRecord, InputRecord, View, ViewNumber};
 use epochwright_engine::{Epoch, Stamp};
 use futures::channel::oneshot;
 
@@ -41,6 +41,23 @@ struct Records {
 pub(crate) struct Trimmed;
 
 impl Log {
+    /// The newest view, unless it is that of a restored checkpoint and so has no members.
+    pub(crate) fn staffed_view(&self) -> Option<&View> {
+        self.control.view().filter(|view| !view.members.is_empty())
+    }
+
+    /// Becomes a new log, to which a restore has appended its record `copies` times. The stamps and
+    /// cuts up to the backup's `epoch` are kept for the checker.
+    pub(crate) fn restore(&mut self, epoch: Epoch, record: &ControlRecord, copies: u64) {
+        (self.streams, self.control) = Default::default();
+        self.stamps.split_off(&(epoch + 1));
+        self.cuts.split_off(&(epoch + 1));
+        for offset in 0..copies {
+            self.stream(Stream::Control).all.push(record.encode().into());
+            assert_eq!(self.control.accept(offset, record), offset == 0);
+        }
+    }
+
     fn stream(&mut self, stream: Stream) -> &mut Records {
         self.streams.entry(stream).or_default()
     }

@@ -55,6 +55,9 @@ struct Kind {
     /// Add timers, events and clocks that jump
     #[arg(long, conflicts_with_all = ["poison", "additions", "events", "deletions"])]
     timers: bool,
+    /// Take backups, lose the whole cluster, and go on from one of them
+    #[arg(long, conflicts_with_all = ["poison", "additions", "events", "deletions", "timers"])]
+    restores: bool,
 }
 
 impl Kind {
@@ -65,6 +68,7 @@ impl Kind {
             Self { events: true, .. } => epochwright_sim::events,
             Self { deletions: true, .. } => epochwright_sim::deletions,
             Self { timers: true, .. } => epochwright_sim::timers,
+            Self { restores: true, .. } => epochwright_sim::restores,
             _ => epochwright_sim::run,
         }
     }

@@ -260,7 +260,7 @@ pub(crate) fn resize(world: &Rc<World>, size: usize) {
 /// Often the member that appends the cuts.
 fn victim(world: &World) -> usize {
     let log = world.log.borrow();
-    let cut_writer = log.control.view().and_then(|view| view.members[0].name.parse().ok());
+    let cut_writer = log.staffed_view().and_then(|view| view.members[0].name.parse().ok());
     cut_writer.filter(|_| world.one_in(3)).unwrap_or_else(|| world.below(world.size.get()))
 }
 
@@ -317,7 +317,7 @@ fn arbitrary_view(world: &Rc<World>) {
 }
 
 async fn shuffle(world: &Rc<World>) {
-    let Some(mut view) = world.log.borrow().control.view().cloned() else { return };
+    let Some(mut view) = world.log.borrow().staffed_view().cloned() else { return };
     view.number += 1;
     for owner in view.placement.owners.iter_mut().filter(|_| world.one_in(2)) {
         *owner = world.below(view.members.len()) as u16;

@@ -18,7 +18,7 @@ use crate::world::World;
 use crate::{Run, additions, events};
 
 /// The delays of the application's timers are up to five of these, in microseconds.
-const DELAY_UNIT: u64 = 300_000;
+pub(crate) const DELAY_UNIT: u64 = 300_000;
 /// Longer than any delay, so that no timer will run after so long without one.
 const QUIET: Duration = Duration::from_secs(3);
 /// At the end, timers that fell due this recently may still be pending. In microseconds.

@@ -204,3 +204,25 @@ fn two_hundred_more_seeds_purge_what_was_deleted() {
         assert!(counts.get(rarity) >= Some(&100), "too few {rarity}: {counts:#?}");
     }
 }
+
+fn go_on_from_a_backup(seeds: Range<u64>) -> Counts {
+    let survey = survey_of(epochwright_sim::restores, seeds, 5);
+    assert!(survey.failures.is_empty(), "{:#?}", survey.failures);
+    survey.counts
+}
+
+#[test]
+fn a_few_seeds_go_on_from_a_backup() {
+    go_on_from_a_backup(0..12);
+}
+
+#[test]
+#[ignore = "slow: a hundred and fifty clusters, each restored once"]
+fn many_more_seeds_go_on_from_a_backup() {
+    let counts = go_on_from_a_backup(12..162);
+    for rarity in
+        ["backups that died", "restores of unfinished calls", "restores of unpublished events"]
+    {
+        assert!(counts.get(rarity) >= Some(&3), "too few {rarity}: {counts:#?}");
+    }
+}

@@ -6,6 +6,7 @@
 //!
 //! - A view is accepted if its number is the next one.
 //! - A cut is accepted if it was made in the newest view and names the last accepted cut.
+//! - A [restore's cut](restore) is accepted only if the log has no view yet.
 //! - A crash report is accepted if it is new to the [`Quarantine`].
 //! - A screened batch is accepted if it was made in the newest view and is its worker's newest.
 //! - An intent is accepted if its view would be. It decides nothing.
@@ -28,6 +29,7 @@ pub(crate) mod events;
 pub(crate) mod intent;
 pub(crate) mod lease;
 pub(crate) mod placement;
+pub(crate) mod restore;
 pub(crate) mod view;
 
 use std::ops::Range;
@@ -250,6 +252,16 @@ impl ControlLog {
             ControlRecord::ScreenedBatch(screened) => {
                 screened.view == self.view_number()
                     && self.metadata.quarantine.strikes.accept(screened, &mut self.screened_batches)
+            }
+            ControlRecord::Cut(cut @ Cut { checkpoint: Some(checkpoint), .. })
+                if checkpoint.is_restored() =>
+            {
+                let is_accepted = self.view.is_none();
+                if is_accepted {
+                    self.view = Some(checkpoint.view.clone());
+                    self.take_cut(offset, cut);
+                }
+                is_accepted
             }
             ControlRecord::Cut(cut) => {
                 let is_accepted =

@@ -26,7 +26,8 @@ impl Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     pub number: ViewNumber,
-    /// By [`WorkerIndex`]. The first one appends the cuts.
+    /// By [`WorkerIndex`]. The first one appends the cuts. Only the view of a
+    /// [restored checkpoint](crate::RestorePoint) has none.
     pub members: Vec<Member>,
     pub placement: Placement,
     /// Chosen with the first view, and the same in every later one. It also distinguishes this

@@ -36,6 +36,11 @@ impl SchemaHistory {
         Self { types, versions }
     }
 
+    /// The hash of the version that took the checkpoint.
+    pub fn last_version(&self) -> Option<u64> {
+        self.versions.last().copied()
+    }
+
     pub(crate) fn has_run(&self, application: &dyn Application) -> bool {
         self.versions.contains(&xxh3_64(application.version().as_bytes()))
     }

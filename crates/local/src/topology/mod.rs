@@ -67,11 +67,13 @@ struct TopologyBuilder<'a> {
 
 impl<'a> Topology<'a> {
     /// Builds the topology for a run in `dir`. `known` is the layout of the existing data, if any.
+    /// Otherwise the cluster gets `partitions`.
     pub(crate) fn new(
         args: &'a UpArgs,
         build: Build,
         dir: &'a Path,
         known: Option<DataLayout>,
+        partitions: Option<u32>,
     ) -> anyhow::Result<Self> {
         let mut builder = TopologyBuilder {
             args,
@@ -98,7 +100,7 @@ impl<'a> Topology<'a> {
         let layout = match known {
             Some(layout) => layout,
             None => DataLayout {
-                partitions: args.partitions.unwrap_or(DEFAULT_PARTITIONS),
+                partitions: partitions.unwrap_or(DEFAULT_PARTITIONS),
                 replicated: args.replicated.then(|| builder.choose_quorum_ports()).transpose()?,
             },
         };
@@ -146,7 +148,7 @@ impl TopologyBuilder<'_> {
         let mut words = vec!["log", "--listen", &listen];
         words.extend(retention.as_deref());
         self.add(name, Role::Log, &words, Some("--dir"));
-        let store = self.dir.join("store");
+        let store = folder::store(self.dir);
         std::fs::create_dir_all(&store)?;
         Ok(Storage { log: format!("embedded://{listen}"), store: store.display().to_string() })
     }

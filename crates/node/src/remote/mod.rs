@@ -70,12 +70,21 @@ impl ClusterArgs {
 }
 
 pub(crate) struct Addresses {
-    log: LogAddress,
-    store: StoreAddress,
-    credentials: Option<PathBuf>,
+    pub(crate) log: LogAddress,
+    pub(crate) store: StoreAddress,
+    pub(crate) credentials: Option<PathBuf>,
 }
 
 impl Addresses {
+    /// Waits for as long as the log is unavailable.
+    pub(crate) async fn connect_log(&self) -> anyhow::Result<Arc<dyn Log>> {
+        let links = match &self.credentials {
+            Some(dir) => Links::mutual(&Credentials::in_folder(dir))?,
+            None => Links::default(),
+        };
+        Ok(epochwright_log::connect_over(&links, &self.log).await?)
+    }
+
     /// Those on a worker's command line.
     pub(crate) fn of(worker: &Process) -> anyhow::Result<Self> {
         Ok(Self {
@@ -89,11 +98,10 @@ impl Addresses {
 pub(crate) struct Cluster {
     pub(crate) log: Arc<dyn Log>,
     pub(crate) control: watch::Receiver<ControlLog>,
-    store: StoreAddress,
+    pub(crate) store: StoreAddress,
 }
 
 /// A checkpoint that stays in the store until its lease is released, or the process ends.
-#[allow(dead_code, reason = "export and backup are its users")]
 pub(crate) struct Pinned {
     pub(crate) checkpoint: Checkpoint,
     /// The control log while that checkpoint was the newest, with its schema and a time after it.
@@ -104,11 +112,7 @@ pub(crate) struct Pinned {
 impl Cluster {
     /// Follows the control log. Returns once the log has a checkpoint.
     pub(crate) async fn connect(addresses: &Addresses) -> anyhow::Result<Self> {
-        let links = match &addresses.credentials {
-            Some(dir) => Links::mutual(&Credentials::in_folder(dir))?,
-            None => Links::default(),
-        };
-        let log = epochwright_log::connect_over(&links, &addresses.log).await?;
+        let log = addresses.connect_log().await?;
         let (follower, mut control) = watch::channel(ControlLog::default());
         tokio::spawn(epochwright_gateway::follow_control(Arc::clone(&log), follower));
         control.wait_for(|control| control.checkpoint().is_some()).await?;
@@ -146,7 +150,6 @@ impl Cluster {
     }
 
     /// Pins a [fresh checkpoint](Self::fresh_checkpoint).
-    #[allow(dead_code, reason = "export and backup are its users")]
     pub(crate) async fn pin_checkpoint(&self) -> anyhow::Result<Pinned> {
         let (_, lease) = self.fresh_checkpoint().await?;
         let pinning = async {

@@ -1,7 +1,7 @@
 //! The address of a store.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 const FORMS: &str = "a store is /an/absolute/folder or \
@@ -28,6 +28,16 @@ pub(super) struct Bucket {
     /// Gateways to one S3 service. If there are none, the endpoint comes from the environment.
     pub endpoints: Vec<String>,
     pub credentials: Option<PathBuf>,
+}
+
+impl StoreAddress {
+    /// `None` for a bucket.
+    pub fn folder(&self) -> Option<&Path> {
+        match &self.0 {
+            Place::Folder(path) => Some(path),
+            Place::Bucket(_) => None,
+        }
+    }
 }
 
 impl FromStr for StoreAddress {

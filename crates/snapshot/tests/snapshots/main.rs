@@ -1,5 +1,6 @@
 //! Checkpoints, compaction and clean-up, on one thread with no runtime.
 
+mod backup;
 mod bounds;
 mod cluster;
 mod damage;

@@ -9,7 +9,10 @@ use clap::{Args, Subcommand};
 use humantime::parse_duration;
 
 use crate::run::fresh_seed;
-use crate::{Display, Options, Report, Trial, Workload, check_files, find_rate, run};
+use crate::{
+    Display, Options, Report, Restored, Trial, Workload, check_files, check_restored, find_rate,
+    run,
+};
 
 #[derive(Args)]
 pub struct BenchArgs {
@@ -50,6 +53,16 @@ enum Command {
         #[arg(long, value_parser = parse_duration, value_name = "INTERVAL")]
         timeline: Option<Duration>,
     },
+    /// Check a cluster that was restored from a backup, against the saved history of the original
+    CheckRestored {
+        #[arg(value_name = "HISTORY")]
+        original: PathBuf,
+        /// The backup's position, such as 812,4503599627370496
+        #[arg(long, required = true, value_delimiter = ',')]
+        position: Vec<i64>,
+        #[command(flatten)]
+        options: Options,
+    },
 }
 
 #[derive(Args)]
@@ -78,6 +91,13 @@ impl BenchArgs {
             Command::Mixed(arguments) => arguments.run(Workload::Mixed),
             Command::Hold(arguments) => arguments.run(Workload::Hold),
             Command::Lapse(arguments) => arguments.run(Workload::Lapse),
+            Command::CheckRestored { original, position, options } => {
+                let Restored { kept, lost, verdict } =
+                    check_restored(&original, &position, &options)?;
+                println!("{kept} calls came before the backup, and {lost} after it. {verdict}");
+                ensure!(verdict.passed, "the check failed");
+                Ok(())
+            }
             Command::Check { histories, clock_skew, timeline } => {
                 print_report(&check_files(&histories, clock_skew, timeline)?)
             }

@@ -54,14 +54,7 @@ pub fn run(
         File::create(path).with_context(|| format!("cannot create {}", path.display()))
     });
     let history_file = history_file.transpose()?;
-    let sender = Arc::new(Sender {
-        options: options.clone(),
-        target: Target::of(options)?,
-        connections: allow_many_connections(),
-        wire: Wire::new(&run, options.scale.wallets_of.as_deref()),
-        clock: Clock::start(),
-        tally: Tally::default(),
-    });
+    let sender = sender(options, &run)?;
 
     let mut watcher = Watcher::new(&sender, &mut watch);
     let (load, blocks) = history::record(options.history_memory, |recorder| {
@@ -95,6 +88,17 @@ pub fn run(
     )?;
     let [before, after] = &load.readings;
     Ok(Report { breakdown: Breakdown::between(before, after, report.mean_ms()), ..report })
+}
+
+pub(crate) fn sender(options: &Options, run: &str) -> anyhow::Result<Arc<Sender>> {
+    Ok(Arc::new(Sender {
+        options: options.clone(),
+        target: Target::of(options)?,
+        connections: allow_many_connections(),
+        wire: Wire::new(run, options.scale.wallets_of.as_deref()),
+        clock: Clock::start(),
+        tally: Tally::default(),
+    }))
 }
 
 /// Sends the set-up, the load and the closing reads.

@@ -264,17 +264,33 @@ impl<'a, 'w> Runner<'a, 'w> {
     ) -> anyhow::Result<Vec<Answer>> {
         let (total, first_id, parts) = (calls.clone().count(), self.next_id, self.part.count);
         self.next_id += (total * parts) as u64;
+        let requests = (first_id..).step_by(parts).zip(calls.map(RequestKind::Call));
+        self.send_requests(phase, total, requests, keep)
+    }
+
+    /// Sends requests of an earlier run with their IDs, and waits for all the replies.
+    pub(crate) fn send_again(&mut self, requests: &[(u64, RequestKind)]) -> anyhow::Result<()> {
+        self.send_requests(Phase::ReadBack, requests.len(), requests.iter().copied(), Keep::Nothing)
+            .map(drop)
+    }
+
+    fn send_requests(
+        &mut self,
+        phase: Phase,
+        total: usize,
+        requests: impl Iterator<Item = (u64, RequestKind)> + Clone + Sync,
+        keep: Keep,
+    ) -> anyhow::Result<Vec<Answer>> {
         let send_loops = self.send_loops.max(2).min(total);
         let due = self.sender.clock.now();
         let tasks = |send_loop| {
-            let ids = (first_id..).step_by(parts);
-            calls.clone().zip(ids).skip(send_loop).step_by(send_loops).map(|(call, id)| Task {
+            requests.clone().skip(send_loop).step_by(send_loops).map(|(id, ask)| Task {
                 id,
                 until: None,
-                ask: RequestKind::Call(call),
+                ask,
                 purpose: Purpose::Untimed,
                 due,
-                alone: false,
+                alone: ask == RequestKind::Lookup,
             })
         };
         let [max_open, max_in_flight] =

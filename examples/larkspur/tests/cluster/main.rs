@@ -1,5 +1,6 @@
 //! The application's binary, seen from outside: real processes, sockets and disks.
 
+mod backup;
 mod calls;
 mod chaos;
 mod client;

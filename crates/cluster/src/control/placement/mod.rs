@@ -58,10 +58,9 @@ fn build_next(
     arrange(&mut members, before);
     let successors: Vec<Option<usize>> =
         before.iter().map(|old| members.iter().position(|new| new.name == old.name)).collect();
+    let successor = |old: &WorkerIndex| *successors.get(usize::from(*old))?;
     let holders: Vec<Option<usize>> = match previous {
-        Some(view) => {
-            view.placement.owners.iter().map(|old| successors[usize::from(*old)]).collect()
-        }
+        Some(view) => view.placement.owners.iter().map(successor).collect(),
         None => vec![None; partitions as usize],
     };
     let placement = place(&holders, members.len());

@@ -64,7 +64,8 @@ struct RedoBatch<'a> {
 
 impl Redo {
     pub(crate) fn begin(cx: &mut Context, membership: &mut Membership) -> Self {
-        let Some(old) = cx.history.checkpoint().map(|checkpoint| checkpoint.view.clone()) else {
+        let written = cx.history.checkpoint().filter(|checkpoint| !checkpoint.is_restored());
+        let Some(old) = written.map(|checkpoint| checkpoint.view.clone()) else {
             membership.start_after(cx, cx.history.base());
             return Self::default();
         };

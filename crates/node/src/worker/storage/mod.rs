@@ -1,7 +1,6 @@
 //! A worker's operations on the snapshot store: loads, saves, cold reply lookups, large values,
 //! compaction and clean-up.
 
-mod paced_store;
 mod pacer;
 mod retry;
 mod saver;
@@ -18,7 +17,6 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::{Notify, OnceCell, mpsc};
 
-use self::paced_store::PacedStore;
 use self::pacer::Pacer;
 use self::retry::Retry;
 use self::saver::Saver;
@@ -26,6 +24,7 @@ use self::shared_reads::Peers;
 pub(super) use self::shared_reads::SpanCache;
 use super::inbox::{Inbox, Task};
 use super::metrics::Metrics;
+use crate::paced_store::PacedStore;
 use crate::tuning::TUNING;
 
 pub(super) struct Storage {
@@ -221,7 +220,8 @@ impl Storage {
 
     pub(super) fn preload(&mut self, ticket: u64, from: Checkpoint, ids: Vec<PartitionId>) {
         let (snapshots, retry) = (self.snapshots.clone(), self.retry);
-        let paced = Arc::new(PacedStore::new(Arc::clone(&self.store), self.preload_rate));
+        let (rate, ramp) = (self.preload_rate, TUNING.store.preload_ramp);
+        let paced = Arc::new(PacedStore::new(Arc::clone(&self.store), rate, ramp));
         let slow = Snapshots::new(paced, Arc::new(TokioSpawner), Default::default());
         self.prepare(ticket, async move {
             retry.until_available(|| snapshots.get(&from.view)).await?;

@@ -1,0 +1,123 @@
+//! Backups: copies of checkpoints in a second store, and new clusters that are made from them.
+//!
+//! A backup is the objects of one checkpoint, unchanged, and one [index](Backup) with that checkpoint's
+//! manifests and what the control log knew of it. Objects are immutable, so a copy is consistent however
+//! long it takes, provided that the checkpoint is pinned.
+//!
+//! ```text
+//! backup-000006-e812-CLUSTER-NONCE.index          the index of a complete backup
+//! backup-000007-e9050-CLUSTER-NONCE.partial       that of a backup that is running, or has died
+//! v000003-w001-j00000031-0004.merged.CHECKSUM     an object, which any number of them may name
+//! ```
+//!
+//! Invariants:
+//!
+//! - An object's name in a backup includes its checksum. A restored cluster and its original give the
+//!   same names to different objects, and this tells them apart. So a backup skips what is already
+//!   there, and yet depends on no other backup.
+//! - That checksum comes from the worker that wrote the object, and every copy is checked against it.
+//! - An index gets its final name last. Until then the backup cannot be restored.
+//! - Nothing is deleted except by [`Backups::prune`].
+//!
+//! Left out: the logs, and so all that happened after the checkpoint and every published event.
+
+mod copy;
+mod error;
+mod index;
+mod prune;
+mod restore;
+mod take;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+pub use self::copy::Progress;
+pub use self::error::BackupError;
+use self::index::stored_name;
+pub use self::index::{Backup, BackupName};
+pub use self::prune::Pruned;
+pub use self::take::Reuse;
+use crate::{Error, ObjectStore, Spawner, Tuning};
+
+/// The backups of one cluster, in one folder or under one prefix of a bucket.
+pub struct Backups {
+    store: Arc<dyn ObjectStore>,
+    spawner: Arc<dyn Spawner>,
+    tuning: Tuning,
+    progress: Mutex<Progress>,
+}
+
+/// The size of each object in a store, by name.
+type Sizes = BTreeMap<String, u64>;
+
+async fn sizes(store: &dyn ObjectStore) -> Result<Sizes, Error> {
+    Ok(store.list().await?.into_iter().map(|object| (object.name, object.bytes)).collect())
+}
+
+/// Oldest first. A backup that ended just before it could delete its partial index is named once.
+fn backup_names(sizes: &Sizes) -> Vec<BackupName> {
+    let names = sizes.keys().filter_map(|name| BackupName::parse(name));
+    let is_superseded =
+        |name: &BackupName| !name.is_complete && sizes.contains_key(&name.completed().to_string());
+    let mut names = Vec::from_iter(names.filter(|name| !is_superseded(name)));
+    names.sort_unstable();
+    names
+}
+
+impl Backups {
+    pub fn new(store: Arc<dyn ObjectStore>, spawner: Arc<dyn Spawner>, tuning: Tuning) -> Self {
+        Self { store, spawner, tuning, progress: Mutex::default() }
+    }
+
+    /// Reads the index of the backup with this number, or else of the newest complete one, and checks
+    /// that each of its objects is there with the right size. A damaged backup is an error: an older one
+    /// is never taken in its place.
+    pub async fn open(&self, number: Option<u64>) -> Result<Backup, BackupError> {
+        let sizes = self.sizes().await?;
+        let names = backup_names(&sizes).into_iter();
+        let chosen = names
+            .filter(|name| number.is_none_or(|number| name.number == number))
+            .max_by_key(|name| name.is_complete);
+        let name = chosen.ok_or(BackupError::NotFound { number })?;
+        if !name.is_complete {
+            return Err(BackupError::Partial(name));
+        }
+        let backup = self.read_index(name, &sizes).await?;
+        backup.check_sizes(&sizes)?;
+        Ok(backup)
+    }
+
+    /// Every backup, oldest first, or else the reason why it cannot be restored. It
+    /// reads no object.
+    pub async fn list(&self) -> Result<Vec<Result<Backup, BackupError>>, BackupError> {
+        let (sizes, mut listed) = (self.sizes().await?, Vec::new());
+        for name in backup_names(&sizes) {
+            let backup = match name.is_complete {
+                true => self.read_index(name, &sizes).await,
+                false => Err(BackupError::Partial(name)),
+            };
+            listed.push(backup.and_then(|it| it.check_sizes(&sizes).map(|()| it)));
+        }
+        Ok(listed)
+    }
+
+    /// Reads every byte of a backup, and checks it. The error names each damaged object.
+    pub async fn verify(&self, backup: &Backup) -> Result<(), BackupError> {
+        let problems = Mutex::new(Vec::new());
+        let check = async |object, contents| {
+            match self.read_object(&*self.store, &stored_name(object, contents), contents).await {
+                Ok(_) => {}
+                Err(error) => problems.lock().push(error::damage(error)?),
+            }
+            Ok(())
+        };
+        self.for_each_object(backup.objects(), check).await?;
+        BackupError::unless_intact(backup.name, problems.into_inner())
+    }
+
+    async fn sizes(&self) -> Result<Sizes, BackupError> {
+        sizes(&*self.store).await.map_err(BackupError::unavailable)
+    }
+}
