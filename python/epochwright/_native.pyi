@@ -57,6 +57,7 @@ class MapField:
         entity: object,
         check_key: Callable[[bytes], object],
         check_value: Callable[[bytes], object],
+        decode_entry: Callable[[bytes, bytes], object],
     ) -> None: ...
     def read(
         self, low: bytes, high: bytes | None, is_descending: bool, limit: int

@@ -195,7 +195,7 @@ class Storage:
         self._converters = [_schema.converter(convert[n:], _encode) for n in range(len(convert))]
         self._version = bytes([len(convert)])
         self.native = _native.MapField(
-            msgspec.json.encode(schema), instance, self._decode_key, self._check_value
+            msgspec.json.encode(schema), instance, self._decode_key, self._check_value, self._decode_entry
         )
 
     def new_map(self) -> SortedMap[Any, Any]:
@@ -238,6 +238,9 @@ class Storage:
             return self._decode(self._convert(stored, False))
         except _CODEC_ERRORS as error:
             self._unreadable(error)
+
+    def _decode_entry(self, key: bytes, value: bytes) -> tuple[Any, Any]:
+        return self._decode_key(key), self._decode(self._convert(value, False))
 
     def _decode_key(self, stored: bytes) -> Any:
         pairs = zip(self._parts, _native.decode_key(stored), strict=True)

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use epochwright::glue::changed_kind;
+use epochwright::glue::{FieldWriter, changed_kind};
 use epochwright_engine::{
-    Description, FieldId, FunctionId, Invocation, Json, Scope, Stop, TypeSchema,
+    Description, FieldId, FunctionId, Invocation, Json, Scope, Stop, StoredEntity, TypeSchema,
 };
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
 
+use crate::export::write_json;
 use crate::field::{Field, Fields};
 use crate::frame::{Aborting, Frame, Pending, isolated};
 use crate::function::Function;
@@ -167,6 +168,21 @@ impl epochwright_engine::Application for Functions {
             (_, Some(map)) => attach(|py| isolated(py, || map.check(py, key, value))),
             (field, None) => field.map_or(Ok(()), |field| Err(changed_kind(&field.name))),
         }
+    }
+
+    fn export(&self, entity: &str, stored: &StoredEntity, out: &mut Vec<u8>) -> Result<(), String> {
+        let (fields, maps) = self.fields.get(entity).ok_or("no such type")?;
+        let write_fields = |py: Python<'_>, out: &mut FieldWriter| {
+            for field in fields.iter().map(Py::get) {
+                out.field(&field.name, |out| write_json(py, field.read_stored(py, stored), out))?;
+            }
+            maps.iter().map(Py::get).try_for_each(|map| {
+                out.map(&map.name, stored.entries(FieldId(map.ids[0])), |key, value, out| {
+                    write_json(py, map.decode_entry.call1(py, (key, value)), out)
+                })
+            })
+        };
+        attach(|py| isolated(py, || FieldWriter::object(out, |out| write_fields(py, out))))
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use epochwright_engine::{FieldId, FieldSchema, Scope, Stop, Stored};
+use epochwright_engine::{FieldId, FieldSchema, Scope, Stop, Stored, StoredEntity};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
 use smallvec::SmallVec;
@@ -94,6 +94,13 @@ impl Field {
             self.check_parts.call1(py, (&bytes, self.decode.call1(py, (&bytes,))?)).map(drop)
         };
         check().map_err(|error| misfit(&self.name, &error, py))
+    }
+
+    /// Its value, as a function would read it.
+    pub(crate) fn read_stored(&self, py: Python<'_>, stored: &StoredEntity) -> PyResult<Py<PyAny>> {
+        let mut ids = self.ids.iter().rev().copied().map(FieldId);
+        let found = ids.find_map(|id| Some(self.convert(py, id, &stored.field(id)?, false)));
+        self.decode.call1(py, (found.unwrap_or_else(|| Ok(self.default.clone_ref(py)))?,))
     }
 
     /// What a value that is stored under `id` is in the present type.

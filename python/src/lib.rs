@@ -21,6 +21,7 @@ mod application;
 mod client;
 mod collisions;
 mod events;
+mod export;
 mod field;
 mod frame;
 mod function;

@@ -26,6 +26,8 @@ pub(crate) struct MapField {
     /// These two raise if a stored key or value does not fit its type.
     check_key: Py<PyAny>,
     check_value: Py<PyAny>,
+    /// From a stored key and value to the pair that a function would read.
+    pub(crate) decode_entry: Py<PyAny>,
 }
 
 #[pymethods]
@@ -36,10 +38,11 @@ impl MapField {
         entity: Py<PyAny>,
         check_key: Py<PyAny>,
         check_value: Py<PyAny>,
+        decode_entry: Py<PyAny>,
     ) -> PyResult<Self> {
         let schema: FieldSchema = serde_json::from_slice(schema).map_err(bad_json)?;
         let ids = schema.ids().map(|id| id.0).collect();
-        Ok(Self { name: schema.name, ids, entity, check_key, check_value })
+        Ok(Self { name: schema.name, ids, entity, check_key, check_value, decode_entry })
     }
 
     fn read<'py>(

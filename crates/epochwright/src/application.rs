@@ -4,13 +4,14 @@ use std::any::{TypeId, type_name};
 
 use epochwright_engine::{
     Description, FieldId, Function, FunctionId, Invocation, Json, Scope, Signature, Stop,
-    TypeSchema,
+    StoredEntity, TypeSchema,
 };
 use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::export::FieldWriter;
 use crate::frame::Frame;
 use crate::scratch::Scratch;
 use crate::{Entity, Error, Functions, Result, abort, arguments, hash_order, stack};
@@ -28,6 +29,7 @@ pub struct Declaration {
 }
 
 type FieldCheck = fn(FieldId, &[u8]) -> Result<(), String>;
+type Export = fn(&StoredEntity, &mut FieldWriter) -> Result<(), String>;
 type EntryCheck = fn(FieldId, &[u8], &[u8]) -> Result<(), String>;
 
 /// The entity types that one cluster runs. Made by [`application!`](crate::application!).
@@ -39,6 +41,7 @@ pub struct Application {
     types: Vec<(TypeId, u16)>,
     schema: Vec<TypeSchema>,
     field_checks: Vec<(&'static str, FieldCheck, EntryCheck)>,
+    exports: Vec<(&'static str, Export)>,
     /// These two are indexed by function ID.
     functions: Vec<Function>,
     declarations: Vec<&'static Declaration>,
@@ -54,6 +57,7 @@ impl Application {
             types: Vec::new(),
             schema: Vec::new(),
             field_checks: Vec::new(),
+            exports: Vec::new(),
             functions: Vec::new(),
             declarations: Vec::new(),
         }
@@ -73,6 +77,7 @@ impl Application {
         self.types.push((TypeId::of::<E>(), self.functions.len() as u16));
         self.declare(E::schema());
         self.field_checks.push((E::NAME, E::check_field, E::check_entry));
+        self.exports.push((E::NAME, E::export_fields));
         for declaration in E::DECLARATIONS {
             let Declaration { name, internal, .. } = *declaration;
             self.functions.push(Function { entity: E::NAME.into(), name: name.into(), internal });
@@ -187,6 +192,12 @@ impl epochwright_engine::Application for Application {
     ) -> Result<(), String> {
         let found = self.field_checks.iter().find(|(name, ..)| *name == entity);
         found.map_or(Ok(()), |(.., check)| check(field, key, value))
+    }
+
+    fn export(&self, entity: &str, stored: &StoredEntity, out: &mut Vec<u8>) -> Result<(), String> {
+        let (_, export) =
+            self.exports.iter().find(|(name, _)| *name == entity).ok_or("no such type")?;
+        FieldWriter::object(out, |out| export(stored, out))
     }
 
     fn invoke(&self, invocation: Invocation<'_>, scope: &mut dyn Scope) -> Result<Json, Stop> {

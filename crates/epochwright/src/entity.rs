@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use epochwright_engine::{FieldId, TypeSchema};
+use epochwright_engine::{FieldId, StoredEntity, TypeSchema};
 
 use crate::application::Declaration;
+use crate::export::FieldWriter;
 use crate::frame::{Context, Frame};
 use crate::route::{ResultDropped, ResultUsed};
 use crate::timer::{self, Timer};
@@ -105,6 +106,9 @@ pub trait Entity: Sized + 'static {
 
     #[doc(hidden)]
     fn check_entry(id: FieldId, key: &[u8], value: &[u8]) -> Result<(), String>;
+
+    #[doc(hidden)]
+    fn export_fields(stored: &StoredEntity, out: &mut FieldWriter) -> Result<(), String>;
 
     #[doc(hidden)]
     fn unread() -> Self;

@@ -20,7 +20,7 @@ pub struct Layout<T: 'static> {
 }
 
 /// Reads a stored value, and converts it if it is of an earlier type.
-type Decode<T> = fn(&[u8], Parts) -> Result<T, String>;
+pub(crate) type Decode<T> = fn(&[u8], Parts) -> Result<T, String>;
 
 /// What to do about a part of a stored struct that its type no longer has.
 #[derive(Clone, Copy)]

@@ -66,6 +66,7 @@ mod arguments;
 pub mod client;
 mod entity;
 mod error;
+mod export;
 #[doc(hidden)]
 mod field;
 #[doc(hidden)]
@@ -139,7 +140,7 @@ struct ExamplesOfTimers;
 /// What the macros expand to. Not for use by hand.
 #[doc(hidden)]
 pub mod glue {
-    pub use epochwright_engine::{Claim, FieldId, FieldSchema, TypeSchema};
+    pub use epochwright_engine::{Claim, FieldId, FieldSchema, StoredEntity, TypeSchema};
     pub use epochwright_macros::sources_fingerprint;
     pub use epochwright_node::{Allocator, NoSubcommands, main};
     pub use serde_json::Value as JsonValue;
@@ -148,6 +149,7 @@ pub mod glue {
     pub use crate::addition::{Addition, OfIntegers, OfOthers};
     pub use crate::application::{Declaration, run};
     pub use crate::arguments::{Arguments, parse};
+    pub use crate::export::{FieldWriter, write_stored};
     pub use crate::field::{Field, collides};
     pub use crate::frame::Context;
     pub use crate::layout::{Layout, decode};

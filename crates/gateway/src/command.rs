@@ -8,6 +8,7 @@ use anyhow::Context;
 use epochwright_engine::Application;
 use epochwright_link::{SecurityArgs, TokenArgs};
 use epochwright_log::LogAddress;
+use epochwright_snapshot::StoreAddress;
 use futures::FutureExt;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -26,6 +27,9 @@ pub struct Args {
     /// The log: embedded://HOST:PORT or kafka://HOST:PORT,HOST:PORT
     #[arg(long)]
     log: LogAddress,
+    /// The workers' store, from which the console shows entities. The gateway only reads it
+    #[arg(long)]
+    store: Option<StoreAddress>,
     /// How many threads serve clients [default: one a core, up to 6]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -62,8 +66,15 @@ impl Args {
             tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
             let (connected, log) = oneshot::channel();
             let log = log.map(|log| log.expect("serving stops if connecting fails"));
-            let serving =
-                serve_on((threads, reads), listener, application, log, access, links.clone());
+            let serving = serve_on(
+                (threads, reads),
+                listener,
+                application,
+                log,
+                self.store,
+                access,
+                links.clone(),
+            );
             let connecting = async {
                 let _ = connected.send(epochwright_log::connect_over(&links, &self.log).await?);
                 Ok(())

@@ -57,6 +57,7 @@ use std::sync::Arc;
 use epochwright_engine::{Application, GatewayId};
 use epochwright_link::Links;
 use epochwright_log::Log;
+use epochwright_snapshot::StoreAddress;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -82,7 +83,7 @@ pub async fn serve(
     workers: Links,
 ) {
     let threads = (vec![Handle::current()], Handle::current());
-    serve_on(threads, listener, application, log, access, workers).await;
+    serve_on(threads, listener, application, log, None, access, workers).await;
 }
 
 /// Like [`serve`], with client connections spread over `threads`, and a separate thread for reads.
@@ -91,6 +92,7 @@ async fn serve_on(
     listener: TcpListener,
     application: Arc<dyn Application>,
     log: impl Future<Output = Arc<dyn Log>>,
+    store: Option<StoreAddress>,
     access: Access,
     workers: Links,
 ) {
@@ -102,6 +104,7 @@ async fn serve_on(
     let (announce, view) = watch::channel(Vec::new());
     let (publish, control) = watch::channel(Default::default());
     let (access, console) = (Arc::new(access), Arc::new(console::Console::new(workers.clone())));
+    let browser = Arc::new(console::browser::Browser::new(application.clone(), store));
     let events = Arc::new(events::Events::new(control.clone()));
     let openapi = bytes::Bytes::from(openapi(&*application));
 
@@ -119,6 +122,7 @@ async fn serve_on(
             metrics: metrics.clone(),
             control: control.clone(),
             console: console.clone(),
+            browser: browser.clone(),
             events: events.clone(),
             batcher,
             submit: submit.clone(),

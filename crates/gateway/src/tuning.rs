@@ -7,6 +7,7 @@ use std::time::Duration;
 
 pub(crate) struct Tuning {
     pub(crate) http: HttpTuning,
+    pub(crate) browser: BrowserTuning,
     pub(crate) backlog: BacklogTuning,
     pub(crate) append: AppendTuning,
     pub(crate) replies: RepliesTuning,
@@ -50,6 +51,18 @@ pub(crate) struct HttpTuning {
     pub(crate) console_timeout: Duration,
     /// Workers are queried no more often than this, however many consoles are open.
     pub(crate) console_cache: Duration,
+}
+
+/// The console's pages of entities.
+pub(crate) struct BrowserTuning {
+    /// The most entities on a page, which is about what a person looks through.
+    pub(crate) entities: usize,
+    /// A page ends once its large values take this much, so that a browser can show it.
+    pub(crate) value_bytes: usize,
+    /// The most entries that are shown of one sorted map, and the most timers. `export` has them all.
+    pub(crate) entries: usize,
+    /// A search for a rare prefix returns what it has after this long, before clean-up can overtake it.
+    pub(crate) search_time: Duration,
 }
 
 /// Bounds on what is held for clients.
@@ -188,6 +201,12 @@ pub(crate) const TUNING: Tuning = Tuning {
         ready_probe_timeout: Duration::from_secs(1),
         console_timeout: Duration::from_millis(400),
         console_cache: Duration::from_millis(200),
+    },
+    browser: BrowserTuning {
+        entities: 50,
+        value_bytes: 1 << 20,
+        entries: 100,
+        search_time: Duration::from_secs(1),
     },
     backlog: BacklogTuning {
         calls: 500_000,

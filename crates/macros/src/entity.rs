@@ -34,6 +34,7 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
     let wrappers = Vec::from_iter(fields.iter().map(|field| &field.wrapper));
     let field_checks = fields.iter().map(|field| &field.field_check);
     let entry_checks = fields.iter().map(|field| &field.entry_check);
+    let exports = fields.iter().map(|field| &field.export);
     let definitions = fields.iter().map(|field| &field.layout);
     let all_ids = Vec::from_iter(fields.iter().flat_map(|field| &field.ids));
     let wrapped = fields.iter().map(|Field { declared, wrapper, .. }| {
@@ -103,6 +104,12 @@ pub(crate) fn expand(options: TokenStream, item: TokenStream) -> syn::Result<Tok
                 ::core::result::Result::Ok(())
             }
 
+            #[allow(unused_variables)]
+            fn export_fields(stored: &::epochwright::glue::StoredEntity, out: &mut ::epochwright::glue::FieldWriter) -> ::core::result::Result<(), ::std::string::String> {
+                #(#exports?;)*
+                ::core::result::Result::Ok(())
+            }
+
             fn unread() -> Self {
                 Self {
                     #(#idents: <#wrappers>::unread(Self::#layouts),)*
@@ -140,6 +147,8 @@ struct Field {
     /// Its parts of `Entity::check_field` and `Entity::check_entry`.
     field_check: TokenStream,
     entry_check: TokenStream,
+    /// Its part of `Entity::export_fields`.
+    export: TokenStream,
 }
 
 impl Field {
@@ -159,7 +168,7 @@ impl Field {
         });
         let (ty, layout_name) = (&declared.ty, format_ident!("__layout_{name}"));
         let is_map = last_segment(ty).is_some_and(|segment| segment.ident == "SortedMap");
-        let (value_type, wrapper, described_type, field_check, entry_check);
+        let (value_type, wrapper, described_type, field_check, entry_check, export);
         if is_map {
             // Its entries stay under its first ID. Each says which conversions it has been through.
             let (id, parts) = (&ids[0], quote!(<#ty as ::epochwright::glue::MapType>));
@@ -168,6 +177,7 @@ impl Field {
             described_type = quote!((#parts::Key, #parts::Value));
             field_check = quote!(<#wrapper>::check_field(Self::#layout_name, id));
             entry_check = quote!(<#wrapper>::check_entry(Self::#layout_name, id, key, value));
+            export = quote!(<#wrapper>::export(Self::#layout_name, stored, out));
         } else {
             let id = ids.last();
             value_type = quote!(#ty);
@@ -175,6 +185,7 @@ impl Field {
             described_type = quote!(#ty);
             field_check = quote!(Self::#layout_name.check(const { #id }, id, value));
             entry_check = quote!(Self::#layout_name.check_not_entry(id));
+            export = quote!(Self::#layout_name.export(const { #id }, stored, out));
         }
         let layout = quote! {
             const #layout_name: &'static ::epochwright::glue::Layout<#value_type> = &::epochwright::glue::Layout {
@@ -195,6 +206,7 @@ impl Field {
             described_type,
             field_check,
             entry_check,
+            export,
         })
     }
 }

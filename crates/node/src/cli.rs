@@ -44,6 +44,8 @@ enum Command<S: Subcommands> {
     Scale(epochwright_local::scale::ScaleArgs),
     /// Upgrade a running cluster to this version of the application
     Upgrade(crate::upgrade::Args),
+    /// Print all entities of a type, from a running cluster's store
+    Export(crate::export::Args),
     /// Remove deleted and overwritten data from a running cluster's log and store
     Purge(crate::purge::Args),
     /// Back up a running cluster, or list or verify backups
@@ -141,6 +143,7 @@ fn run<S: Subcommands>(
             )
         }
         Command::Upgrade(args) => crate::upgrade::run(args, &*application),
+        Command::Export(args) => crate::export::run(args, application),
         Command::Purge(args) => crate::purge::run(args),
         Command::Backup(args) => crate::backup::run(args),
         Command::Restore(args) => crate::backup::restore::run(args, &*application),

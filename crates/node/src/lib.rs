@@ -9,6 +9,7 @@ mod coordinator;
 #[cfg(test)]
 #[path = "../../gateway/src/metrics/documented.rs"]
 mod documented;
+mod export;
 mod extension;
 mod health;
 mod heap;

@@ -268,6 +268,9 @@ pub(crate) struct RemoteTuning {
     pub(crate) retry_pause: Duration,
     /// The least time between two lines of progress.
     pub(crate) progress_interval: Duration,
+    /// An export works on as many groups of partitions at once as fit in this many stored bytes, and
+    /// on one at least. Its memory is a few times that.
+    pub(crate) export_bytes: u64,
 }
 
 /// The `backup` and `restore` commands.
@@ -453,6 +456,7 @@ pub(crate) const TUNING: Tuning = Tuning {
         outage_timeout: Duration::from_secs(60),
         retry_pause: Duration::from_millis(250),
         progress_interval: Duration::from_secs(2),
+        export_bytes: 128 << 20,
     },
     backup: BackupTuning { megabytes_per_second: 100, attempts: 3, parallel_moves: 16 },
     upgrade: UpgradeTuning {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::field::FieldId;
-use crate::{Description, Entries, IntegerField, Span, TypeSchema};
+use crate::{Description, Entries, IntegerField, Span, StoredEntity, TypeSchema};
 
 /// JSON text. Most arguments and results are short enough to need no allocation.
 pub type Json = SmallVec<[u8; 64]>;
@@ -63,6 +63,17 @@ pub trait Application: Send + Sync {
         _value: &[u8],
     ) -> Result<(), String> {
         Ok(())
+    }
+
+    /// Appends a JSON object with every field of a stored entity, as a function would see it.
+    /// Returns why it cannot, if a value does not fit its field.
+    fn export(
+        &self,
+        _entity: &str,
+        _stored: &StoredEntity,
+        _out: &mut Vec<u8>,
+    ) -> Result<(), String> {
+        Err("this application cannot describe its fields".into())
     }
 
     /// Runs a function. It may panic: the engine catches that.

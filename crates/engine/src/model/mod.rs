@@ -23,6 +23,7 @@ pub(crate) mod schema;
 pub(crate) mod schema_history;
 pub(crate) mod secret;
 pub(crate) mod stamp;
+pub(crate) mod stored_entity;
 pub(crate) mod text;
 pub(crate) mod timer;
 pub(crate) mod transaction;

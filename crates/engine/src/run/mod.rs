@@ -11,6 +11,7 @@ mod check;
 mod decoded;
 mod entity;
 mod execution;
+pub(crate) mod export;
 mod footprint;
 mod guesses;
 mod maps;

@@ -3,10 +3,11 @@
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 
-use epochwright_engine::FieldId;
+use epochwright_engine::{FieldId, StoredEntity};
 
 use super::{Key, SortedMap, Value, key};
-use crate::layout::Layout;
+use crate::export::{FieldWriter, write_json};
+use crate::layout::{Layout, Parts, decode};
 
 /// Names the parts of a map's type, which the macro has only as a whole.
 pub trait MapType {
@@ -37,6 +38,17 @@ impl<K: Key, V: Value, const ID: u32> MapField<SortedMap<K, V>, ID> {
         let last = layout.conversions.iter().fold(FieldId(ID), |id, name| id.converted(name));
         let is_ours = id == last || layout.earlier.iter().any(|(earlier, _)| *earlier == id);
         if is_ours { Err(changed_kind(layout.name)) } else { Ok(()) }
+    }
+
+    pub fn export(
+        layout: &Layout<V>,
+        stored: &StoredEntity,
+        out: &mut FieldWriter,
+    ) -> Result<(), String> {
+        out.map(layout.name, stored.entries(FieldId(ID)), |key, value, out| {
+            let (decode, value) = layout.entry_decoder(value, decode)?;
+            write_json(&(key::decode::<K>(key).ok_or("a key")?, decode(value, Parts::Skip)?), out)
+        })
     }
 
     pub fn check_entry(

@@ -11,7 +11,7 @@ use foundationdb_tuple::{PackResult, TupleDepth, TuplePack, TupleUnpack, pack_in
     message = "`{Self}` cannot be the key of a sorted map",
     note = "a key is an integer, a `bool`, a `String`, a `Vec<u8>`, or a tuple of up to five of these"
 )]
-pub trait Key: AsKey<Self> + Sized + 'static {
+pub trait Key: AsKey<Self> + serde::Serialize + Sized + 'static {
     /// Reads one from the start of `bytes`.
     #[doc(hidden)]
     fn decode(bytes: &mut &[u8]) -> Option<Self>;

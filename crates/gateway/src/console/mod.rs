@@ -3,6 +3,8 @@
 //! The gateway queries the workers only while a console is open, so an unused console costs
 //! nothing.
 
+pub(crate) mod browser;
+
 use std::io;
 use std::time::Instant;
 
@@ -32,6 +34,7 @@ pub(crate) fn file(path: &str) -> Option<(&'static str, &'static str)> {
         "/console/overview.js" => (SCRIPT, include_str!("overview.js")),
         "/console/breakdown.js" => (SCRIPT, include_str!("breakdown.js")),
         "/console/chart.js" => (SCRIPT, include_str!("chart.js")),
+        "/console/entities.js" => (SCRIPT, include_str!("entities.js")),
         "/console/forms.js" => (SCRIPT, include_str!("forms.js")),
         _ => return None,
     })

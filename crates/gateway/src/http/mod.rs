@@ -50,6 +50,7 @@ pub(crate) struct Frontend {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) control: watch::Receiver<ControlLog>,
     pub(crate) console: Arc<Console>,
+    pub(crate) browser: Arc<crate::console::browser::Browser>,
     pub(crate) events: Arc<Events>,
     pub(crate) batcher: Arc<Batcher>,
     pub(crate) submit: mpsc::Sender<Submission>,

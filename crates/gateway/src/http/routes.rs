@@ -32,6 +32,9 @@ enum Route<'a> {
     /// Each with its topic.
     Events(&'a str),
     Topic(&'a str),
+    Types,
+    /// With the entity type.
+    Entities(&'a str),
     Status,
     OpenApi,
     Overview,
@@ -47,6 +50,7 @@ impl<'a> Route<'a> {
     fn parse(path: &'a str) -> Result<Self, Refusal> {
         let route = match path {
             "/v1/batch" => Some(Self::Batch),
+            "/v1/entities" => Some(Self::Types),
             "/v1/status" => Some(Self::Status),
             "/v1/openapi.json" => Some(Self::OpenApi),
             "/v1/overview" => Some(Self::Overview),
@@ -59,6 +63,7 @@ impl<'a> Route<'a> {
                 .or_else(|| path.strip_prefix("/v1/requests/").map(Self::Lookup))
                 .or_else(|| path.strip_prefix("/v1/events/").map(Self::Events))
                 .or_else(|| path.strip_prefix("/v1/topics/").map(Self::Topic))
+                .or_else(|| path.strip_prefix("/v1/entities/").map(Self::Entities))
                 .or_else(|| console::file(path).map(|(kind, text)| Self::File(kind, text))),
         };
         route.ok_or_else(|| {
@@ -74,6 +79,7 @@ impl<'a> Route<'a> {
             Self::Health | Self::Readiness | Self::File(..) => Permission::Anyone,
             Self::Call(..) | Self::Batch | Self::Lookup(_) | Self::OpenApi => Permission::Call,
             Self::Events(_) | Self::Topic(_) => Permission::Call,
+            Self::Types | Self::Entities(_) => Permission::Administer,
             Self::Status | Self::Overview | Self::Latency | Self::Metrics => Permission::Administer,
         }
     }
@@ -150,6 +156,12 @@ impl Frontend {
             Route::Topic(topic) => {
                 let topic = decode("the topic", topic)?;
                 whole(StatusCode::OK, JSON, Box::pin(self.events.describe(&topic, query)).await?)
+            }
+            Route::Types => whole(StatusCode::OK, JSON, self.browser.types()),
+            Route::Entities(entity) => {
+                let entity = decode("the entity type", entity)?;
+                let page = Box::pin(self.browser.page(&entity, query, &self.control)).await?;
+                whole(StatusCode::OK, JSON, page)
             }
             Route::Status => {
                 let text = serde_json::to_vec(&status()).expect("a vector takes any write");

@@ -9,7 +9,8 @@ use crate::cluster::Cluster;
 const CALL: &str = "/v1/call/echo/k/say";
 const CALLING: [(&str, &str); 4] =
     [("POST", CALL), ("POST", "/v1/batch"), ("GET", "/v1/requests/a"), ("GET", "/v1/openapi.json")];
-const ADMINISTRATION: [&str; 4] = ["/v1/status", "/metrics", "/v1/overview", "/v1/latency"];
+const ADMINISTRATION: [&str; 5] =
+    ["/v1/entities", "/v1/status", "/metrics", "/v1/overview", "/v1/latency"];
 
 fn access(address: &str, insecure: bool, [call, admin]: [Option<&str>; 2]) -> Option<Access> {
     let security = SecurityArgs { credentials: None, insecure: Insecure { insecure } };

@@ -197,7 +197,16 @@ impl TopologyBuilder<'_> {
             let name = format!("gateway-{index}");
             let listen = self.address(&name, port).to_string();
             let reserve = self.memory_reserve();
-            let words = ["gateway", "--listen", &listen, "--log", &storage.log, &reserve];
+            let words = [
+                "gateway",
+                "--listen",
+                &listen,
+                "--log",
+                &storage.log,
+                "--store",
+                &storage.store,
+                &reserve,
+            ];
             let url = self.security.url(&listen);
             let count = layout.partitions.min(self.args.workers.min.into()) as usize;
             self.add(&name, Role::Gateway, &words, None).metrics = Some(format!("{url}/metrics"));

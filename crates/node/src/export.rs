@@ -1,0 +1,192 @@
+//! The `export` command, which prints the entities of one type from one checkpoint.
+//!
+//! The workers only take that checkpoint and keep it. The command reads it from the store, a few
+//! partitions at a time, and decodes the fields with its own copy of the application.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Context;
+use epochwright_cluster::version_hash;
+use epochwright_engine::{
+    Application, Exporter, Partition, PartitionId, SchemaHistory, check_schema,
+};
+use epochwright_snapshot::{Error, Snapshots};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::task::spawn_blocking;
+
+use crate::remote::{ClusterArgs, Pinned, position_line, with_retries};
+use crate::tuning::TUNING;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The entity type
+    #[arg(long, value_name = "TYPE")]
+    entity: String,
+    /// Only the entities whose keys begin with this
+    #[arg(long, default_value = "", hide_default_value = true, allow_hyphen_values = true)]
+    prefix: String,
+    /// Add each entity's pending timers, and list the entities that have nothing else
+    #[arg(long)]
+    timers: bool,
+    /// Write the entities to this file, and print only the position
+    #[arg(long, value_name = "FILE")]
+    to: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+struct Export {
+    application: Arc<dyn Application>,
+    exporter: Exporter,
+    with_timers: bool,
+    /// The stored names, if another version wrote them. This one might then miss data silently.
+    foreign_schema: Option<SchemaHistory>,
+}
+
+pub(crate) fn run(args: Args, application: Arc<dyn Application>) -> anyhow::Result<()> {
+    let exporter =
+        Exporter::new(Arc::clone(&application), &args.entity).map_err(anyhow::Error::msg)?;
+    let mut output = Output::open(args.to.as_deref())?;
+    let position = args.cluster.run(async |cluster| {
+        let snapshots = cluster.snapshots().await?;
+        let pinned = cluster.pin_checkpoint().await?;
+        let version = pinned.control.last_cut().map(|cut| cut.application);
+        let is_foreign = version != Some(version_hash(application.version()));
+        let foreign_schema = is_foreign.then(|| pinned.control.schema().clone());
+        let export = Export { application, exporter, with_timers: args.timers, foreign_schema };
+        let written =
+            Arc::new(export).write(&snapshots, &pinned, &args.prefix, &mut output.writer).await;
+        pinned.lease.release().await;
+        written.map(|()| position_line(&pinned.checkpoint))
+    });
+    let finished = position.and_then(|position| {
+        output.finish()?;
+        Ok(writeln!(io::stdout(), "{position}")?)
+    });
+    // A reader such as `head` has seen enough.
+    let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    finished.or_else(
+        |error| if error.downcast_ref().is_some_and(is_closed) { Ok(()) } else { Err(error) },
+    )
+}
+
+impl Export {
+    async fn write(
+        self: Arc<Self>,
+        snapshots: &Snapshots,
+        pinned: &Pinned,
+        prefix: &str,
+        out: &mut dyn Write,
+    ) -> anyhow::Result<()> {
+        let reader =
+            with_retries(|| snapshots.reader(&pinned.checkpoint)).await.map_err(explain)?;
+        let selection = self.exporter.select(prefix);
+        let groups = reader.groups(&selection, 0);
+        let largest = groups.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0);
+        let parallel = (TUNING.remote.export_bytes / largest.max(1)).max(1) as usize;
+        let encode = async |ids: Vec<PartitionId>| {
+            let partitions =
+                with_retries(|| reader.load(&ids, &selection)).await.map_err(explain)?;
+            let encodings = partitions.into_iter().map(|partition| {
+                let export = Arc::clone(&self);
+                spawn_blocking(move || export.encode(&partition))
+            });
+            try_join_all(encodings).await?.into_iter().collect::<anyhow::Result<Vec<_>>>()
+        };
+        let mut encoded = stream::iter(groups).map(|(ids, _)| encode(ids)).buffered(parallel);
+
+        let (began, total) = (Instant::now(), pinned.checkpoint.view.placement.owners.len());
+        let (mut entities, mut partitions, mut reported) = (0, 0, began);
+        while let Some(group) = encoded.try_next().await? {
+            for (count, lines) in group {
+                out.write_all(&lines)?;
+                (entities, partitions) = (entities + count, partitions + 1);
+            }
+            if reported.elapsed() >= TUNING.remote.progress_interval {
+                reported = Instant::now();
+                eprintln!("{entities} entities so far, from {partitions} of {total} partitions.");
+            }
+        }
+        eprintln!("Exported {entities} entities in {:.1?}.", began.elapsed());
+        Ok(())
+    }
+
+    /// Returns the number of entities, and their lines.
+    fn encode(&self, partition: &Partition) -> anyhow::Result<(usize, Vec<u8>)> {
+        if let Some(schema) = &self.foreign_schema {
+            check_schema(&*self.application, schema, partition, || ())
+                .context("run `export` with the version that the workers run")?;
+        }
+        let (mut entities, mut lines) = (Exporter::entities(partition, usize::MAX), Vec::new());
+        entities.retain(|entity| self.with_timers || entity.exists());
+        for entity in &entities {
+            self.exporter
+                .write(entity, self.with_timers, &mut lines)
+                .map_err(anyhow::Error::msg)?;
+            lines.push(b'\n');
+        }
+        Ok((entities.len(), lines))
+    }
+}
+
+fn explain(error: Error) -> anyhow::Error {
+    let advice = match error {
+        Error::Missing { .. } => {
+            "the checkpoint is no longer whole. It is kept for only half a minute while this command \
+             is paused or cannot reach the log; run it again"
+        }
+        _ => "cannot read the checkpoint",
+    };
+    anyhow::Error::new(error).context(advice)
+}
+
+/// Standard output or a file. A file gets its name only once it is complete.
+struct Output {
+    writer: Box<dyn Write>,
+    unfinished: Option<(File, PathBuf, PathBuf)>,
+}
+
+impl Output {
+    fn open(path: Option<&Path>) -> anyhow::Result<Self> {
+        let create = |path: &Path| {
+            File::create(path).with_context(|| format!("cannot write to {}", path.display()))
+        };
+        Ok(match path {
+            None => Self { writer: Box::new(io::stdout()), unfinished: None },
+            // A pipe, a device or a link must not be replaced.
+            Some(path) if path.symlink_metadata().is_ok_and(|it| !it.is_file()) => {
+                Self { writer: Box::new(create(path)?), unfinished: None }
+            }
+            Some(path) => {
+                let partial = path.with_added_extension("partial");
+                let file = create(&partial)?;
+                Self {
+                    writer: Box::new(file.try_clone()?),
+                    unfinished: Some((file, partial, path.into())),
+                }
+            }
+        })
+    }
+
+    fn finish(&mut self) -> io::Result<()> {
+        if let Some((file, partial, path)) = &self.unfinished {
+            file.sync_all()?;
+            fs::rename(partial, path)?;
+        }
+        self.unfinished = None;
+        self.writer.flush()
+    }
+}
+
+impl Drop for Output {
+    fn drop(&mut self) {
+        if let Some((_, partial, _)) = &self.unfinished {
+            fs::remove_file(partial).ok();
+        }
+    }
+}
