@@ -195,7 +195,11 @@ class Storage:
         self._converters = [_schema.converter(convert[n:], _encode) for n in range(len(convert))]
         self._version = bytes([len(convert)])
         self.native = _native.MapField(
-            msgspec.json.encode(schema), instance, self._decode_key, self._check_value, self._decode_entry
+            msgspec.json.encode(schema),
+            instance,
+            self._decode_key,
+            self._check_value,
+            self._decode_entry,
         )
 
     def new_map(self) -> SortedMap[Any, Any]:

@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Page, expect, sync_playwright
 
-from cluster import LARKSPUR, TIMEOUT, TOOLS, Cluster, up
+from cluster import LARKSPUR, TIMEOUT, TOOLS, Cluster, run, up
+from epochwright import Client
 
 pytestmark = pytest.mark.slow
 expect.set_options(timeout=TIMEOUT * 1000)
@@ -75,3 +76,31 @@ def test_a_sale_shows_its_promoter_and_a_death_is_obvious(cluster: Cluster, page
             expect(page.locator(".worker.down")).to_have_count(0)
         finally:
             load.kill()
+
+
+def test_entities_and_their_timers_can_be_browsed(cluster: Cluster, page: Page) -> None:
+    with Client(cluster.gateways) as client:
+        for n in range(60):
+            client.entity("wallet", f"<b>{n}").deposit(amount=100)
+        client.entity("seat", "A").list(price=30, promoter="pat")
+        client.entity("hold", "h").place(fan="<b>7", seat="A", seconds=900)
+    # It returns once a checkpoint has those calls.
+    run("export", LARKSPUR, "--entity", "order", "--dir", cluster.folder).check_returncode()
+
+    form, rows = page.locator("#browse"), page.locator("#entities tr:has(td)")
+    form.get_by_label("Entity type").select_option("wallet")
+    form.get_by_role("button", name="Show").click()
+    expect(rows).to_have_count(50)
+    form.get_by_role("button", name="Next page").click()
+    expect(rows).to_have_count(10)
+
+    form.get_by_label("How the key matches").select_option("key")
+    form.get_by_label("Key or prefix").fill("<b>7")
+    form.get_by_role("button", name="Show").click()
+    expect(rows).to_have_count(1)
+    expect(rows).to_contain_text("<b>7balance: 70")
+
+    form.get_by_label("Entity type").select_option("hold")
+    form.get_by_label("Key or prefix").fill("h")
+    form.get_by_role("button", name="Show").click()
+    expect(rows).to_contain_text("lapse: hold/h.lapse {}")

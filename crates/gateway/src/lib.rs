@@ -65,6 +65,7 @@ use tokio::task::JoinSet;
 
 pub use command::Args;
 pub use control::follow_control;
+pub use events::cursor_offsets;
 pub use http::{Access, serve_metrics};
 pub use openapi::openapi;
 

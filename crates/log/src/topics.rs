@@ -61,6 +61,7 @@ pub trait Topics: Send + Sync {
     /// Every topic that exists.
     async fn names(&self) -> Result<Vec<String>, LogError>;
 
-    /// Forgets each partition's records before its offset, ahead of their time.
+    /// Forgets each partition's records before its offset, ahead of their time. The embedded log also
+    /// removes them from its disk at once. Kafka does so when it deletes their segments.
     async fn trim(&self, topic: &str, firsts: &[Offset]) -> Result<(), LogError>;
 }

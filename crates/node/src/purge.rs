@@ -7,17 +7,19 @@
 //! - It has each stream of the log start a new file, and waits until the workers have trimmed the
 //!   stream into that file.
 //!
-//! The command deletes nothing itself. The workers do, by the same rules as always, so it can be
-//! stopped at any moment and run again.
+//! Apart from the events that the operator names, the command deletes nothing itself. The workers do, by
+//! the same rules as always, so it can be stopped at any moment and run again.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::Instant;
 
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use epochwright_cluster::{Checkpoint, Purpose};
 use epochwright_engine::{Action, BatchWriter, Epoch, GatewayId, Request};
-use epochwright_log::Stream;
+use epochwright_gateway::cursor_offsets;
+use epochwright_log::{Log, Stream};
 use epochwright_snapshot::{Error, Snapshots};
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -27,6 +29,9 @@ use crate::tuning::TUNING;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
+    /// Also drop a topic's events up to this cursor, which all of its consumers must have passed
+    #[arg(long, value_name = "TOPIC=CURSOR")]
+    events: Vec<String>,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -34,6 +39,9 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |cluster| {
         let (snapshots, began) = (cluster.snapshots().await?, Instant::now());
+        for option in &args.events {
+            drop_events(&*cluster.log, option).await?;
+        }
         let (checkpoint, lease) = cluster.fresh_checkpoint().await?;
         eprintln!(
             "Purging what was deleted, overwritten or expired by epoch {}.",
@@ -135,6 +143,28 @@ async fn purge_log(cluster: &Cluster, lease: &HeldLease) -> anyhow::Result<()> {
     eprintln!("Log: trimmed. Waiting {deleted_after:.0?}, until it has deleted the old files.");
     sleep(deleted_after).await;
     eprintln!("Log: done.");
+    Ok(())
+}
+
+/// The cluster does not know its consumers, so the operator says which events have been delivered.
+async fn drop_events(log: &dyn Log, option: &str) -> anyhow::Result<()> {
+    let wrong = || {
+        format!(
+            "--events {option} is not a topic of this cluster, `=` and the cursor of one of its events"
+        )
+    };
+    let (topic, cursor) = option.split_once('=').with_context(wrong)?;
+    let mut firsts = cursor_offsets(cursor, topic, log).with_context(wrong)?;
+    let topics = log.topics();
+    let bounds = until_available(|| topics.bounds(topic)).await?;
+    firsts.resize(bounds.len(), 0);
+    ensure!(
+        !bounds.is_empty() && firsts.iter().zip(&bounds).all(|(first, kept)| *first <= kept.end),
+        wrong()
+    );
+    until_available(|| topics.trim(topic, &firsts)).await?;
+    let dropped = firsts.iter().zip(&bounds).map(|(first, kept)| first.saturating_sub(kept.start));
+    eprintln!("Events: dropped {} from `{topic}`.", dropped.sum::<u64>());
     Ok(())
 }
 

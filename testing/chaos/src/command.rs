@@ -15,6 +15,7 @@ use crate::catalogue::{CATALOGUE, Fault, LONG_FAULTS};
 use crate::load::Traffic;
 use crate::network::Network;
 use crate::promises::Evidence;
+use crate::purger::Purger;
 use crate::testbed::Testbed;
 use crate::{random_run, trial};
 
@@ -50,6 +51,9 @@ pub struct ChaosArgs {
     /// Wallets in each workload; fewer make each --fault's set-up shorter [default: by the workload]
     #[arg(long, value_parser = larkspur_bench::count::<u32>)]
     fans: Option<u32>,
+    /// Run `export` and `purge` in turns all the while
+    #[arg(long)]
+    purge: bool,
     /// How many workers to run
     #[arg(long, default_value_t = 4)]
     workers: u16,
@@ -86,7 +90,10 @@ impl ChaosArgs {
         let mut testbed = self.start(&dir, interrupt)?;
         testbed.copy_disks()?;
         let mut evidence = Evidence::default();
+        let program = self.program()?;
+        let purger = self.purge.then(|| Purger::start(program, dir.clone()));
         let figures = self.play(&mut testbed, seed, &mut evidence)?;
+        evidence.purges = purger.map(Purger::finish);
         let promises = evidence.judge(&testbed.deaths);
         let had_network = testbed.has_network();
         drop(testbed);
@@ -123,9 +130,12 @@ impl ChaosArgs {
         }
         let hosts = network.as_mut().map(|network| network.build(self.node_names())).transpose()?;
         options.extend(hosts.iter().flatten().chain(&self.up).map(String::as_str));
-        let program = self.program.as_ref().map_or_else(|| own.clone(), Program::from);
-        let cluster = Cluster::start(program, dir, &options)?;
+        let cluster = Cluster::start(self.program()?, dir, &options)?;
         Ok(Testbed::new(cluster, network, interrupt))
+    }
+
+    fn program(&self) -> anyhow::Result<Program> {
+        Ok(self.program.as_ref().map_or(Program::own()?, Program::from))
     }
 
     fn play(

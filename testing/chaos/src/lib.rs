@@ -29,6 +29,7 @@ mod load;
 mod network;
 mod observer;
 mod promises;
+mod purger;
 mod random_run;
 mod round;
 mod testbed;

@@ -172,3 +172,8 @@ const UNAVAILABLE: Refusal = Refusal::fixed(
     "unavailable",
     "the log does not have this topic's events ready; ask again",
 );
+
+/// For each partition of a topic, the first offset that a reader with this cursor has not read.
+pub fn cursor_offsets(cursor: &str, topic: &str, log: &dyn Log) -> Option<Vec<Offset>> {
+    Cursor::parse(cursor, topic, log.topics().identity()).ok().map(|cursor| cursor.next)
+}

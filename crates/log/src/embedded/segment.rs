@@ -19,6 +19,8 @@ use super::frame;
 use crate::Offset;
 use crate::tuning::TUNING;
 
+pub(super) const UNFINISHED_COPY: &str = "copy";
+
 pub(super) struct Segment {
     pub(super) file: Arc<File>,
     pub(super) base: Offset,
@@ -75,6 +77,24 @@ impl Segment {
         segment.file.sync_data()?;
         confirm(&segment.file, segment.end())?;
         Ok(segment)
+    }
+
+    /// Makes a segment of its records from `first` on, if it has any. A restart prefers that one.
+    pub(super) fn copy_from(&self, folder: &Path, first: Offset) -> io::Result<Option<Segment>> {
+        if first == self.end() {
+            return Ok(None);
+        }
+        let start = self.positions[(first - self.base) as usize];
+        let mut frames = vec![0; (self.size() - start) as usize];
+        self.file.read_exact_at(&mut frames, start)?;
+        let (unfinished, path) = (folder.join(UNFINISHED_COPY), Segment::path(folder, first));
+        let file = File::create(&unfinished)?;
+        file.write_all_at(&frames, frame::HEADER_BYTES as u64)?;
+        confirm(&file, self.end())?;
+        file.sync_all()?;
+        fs::rename(unfinished, &path)?;
+        sync_parent(&path)?;
+        Segment::recover(folder, first).map(Some)
     }
 
     pub(super) fn end(&self) -> Offset {

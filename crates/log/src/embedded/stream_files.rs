@@ -36,11 +36,6 @@ impl Confirmed {
         self.first..self.newest().end()
     }
 
-    /// Whether a trim to `first` would leave some of its records on disk, in the newest segment.
-    pub(super) fn newest_starts_before(&self, first: Offset) -> bool {
-        self.newest().base < first
-    }
-
     fn newest(&self) -> &Segment {
         &self.segments[self.segments.len() - 1]
     }
@@ -108,6 +103,7 @@ impl StreamFiles {
             }
         }
         // The other files are left over from an interrupted trim or roll.
+        fs::remove_file(folder.join(segment::UNFINISHED_COPY)).ok();
         for base in bases.into_iter().filter(|&base| segments.iter().all(|s| s.base != base)) {
             let path = Segment::path(&folder, base);
             if base > newest_segment && fs::metadata(&path)?.len() > frame::HEADER_BYTES as u64 {
@@ -172,6 +168,25 @@ impl StreamFiles {
         folder::save(&self.folder.join("extent"), &StreamMetadata { first, newest_segment: end })?;
         self.confirmed.send_modify(|confirmed| confirmed.segments.push_back(segment));
         Ok(())
+    }
+
+    /// Replaces the oldest segment if it has trimmed records, and returns it. It copies up to one
+    /// segment, so it suits topics, which are trimmed seldom.
+    pub(super) fn erase_trimmed(&mut self) -> io::Result<Vec<PathBuf>> {
+        let (mut retired, first) = (Vec::new(), self.confirmed.borrow().first);
+        if self.confirmed.borrow().newest().base < first {
+            self.roll()?;
+        }
+        let oldest = self.confirmed.borrow().segments[0].base;
+        if oldest < first {
+            let rest = self.confirmed.borrow().segments[0].copy_from(&self.folder, first)?;
+            self.confirmed.send_modify(|Confirmed { segments, .. }| {
+                segments.pop_front();
+                rest.into_iter().for_each(|rest| segments.push_front(rest));
+            });
+            retired.push(Segment::path(&self.folder, oldest));
+        }
+        Ok(retired)
     }
 
     /// Forgets the records before `first`, and returns the segments that are no longer needed.

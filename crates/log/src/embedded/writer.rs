@@ -19,6 +19,7 @@ enum Job {
     /// Records that are stored together or not at all. The outcome is the offset of the first.
     Append(Vec<Bytes>, Outcome<Offset>, OwnedSemaphorePermit),
     Trim(Offset, Outcome<Vec<PathBuf>>),
+    EraseTrimmed(Outcome<Vec<PathBuf>>),
     Roll(Outcome<()>),
 }
 
@@ -68,8 +69,19 @@ impl Writer {
     }
 
     pub(super) async fn trim(&self, first: Offset) -> Result<(), LogError> {
+        self.retire(|outcome| Job::Trim(first, outcome)).await
+    }
+
+    /// Trims, and leaves none of the trimmed records on the disk.
+    pub(super) async fn erase(&self, first: Offset) -> Result<(), LogError> {
+        // On a full disk only the trim succeeds, and it is what frees space.
+        self.trim(first).await?;
+        self.retire(Job::EraseTrimmed).await
+    }
+
+    async fn retire(&self, job: impl FnOnce(Outcome<Vec<PathBuf>>) -> Job) -> Result<(), LogError> {
         let (outcome, receiver) = oneshot::channel();
-        let _ = self.jobs.send(Job::Trim(first, outcome)).await;
+        let _ = self.jobs.send(job(outcome)).await;
         // Deleting a large file is slow, so it is kept off the thread that appends.
         for path in receiver.await.map_err(LogError::unavailable)?? {
             tokio::fs::remove_file(path).await.map_err(LogError::unavailable)?;
@@ -88,6 +100,9 @@ fn work(stream: &str, mut files: StreamFiles, mut queue: mpsc::Receiver<Job>) {
                 Job::Append(more, outcome, permits) => {
                     waiters.push((records.len() as u64, outcome, permits));
                     records.extend(more);
+                }
+                Job::EraseTrimmed(outcome) => {
+                    let _ = outcome.send(files.erase_trimmed().map_err(LogError::unavailable));
                 }
                 Job::Roll(outcome) => {
                     let _ = outcome.send(files.roll().map_err(LogError::unavailable));

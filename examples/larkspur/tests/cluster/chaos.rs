@@ -57,3 +57,10 @@ fn random_faults_lose_no_timer_and_no_event() {
     let promises = line["promises"].as_array().unwrap();
     assert!(promises.iter().any(|it| it["promise"].as_str().unwrap().contains("timer")), "{line}");
 }
+
+#[test]
+#[ignore = "slow: under faults for twenty seconds"]
+fn deletions_and_purges_under_random_faults_break_no_promise() {
+    let line = chaos("--workload closings --read-rate 200 --purge --duration 20s --seed 1");
+    assert_ne!(line["figures"]["rounds"][0], Value::Null);
+}

@@ -147,3 +147,45 @@ fn a_purge_leaves_no_trace_in_the_embedded_log_or_a_folder() {
 fn a_purge_leaves_no_trace_in_kafka_or_ceph() {
     purge_leaves_no_trace(&["--workers", "3", "--partitions", "8", "--replicated"]);
 }
+
+#[test]
+fn a_purge_drops_events_only_up_to_a_cursor() {
+    let (dir, mut cluster) = start(&["--workers", "2"]);
+    let (client, fans) = (Client::of(&cluster, 0), [(); 3].map(|()| secret()));
+    for (n, fan) in fans.iter().enumerate() {
+        client.commit(&secret(), &format!("wallet/{fan}/deposit"), r#"{"amount": 5}"#);
+        client.commit(&secret(), &format!("seat/{n}/list"), r#"{"price": 5, "promoter": "p"}"#);
+        let hold = json!({"fan": fan, "seat": n.to_string(), "seconds": 600}).to_string();
+        client.commit(&secret(), &format!("hold/{n}/place"), &hold);
+        client.commit(&secret(), &format!("hold/{n}/confirm"), "");
+        client.get("/v1/events/tickets?follow=false");
+    }
+    let events = |client: &Client, query: &str| -> Vec<Value> {
+        match client.get(&format!("/v1/events/tickets?follow=false{query}")).body {
+            Value::String(lines) => lines.lines().map(|line| line.parse().unwrap()).collect(),
+            event => vec![event],
+        }
+    };
+    let before = events(&client, "");
+    let cursor = |n: usize| before[n]["cursor"].as_str().unwrap();
+    let purge = |option: String| {
+        let mut purge = Command::new(LARKSPUR);
+        purge
+            .args(["purge", "--events", &option, "--dir"])
+            .arg(dir.path())
+            .status()
+            .unwrap()
+            .success()
+    };
+    assert!(!purge(format!("lapses={}", cursor(1))) && !purge(format!("tickets={}0", cursor(1))));
+    assert_eq!(events(&client, ""), before);
+
+    assert!(purge(format!("tickets={}", cursor(1))));
+    let fans = fans.each_ref().map(String::as_str);
+    assert_eq!(in_files(&dir.path().join("log-0"), &[], &fans), [fans[2]].into());
+    cluster.kill_everything().unwrap();
+    cluster.start_again(&["--workers", "2"]).unwrap();
+    let client = Client::of(&cluster, 0);
+    assert_eq!(events(&client, &format!("&after={}", cursor(1))), before[2..]);
+    assert_eq!(client.get(&format!("/v1/events/tickets?after={}", cursor(0))).status, 410);
+}

@@ -13,12 +13,12 @@ use tokio::task::spawn_blocking;
 
 use super::TopicRequest;
 use super::retention::{self, Ages};
+use crate::LogError;
 use crate::embedded::folder::{self, Folder};
 use crate::embedded::server::send_records;
 use crate::embedded::stream_files::StreamFiles;
 use crate::embedded::wire::{Incoming, Outgoing};
 use crate::embedded::writer::Writer;
-use crate::{LogError, Offset};
 
 pub(in crate::embedded) type Threads = Arc<Mutex<Vec<thread::JoinHandle<()>>>>;
 
@@ -65,7 +65,7 @@ impl TopicServer {
             }
             TopicRequest::Trim(topic, first) => {
                 let writer = self.existing(&topic).await?.ok_or_else(missing)?;
-                outgoing.answer(trim(&writer, first).await).await
+                outgoing.answer(writer.erase(first).await).await
             }
         }
     }
@@ -96,7 +96,7 @@ impl TopicServer {
         };
         let (first, saved) = spawn_blocking(note).await.map_err(LogError::unavailable)?;
         if let Some(first) = first {
-            trim(&writer, first).await?;
+            writer.erase(first).await?;
         }
         saved.map_err(LogError::unavailable)
     }
@@ -142,13 +142,4 @@ impl TopicServer {
             _ => LogError::unavailable(error),
         })
     }
-}
-
-/// A quiet topic would take years to fill a segment. So its segment is closed once it has a trimmed
-/// record, and deleted when the rest of them are trimmed.
-async fn trim(writer: &Writer, first: Offset) -> Result<(), LogError> {
-    let should_roll = writer.confirmed.borrow().newest_starts_before(first);
-    let rolled = if should_roll { writer.roll().await } else { Ok(()) };
-    // On a full disk the roll fails, and the trim is what frees space.
-    writer.trim(first).await.and(rolled)
 }
