@@ -6,7 +6,7 @@
 //!
 //! A lease that pins a checkpoint is safe if it is appended while that checkpoint is the newest.
 //! Whoever deletes that checkpoint's objects has read a later announcement, and so has read the lease
-//! too. The control log is not trimmed past the newest record of a standing lease, so that also holds
+//! too. The control log is not trimmed past the newest record of a standing pin, so that also holds
 //! for a worker that starts later.
 
 use epochwright_engine::Epoch;
@@ -41,8 +41,8 @@ pub(crate) struct Leases(Vec<Standing>);
 
 struct Standing {
     lease: Lease,
-    /// Of its newest record, unless the log need not keep that.
-    offset: u64,
+    /// Of a pin's newest record. A worker that misses any other lease only waits for its repeat.
+    offset: Option<u64>,
     /// The time of the first cut after its record. So a lease does not age while no epoch runs.
     since: Option<u64>,
 }
@@ -54,7 +54,7 @@ impl Leases {
             let is_release = lease == released;
             self.0
                 .retain(|it| if is_release { it.lease.id != lease.id } else { it.lease != lease });
-            let offset = if is_release { u64::MAX } else { offset };
+            let offset = matches!(lease.purpose, Purpose::Pin(_)).then_some(offset);
             self.0.push(Standing { lease, offset, since: None });
         }
     }
@@ -88,7 +88,7 @@ impl Leases {
 
     /// The first offset of the control log that must be kept for them.
     pub(crate) fn oldest_offset(&self) -> u64 {
-        self.0.iter().map(|it| it.offset).min().unwrap_or(u64::MAX)
+        self.0.iter().filter_map(|it| it.offset).min().unwrap_or(u64::MAX)
     }
 
     fn purposes(&self) -> impl Iterator<Item = &Purpose> {
