@@ -368,6 +368,55 @@ const ADDITION_MUTANTS: &[Mutant] = &[
     },
 ];
 
+/// The simulator finds these in its runs with `--deletions`.
+#[rustfmt::skip]
+const DELETION_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a visit that deletes its entity is taken for one that only reads and adds",
+        edits: &[("engine/src/run/access.rs", "fn delete(&mut self) {", "fn delete(&mut self) { if true { return; }")],
+    },
+    Mutant {
+        bug: "an entity's owner ignores a deletion when it checks a visit",
+        edits: &[("engine/src/run/check.rs", "self.copy.delete();", "")],
+    },
+    Mutant {
+        bug: "a checkpoint has no tombstone for a deleted entity",
+        edits: &[("engine/src/state/partition/entries.rs", "self.changes.delete(&[&[ENTITY], key.bytes()].concat())", "{}")],
+    },
+    Mutant {
+        bug: "a merge counts as clean though older segments lie below it",
+        edits: &[("snapshot/src/policy.rs", "_ if !bottom => 0,", "")],
+    },
+    Mutant {
+        bug: "a merge counts as clean though newer segments overwrite it",
+        edits: &[("snapshot/src/policy.rs", "=> next.clean_through,", "=> self.epoch,")],
+    },
+    Mutant {
+        bug: "an object counts as clean if any of its segments is",
+        edits: &[("snapshot/src/compaction.rs", "task.clean_through).min()", "task.clean_through).max()")],
+    },
+    Mutant {
+        bug: "a purge leaves the tombstones of its own checkpoint",
+        edits: &[("snapshot/src/writer.rs", "self.state.lock().policy.epoch;", "epoch;")],
+    },
+    Mutant {
+        bug: "a purge ends before the replaced objects are deleted",
+        edits: &[("snapshot/src/purge.rs", "!used.contains(name)", "used.is_empty()")],
+    },
+    Mutant {
+        bug: "clean-up ignores pins",
+        edits: &[("snapshot/src/clean.rs", "named.extend(manifest.objects.into_keys());", "drop(manifest);")],
+    },
+    Mutant {
+        bug: "a late lease replaces a command's newer one",
+        edits: &[("cluster/src/control/lease.rs", "it.lease != lease }", "it.lease.id != lease.id }")],
+    },
+    Mutant {
+        bug: "the control log is trimmed past a pin",
+        edits: &[("cluster/src/control/lease.rs", ".then_some(offset);", ".then_some(u64::MAX);")],
+    },
+];
+
 /// These need a store that gives a wrong answer with a right checksum, or that holds one read
 /// through a whole compaction. The simulated one does neither. The snapshots' own tests must find them.
 const STORE_MUTANTS: &[Mutant] = &[
@@ -572,10 +621,12 @@ pub(crate) fn run() -> anyhow::Result<()> {
         + survivors(copy, DETECTION_MUTANTS, failed_scenario)?
         + survivors(copy, COMMIT_MUTANTS, failed_oracle)?
         + survivors(copy, EVENT_MUTANTS, failed_event)?
+        + survivors(copy, DELETION_MUTANTS, failed_deletion)?
         + survivors(copy, MUTANTS, failed_seed)?
         + survivors(copy, ADDITION_MUTANTS, failed_addition)?;
     ensure!(survivors == 0, "{survivors} planted bugs survived the tests and {SEEDS} seeds");
-    let simulated = MUTANTS.len() + EVENT_MUTANTS.len() + ADDITION_MUTANTS.len();
+    let simulated =
+        MUTANTS.len() + DELETION_MUTANTS.len() + EVENT_MUTANTS.len() + ADDITION_MUTANTS.len();
     let tested = STORE_MUTANTS.len() + COMMIT_MUTANTS.len() + DETECTION_MUTANTS.len();
     println!(
         "The simulator found all {simulated} of its planted bugs, and tests the other {tested}."
@@ -621,6 +672,13 @@ fn failed_addition(sources: &Path) -> anyhow::Result<Option<String>> {
 fn failed_event(sources: &Path) -> anyhow::Result<Option<String>> {
     let run =
         format!("run --package epochwright-sim -- run --events --seeds {SEEDS} --max-failures 1");
+    failure(sources, &run, |line| line.starts_with("seed "))
+}
+
+fn failed_deletion(sources: &Path) -> anyhow::Result<Option<String>> {
+    let run = format!(
+        "run --package epochwright-sim -- run --deletions --seeds {SEEDS} --max-failures 1"
+    );
     failure(sources, &run, |line| line.starts_with("seed "))
 }
 

@@ -116,7 +116,8 @@ fn a_selection_never_skips_a_block_that_has_one_of_its_entries() {
             .iter()
             .flat_map(|tag| names.map(|name| [tag, name.as_bytes()].concat())),
     );
-    let forms: [fn(&[u8], u8) -> Vec<u8>; 3] = [
+    type SnapshotKey = fn(&[u8], u8) -> Vec<u8>;
+    let forms: [SnapshotKey; 3] = [
         |entity, _| [b"e", entity].concat(),
         |entity, field| [b"f", entity, &[field; 4]].concat(),
         |entity, field| [&[b'm', entity.len() as u8], entity, &[field; 5]].concat(),
