@@ -51,7 +51,7 @@ class Bell(Entity):
 
 
 class Order(Entity):
-    at: str = "open"
+    at: str = "open"  # type: ignore[assignment]
 
     def place(self) -> None:
         self.after(SECOND, name="expiry").cancel()
@@ -108,7 +108,7 @@ def test_bad_input_aborts_and_sets_nothing() -> None:
         ("no function `rnig`", bell.set_wrongly),
     ]:
         with pytest.raises(Aborted, match=code):
-            call()
+            call()  # type: ignore[no-untyped-call]
     with pytest.raises(Rejected, match="not_read_only"):
         bell.get(sets_timer=True)
     kit.advance(timedelta(days=4000))

@@ -228,6 +228,55 @@ const MUTANTS: &[Mutant] = &[
     },
 ];
 
+/// The simulator finds these in its runs with `--timers`.
+#[rustfmt::skip]
+const TIMER_MUTANTS: &[Mutant] = &[
+    Mutant {
+        bug: "a timer is started a millisecond early",
+        edits: &[("engine/src/epoch/timers.rs", "(&*cx.state, cx.runner.stamp.time);", "(&*cx.state, cx.runner.stamp.time + 1000);")],
+    },
+    Mutant {
+        bug: "a timer that aborts is not removed",
+        edits: &[("engine/src/epoch/timers.rs", "finished.push(timer);", "if matches!(postcard::from_bytes(answer), Ok(Answer::Committed { .. })) { finished.push(timer); }")],
+    },
+    Mutant {
+        bug: "a timer that has run removes the one that replaced it",
+        edits: &[("engine/src/epoch/timers.rs", "if old.timer(name) == Some(stored) {", "if !stored.is_empty() {")],
+    },
+    Mutant {
+        bug: "a timer runs though an earlier call in its epoch has cancelled it",
+        edits: &[("engine/src/run/execution/timer.rs", "Some(false) => return Ok(Json::from_slice(CANCELLED)),", "Some(false) => {}")],
+    },
+    Mutant {
+        bug: "a timer runs though an earlier call in its epoch has replaced it",
+        edits: &[("engine/src/run/execution/timer.rs", "any(|(_, value)| value == stored)", "any(|_| true)")],
+    },
+    Mutant {
+        bug: "a deferred timer is started again",
+        edits: &[("engine/src/epoch/timers.rs", "is_it && !self.deferred.contains(&id)", "is_it")],
+    },
+    Mutant {
+        bug: "a replay starts every timer that is due",
+        edits: &[("engine/src/epoch/timers.rs", ".take(count)", ".take(count.max(1000))")],
+    },
+    Mutant {
+        bug: "a timer that is shed is removed",
+        edits: &[("engine/src/epoch/timers.rs", "Disposition::Shed | Disposition::TopicBlocked => {}", "Disposition::Shed | Disposition::TopicBlocked => finished.push(timer),")],
+    },
+    Mutant {
+        bug: "a loaded timer is left out of the index",
+        edits: &[("engine/src/state/partition/maps.rs", "self.note_entry(&entity, field, Change { key, old: None, new: Some(value) });", "self.map_entries += 1;")],
+    },
+    Mutant {
+        bug: "a rollback leaves the index as it was",
+        edits: &[("engine/src/state/partition/maps.rs", "partition.note_entry(entity, field, change);", "partition.map_entries += usize::from(change.new.is_some()); _ = field;")],
+    },
+    Mutant {
+        bug: "a timer that aborts is not reported",
+        edits: &[("engine/src/epoch/closing.rs", "if order.is_timer() {", "if false {")],
+    },
+];
+
 /// The simulator finds these in its runs with `--events`.
 #[rustfmt::skip]
 const EVENT_MUTANTS: &[Mutant] = &[
@@ -620,13 +669,17 @@ pub(crate) fn run() -> anyhow::Result<()> {
     let survivors = survivors(copy, STORE_MUTANTS, failed_test)?
         + survivors(copy, DETECTION_MUTANTS, failed_scenario)?
         + survivors(copy, COMMIT_MUTANTS, failed_oracle)?
+        + survivors(copy, TIMER_MUTANTS, failed_timer)?
         + survivors(copy, EVENT_MUTANTS, failed_event)?
         + survivors(copy, DELETION_MUTANTS, failed_deletion)?
         + survivors(copy, MUTANTS, failed_seed)?
         + survivors(copy, ADDITION_MUTANTS, failed_addition)?;
     ensure!(survivors == 0, "{survivors} planted bugs survived the tests and {SEEDS} seeds");
-    let simulated =
-        MUTANTS.len() + DELETION_MUTANTS.len() + EVENT_MUTANTS.len() + ADDITION_MUTANTS.len();
+    let simulated = MUTANTS.len()
+        + DELETION_MUTANTS.len()
+        + TIMER_MUTANTS.len()
+        + EVENT_MUTANTS.len()
+        + ADDITION_MUTANTS.len();
     let tested = STORE_MUTANTS.len() + COMMIT_MUTANTS.len() + DETECTION_MUTANTS.len();
     println!(
         "The simulator found all {simulated} of its planted bugs, and tests the other {tested}."
@@ -666,6 +719,12 @@ fn failed_addition(sources: &Path) -> anyhow::Result<Option<String>> {
     let run = format!(
         "run --package epochwright-sim -- run --additions --seeds {SEEDS} --max-failures 1"
     );
+    failure(sources, &run, |line| line.starts_with("seed "))
+}
+
+fn failed_timer(sources: &Path) -> anyhow::Result<Option<String>> {
+    let run =
+        format!("run --package epochwright-sim -- run --timers --seeds {SEEDS} --max-failures 1");
     failure(sources, &run, |line| line.starts_with("seed "))
 }
 

@@ -25,7 +25,9 @@ use super::timer_quota::{Quotas, Spent};
 use crate::commit::Context;
 use crate::model::encoding::append;
 use crate::model::key::EntityKey;
-use crate::model::timer::{CANCELLED, DueTimer, QueueId, TIMERS, Timer, TimerId, TimerRun};
+use crate::model::timer::{
+    CANCELLED, DueTimer, QueueId, TIMERS, Timer, TimerId, TimerRef, TimerRun,
+};
 use crate::model::transaction::{DeferralHistory, Order, PackedTransaction};
 use crate::run::Runner;
 use crate::state::admitted::{Admitted, IdClaim};
@@ -181,7 +183,7 @@ fn count(timer: &Running, answer: &[u8], runner: &Runner, stats: &mut EpochStats
     };
     let DueTimer { id, stored } = DueTimer::decode(&timer.bytes);
     stats.timers.aborted += u64::from(abort.is_some());
-    stats.timers.lateness.push(Duration::from_micros(runner.stamp.time - id.due()));
+    stats.timers.lateness.push(Duration::from_micros(runner.stamp.time.saturating_sub(id.due())));
     runner.monitor.timer_ran(&|| TimerRun {
         position,
         request: timer.request,
@@ -230,30 +232,42 @@ struct Due<'a> {
 }
 
 impl<'a> Due<'a> {
-    /// Oldest first.
+    /// Oldest first, with those that are deferred.
     fn of(
         &self,
         queue: QueueId,
         id: PartitionId,
-    ) -> impl Iterator<Item = (TimerId<'a>, PartitionId)> {
+    ) -> impl Iterator<Item = (TimerRef<'a>, PartitionId)> {
         let index = self.state.held(id).map(|partition| &partition.timers);
         let timers = index.into_iter().flat_map(move |index| index.due(queue, self.time));
-        timers.filter(|timer| !self.deferred.contains(timer)).map(move |timer| (timer, id))
+        timers.map(move |timer| (timer, id))
     }
 
-    fn choose(&self, (id, partition): (TimerId, PartitionId)) -> Chosen {
-        let (name, entity) = id.name_and_entity();
-        let root = EntityKey::from_bytes(&self.state.secret, entity);
-        let row = self.state.read(&root);
-        let stored = row.timer(name).expect("the index has only timers that exist");
-        let mut bytes = Vec::with_capacity(id.0.len() + stored.len() + 4);
-        append(&mut bytes, &DueTimer { id, stored });
-        Chosen { partition, root, bytes }
+    /// Finds the timer that the index refers to, unless it is deferred.
+    fn find(
+        &self,
+        queue: QueueId,
+        (timer, partition): (TimerRef, PartitionId),
+    ) -> impl Iterator<Item = Chosen> {
+        let ((hash, name), due) = (timer.entity_hash_and_name(), timer.due());
+        let entities = self.state.held(partition).expect("it has the index").with_hash(hash);
+        entities.filter_map(move |(root, row)| {
+            let (stored, id) = (row.timer(&name)?, TimerId::encode(due, root.bytes(), &name));
+            let (timer, id) = (Timer::decode(stored), TimerId(&id));
+            let is_it = (timer.due(&name), timer.queue(root.bytes())) == (due, queue);
+            (is_it && !self.deferred.contains(&id)).then(|| {
+                let mut bytes = Vec::with_capacity(id.0.len() + stored.len() + 4);
+                append(&mut bytes, &DueTimer { id, stored });
+                Chosen { partition, root, bytes }
+            })
+        })
     }
 
     fn take_listed(&self, started: &Started) -> Vec<Chosen> {
-        let listed = started.iter().flat_map(|(queue, id, count)| self.of(queue, id).take(count));
-        listed.map(|timer| self.choose(timer)).collect()
+        let listed = started.iter().flat_map(|(queue, id, count)| {
+            self.of(queue, id).flat_map(move |timer| self.find(queue, timer)).take(count)
+        });
+        listed.collect()
     }
 
     /// Each function gets an equal part of the budget, and what one leaves goes to the others.
@@ -275,9 +289,10 @@ impl<'a> Due<'a> {
             let quota =
                 quota.max(1).min(TUNING.timers.max_started.saturating_sub(before).div_ceil(parts));
             let last_byte = bytes + TUNING.timers.max_started_bytes.saturating_sub(bytes) / parts;
-            for timer in partitions.into_iter().map(|id| self.of(queue, id)).kmerge().take(quota) {
-                chosen.push(self.choose(timer));
-                bytes += chosen[chosen.len() - 1].bytes.len();
+            let oldest = partitions.into_iter().map(|id| self.of(queue, id)).kmerge();
+            for timer in oldest.flat_map(|timer| self.find(queue, timer)).take(quota) {
+                bytes += timer.bytes.len();
+                chosen.push(timer);
                 if bytes > last_byte {
                     break;
                 }

@@ -155,11 +155,10 @@ impl Exporter {
     fn write_timers(&self, entity: &StoredEntity, out: &mut Vec<u8>) {
         let timers = entity.entries(TIMERS).into_iter().map(|(name, it)| (name, Timer::decode(it)));
         let mut timers = Vec::from_iter(timers);
-        timers.sort_by_key(|(_, timer)| timer.due);
+        timers.sort_by_key(|(name, timer)| timer.due(name));
         out.extend_from_slice(br#","timers":["#);
-        for (number, (name, Timer { due, function, target, arguments })) in
-            timers.into_iter().enumerate()
-        {
+        for (number, (name, timer)) in timers.into_iter().enumerate() {
+            let (due, Timer { function, target, arguments, .. }) = (timer.due(name), timer);
             let (tag, key) = target.unwrap_or((self.tag, entity.key()));
             let mut live = self.application.schema().iter().filter(|declared| declared.is_live());
             let callee = live.find(|declared| Catalog::tag(&declared.stored) == tag);

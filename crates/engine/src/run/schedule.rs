@@ -1,21 +1,15 @@
 //! Checks a timer that a function sets or cancels, and writes it to the running entity.
 
-use smallvec::SmallVec;
-
 use super::{Catalog, limits, too_large};
 use crate::model::encoding::append;
 use crate::model::key::EntityKey;
-use crate::model::timer::{TIMERS, Timer, TimerId};
+use crate::model::timer::{LAST_TIME, TIMERS, Timer, unnamed};
 use crate::{Invocation, Scope, Stop};
-
-/// No name begins with this byte, since names are UTF-8.
-const UNNAMED: u8 = 0xff;
-/// With a million unnamed timers on one entity, a new one takes another's place once in 10^20 times.
-const RANDOM_BYTES: usize = 11;
 
 /// A timer that is ready to be stored.
 pub(crate) struct Scheduled<'a> {
     name: Option<&'a str>,
+    due: u64,
     stored: Vec<u8>,
 }
 
@@ -33,7 +27,7 @@ impl<'a> Scheduled<'a> {
             return Err(too_large("timer", arguments.len()));
         }
         let due = time.max(now.saturating_add(1));
-        if due - now > limits::TIMER_DELAY.as_micros() as u64 || due > TimerId::LAST_TIME {
+        if due - now > limits::TIMER_DELAY.as_micros() as u64 || due > LAST_TIME {
             let days = limits::TIMER_DELAY.as_secs() / 86_400;
             return Err(Stop::abort(
                 "bad_time",
@@ -43,17 +37,14 @@ impl<'a> Scheduled<'a> {
         let (function, tag) = catalog.stored(function).ok_or_else(super::unknown_function)?;
         let target = Some((tag, key)).filter(|it| *it != (entity.tag(), entity.name()));
         let mut stored = Vec::with_capacity(16 + function.len() + arguments.len());
-        append(&mut stored, &Timer { due, function, target, arguments });
-        Ok(Self { name, stored })
+        append(&mut stored, &Timer { time: name.map_or(0, |_| due), function, target, arguments });
+        Ok(Self { name, due, stored })
     }
 
     pub(crate) fn store(self, scope: &mut dyn Scope) -> Result<(), Stop> {
-        let name: SmallVec<[u8; 32]> = match self.name {
+        let name = match self.name {
             Some(name) => name.as_bytes().into(),
-            None => {
-                let random = [scope.random(), scope.random()].map(u64::to_le_bytes);
-                [UNNAMED].iter().chain(&random.as_flattened()[..RANDOM_BYTES]).copied().collect()
-            }
+            None => unnamed(self.due, scope.random()),
         };
         scope.put_entry(TIMERS, &name, Some(&self.stored))
     }

@@ -69,6 +69,18 @@ impl Entities {
         }
     }
 
+    /// The entities with this hash, in order of key. There are almost never two.
+    pub(super) fn with_hash(&self, hash: u64) -> SmallVec<[(EntityKey, Row); 1]> {
+        let mut found = SmallVec::<[_; 1]>::new();
+        self.page(hash).visit_hash(hash, |Record { key, small }| {
+            found.push((self.key(key), record_form::decode(small)));
+        });
+        self.overflow.visit_hash(hash, |key, row| found.push((self.key(key), row)));
+        found.retain(|(key, _)| key.hash() == hash);
+        found.sort_unstable_by(|a, b| a.0.bytes().cmp(b.0.bytes()));
+        found
+    }
+
     /// Returns false if the entity is known to have been written before in `generation`. A packed
     /// record does not store that.
     pub(super) fn write(&mut self, key: &EntityKey, row: &Row, generation: u32) -> bool {

@@ -86,6 +86,14 @@ impl Overflow {
         self.find(key).map(|at| self.table[at].row())
     }
 
+    /// Visits the key and row of every entity with this hash, and perhaps of some others.
+    pub(super) fn visit_hash(&self, hash: u64, mut visit: impl FnMut(&[u8], Row)) {
+        self.table.find(hash as u32, |entity| {
+            visit(entity.parts().0, entity.row());
+            false
+        });
+    }
+
     pub(super) fn prefetch(&self, hash: u64) {
         self.table.prefetch(hash as u32);
     }

@@ -83,6 +83,14 @@ impl PackedPage {
         self.find(hash, key).ok().map(|(_, place)| self.records.get(place).small)
     }
 
+    /// Visits every record with this hash, and perhaps some others.
+    pub(super) fn visit_hash(&self, hash: u64, mut visit: impl FnMut(Record)) {
+        _ = search(&self.slots, hash, |place| {
+            visit(self.records.get(place));
+            false
+        });
+    }
+
     /// Prefetches what [`locate`](Self::locate) reads.
     pub(super) fn prefetch(&self, hash: u64) {
         let home = self.slots.as_ptr().wrapping_add(home(&self.slots, hash));
@@ -171,7 +179,7 @@ impl PackedPage {
 fn search(
     slots: &[Slot],
     hash: u64,
-    is_it: impl Fn(Place) -> bool,
+    mut is_it: impl FnMut(Place) -> bool,
 ) -> Result<(usize, Place), usize> {
     let mut at = home(slots, hash);
     while slots[at] != Slot::EMPTY {

@@ -46,7 +46,7 @@ impl<T: Hashed> Table<T> {
     }
 
     /// The place of an entry, which holds until the table is next changed.
-    pub(super) fn find(&self, hash: u32, is_it: impl Fn(&T) -> bool) -> Option<usize> {
+    pub(super) fn find(&self, hash: u32, mut is_it: impl FnMut(&T) -> bool) -> Option<usize> {
         if self.len == 0 {
             return None;
         }

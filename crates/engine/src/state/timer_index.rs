@@ -1,14 +1,18 @@
 //! A partition's [timers](crate::model::timer) in order of time, with a queue for each function.
 //!
-//! It is derived from the entities and never stored. A queue is a sorted set of [`TimerId`]s, packed
-//! end to end in pages, so a timer costs about ten bytes more than its name and its entity's key.
+//! It is derived from the entities and never stored. A queue is a sorted list of [`TimerRef`]s, packed
+//! end to end in pages, so a timer costs about twenty bytes more than its name. Two of them are equal
+//! only if two entities have the same hash.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
+use itertools::Itertools;
+
 use crate::model::encoding::{append, read_all};
+use crate::model::key::EntityKey;
 use crate::model::map::Change;
-use crate::model::timer::{QueueId, Timer, TimerId};
+use crate::model::timer::{QueueId, Timer, TimerRef};
 use crate::tuning::TUNING;
 
 const PAGE_BYTES: usize = TUNING.timers.page_bytes;
@@ -23,19 +27,20 @@ pub(crate) struct TimerIndex {
 
 impl TimerIndex {
     /// Takes a change to one of `entity`'s timers.
-    pub(super) fn note(&mut self, entity: &[u8], Change { key: name, old, new }: Change) {
+    pub(super) fn note(&mut self, entity: &EntityKey, Change { key: name, old, new }: Change) {
         if let Some(timer) = old.map(Timer::decode) {
-            let (queue, id) = (timer.queue(entity), TimerId::encode(timer.due, entity, name));
+            let id = TimerRef::encode(timer.due(name), entity.hash(), name);
+            let queue = timer.queue(entity.bytes());
             let timers = self.queues.get_mut(&queue).expect("every timer is in the index");
-            timers.remove(TimerId(&id));
+            timers.remove(TimerRef(&id));
             if timers.pages.is_empty() {
                 self.queues.remove(&queue);
             }
             (self.count, self.bytes) = (self.count - 1, self.bytes - id.len());
         }
         if let Some(timer) = new.map(Timer::decode) {
-            let id = TimerId::encode(timer.due, entity, name);
-            self.queues.entry(timer.queue(entity)).or_default().insert(TimerId(&id));
+            let id = TimerRef::encode(timer.due(name), entity.hash(), name);
+            self.queues.entry(timer.queue(entity.bytes())).or_default().insert(TimerRef(&id));
             (self.count, self.bytes) = (self.count + 1, self.bytes + id.len());
         }
     }
@@ -54,32 +59,32 @@ impl TimerIndex {
         self.queues.iter().map(|(id, queue)| (*id, queue.first_due))
     }
 
-    /// Those of one queue that are due at `time`, oldest first.
-    pub(crate) fn due(&self, queue: QueueId, time: u64) -> impl Iterator<Item = TimerId<'_>> {
+    /// Those of one queue that are due at `time`, oldest first, without repeats.
+    pub(crate) fn due(&self, queue: QueueId, time: u64) -> impl Iterator<Item = TimerRef<'_>> {
         let timers = self.queues.get(&queue).into_iter().flat_map(Queue::iter);
-        timers.take_while(move |id| id.due() <= time)
+        timers.take_while(move |id| id.due() <= time).dedup()
     }
 }
 
 #[derive(Default)]
 struct Queue {
-    /// Each by a bound that is above all earlier pages' IDs, and above none of its own. None is empty.
+    /// Each by a bound that is above all earlier pages' timers, and above none of its own. None is empty.
     pages: BTreeMap<Box<[u8]>, Vec<u8>>,
     /// Every epoch asks for it, and the first page is seldom in the processor's cache.
     first_due: u64,
 }
 
 impl Queue {
-    fn iter(&self) -> impl Iterator<Item = TimerId<'_>> {
+    fn iter(&self) -> impl Iterator<Item = TimerRef<'_>> {
         self.pages.values().flat_map(|page| read_all(page))
     }
 
-    fn page_of(&mut self, id: TimerId) -> Option<&mut Vec<u8>> {
+    fn page_of(&mut self, id: TimerRef) -> Option<&mut Vec<u8>> {
         let mut pages = self.pages.range_mut::<[u8], _>((Unbounded, Included(id.0)));
         pages.next_back().map(|(_, page)| page)
     }
 
-    fn insert(&mut self, id: TimerId) {
+    fn insert(&mut self, id: TimerRef) {
         if self.pages.is_empty() || id.due() < self.first_due {
             self.first_due = id.due();
         }
@@ -96,7 +101,8 @@ impl Queue {
         let length = page.len() - end;
         page[at..].rotate_right(length);
         if page.len() > PAGE_BYTES
-            && let (middle, Some((bound, _))) = find(page, |_, at| at >= page.len() / 2)
+            && let (_, Some((bound, _))) = find(page, |_, at| at >= page.len() / 2)
+            && let (middle @ 1.., _) = find(page, |other, _| other == bound)
         {
             let (bound, upper) = (bound.0.into(), page.split_off(middle));
             page.shrink_to_fit();
@@ -104,7 +110,7 @@ impl Queue {
         }
     }
 
-    fn remove(&mut self, id: TimerId) {
+    fn remove(&mut self, id: TimerRef) {
         let page = self.page_of(id).expect("every timer is in the index");
         let (at, Some((_, end))) = find(page, |other, _| other == id) else {
             unreachable!("every timer is in the index")
@@ -117,13 +123,13 @@ impl Queue {
             self.merge(id);
         }
         if id.due() == self.first_due {
-            let first = self.iter().next().map_or(0, TimerId::due);
+            let first = self.iter().next().map_or(0, TimerRef::due);
             self.first_due = first;
         }
     }
 
     /// Removes the short page in which `id` was, if it is empty or the one before it has room.
-    fn merge(&mut self, id: TimerId) {
+    fn merge(&mut self, id: TimerRef) {
         let mut pages = self.pages.range::<[u8], _>((Unbounded, Included(id.0))).rev();
         let (bound, page) = pages.next().expect("it was in a page");
         if page.is_empty() || pages.next().is_some_and(|it| it.1.len() + page.len() < PAGE_BYTES) {
@@ -138,11 +144,11 @@ impl Queue {
     }
 }
 
-/// Where the first ID that `is_it` begins, with that ID and its end. Without one, the page's end.
+/// Where the first timer that `is_it` begins, with that timer and its end. Without one, the page's end.
 fn find(
     page: &[u8],
-    is_it: impl Fn(TimerId, usize) -> bool,
-) -> (usize, Option<(TimerId<'_>, usize)>) {
+    is_it: impl Fn(TimerRef, usize) -> bool,
+) -> (usize, Option<(TimerRef<'_>, usize)>) {
     let mut at = 0;
     while let Ok((id, rest)) = postcard::take_from_bytes(&page[at..]) {
         let end = page.len() - rest.len();
@@ -156,26 +162,23 @@ fn find(
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
     use crate::testing::SeededRng;
 
     #[test]
-    fn a_queue_holds_what_a_set_does_while_it_grows_and_shrinks() {
-        let (mut queue, mut model, rng) = (Queue::default(), BTreeSet::new(), &mut SeededRng(1));
+    fn a_queue_holds_what_a_sorted_list_does_while_it_grows_and_shrinks() {
+        let (mut queue, mut model, rng) = (Queue::default(), Vec::new(), &mut SeededRng(1));
         for step in 0..60_000 {
-            let entity = vec![7; if rng.below(500) == 0 { 5000 } else { 4 + step % 20 }];
-            let id = TimerId::encode(rng.below(3000), &entity, &[rng.roll() as u8]).to_vec();
+            let name = vec![7; if rng.below(50) == 0 { 128 } else { 1 + step % 4 }];
+            let id = TimerRef::encode(rng.below(3000), rng.below(2), &name).to_vec();
+            let at = model.partition_point(|other| *other < id);
             if rng.below(4) < if step < 30_000 { 3 } else { 1 } {
-                if model.insert(id.clone()) {
-                    queue.insert(TimerId(&id));
-                }
-            } else if let Some(id) = model.range(id..).next().or(model.first()).cloned() {
-                model.remove(&id);
-                queue.remove(TimerId(&id));
+                queue.insert(TimerRef(&id));
+                model.insert(at, id);
+            } else if !model.is_empty() {
+                queue.remove(TimerRef(&model.remove(at % model.len())));
             }
-            assert!(model.first().is_none_or(|first| TimerId(first).due() == queue.first_due));
+            assert!(model.first().is_none_or(|first| TimerRef(first).due() == queue.first_due));
             if step % 1000 == 0 {
                 assert!(queue.iter().map(|id| id.0).eq(model.iter()));
                 let bytes: usize = model.iter().map(Vec::len).sum();

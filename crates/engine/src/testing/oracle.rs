@@ -101,10 +101,11 @@ impl Oracle {
             Some(Some(Value::Map(timers))) => timers.remove(name),
             _ => None,
         };
-        let timer = stored.as_deref().map(Timer::decode).filter(|timer| timer.due == id.due());
+        let timer =
+            stored.as_deref().map(Timer::decode).filter(|timer| timer.due(name) == id.due());
         let timer = timer.ok_or(format!("{what} had been cancelled, or had already run"))?;
-        if timer.due > stamp.time {
-            return Err(format!("{what} ran at {}, before its time {}", stamp.time, timer.due));
+        if id.due() > stamp.time {
+            return Err(format!("{what} ran at {}, before its time {}", stamp.time, id.due()));
         }
         let entity = EntityKey::from_bytes(&self.catalog.secret, entity);
         let invocation = Invocation {
@@ -136,7 +137,7 @@ impl Oracle {
             Some(Value::Map(timers)) if *field == TIMERS => Some(timers),
             _ => None,
         });
-        maps.flat_map(Map::values).map(|stored| Timer::decode(stored).due).min()
+        maps.flatten().map(|(name, stored)| Timer::decode(stored).due(name)).min()
     }
 
     fn run(

@@ -18,7 +18,7 @@ impl Partition {
             self.entities.load(key, value);
             return Ok(());
         } else if let [ENTRY, rest @ ..] = key {
-            self.restore_entry(EntryKey::parse(rest)?, value);
+            self.restore_entry(EntryKey::check(rest, Some(value))?, value);
             return Ok(());
         }
         self.entities.index_loaded();
@@ -70,7 +70,9 @@ impl Partition {
                 let value_id = value_id.map(ValueId::decode).transpose()?;
                 edit(key, &|row| row.set_large(field, value_id.map(Large::in_store)));
             }
-            ([ENTRY, rest @ ..], value) => self.set_entries([(EntryKey::parse(rest)?, value)]),
+            ([ENTRY, rest @ ..], value) => {
+                self.set_entries([(EntryKey::check(rest, value)?, value)])
+            }
             ([DEFERRED], None) => self.deferred.clear(),
             ([OUTBOX, key @ ..], chunk) => self.event_outbox.restore(key, chunk)?,
             (key, Some(value)) => self.restore(key, value)?,

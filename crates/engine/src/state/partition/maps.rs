@@ -12,7 +12,7 @@ use crate::model::key::EntityKey;
 use crate::model::kind::ENTRY;
 use crate::model::map::Change;
 use crate::model::row::Row;
-use crate::model::timer::TIMERS;
+use crate::model::timer::{TIMERS, Timer};
 use crate::{FieldId, Malformed};
 
 /// An entry's key in a snapshot, taken apart.
@@ -34,6 +34,14 @@ impl<'a> EntryKey<'a> {
         Ok(Self { entity, field: FieldId(u32::from_be_bytes(field)), key })
     }
 
+    /// Parses an entry from the store, and checks its value if the engine will decode that.
+    pub(super) fn check(rest: &'a [u8], value: Option<&[u8]>) -> Result<Self, Malformed> {
+        let entry = Self::parse(rest)?;
+        let timer = value.filter(|_| entry.field == TIMERS);
+        let is_valid = timer.is_none_or(|stored| Timer::is_valid(entry.entity, entry.key, stored));
+        is_valid.then_some(entry).ok_or(Malformed("snapshot entry"))
+    }
+
     /// Appends what follows the kind.
     fn write(self, out: &mut Vec<u8>) {
         append(out, &(Bytes::new(self.entity), self.field.0.to_be_bytes()));
@@ -47,7 +55,7 @@ impl Partition {
         self.map_entries += usize::from(change.new.is_some());
         self.map_entries -= usize::from(change.old.is_some());
         if field == TIMERS {
-            self.timers.note(entity.bytes(), change);
+            self.timers.note(entity, change);
         }
     }
 

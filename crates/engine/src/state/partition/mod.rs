@@ -160,6 +160,10 @@ impl Partition {
         self.entities.read(key)
     }
 
+    pub(crate) fn with_hash(&self, hash: u64) -> impl Iterator<Item = (EntityKey, Row)> + use<> {
+        self.entities.with_hash(hash).into_iter()
+    }
+
     pub(crate) fn rows(&self) -> impl Iterator<Item = (EntityKey, Row)> {
         self.entities.rows()
     }
