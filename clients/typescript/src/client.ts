@@ -53,7 +53,7 @@ export class Client<Functions = Untyped> {
   readonly #readOnly: Set<string>;
   readonly #timeout: number;
   readonly #idLifetime: number | undefined;
-  readonly #idPrefix = randomHex(16);
+  readonly #idPrefix: string;
   #idCount = 0;
 
   constructor(options: ClientOptions<Functions>) {
@@ -62,6 +62,8 @@ export class Client<Functions = Untyped> {
     this.#readOnly = new Set(options.application?.readOnly);
     this.#timeout = options.timeoutMs ?? 30_000;
     this.#idLifetime = options.idLifetimeMs;
+    // A token that is confined to a prefix of request IDs names that prefix.
+    this.#idPrefix = (options.token?.trim().match(/^ids~(.*?)~/)?.[1] ?? "") + randomHex(12);
   }
 
   /** Returns a typed reference. Its read-only functions are sent as reads, unless given an ID. */

@@ -16,17 +16,20 @@ export class Cluster {
   readonly #dir = mkdtempSync(join(tmpdir(), "epochwright-typescript-"));
   readonly #up: ChildProcess;
 
-  private constructor(options: string[]) {
+  private constructor(environment: Record<string, string>) {
     const { LARKSPUR, PORT } = process.env;
     if (!LARKSPUR || !PORT) throw new Error("run these tests with `cargo xtask typescript`");
     const shape = ["--workers", "2", "--gateways", "2", "--partitions", "16", "--no-restart"];
-    const words = ["up", "--dir", this.#dir, "--port", PORT, ...shape, ...options];
-    this.#up = spawn(LARKSPUR, words, { stdio: ["ignore", "ignore", "inherit"] });
+    const words = ["up", "--dir", this.#dir, "--port", PORT, ...shape];
+    this.#up = spawn(LARKSPUR, words, {
+      env: { ...process.env, ...environment },
+      stdio: ["ignore", "ignore", "inherit"],
+    });
   }
 
   /** Runs `body` against a new cluster, and removes the cluster afterwards. */
-  static async run(body: (cluster: Cluster) => Promise<void>, options: string[] = []) {
-    const cluster = new Cluster(options);
+  static async run(body: (cluster: Cluster) => Promise<void>, environment = {}) {
+    const cluster = new Cluster(environment);
     const exited = once(cluster.#up, "exit");
     try {
       while (!existsSync(join(cluster.#dir, "cluster.json"))) {

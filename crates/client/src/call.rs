@@ -53,13 +53,14 @@ impl Call {
         Self { yields_to_overload: true, ..self }
     }
 
-    /// Gives the call a new ID that expires after `lifetime`, by this machine's clock. After that
+    /// Makes the call's ID expire after `lifetime`, by this machine's clock. After that
     /// the cluster forgets the ID, and the call's outcome can no longer be looked up.
     #[must_use]
     pub fn with_lifetime(self, lifetime: Duration) -> Self {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let second = now.saturating_add(lifetime).as_secs().saturating_add(1);
-        self.with_id(format!("until:{second}:{}", random_id()))
+        let id = format!("until:{second}:{}", self.id);
+        self.with_id(id)
     }
 
     /// Sends the call as a read, which is faster and leaves nothing in the cluster. If the function

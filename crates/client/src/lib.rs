@@ -71,6 +71,7 @@ pub struct Client {
     queue: mpsc::Sender<PendingCall>,
     timeout: Duration,
     id_lifetime: Option<Duration>,
+    id_prefix: Arc<str>,
 }
 
 impl Client {
@@ -85,10 +86,19 @@ impl Client {
         gateways: impl IntoIterator<Item: AsRef<str>>,
         Options { token, ca, timeout, id_lifetime }: Options,
     ) -> Result<Self, Error> {
+        let confined =
+            token.as_deref().and_then(|it| it.trim().strip_prefix("ids~")?.split_once('~'));
+        let id_prefix = confined.map_or("", |(prefix, _)| prefix).into();
         let gateways = Arc::new(Gateways::new(gateways, token, ca.as_deref())?);
         let (queue, queued) = mpsc::channel(TUNING.queued_calls);
         tokio::spawn(batch::dispatch(queued, gateways.clone()));
-        Ok(Self { gateways, queue, timeout, id_lifetime })
+        Ok(Self { gateways, queue, timeout, id_lifetime, id_prefix })
+    }
+
+    /// What this client's request IDs must start with. It is empty unless the token is confined to a
+    /// prefix. The IDs that the client makes have it already.
+    pub fn id_prefix(&self) -> &str {
+        &self.id_prefix
     }
 
     /// Runs a function under a new request ID. `arguments` must serialize to a JSON object.
@@ -122,7 +132,8 @@ impl Client {
         arguments: &impl Serialize,
     ) -> Result<Call, Error> {
         let call = Call::new(entity, key, function, arguments)?;
-        Ok(self.id_lifetime.into_iter().fold(call, Call::with_lifetime))
+        let id = [self.id_prefix(), call.id()].concat();
+        Ok(self.id_lifetime.into_iter().fold(call.with_id(id), Call::with_lifetime))
     }
 
     /// Like [`call`](Self::call), but sends a prepared call and returns the whole reply.

@@ -33,6 +33,15 @@ pub struct Args {
     /// How many threads serve clients [default: one a core, up to 6]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// The sites whose pages may call this gateway from a browser, such as https://staff.example.com
+    #[arg(
+        long,
+        env = "EPOCHWRIGHT_ALLOW_ORIGINS",
+        value_name = "ORIGIN,...",
+        value_delimiter = ','
+    )]
+    #[arg(value_parser = http::cors::parse_origin)]
+    allow_origins: Vec<hyper::header::HeaderValue>,
     #[command(flatten)]
     security: SecurityArgs,
     #[command(flatten)]
@@ -62,7 +71,8 @@ impl Args {
             let listener = bound.await.with_context(|| {
                 format!("cannot listen on {}; choose another --listen", self.listen)
             })?;
-            let access = Access::new(listener.local_addr()?, &self.security, &tokens)?;
+            let access = Access::new(listener.local_addr()?, &self.security, &tokens)?
+                .with_origins(self.allow_origins.clone());
             tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
             let (connected, log) = oneshot::channel();
             let log = log.map(|log| log.expect("serving stops if connecting fails"));

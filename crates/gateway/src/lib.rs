@@ -29,6 +29,7 @@
 //! The gateway remembers no IDs and no replies, so it has nothing to recover after a crash.
 
 mod backpressure;
+mod caller;
 mod canonical;
 mod command;
 mod console;

@@ -17,6 +17,7 @@ use serde::de::{IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use crate::caller::Caller;
 use crate::canonical::{Canonicalizer, Invalid};
 use crate::limits;
 use crate::outcome::Refusal;
@@ -85,18 +86,23 @@ pub(crate) struct Unchecked<'a> {
 pub(crate) struct Validator<'a> {
     catalog: &'a Catalog,
     throttle: &'a Throttle,
+    caller: &'a Caller,
     canonicalizer: Canonicalizer,
 }
 
 impl<'a> Validator<'a> {
-    pub(crate) fn new(catalog: &'a Catalog, throttle: &'a Throttle) -> Self {
-        Self { catalog, throttle, canonicalizer: Canonicalizer::default() }
+    pub(crate) fn new(catalog: &'a Catalog, throttle: &'a Throttle, caller: &'a Caller) -> Self {
+        Self { catalog, throttle, caller, canonicalizer: Canonicalizer::default() }
     }
 
     /// Adds the call to `calls` if it is valid or its ID must be checked, unless it is throttled.
     pub(crate) fn call(&mut self, call: &Unchecked<'_>, calls: &mut Calls) -> Result<(), Refusal> {
         let Unchecked { id, id_is_new, is_read, entity, key, function: name, arguments } = *call;
         check_id(id)?;
+        self.caller.check_function(entity, name)?;
+        if !is_read {
+            self.caller.check_id(id)?;
+        }
         if key.is_empty() {
             return Err(Refusal::bad_request("a key must not be empty"));
         } else if key.len() > limits::KEY_BYTES {
@@ -145,7 +151,7 @@ impl<'a> Validator<'a> {
         }
         let Line { id, entity, key, function, args, read: is_read } = Line::parse(line)?;
         let id_is_new = id.is_none();
-        let id = id.map_or_else(|| make_id().into(), |Text(id)| id);
+        let id = id.map_or_else(|| self.caller.make_id().into(), |Text(id)| id);
         let arguments = args.map_or("{}", RawValue::get);
         let (entity, key, function) = (&*entity.0, &*key.0, &*function.0);
         let call = Unchecked { id: &id, id_is_new, is_read, entity, key, function, arguments };

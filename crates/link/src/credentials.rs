@@ -38,6 +38,10 @@ impl Credentials {
         self.0.join(name)
     }
 
+    pub(crate) fn identity_files(&self, of: &str) -> Vec<PathBuf> {
+        ["pem", "key"].map(|kind| self.file(&format!("{of}.{kind}"))).into()
+    }
+
     pub(crate) fn identity(&self, of: &str) -> anyhow::Result<Identity> {
         let chain = certificates(&self.file(&format!("{of}.pem")))?;
         let file = self.file(&format!("{of}.key"));

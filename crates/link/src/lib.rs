@@ -13,14 +13,16 @@
 //! - Secrets are read from files or the environment, and no error message quotes one.
 //!
 //! Nodes have no individual identities or roles, so a compromised node can act as any other.
-//! Credentials are read once, at startup.
+//! Certificates and named tokens are reloaded when their files change. Open links are not affected.
 
 mod args;
 mod credentials;
 mod issue;
 mod links;
 mod listen;
+mod named_tokens;
 mod polled;
+mod reloaded;
 mod stream;
 mod tokens;
 mod tuning;
@@ -30,6 +32,8 @@ pub use credentials::{Credentials, trusting, write_secret};
 pub use issue::IssueArgs;
 pub use links::{Acceptor, Links};
 pub use listen::when_port_is_free;
+pub use named_tokens::{Grant, NamedTokenArgs, NamedTokens};
 pub use polled::PolledLink;
+pub use reloaded::Reloaded;
 pub use stream::Link;
 pub use tokens::{TokenArgs, Tokens, client_token};

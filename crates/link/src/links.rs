@@ -17,46 +17,31 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::credentials::{NODE_NAME, provider, roots};
 use crate::tuning::TUNING;
-use crate::{Credentials, Link};
+use crate::{Credentials, Link, Reloaded};
 
 /// Dials other nodes and accepts their connections. The default is plain TCP.
 #[derive(Clone, Default)]
 pub struct Links(Option<Arc<MutualTls>>);
 
 struct MutualTls {
-    connector: TlsConnector,
+    connector: Reloaded<TlsConnector>,
     acceptor: Acceptor,
     warned_at: Mutex<Option<Instant>>,
 }
 
 /// The server side of TLS, or by default of plain TCP.
 #[derive(Clone, Default)]
-pub struct Acceptor(Option<TlsAcceptor>);
+pub struct Acceptor(Option<Reloaded<TlsAcceptor>>);
 
 impl Links {
     pub fn mutual(credentials: &Credentials) -> anyhow::Result<Self> {
-        const MISMATCH: &str = "node.key is not the key of node.pem";
-        let roots = Arc::new(roots(&credentials.authority())?);
-        let (chain, key) = credentials.identity("node")?;
-        let mut client = ClientConfig::builder_with_provider(provider())
-            .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(Arc::clone(&roots))
-            .with_client_auth_cert(chain.clone(), key.clone_key())
-            .context(MISMATCH)?;
-        let mut server = ServerConfig::builder_with_provider(provider())
-            .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(
-                WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
-            )
-            .with_single_cert(chain, key)
-            .context(MISMATCH)?;
-        // Disable resumption: every node has the same name, so one node's ticket would be offered
-        // to all others.
-        client.resumption = Resumption::disabled();
-        server.send_tls13_tickets = 0;
+        let files = [credentials.identity_files("node"), vec![credentials.authority()]].concat();
+        let (dialling, accepting) = (credentials.clone(), credentials.clone());
+        let connector = Reloaded::watch(files.clone(), move || Ok(node_tls(&dialling)?.0))?;
+        let acceptor = Reloaded::watch(files, move || Ok(node_tls(&accepting)?.1))?;
         Ok(Self(Some(Arc::new(MutualTls {
-            connector: Arc::new(client).into(),
-            acceptor: Acceptor(Some(Arc::new(server).into())),
+            connector,
+            acceptor: Acceptor(Some(acceptor)),
             warned_at: Mutex::default(),
         }))))
     }
@@ -66,7 +51,8 @@ impl Links {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let Some(mutual) = &self.0 else { return Ok(Link::plain(socket)) };
-        let handshake = Box::pin(mutual.connector.connect(node_name(), socket)).await;
+        let handshake = Box::pin(mutual.connector.get().connect(node_name(), socket));
+        let handshake = handshake.await;
         Ok(Link::tls(
             handshake.inspect_err(|error| mutual.warn_of_tls_error(address, error))?.into(),
         ))
@@ -78,6 +64,29 @@ impl Links {
         let link = mutual.acceptor.accept(socket).await.and_then(require_node);
         link.inspect_err(|error| mutual.warn_of_tls_error(&from, error))
     }
+}
+
+fn node_tls(credentials: &Credentials) -> anyhow::Result<(TlsConnector, TlsAcceptor)> {
+    const MISMATCH: &str = "node.key is not the key of node.pem";
+    let roots = Arc::new(roots(&credentials.authority())?);
+    let (chain, key) = credentials.identity("node")?;
+    let mut client = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_root_certificates(Arc::clone(&roots))
+        .with_client_auth_cert(chain.clone(), key.clone_key())
+        .context(MISMATCH)?;
+    let mut server = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(
+            WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
+        )
+        .with_single_cert(chain, key)
+        .context(MISMATCH)?;
+    // Disable resumption: every node has the same name, so one node's ticket would be offered
+    // to all others.
+    client.resumption = Resumption::disabled();
+    server.send_tls13_tickets = 0;
+    Ok((Arc::new(client).into(), Arc::new(server).into()))
 }
 
 /// Checks the name in the peer's certificate. An operator's own authority may also sign
@@ -111,21 +120,24 @@ impl Acceptor {
     /// An acceptor for HTTP/2 and HTTP/1.1 with the gateway's certificate. Clients need no
     /// certificate.
     pub fn https(credentials: &Credentials) -> anyhow::Result<Self> {
-        let (chain, key) = credentials.identity("gateway")?;
-        let server = ServerConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key);
-        let mut server = server.context("gateway.key is not the key of gateway.pem")?;
-        server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        Ok(Self(Some(Arc::new(server).into())))
+        let (files, credentials) = (credentials.identity_files("gateway"), credentials.clone());
+        let load = move || {
+            let (chain, key) = credentials.identity("gateway")?;
+            let server = ServerConfig::builder_with_provider(provider())
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_single_cert(chain, key);
+            let mut server = server.context("gateway.key is not the key of gateway.pem")?;
+            server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+            Ok(Arc::new(server).into())
+        };
+        Ok(Self(Some(Reloaded::watch(files, load)?)))
     }
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Link> {
         socket.set_nodelay(true)?;
         let Some(tls) = &self.0 else { return Ok(Link::plain(socket)) };
-        Ok(Link::tls(
-            Box::pin(timeout(TUNING.handshake_timeout, tls.accept(socket))).await??.into(),
-        ))
+        let handshake = Box::pin(timeout(TUNING.handshake_timeout, tls.get().accept(socket)));
+        Ok(Link::tls(handshake.await??.into()))
     }
 }

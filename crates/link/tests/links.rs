@@ -16,7 +16,8 @@ const NODE_NAME: &str = "node.epochwright.invalid";
 
 fn issue() -> (TempDir, Credentials) {
     let dir = tempfile::tempdir().unwrap();
-    let credentials = IssueArgs { dir: dir.path().into(), hosts: vec![], days: 2 }.issue().unwrap();
+    let credentials =
+        IssueArgs { dir: dir.path().into(), hosts: vec![], days: 2, renew: false }.issue().unwrap();
     (dir, credentials)
 }
 
@@ -133,7 +134,9 @@ fn secrets_are_private_and_never_replaced_or_quoted() {
         let mode = fs::metadata(dir.path().join(secret)).unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600);
     }
-    assert!(IssueArgs { dir: dir.path().into(), hosts: vec![], days: 2 }.issue().is_err());
+    assert!(
+        IssueArgs { dir: dir.path().into(), hosts: vec![], days: 2, renew: false }.issue().is_err()
+    );
     fs::write(dir.path().join("node.key"), "-----BEGIN hush").unwrap();
     let error = format!("{:?}", Links::mutual(&ours).err().unwrap());
     assert!(error.contains("node.key holds no") && !error.contains("hush"), "{error}");
@@ -149,4 +152,34 @@ fn only_loopback_needs_no_permission() {
     for address in ["0.0.0.0:1", "[::]:1", "192.0.2.1:1"] {
         assert!(!permit(false, address) && permit(true, address), "{address}");
     }
+}
+
+#[tokio::test]
+async fn a_running_node_takes_up_new_certificates_and_survives_broken_ones() {
+    let ((our_dir, ours), (their_dir, theirs)) = (issue(), issue());
+    let (node, before, other) = (mutual(&ours), mutual(&ours), mutual(&theirs));
+    let renewal = IssueArgs { dir: our_dir.path().into(), hosts: vec![], days: 9, renew: true };
+    let old = fs::read(our_dir.path().join("node.pem")).unwrap();
+    renewal.issue().unwrap();
+    assert_ne!(fs::read(our_dir.path().join("node.pem")).unwrap(), old);
+    assert!(matches!(meet(&mutual(&ours), &before).await, (Ok(_), Ok(_))));
+
+    // With only the first of these replaced, the folder is of no use.
+    for file in ["node.key", "node.pem", "ca.pem"] {
+        assert!(meet(&node, &other).await.0.is_err());
+        fs::copy(their_dir.path().join(file), our_dir.path().join(file)).unwrap();
+        if file == "node.key" {
+            tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+            assert!(matches!(meet(&node, &before).await, (Ok(_), Ok(_))));
+        }
+    }
+    let accepts_both_ways = async {
+        while !matches!(
+            (meet(&node, &other).await, meet(&other, &node).await),
+            ((Ok(_), Ok(_)), (Ok(_), Ok(_)))
+        ) {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(30), accepts_both_ways).await.unwrap();
 }

@@ -83,13 +83,14 @@ impl Sender {
     }
 
     pub(crate) fn id(&self, index: u64) -> String {
-        format!("load-{}-{index}", self.run)
+        format!("{}load-{}-{index}", self.client.id_prefix(), self.run)
     }
 
     /// Sends one line's calls concurrently, and the next line's when those have all committed.
     pub(crate) async fn set_up(&self, setup: &Calls) -> anyhow::Result<()> {
         let send = async |line: Line| {
-            let sent = self.client.send(call(&line)?).await.and_then(Reply::into_result);
+            let sent =
+                self.client.send(call(&self.client, &line)?).await.and_then(Reply::into_result);
             let failed = || format!("the setup failed at {}/{}", line.entity, line.key);
             sent.map(|_: Box<RawValue>| ()).with_context(failed)
         };
@@ -117,7 +118,7 @@ impl Sender {
             check(interrupt)?;
             let (line, name) = self.calls.draw(index)?;
             let (client, is_read) = (self.client.clone(), line.read);
-            let call = call(&line)?.with_id(self.id(index));
+            let call = call(&self.client, &line)?.with_id(self.id(index));
             let duplicate = (!is_read && index % DUPLICATE_ONE_IN == 0).then(|| call.clone());
             running.spawn(async move {
                 let send = async |call| (Answer::from(client.send(call).await), start.elapsed());
@@ -147,7 +148,8 @@ impl Sender {
     ) -> anyhow::Result<Violations> {
         let is_final = |it: &&Record| !it.is_read && matches!(it.answer, Answer::Final { .. });
         let repeats = history.iter().filter(is_final).map(async |record| {
-            let call = call(&self.calls.draw(record.index)?.0)?.with_id(self.id(record.index));
+            let call = call(&self.client, &self.calls.draw(record.index)?.0)?
+                .with_id(self.id(record.index));
             anyhow::Ok((record, Answer::from(self.client.send(call).await)))
         });
         let mut answers = stream::iter(repeats).buffer_unordered(UNTIMED_CALLS);
@@ -171,10 +173,10 @@ fn differ(first: &Answer, second: &Answer) -> bool {
     first != second && ![first, second].iter().any(|it| matches!(it, Answer::Unanswered(_)))
 }
 
-fn call(line: &Line) -> Result<Call, Error> {
+fn call(client: &Client, line: &Line) -> Result<Call, Error> {
     let call = match &line.args {
-        Some(arguments) => Call::new(&line.entity, &line.key, &line.function, arguments),
-        None => Call::new(&line.entity, &line.key, &line.function, &serde_json::Map::new()),
+        Some(arguments) => client.prepare(&line.entity, &line.key, &line.function, arguments),
+        None => client.prepare(&line.entity, &line.key, &line.function, &serde_json::Map::new()),
     }?;
     Ok(if line.read { call.into_read() } else { call })
 }

@@ -52,8 +52,10 @@ enum Command<S: Subcommands> {
     Backup(crate::backup::Args),
     /// Make a new cluster from a backup
     Restore(crate::backup::restore::Args),
-    /// Make a cluster's certificates and tokens
+    /// Make a cluster's certificates and tokens, or renew the certificates
     Credentials(epochwright_link::IssueArgs),
+    /// Add, revoke or list named tokens
+    Token(epochwright_link::NamedTokenArgs),
     /// Run the embedded log's server
     Log(epochwright_log::embedded::ServerArgs),
     /// Serve the HTTP API
@@ -149,6 +151,7 @@ fn run<S: Subcommands>(
         Command::Restore(args) => crate::backup::restore::run(args, &*application),
         Command::Scale(args) => epochwright_local::scale::run(&args),
         Command::Credentials(args) => args.run(),
+        Command::Token(args) => args.run(),
         Command::Log(args) => epochwright_log::embedded::serve(args),
         Command::Gateway(args) => args.run(application),
         Command::Worker(args) => crate::worker::run(args, application),

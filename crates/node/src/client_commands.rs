@@ -100,10 +100,11 @@ impl ClientCommand {
     async fn ask(self) -> anyhow::Result<()> {
         match self {
             Self::Call { entity, key, function, arguments, id, read, cluster, json } => {
-                let call = Call::new(&entity, &key, &function, &object(&arguments)?)?;
+                let client = cluster.client()?;
+                let call = client.prepare(&entity, &key, &function, &object(&arguments)?)?;
                 let call = id.into_iter().fold(call, Call::with_id);
                 let call = if read { call.into_read() } else { call };
-                show_reply(cluster.client()?.send(call).await?, json)
+                show_reply(client.send(call).await?, json)
             }
             Self::Request { id, cluster, json } => match cluster.client()?.request(&id).await? {
                 Some(reply) => show_reply(reply, json),

@@ -23,6 +23,11 @@ fn parse(id: &[u8]) -> Option<u64> {
     (!digits.is_empty() && rest[0] == b':').then(|| digits.iter().fold(0, add))
 }
 
+/// The ID without its `until:<Unix seconds>:`, or all of it if it does not have that form.
+pub fn after_expiry(id: &[u8]) -> &[u8] {
+    parse(id).and_then(|_| id.splitn(3, |&byte| byte == b':').last()).unwrap_or(id)
+}
+
 /// When the reply to this ID may be forgotten, if ever.
 pub fn of(id: &[u8]) -> Option<Second> {
     parse(id)?.try_into().ok()

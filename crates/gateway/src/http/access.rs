@@ -5,11 +5,13 @@
 
 use std::net::SocketAddr;
 
-use epochwright_link::{Acceptor, Insecure, SecurityArgs, Tokens};
-use hyper::header::AUTHORIZATION;
+use epochwright_link::{Acceptor, Insecure, NamedTokens, Reloaded, SecurityArgs, Tokens};
+use hyper::HeaderMap;
+use hyper::header::{AUTHORIZATION, HeaderValue, ORIGIN};
 use hyper::http::request::Parts;
 
 use super::cross_site;
+use crate::caller::Caller;
 use crate::outcome::Refusal;
 
 /// The permission that a path needs or a token grants. Each includes the ones before it.
@@ -26,6 +28,9 @@ pub struct Access {
     pub(super) acceptor: Acceptor,
     /// Only hashes of the tokens are kept. They compare in constant time.
     tokens: Vec<(blake3::Hash, Permission)>,
+    named_tokens: Option<Reloaded<NamedTokens>>,
+    /// The sites whose pages may use this port from a browser.
+    origins: Vec<HeaderValue>,
     /// If true, clients may reach the port by host names that this process does not know.
     beyond_loopback: bool,
 }
@@ -54,28 +59,66 @@ impl Access {
         Ok(Self {
             acceptor: credentials.as_ref().map_or(Ok(Acceptor::default()), Acceptor::https)?,
             tokens: rights.into_iter().filter_map(hash).collect(),
+            named_tokens: credentials.map(|folder| folder.named_tokens()).transpose()?,
+            origins: Vec::new(),
             beyond_loopback,
         })
     }
 
-    pub(super) fn check(&self, head: &Parts, needed: Permission) -> Result<(), Refusal> {
+    /// Lets the pages of these sites use the port from a browser.
+    #[must_use]
+    pub fn with_origins(self, origins: Vec<HeaderValue>) -> Self {
+        Self { origins, ..self }
+    }
+
+    /// The request's origin, if it is one of those.
+    pub(super) fn allowed_origin(&self, headers: &HeaderMap) -> Option<&HeaderValue> {
+        self.origins.iter().find(|origin| headers.get(ORIGIN) == Some(origin))
+    }
+
+    pub(super) fn check(&self, head: &Parts, needed: Permission) -> Result<Caller, Refusal> {
         if self.tokens.is_empty() {
-            return cross_site::check(head, self.beyond_loopback);
+            if self.allowed_origin(&head.headers).is_none() {
+                cross_site::check(head, self.beyond_loopback)?;
+            }
+            return Ok(Caller::default());
         }
-        match self.permission_of(head) {
-            right if right >= needed => Ok(()),
-            Permission::Anyone => Err(Refusal::UNAUTHORIZED),
+        match self.identify(token_hash(head)) {
+            (permission, caller) if permission >= needed => Ok(caller),
+            (Permission::Anyone, _) => Err(Refusal::UNAUTHORIZED),
             _ => Err(Refusal::NOT_AN_ADMINISTRATOR),
         }
     }
 
-    fn permission_of(&self, head: &Parts) -> Permission {
-        const SCHEME: &[u8] = b"Bearer ";
-        let shown = (head.headers.get(AUTHORIZATION))
-            .and_then(|header| header.as_bytes().split_at_checked(SCHEME.len()))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
-            .map(|(_, secret)| blake3::hash(secret.trim_ascii()));
-        let known = self.tokens.iter().find(|(token, _)| Some(*token) == shown);
-        known.map_or(Permission::Anyone, |(_, right)| *right)
+    /// A check for a stream of events, which can outlast its token.
+    pub(super) fn keeps_allowing(&self, head: &Parts, topic: String) -> impl Fn() -> bool + use<> {
+        let hash =
+            token_hash(head).filter(|hash| self.tokens.iter().all(|(token, _)| token != hash));
+        let named = hash.zip(self.named_tokens.clone());
+        move || {
+            named.as_ref().is_none_or(|(hash, tokens)| {
+                tokens.get().get(hash).is_some_and(|grant| grant.may_read(&topic))
+            })
+        }
     }
+
+    fn identify(&self, hash: Option<blake3::Hash>) -> (Permission, Caller) {
+        if let Some((_, permission)) = self.tokens.iter().find(|(token, _)| Some(*token) == hash) {
+            return (*permission, Caller::default());
+        }
+        let grant = || self.named_tokens.as_ref()?.get().get(&hash?).cloned();
+        match grant() {
+            Some(grant) if grant.admin => (Permission::Administer, Caller(Some(grant))),
+            Some(grant) => (Permission::Call, Caller(Some(grant))),
+            None => (Permission::Anyone, Caller::default()),
+        }
+    }
+}
+
+fn token_hash(head: &Parts) -> Option<blake3::Hash> {
+    const SCHEME: &[u8] = b"Bearer ";
+    (head.headers.get(AUTHORIZATION))
+        .and_then(|header| header.as_bytes().split_at_checked(SCHEME.len()))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
+        .map(|(_, secret)| blake3::hash(secret.trim_ascii()))
 }

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use super::response::{Frames, NDJSON, Response, streamed, whole};
 use super::{Frontend, body};
 use crate::backpressure::{Backpressure, Charge};
+use crate::caller::Caller;
 use crate::limits;
 use crate::outcome::Refusal;
 use crate::submission::{Calls, Chunk, Chunks, ReplyWriter, Submission};
@@ -22,7 +23,11 @@ use crate::tuning::TUNING;
 use crate::validate::{Validator, salvage_id};
 
 impl Frontend {
-    pub(super) async fn batch(&self, body: &mut Incoming) -> Result<Response, Refusal> {
+    pub(super) async fn batch(
+        &self,
+        caller: &Caller,
+        body: &mut Incoming,
+    ) -> Result<Response, Refusal> {
         let received = Instant::now();
         self.backpressure.check()?;
         let body = body::receive(body, "a batch", limits::BATCH_BYTES, &self.backpressure).await?;
@@ -34,7 +39,7 @@ impl Frontend {
         let mut admitted = self.backpressure.admit(count)?;
 
         let (sender, mut chunks) = futures::channel::mpsc::unbounded();
-        let mut validator = Validator::new(&self.catalog, &self.backpressure.throttle);
+        let mut validator = Validator::new(&self.catalog, &self.backpressure.throttle, caller);
         let mut rest = &lines[..];
         while !rest.is_empty() {
             let mut client = ReplyWriter::new(sender.clone(), &self.backpressure);

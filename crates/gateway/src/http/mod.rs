@@ -4,6 +4,7 @@ mod access;
 mod batch;
 mod batcher;
 mod body;
+pub(crate) mod cors;
 mod cross_site;
 mod metrics_port;
 mod response;
@@ -16,9 +17,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use epochwright_cluster::ControlLog;
-use hyper::Request;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
+use hyper::{Method, Request};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use nix::sys::resource::{Resource, getrlimit};
@@ -102,11 +103,19 @@ async fn serve_connection(socket: std::net::TcpStream, frontend: Arc<impl Handle
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let Ok(socket) = frontend.access().acceptor.accept(socket).await else { return };
     let active = Arc::new(AtomicBool::new(false));
-    let service = service_fn(|request| {
+    let service = service_fn(|request: Request<Incoming>| {
         active.store(true, Relaxed);
         let (frontend, active) = (frontend.clone(), active.clone());
         async move {
-            Ok::<_, Infallible>(response::noting_frames(frontend.respond(request).await, active))
+            let origin = frontend.access().allowed_origin(request.headers()).cloned();
+            let mut response = match origin.is_some() && request.method() == Method::OPTIONS {
+                true => cors::preflight(),
+                false => frontend.respond(request).await,
+            };
+            if let Some(origin) = origin {
+                cors::share(&mut response, origin);
+            }
+            Ok::<_, Infallible>(response::noting_frames(response, active))
         }
     });
     let mut builder = Builder::new(TokioExecutor::new());

@@ -1,8 +1,9 @@
 //! The handler of each path.
 
 use std::borrow::Cow;
+use std::io;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use hyper::body::{Frame, Incoming};
 use hyper::header::{ALLOW, CONTENT_SECURITY_POLICY, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
@@ -14,6 +15,7 @@ use super::access::{Access, Permission};
 use super::batcher::Reply;
 use super::response::{JSON, NDJSON, Response, healthy, readiness, streamed, whole};
 use super::{Frontend, Handler, body};
+use crate::caller::Caller;
 use crate::control::Status;
 use crate::outcome::Refusal;
 use crate::tuning::TUNING;
@@ -100,12 +102,14 @@ impl Handler for Frontend {
         let (head, mut body) = request.into_parts();
         let route = Route::parse(head.uri.path());
         let allowed = route.as_ref().map_or("", |route| route.method());
+        let caller =
+            self.access.check(&head, route.as_ref().map_or(Permission::Call, |it| it.needs()));
         let id = match route {
-            Ok(Route::Call(..)) => call_id(&head),
+            Ok(Route::Call(..)) => call_id(&head, caller.as_ref().unwrap_or(&Caller(None))),
             Ok(Route::Lookup(segment)) => decode("the request ID", segment).ok(),
             _ => None,
         };
-        let refusal = match self.attempt(route, &head, id.as_deref(), &mut body).await {
+        let refusal = match self.attempt(caller, route, &head, id.as_deref(), &mut body).await {
             Ok(response) => return response,
             Err(refusal) => refusal,
         };
@@ -125,13 +129,13 @@ impl Handler for Frontend {
 impl Frontend {
     async fn attempt(
         &self,
+        caller: Result<Caller, Refusal>,
         route: Result<Route<'_>, Refusal>,
         head: &Parts,
         id: Option<&str>,
         body: &mut Incoming,
     ) -> Result<Response, Refusal> {
-        self.access.check(head, route.as_ref().map_or(Permission::Call, |route| route.needs()))?;
-        let route = route?;
+        let (caller, route) = (&caller?, route?);
         let method = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
         if method != route.method() {
             let message = format!("this path takes {}, not {method}", route.method());
@@ -144,17 +148,27 @@ impl Frontend {
         Ok(match route {
             Route::Call(path, is_read) => {
                 let id_is_new = !head.headers.contains_key(IDEMPOTENCY_KEY);
-                reply(self.call(id()?, id_is_new, is_read, path, body).await?)
+                reply(self.call(caller, id()?, id_is_new, is_read, path, body).await?)
             }
-            Route::Batch => Box::pin(self.batch(body)).await?,
-            Route::Lookup(_) => reply(self.lookup(id()?).await?),
+            Route::Batch => Box::pin(self.batch(caller, body)).await?,
+            Route::Lookup(_) => {
+                caller.check_lookup(id()?)?;
+                reply(self.lookup(id()?).await?)
+            }
             Route::Events(topic) => {
                 let topic = decode("the topic", topic)?;
+                caller.check_topic(&topic)?;
                 let lines = Box::pin(self.events.stream(&topic, query)).await?;
-                streamed(NDJSON, lines.map_ok(Frame::data).boxed())
+                let is_allowed = self.access.keeps_allowing(head, topic.into_owned());
+                let frames = lines.map(move |lines| match is_allowed() {
+                    true => lines.map(Frame::data),
+                    false => Err(io::ErrorKind::PermissionDenied.into()),
+                });
+                streamed(NDJSON, frames.boxed())
             }
             Route::Topic(topic) => {
                 let topic = decode("the topic", topic)?;
+                caller.check_topic(&topic)?;
                 whole(StatusCode::OK, JSON, Box::pin(self.events.describe(&topic, query)).await?)
             }
             Route::Types => whole(StatusCode::OK, JSON, self.browser.types()),
@@ -189,6 +203,7 @@ impl Frontend {
 
     async fn call(
         &self,
+        caller: &Caller,
         id: &str,
         id_is_new: bool,
         is_read: bool,
@@ -211,7 +226,7 @@ impl Frontend {
         let call = Unchecked { id, id_is_new, is_read, entity, key, function, arguments };
         let batcher = if is_read { &self.read_batcher } else { &self.batcher };
         let reply = batcher.submit_call(|calls| {
-            Validator::new(&self.catalog, &self.backpressure.throttle).call(&call, calls)
+            Validator::new(&self.catalog, &self.backpressure.throttle, caller).call(&call, calls)
         })?;
         drop(body);
         reply.await.map_err(|_| Refusal::UNAVAILABLE)
@@ -236,10 +251,10 @@ impl Frontend {
     }
 }
 
-fn call_id(head: &Parts) -> Option<Cow<'_, str>> {
+fn call_id<'a>(head: &'a Parts, caller: &Caller) -> Option<Cow<'a, str>> {
     let mut headers = head.headers.get_all(IDEMPOTENCY_KEY).into_iter();
     match (headers.next(), headers.next()) {
-        (None, _) => Some(make_id().into()),
+        (None, _) => Some(caller.make_id().into()),
         (Some(id), None) => str::from_utf8(id.as_bytes()).ok().map(Cow::from),
         _ => None,
     }

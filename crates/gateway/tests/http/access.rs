@@ -131,3 +131,25 @@ async fn an_open_gateway_beyond_loopback_needs_insecure_and_then_accepts_any_hos
         403
     );
 }
+
+#[tokio::test]
+async fn only_a_listed_site_may_call_from_a_browser() {
+    let (listed, other) = ("https://staff.example.com", "https://other.example.com");
+    for token in [None, Some("secret")] {
+        let access = access("127.0.0.1:0", false, [token, None]);
+        let (_cluster, client) =
+            start(access.map(|it| it.with_origins(vec![listed.parse().unwrap()]))).await;
+        let send = async |method, origin: &str, token: &str| {
+            let headers = [("origin", origin.as_bytes()), ("authorization", token.as_bytes())];
+            let response = client.send(method, CALL, &headers, "").await;
+            (response.status, response.headers.contains_key("access-control-allow-origin"))
+        };
+        assert_eq!(send("OPTIONS", listed, "").await, (204, true));
+        assert_eq!(send("POST", listed, "Bearer secret").await, (200, true));
+        assert_eq!(send("POST", listed, "").await.0, if token.is_some() { 401 } else { 200 });
+        assert_eq!(
+            send("OPTIONS", other, "").await,
+            (if token.is_some() { 401 } else { 403 }, false)
+        );
+    }
+}

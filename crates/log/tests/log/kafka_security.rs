@@ -24,7 +24,8 @@ async fn conforms_over_tls_and_sasl_and_says_why_it_is_refused() {
     let (plain, secure) = (ALL.map(|_| free_address()), ALL.map(|_| free_address()));
     let hosts = Vec::from_iter(secure.iter().map(|address| split(address).0.to_owned()));
     let [ours, theirs] = ["ours", "theirs"].map(|name| {
-        let args = IssueArgs { dir: dir.path().join(name), hosts: hosts.clone(), days: 2 };
+        let args =
+            IssueArgs { dir: dir.path().join(name), hosts: hosts.clone(), days: 2, renew: false };
         args.issue().unwrap().authority()
     });
     let identity = ["gateway.key", "gateway.pem"].map(|name| ours.with_file_name(name));

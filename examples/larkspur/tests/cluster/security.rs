@@ -5,12 +5,15 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Output};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochwright_cluster::Handshake;
 use epochwright_infra::Cluster;
-use epochwright_local::{Program, Role};
+use epochwright_local::{Program, Role, wait_until};
 use larkspur_bench::{Options, Transport, Workload};
+use reqwest::blocking::Client;
+use reqwest::tls::TlsInfo;
+use reqwest::{Certificate, Method};
 
 use crate::{LARKSPUR, TOOLS, start};
 
@@ -112,6 +115,83 @@ fn a_cluster_with_credentials_sells_and_shuts_strangers_out() {
         let secret = fs::read_to_string(ours.join(name)).unwrap();
         assert_nowhere(&cluster, secret.lines().find(|line| !line.starts_with('-')).unwrap());
     }
+}
+
+#[test]
+fn named_tokens_are_limited_and_come_and_go_without_a_restart() {
+    let keys = tempfile::tempdir().unwrap();
+    let folder = keys.path().to_str().unwrap();
+    assert!(succeeds(&format!("credentials --dir {folder}")));
+    let (_dir, cluster) = start(&["--workers", "2", "--gateways", "1", "--credentials", folder]);
+    let dir = cluster.dir().display();
+    let add = |name: &str, limits: &str| {
+        let token = run(&format!("token add {name} {limits} --credentials {folder}")).stdout;
+        fs::write(keys.path().join(name), token).unwrap();
+        format!("--dir {dir} --token-file {folder}/{name}")
+    };
+    let soon = |is_done: &dyn Fn() -> bool| assert!(wait_until(Duration::from_secs(30), is_done));
+    let shop = add("shop", "--functions wallet.*,seat.get --id-prefix shop-");
+    let next = add("next", "--functions wallet.deposit --topics tickets");
+    let watcher = add("watcher", "--admin");
+    soon(&|| succeeds(&format!("status {watcher}")));
+
+    let deposit = "call wallet ada deposit amount=5";
+    assert!(succeeds(&format!("call seat s get {shop}")));
+    assert!(succeeds(&format!("call wallet ada get --read {shop}")));
+    assert!(succeeds(&format!("{deposit} --id shop-1 {shop}")));
+    assert!(succeeds(&format!("{deposit} --id until:4000000000:shop-2 {shop}")));
+    assert!(succeeds(&format!("request shop-1 {shop}")));
+    for refused in [
+        format!("call seat s purchase fan=ada {shop}"),
+        format!("call promoter p get --read {shop}"),
+        format!("{deposit} --id other-1 {shop}"),
+        format!("{deposit} --id until:4000000000:other-shop- {shop}"),
+        format!("{deposit} --id until:soon:shop-3 {shop}"),
+        format!("request other-1 {shop}"),
+        format!("request shop-1 {next}"),
+        format!("status {shop}"),
+        format!("{deposit} {watcher}"),
+    ] {
+        fails_with(&refused, "forbidden");
+    }
+
+    let authority = Certificate::from_pem(&fs::read(keys.path().join("ca.pem")).unwrap()).unwrap();
+    let http = Client::builder().tls_certs_only([authority]).no_proxy().tls_info(true);
+    let http = http.pool_max_idle_per_host(0).build().unwrap();
+    let send = |token: &str, method, path: &str| {
+        let token = fs::read_to_string(keys.path().join(token)).unwrap();
+        let url = format!("{}{path}", cluster.manifest().gateways[0]);
+        http.request(method, url).bearer_auth(token.trim()).send().unwrap()
+    };
+    let reply = send("shop", Method::POST, "/v1/call/seat/s/get").text().unwrap();
+    assert!(reply.contains(r#""id":"shop-"#) && reply.contains("committed"), "{reply}");
+    assert_eq!(send("shop", Method::GET, "/v1/events/tickets").status(), 403);
+    assert_eq!(send("next", Method::GET, "/v1/topics/lapses").status(), 403);
+    let mut stream = send("next", Method::GET, "/v1/events/tickets?heartbeat=true");
+    assert_eq!(stream.status(), 200);
+
+    // IDs are one namespace, so a retry under another token gets the first reply.
+    assert_eq!(
+        run(&format!("{deposit} --id shop-1 {next}")).stdout.trim_ascii(),
+        br#"{"balance":5}"#
+    );
+
+    assert!(succeeds(&format!("token revoke next --credentials {folder}")));
+    soon(&|| send("next", Method::GET, "/v1/topics/tickets").status() == 401);
+    let revoked_at = Instant::now();
+    while stream.read(&mut [0]).is_ok_and(|count| count > 0) {
+        assert!(revoked_at.elapsed() < Duration::from_secs(30), "the stream outlived its token");
+    }
+
+    let certificate = || {
+        let response = send("shop", Method::GET, "/healthz");
+        response.extensions().get::<TlsInfo>().unwrap().peer_certificate().unwrap().to_vec()
+    };
+    let old = certificate();
+    assert!(succeeds(&format!("credentials --renew --dir {folder}")));
+    soon(&|| certificate() != old);
+    assert!(succeeds(&format!("{deposit} {shop}")));
+    assert_nowhere(&cluster, fs::read_to_string(keys.path().join("shop")).unwrap().trim());
 }
 
 fn sell(cluster: &Cluster, credentials: &Path, transport: Transport) {

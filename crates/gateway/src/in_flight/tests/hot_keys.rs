@@ -113,7 +113,7 @@ fn a_connection_refuses_calls_to_a_throttled_entity_and_no_others() {
         let (id, entity, function, arguments) = ("i", "e", "f", "{}");
         let call =
             Unchecked { id, id_is_new: false, is_read: false, entity, key, function, arguments };
-        Validator::new(&catalog, &in_flight.backpressure.throttle)
+        Validator::new(&catalog, &in_flight.backpressure.throttle, &Default::default())
             .call(&call, &mut Calls::default())
             .is_ok()
     };

@@ -1,0 +1,60 @@
+//! A value that is made from files, and made again when they change.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use arc_swap::{ArcSwap, Guard};
+
+use crate::tuning::TUNING;
+
+/// A thread watches the files for as long as any clone exists.
+pub struct Reloaded<T>(Arc<ArcSwap<T>>);
+
+impl<T: Send + Sync + 'static> Reloaded<T> {
+    /// Fails if the first `load` does. If a later one fails, the last good value stays, since the
+    /// files may be in the middle of being replaced.
+    pub(crate) fn watch(
+        files: Vec<PathBuf>,
+        load: impl Fn() -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<Self> {
+        // Contents are compared, because file times survive some ways of replacing a file.
+        let read =
+            |files: &[PathBuf]| Vec::from_iter(files.iter().map(|it| std::fs::read(it).ok()));
+        let mut loaded = read(&files);
+        let value = Arc::new(ArcSwap::from_pointee(load()?));
+        let watched = Arc::downgrade(&value);
+        let mut has_warned = false;
+        std::thread::Builder::new().name("credentials".into()).spawn(move || {
+            loop {
+                std::thread::sleep(TUNING.reload_interval);
+                let (Some(value), contents) = (watched.upgrade(), read(&files)) else { return };
+                if contents == loaded {
+                    continue;
+                }
+                match load() {
+                    Ok(new) => {
+                        value.store(Arc::new(new));
+                        (loaded, has_warned) = (contents, false);
+                        tracing::info!(?files, "reloaded credentials");
+                    }
+                    Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                        tracing::warn!("keeping the old credentials: {error:#}");
+                    }
+                    Err(_) => {}
+                }
+            }
+        })?;
+        Ok(Self(value))
+    }
+
+    /// The newest value. Do not hold it for long.
+    pub fn get(&self) -> Guard<Arc<T>> {
+        self.0.load()
+    }
+}
+
+impl<T> Clone for Reloaded<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
