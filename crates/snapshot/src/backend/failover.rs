@@ -23,6 +23,9 @@ use tokio::time::{Instant, timeout};
 use crate::tuning::BACKEND;
 use crate::{Error, Listed, ObjectStore, Part};
 
+/// The most that a page of 1,000 names takes, for its hedge delay.
+const PAGE_BYTES: u64 = 1 << 20;
+
 pub(super) struct Failover {
     gateways: Vec<Gateway>,
     turn: AtomicUsize,
@@ -32,8 +35,19 @@ pub(super) struct Failover {
     slowness: Mutex<f64>,
 }
 
+/// Lists a store one request at a time.
+#[async_trait]
+pub(super) trait ListPages: Send + Sync {
+    /// Returns a page, and the token of the next one. Any gateway accepts that token.
+    async fn page(&self, token: Option<&str>) -> Result<(Vec<Listed>, Option<String>), Error>;
+}
+
+/// The two ways to use one gateway.
+pub(super) type Endpoint = (Arc<dyn ObjectStore>, Arc<dyn ListPages>);
+
 struct Gateway {
     store: Arc<dyn ObjectStore>,
+    pages: Arc<dyn ListPages>,
     avoid_until: Mutex<Instant>,
 }
 
@@ -44,10 +58,11 @@ impl Gateway {
 }
 
 impl Failover {
-    pub(super) fn new(stores: Vec<Arc<dyn ObjectStore>>) -> Self {
-        let gateway = |store| Gateway { store, avoid_until: Mutex::new(Instant::now()) };
+    pub(super) fn new(endpoints: Vec<Endpoint>) -> Self {
+        let gateway =
+            |(store, pages)| Gateway { store, pages, avoid_until: Mutex::new(Instant::now()) };
         Self {
-            gateways: stores.into_iter().map(gateway).collect(),
+            gateways: endpoints.into_iter().map(gateway).collect(),
             turn: AtomicUsize::new(0),
             reads: Semaphore::new(BACKEND.parallel_reads),
             slowness: Mutex::new(1.0),
@@ -75,7 +90,7 @@ impl Failover {
     async fn hedged_request<'a, T>(
         &'a self,
         bytes: u64,
-        request: impl Fn(&'a dyn ObjectStore) -> BoxFuture<'a, Result<T, Error>>,
+        request: impl Fn(&'a Gateway) -> BoxFuture<'a, Result<T, Error>>,
     ) -> Result<T, Error> {
         let hedge_delay =
             BACKEND.hedge_delay + Duration::from_secs_f64(bytes as f64 / BACKEND.slowest_rate);
@@ -85,7 +100,7 @@ impl Failover {
         loop {
             if let Some(gateway) = gateway_order.get(asked) {
                 let sent = Instant::now();
-                attempts.push(request(&*gateway.store).map(move |answer| (asked, sent, answer)));
+                attempts.push(request(gateway).map(move |answer| (asked, sent, answer)));
                 asked += 1;
             }
             let all_asked = asked == gateway_order.len();
@@ -117,22 +132,32 @@ impl Failover {
 #[async_trait]
 impl ObjectStore for Failover {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        self.hedged_request(bytes.len() as u64, |store| store.put(name, bytes.clone())).await
+        self.hedged_request(bytes.len() as u64, |it| it.store.put(name, bytes.clone())).await
     }
 
     async fn get(&self, name: &str, part: Part) -> Result<Bytes, Error> {
         let _permit = self.reads.acquire().await.expect("the semaphore is never closed");
         let range = part.within(u64::MAX);
-        self.hedged_request(range.end - range.start, |store| store.get(name, part.clone())).await
+        self.hedged_request(range.end - range.start, |it| it.store.get(name, part.clone())).await
     }
 
     async fn list(&self) -> Result<Vec<Listed>, Error> {
-        // A listing's size is unknown, and it may take many pages.
-        self.hedged_request(16 << 20, |store| store.list()).await
+        // Each page is hedged by itself. A whole listing can take minutes, so it would always look
+        // late, and every gateway would be asked for all of it.
+        let (mut listed, mut token) = (Vec::new(), None::<String>);
+        loop {
+            let asking = self.hedged_request(PAGE_BYTES, |it| it.pages.page(token.as_deref()));
+            let (page, next) = asking.await?;
+            listed.extend(page);
+            if next.is_none() {
+                return Ok(listed);
+            }
+            token = next;
+        }
     }
 
     async fn delete(&self, name: &str) -> Result<(), Error> {
-        self.hedged_request(0, |store| store.delete(name)).await
+        self.hedged_request(0, |it| it.store.delete(name)).await
     }
 }
 
@@ -176,9 +201,31 @@ mod tests {
 
     fn failover(delays: &[Option<Duration>]) -> Failover {
         let store = Arc::<MemoryStore>::default();
-        Failover::new(
-            delays.iter().map(|delay| Arc::new(Fake(store.clone(), *delay)) as _).collect(),
-        )
+        let fakes = delays.iter().map(|delay| Arc::new(Fake(store.clone(), *delay)));
+        Failover::new(fakes.map(|fake| (fake.clone() as _, fake as _)).collect())
+    }
+
+    /// Each page has one object.
+    #[async_trait]
+    impl ListPages for Fake {
+        async fn page(&self, token: Option<&str>) -> Result<(Vec<Listed>, Option<String>), Error> {
+            let mut rest = self.reach().await?.list().await?;
+            rest.retain(|object| Some(&object.name[..]) > token);
+            let first = rest.into_iter().min();
+            let token = first.as_ref().map(|object| object.name.clone());
+            Ok((first.into_iter().collect(), token))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listing_may_take_minutes_and_outlasts_a_frozen_gateway() {
+        let store = failover(&[Some(Duration::from_millis(200)), FROZEN]);
+        for n in 0..600 {
+            store.put(&n.to_string(), Bytes::new()).await.unwrap();
+        }
+        let start = Instant::now();
+        assert_eq!(store.list().await.unwrap().len(), 600);
+        assert!((120..130).contains(&start.elapsed().as_secs()), "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
@@ -208,7 +255,7 @@ mod tests {
         for _ in 0..10 {
             let request = store.hedged_request(0, |store| {
                 asked.fetch_add(1, Ordering::Relaxed);
-                store.delete("a")
+                store.store.delete("a")
             });
             request.await.unwrap();
         }

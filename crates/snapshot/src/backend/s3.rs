@@ -3,15 +3,17 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use object_store::RetryConfig;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::ClientConfigKey;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::prefix::PrefixStore;
 
 use super::adapter::Adapter;
 use super::address::Bucket;
-use super::failover::Failover;
-use crate::ObjectStore;
+use super::failover::{Endpoint, Failover, ListPages};
+use crate::{Error, Listed, ObjectStore};
 
 pub(super) fn open(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
     let builder = match &bucket.credentials {
@@ -27,9 +29,10 @@ pub(super) fn open(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
         .with_unsigned_payload(true)
         .with_disable_bulk_delete(true);
 
-    let gateway = |builder: AmazonS3Builder| -> Result<Arc<dyn ObjectStore>, String> {
+    let gateway = |builder: AmazonS3Builder| -> Result<Endpoint, String> {
         let service = builder.build().map_err(|error| error.to_string())?;
-        Ok(Arc::new(Adapter(PrefixStore::new(service, bucket.prefix.as_str()))))
+        let store = Adapter(PrefixStore::new(service.clone(), bucket.prefix.as_str()));
+        Ok((Arc::new(store), Arc::new(Listing { service, folder: bucket.prefix.as_str().into() })))
     };
     let at = |url: &String| {
         let builder = builder.clone().with_config(AmazonS3ConfigKey::S3Endpoint, url);
@@ -40,6 +43,29 @@ pub(super) fn open(bucket: &Bucket) -> Result<Arc<dyn ObjectStore>, String> {
         endpoints => endpoints.iter().map(at).collect::<Result<_, _>>()?,
     };
     Ok(Arc::new(Failover::new(gateways)))
+}
+
+struct Listing {
+    service: AmazonS3,
+    folder: object_store::path::Path,
+}
+
+#[async_trait]
+impl ListPages for Listing {
+    async fn page(&self, token: Option<&str>) -> Result<(Vec<Listed>, Option<String>), Error> {
+        let prefix = (!self.folder.as_ref().is_empty()).then(|| format!("{}/", self.folder));
+        let options = PaginatedListOptions {
+            delimiter: Some("/".into()),
+            page_token: token.map(String::from),
+            ..PaginatedListOptions::default()
+        };
+        let page = self.service.list_paginated(prefix.as_deref(), options).await;
+        let page = page.map_err(Error::unavailable)?;
+        let listed = page.result.objects.iter().filter_map(|object| {
+            Some(Listed { name: object.location.filename()?.into(), bytes: object.size })
+        });
+        Ok((listed.collect(), page.page_token))
+    }
 }
 
 /// Reads the profile `default`, or the lines before any profile.
