@@ -105,7 +105,12 @@ pub(crate) const TUNING: Tuning = Tuning {
         min_cached_epochs: 4,
         max_examined_values: 512,
     },
-    maps: Maps { leaf_bytes: 512, branch_children: 16, read_ahead_factor: 7 },
+    maps: Maps {
+        leaf_bytes: 512,
+        branch_children: 16,
+        read_ahead_factor: 7,
+        max_expected_spans: 32,
+    },
     events: Events { chunk_bytes: 256 << 10, idle_topic_micros: 3_600_000_000 },
     max_store_waits: 512,
 };
@@ -323,6 +328,9 @@ pub(crate) struct Maps {
     /// returned. The rounds of a loop that pops from another worker's map then grow only with the
     /// logarithm of its length.
     pub(crate) read_ahead_factor: u32,
+    /// A function is expected to repeat at most this many of its reads at the ends of maps. Otherwise
+    /// one long loop would make the next short one copy as many entries.
+    pub(crate) max_expected_spans: usize,
 }
 
 /// Events and their topics.

@@ -60,6 +60,8 @@ use crate::world::World;
 
 /// From this seed on, most visits only add to integers or read them, and so travel in groups.
 pub const COUNTING_SEEDS: u64 = 1 << 32;
+/// From this seed on, applications use sorted maps.
+pub const MAP_SEEDS: u64 = 1 << 34;
 
 /// How often each notable event happened, so that tests can notice runs that exercise nothing.
 pub type Counts = BTreeMap<&'static str, u64>;

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use epochwright_sim::{
-    COUNTING_SEEDS, Counts, additions, census, events, poison, run, survey, survey_of, timers,
+    COUNTING_SEEDS, Counts, MAP_SEEDS, additions, census, events, poison, run, survey, survey_of,
+    timers,
 };
 
 #[global_allocator]
@@ -23,6 +24,12 @@ fn a_few_seeds_keep_every_promise() {
 #[test]
 fn applications_of_counters_keep_every_promise() {
     keep_every_promise(COUNTING_SEEDS..COUNTING_SEEDS + 32);
+}
+
+#[test]
+fn applications_of_sorted_maps_keep_every_promise() {
+    keep_every_promise(MAP_SEEDS..MAP_SEEDS + 24);
+    keep_the_added_promises(MAP_SEEDS + 24..MAP_SEEDS + 48);
 }
 
 #[test]

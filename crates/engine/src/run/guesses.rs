@@ -9,6 +9,7 @@
 //! Entries of sorted maps are guessed likewise: a lookup finds what the function's last one found. And a
 //! function that read from an end of a map, as one that pops from a queue does, will do so again.
 
+use crate::model::encoding::append;
 use crate::model::map::Spans;
 use crate::tuning::TUNING;
 use crate::{Entries, FieldId, FunctionId, Json, Span};
@@ -71,7 +72,10 @@ impl Guesses {
     }
 
     pub(super) fn note_spans(&mut self, function: FunctionId, spans: Spans) {
-        self.0[usize::from(function.0)].ends = spans.filter(|span| span.is_at_an_end());
+        let ends = &mut self.0[usize::from(function.0)].ends;
+        ends.clear();
+        let at_an_end = spans.iter().filter(|request| request.span.is_at_an_end());
+        at_an_end.take(TUNING.maps.max_expected_spans).for_each(|request| append(ends, &request));
     }
 
     pub(super) fn spans(&self, function: FunctionId) -> Spans<'_> {

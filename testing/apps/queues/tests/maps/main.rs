@@ -1,0 +1,6 @@
+//! What sorted maps cost, and that they agree with a plain model on a cluster that is being killed.
+
+mod allocations;
+mod cluster;
+mod costs;
+mod model;
