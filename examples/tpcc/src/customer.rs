@@ -1,6 +1,6 @@
 //! Customers, the index of their last names, and the history of their payments.
 
-use epochwright::{Error, Result, entity, functions, value};
+use epochwright::{Error, Result, SortedMap, entity, functions, value};
 
 use crate::Order;
 use crate::order::OrderRow;
@@ -9,6 +9,8 @@ use crate::warehouse::Address;
 
 const MAX_DATA_BYTES: usize = 500;
 const SHOWN_DATA_BYTES: usize = 200;
+/// More than a district has customers.
+const MAX_NAMESAKES: usize = 10_000;
 /// What each customer has paid when the database is new.
 pub const FIRST_PAYMENT: i64 = 1_000;
 
@@ -92,8 +94,7 @@ impl Customer {
     pub fn populate(&mut self, number: u32, last_name: String, last_order: u32) -> Result<()> {
         let mut random = Random::new(self.random());
         let first = random.letters(8..=16);
-        let index = format!("{}-{last_name}", self.district());
-        self.entity::<LastName>(&index).add(&first, number)?;
+        self.entity::<LastNames>(self.district()).add(&last_name, &first, number)?;
         self.name = Name { first, middle: "OE".into(), last: last_name };
         self.address = random.address();
         self.phone = random.digits(16);
@@ -116,25 +117,25 @@ impl Customer {
     }
 }
 
-/// The customers of one district who share a last name. Its key is `warehouse-district-name`.
+/// The index of one district's customers by name. It has the district's key.
 #[entity]
-pub struct LastName {
-    /// First names and numbers, in order.
-    customers: Vec<(String, u32)>,
+pub struct LastNames {
+    /// Last name, first name and number.
+    customers: SortedMap<(String, String, u32), ()>,
 }
 
 #[functions]
-impl LastName {
+impl LastNames {
     #[internal]
-    pub fn add(&mut self, first_name: &str, customer: u32) {
-        self.customers.push((first_name.into(), customer));
-        self.customers.sort();
+    pub fn add(&mut self, last_name: &str, first_name: &str, customer: u32) {
+        self.customers.insert((last_name, first_name, customer), ());
     }
 
     /// The customer whom a transaction means by this name.
-    pub fn middle(&self) -> Result<u32> {
-        let middle = self.customers.get(self.customers.len().saturating_sub(1) / 2);
-        middle.map(|it| it.1).ok_or_else(|| Error::new("unknown_customer", "nobody has this name"))
+    pub fn middle(&self, last_name: &str) -> Result<u32> {
+        let named = self.customers.prefix((last_name,)).ascending(MAX_NAMESAKES);
+        let middle = named.get(named.len().saturating_sub(1) / 2).map(|((.., number), ())| *number);
+        middle.ok_or_else(|| Error::new("unknown_customer", "nobody has this name"))
     }
 }
 

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use epochwright::{Result, entity, functions, value};
+use epochwright::{Result, SortedMap, entity, functions, value};
 
 use crate::customer::{Account, Payment, Status};
 use crate::order::Line;
 use crate::random::Random;
 use crate::warehouse::{Address, Place};
-use crate::{Customer, Item, LastName, Order, Stock, Warehouse};
+use crate::{Customer, Item, LastNames, Order, Stock, Warehouse};
 
 /// How many of the latest orders StockLevel looks at.
 const RECENT_ORDERS: u32 = 20;
+const PAGE: usize = 1_000;
 
 #[entity]
 pub struct District {
@@ -20,8 +21,8 @@ pub struct District {
     tax: u32,
     year_to_date: i64,
     next_order: u32,
-    /// The oldest order that has not been delivered.
-    next_delivery: u32,
+    /// The NEW-ORDER table: the orders that have not been delivered.
+    new_orders: SortedMap<u32, ()>,
 }
 
 #[functions]
@@ -32,6 +33,7 @@ impl District {
         let warehouse_tax = self.entity::<Warehouse>(&warehouse.to_string()).tax()?;
         let order = self.next_order;
         self.next_order += 1;
+        self.add_new_order(order);
         let buyer = self.entity::<Customer>(&self.key_of(customer)).place_order(order)?;
 
         let (mut lines, mut shown) = (Vec::new(), Vec::new());
@@ -107,22 +109,25 @@ impl District {
 
     #[internal]
     pub fn deliver_oldest(&mut self, carrier: u32) -> Result<Option<u32>> {
-        let order = self.next_delivery;
-        if order == self.next_order {
-            return Ok(None);
-        }
-        self.next_delivery += 1;
+        let Some((order, ())) = self.new_orders.pop_first() else { return Ok(None) };
         let bill = self.entity::<Order>(&self.key_of(order)).deliver(carrier)?;
         self.entity::<Customer>(&self.key_of(bill.customer)).charge(bill.amount)?;
         Ok(Some(order))
     }
 
+    #[internal]
+    pub fn add_new_order(&mut self, order: u32) {
+        self.new_orders.insert(order, ());
+    }
+
+    /// One page of the orders that have not been delivered.
+    pub fn new_orders(&self, after: u32) -> Vec<u32> {
+        let page = self.new_orders.all().after(after).ascending(PAGE);
+        page.into_iter().map(|(order, ())| order).collect()
+    }
+
     pub fn get(&self) -> Counters {
-        Counters {
-            year_to_date: self.year_to_date,
-            next_order: self.next_order,
-            next_delivery: self.next_delivery,
-        }
+        Counters { year_to_date: self.year_to_date, next_order: self.next_order }
     }
 
     pub fn populate(&mut self, counters: Counters) {
@@ -132,13 +137,12 @@ impl District {
         self.tax = random.within(0..=2000);
         self.year_to_date = counters.year_to_date;
         self.next_order = counters.next_order;
-        self.next_delivery = counters.next_delivery;
     }
 
     fn find(&self, home: &str, customer: Who) -> Result<u32> {
         match customer {
             Who::Number(number) => Ok(number),
-            Who::LastName(name) => self.entity::<LastName>(&format!("{home}-{name}")).middle(),
+            Who::LastName(name) => self.entity::<LastNames>(home).middle(&name),
         }
     }
 
@@ -205,5 +209,4 @@ pub struct Receipt {
 pub struct Counters {
     pub year_to_date: i64,
     pub next_order: u32,
-    pub next_delivery: u32,
 }

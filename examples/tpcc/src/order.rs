@@ -2,6 +2,7 @@
 
 use epochwright::{Result, abort, entity, functions, value};
 
+use crate::District;
 use crate::random::Random;
 
 #[entity]
@@ -12,8 +13,6 @@ pub struct Order {
     carrier: Option<u32>,
     line_count: u32,
     is_all_local: bool,
-    /// It has a row in the standard's NEW-ORDER table.
-    is_new: bool,
     lines: Vec<Line>,
 }
 
@@ -28,17 +27,15 @@ impl Order {
         self.entered = self.now();
         self.line_count = lines.len() as u32;
         self.is_all_local = is_all_local;
-        self.is_new = true;
         self.lines = lines.to_vec();
         Ok(())
     }
 
     #[internal]
     pub fn deliver(&mut self, carrier: u32) -> Result<Bill> {
-        let Some(customer) = self.customer.filter(|_| self.is_new) else {
+        let Some(customer) = self.customer.filter(|_| self.carrier.is_none()) else {
             return abort("not_new", "this order is not waiting for delivery");
         };
-        self.is_new = false;
         self.carrier = Some(carrier);
         let now = self.now();
         self.lines.iter_mut().for_each(|line| line.delivered = Some(now));
@@ -56,7 +53,6 @@ impl Order {
             entered: self.entered,
             carrier: self.carrier,
             line_count: self.line_count,
-            is_new: self.is_new,
             lines: self.lines.clone(),
         })
     }
@@ -78,8 +74,12 @@ impl Order {
             delivered: (!is_new).then(|| self.now()),
         }));
         self.create(customer, &lines, true)?;
-        self.is_new = is_new;
-        self.carrier = (!is_new).then(|| random.within(1..=10));
+        if is_new {
+            let (district, number) = self.key().rsplit_once('-').expect("a key with three parts");
+            self.entity::<District>(district).add_new_order(number.parse().expect("a number"))?;
+        } else {
+            self.carrier = Some(random.within(1..=10));
+        }
         Ok(())
     }
 }
@@ -106,6 +106,5 @@ pub struct OrderRow {
     pub entered: u64,
     pub carrier: Option<u32>,
     pub line_count: u32,
-    pub is_new: bool,
     pub lines: Vec<Line>,
 }

@@ -37,6 +37,8 @@ struct Rows {
     warehouse: u32,
     key: String,
     counters: Counters,
+    /// In ascending order.
+    new_orders: Vec<u32>,
     orders: Vec<Option<OrderRow>>,
     customers: Vec<Totals>,
     /// For each customer in turn, one more than they have made.
@@ -84,6 +86,15 @@ impl Rows {
     ) -> anyhow::Result<Self> {
         let key = format!("{warehouse}-{number}");
         let counters: Counters = read(client, "district", [&key], "get").await?.remove(0);
+        let mut new_orders = Vec::new();
+        loop {
+            let after = serde_json::json!({"after": new_orders.last().unwrap_or(&0)});
+            let page: Vec<u32> = client.call("district", &key, "new_orders", after).await?;
+            if page.is_empty() {
+                break;
+            }
+            new_orders.extend(page);
+        }
         let keys = |last: u32| (1..=last).map(|number| format!("{key}-{number}"));
         let orders = read(client, "order", keys(counters.next_order), "get").await?;
         let customers: Vec<Totals> =
@@ -92,7 +103,7 @@ impl Rows {
             (1..=customer.payments + 1).map(move |number| format!("{key}-{number}"))
         });
         let payments = read(client, "history", history, "get").await?;
-        Ok(Self { warehouse, key, counters, orders, customers, payments })
+        Ok(Self { warehouse, key, counters, new_orders, orders, customers, payments })
     }
 
     fn orders(&self) -> impl Iterator<Item = (u32, &OrderRow)> {
@@ -102,7 +113,7 @@ impl Rows {
 
 impl Audit {
     fn orders(&mut self, rows: &Rows, population: Population) {
-        let (key, Counters { next_order, next_delivery, .. }) = (&rows.key, &rows.counters);
+        let (key, Counters { next_order, .. }) = (&rows.key, &rows.counters);
         let numbers = Vec::from_iter(rows.orders().map(|(number, _)| number));
         self.expect(
             "2",
@@ -110,13 +121,18 @@ impl Audit {
             (numbers.len() as u32 + 1, numbers.last()),
             (*next_order, next_order.checked_sub(1).as_ref()),
         );
-        let new = rows.orders().filter(|(_, order)| order.is_new).map(|(number, _)| number);
-        self.expect("2 and 3", key, new.eq(*next_delivery..*next_order), true);
+        let latest = next_order.saturating_sub(rows.new_orders.len() as u32)..*next_order;
+        self.expect("2 and 3", key, latest.eq(rows.new_orders.iter().copied()), true);
 
         for (number, order) in rows.orders() {
             let key = format_args!("{key}-{number}");
             self.expect("4 and 6", key, order.lines.len() as u32, order.line_count);
-            self.expect("5", key, order.carrier.is_none(), order.is_new);
+            self.expect(
+                "5",
+                key,
+                order.carrier.is_none(),
+                rows.new_orders.binary_search(&number).is_ok(),
+            );
             for line in &order.lines {
                 self.expect("7", key, line.delivered.is_none(), order.carrier.is_none());
             }
@@ -160,7 +176,7 @@ impl Audit {
         }
         // As the standard words it, this holds only until the first Delivery.
         let deliveries: u32 = rows.customers.iter().map(|customer| customer.deliveries).sum();
-        let delivered = rows.orders().filter(|(_, order)| !order.is_new).count() as u32;
+        let delivered = rows.orders().count().saturating_sub(rows.new_orders.len()) as u32;
         self.expect("11", &rows.key, delivered, population.delivered() + deliveries);
     }
 

@@ -61,7 +61,6 @@ impl Population {
         let counters = Counters {
             year_to_date: FIRST_PAYMENT * i64::from(self.customers),
             next_order: self.customers + 1,
-            next_delivery: self.delivered() + 1,
         };
         let own = Request::new("district", &key, "populate", json!({"counters": counters}));
         let mut random = Random::new((warehouse * DISTRICTS + number).into());
