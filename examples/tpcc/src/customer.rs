@@ -1,14 +1,16 @@
-//! Customers, and the history of their payments.
+//! Customers, the index of their last names, and the history of their payments.
 
-use epochwright::{Result, entity, functions, value};
+use epochwright::{Error, Result, SortedMap, entity, functions, value};
 
+use crate::Order;
 use crate::order::OrderRow;
 use crate::random::Random;
 use crate::warehouse::Address;
-use crate::{District, Order};
 
 const MAX_DATA_BYTES: usize = 500;
 const SHOWN_DATA_BYTES: usize = 200;
+/// More than a district has customers.
+const MAX_NAMESAKES: usize = 10_000;
 /// What each customer has paid when the database is new.
 pub const FIRST_PAYMENT: i64 = 1_000;
 
@@ -92,7 +94,7 @@ impl Customer {
     pub fn populate(&mut self, number: u32, last_name: String, last_order: u32) -> Result<()> {
         let mut random = Random::new(self.random());
         let first = random.letters(8..=16);
-        self.entity::<District>(self.district()).add_customer(&last_name, &first, number)?;
+        self.entity::<LastNames>(self.district()).add(&last_name, &first, number)?;
         self.name = Name { first, middle: "OE".into(), last: last_name };
         self.address = random.address();
         self.phone = random.digits(16);
@@ -112,6 +114,28 @@ impl Customer {
 
     fn district(&self) -> &str {
         self.key().rsplit_once('-').expect("a key with three parts").0
+    }
+}
+
+/// The index of one district's customers by name. It has the district's key.
+#[entity]
+pub struct LastNames {
+    /// Last name, first name and number.
+    customers: SortedMap<(String, String, u32), ()>,
+}
+
+#[functions]
+impl LastNames {
+    #[internal]
+    pub fn add(&mut self, last_name: &str, first_name: &str, customer: u32) {
+        self.customers.insert((last_name, first_name, customer), ());
+    }
+
+    /// The customer whom a transaction means by this name.
+    pub fn middle(&self, last_name: &str) -> Result<u32> {
+        let named = self.customers.prefix((last_name,)).ascending(MAX_NAMESAKES);
+        let middle = named.get(named.len().saturating_sub(1) / 2).map(|((.., number), ())| *number);
+        middle.ok_or_else(|| Error::new("unknown_customer", "nobody has this name"))
     }
 }
 

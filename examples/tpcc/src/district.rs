@@ -2,18 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use epochwright::{Error, Result, SortedMap, entity, functions, value};
+use epochwright::{Result, SortedMap, entity, functions, value};
 
 use crate::customer::{Account, Payment, Status};
 use crate::order::Line;
 use crate::random::Random;
 use crate::warehouse::{Address, Place};
-use crate::{Customer, Item, Order, Stock, Warehouse};
+use crate::{Customer, Item, LastNames, Order, Stock, Warehouse};
 
 /// How many of the latest orders StockLevel looks at.
 const RECENT_ORDERS: u32 = 20;
-/// More than a district has customers.
-const MAX_NAMESAKES: usize = 10_000;
 const PAGE: usize = 1_000;
 
 #[entity]
@@ -25,8 +23,6 @@ pub struct District {
     next_order: u32,
     /// The NEW-ORDER table: the orders that have not been delivered.
     new_orders: SortedMap<u32, ()>,
-    /// The index of its customers: last name, first name and number.
-    names: SortedMap<(String, String, u32), ()>,
 }
 
 #[functions]
@@ -124,19 +120,6 @@ impl District {
         self.new_orders.insert(order, ());
     }
 
-    #[internal]
-    pub fn add_customer(&mut self, last_name: &str, first_name: &str, customer: u32) {
-        self.names.insert((last_name, first_name, customer), ());
-    }
-
-    /// The customer whom a transaction means by this name: the middle one of those who have it.
-    #[internal]
-    pub fn customer_named(&self, last_name: &str) -> Result<u32> {
-        let named = self.names.prefix((last_name,)).ascending(MAX_NAMESAKES);
-        let middle = named.get(named.len().saturating_sub(1) / 2).map(|((.., number), ())| *number);
-        middle.ok_or_else(|| Error::new("unknown_customer", "nobody has this name"))
-    }
-
     /// One page of the orders that have not been delivered.
     pub fn new_orders(&self, after: u32) -> Vec<u32> {
         let page = self.new_orders.all().after(after).ascending(PAGE);
@@ -159,7 +142,7 @@ impl District {
     fn find(&self, home: &str, customer: Who) -> Result<u32> {
         match customer {
             Who::Number(number) => Ok(number),
-            Who::LastName(name) => self.entity::<District>(home).customer_named(&name),
+            Who::LastName(name) => self.entity::<LastNames>(home).middle(&name),
         }
     }
 

@@ -12,7 +12,7 @@ mod random;
 pub mod stock;
 pub mod warehouse;
 
-pub use customer::{Customer, History};
+pub use customer::{Customer, History, LastNames};
 pub use district::District;
 pub use order::Order;
 pub use stock::{Item, Stock};
@@ -22,5 +22,5 @@ pub use warehouse::Warehouse;
 pub const DISTRICTS: u32 = 10;
 
 pub fn application() -> epochwright::Application {
-    epochwright::application!(Warehouse, District, Customer, History, Order, Item, Stock)
+    epochwright::application!(Warehouse, District, Customer, LastNames, History, Order, Item, Stock)
 }
