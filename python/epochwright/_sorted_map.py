@@ -83,6 +83,9 @@ class SortedMap(Generic[K, V]):
     def __len__(self) -> int:
         return self._storage.native.count()
 
+    def __bool__(self) -> bool:
+        return bool(self._storage.native.read(b"", None, False, 1))
+
     def __iter__(self) -> NoReturn:
         _abort("range_too_large", "a sorted map needs a limit, as in `all().ascending(100)`")
 

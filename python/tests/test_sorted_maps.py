@@ -78,6 +78,8 @@ def test_it_reads_as_a_dict_does_and_has_ranges_in_both_directions(kit: Kit) -> 
         "people.prefix('a').after(('a', 4)).ascending(9)": [[["a", 6], None], [["a", 9], None]],
         "people.__contains__(('a', 1))": True,
         "jobs.first()": None,
+        "jobs.__bool__()": False,
+        "people.__bool__()": True,
     }.items():
         assert office.find(f"self.{code}") == expected, code
 

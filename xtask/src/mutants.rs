@@ -682,7 +682,7 @@ const MAP_MUTANTS: &[Mutant] = &[
     },
     Mutant {
         bug: "an excerpt counts a blind write as a new entry",
-        edits: &[("engine/src/model/map/excerpt.rs", "if self.blind_writes.is_empty() {", "if true {")],
+        edits: &[("engine/src/run/execution.rs", "self.guess_entries().map(|()| len)", "Ok(len)")],
     },
     Mutant {
         bug: "a run that guessed an entry finishes",

@@ -45,6 +45,7 @@ impl Directory {
     }
 
     pub fn summary(&self) -> (usize, End, End) {
+        assert_eq!(self.numbers.is_empty(), self.numbers.first().is_none());
         (self.numbers.len(), self.numbers.first(), self.numbers.last())
     }
 

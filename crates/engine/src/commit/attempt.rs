@@ -87,6 +87,8 @@ pub(super) struct MissingInput {
     has_guessed: bool,
     /// An entity whose large value it lacks.
     pub(super) value: Option<(EntityKey, CopyExtent)>,
+    /// An entity of whose sorted maps it lacks a part.
+    pub(super) entries: Option<Box<EntityKey>>,
 }
 
 impl MissingInput {
@@ -311,6 +313,9 @@ impl Attempt {
         missing.is_too_large |= run.is_too_large() && self.transaction.order.lane() != Lane::Serial;
         if let Some((key, touch)) = run.touches.iter().find(|(_, touch)| touch.lacks_value) {
             missing.value = Some((key.clone(), touch.extent));
+        }
+        if let Some((key, _)) = run.touches.iter().find(|(_, touch)| touch.map_reads.has_gap) {
+            missing.entries.get_or_insert_with(|| key.clone().into());
         }
         cx.runner.discard(run);
     }

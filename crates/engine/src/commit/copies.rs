@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::loans::Right;
 use crate::model::extent::CopyExtent;
 use crate::model::key::{EntityKey, KeyMap, KeyRef};
+use crate::model::map::SpanRequest;
 use crate::model::row::{PackedRow, Row};
 use crate::model::transaction::Lane;
 use crate::run::CopyRequest;
@@ -113,6 +114,18 @@ impl Copies {
         CopyRequest { key, extent, may_write, .. }: CopyRequest,
     ) -> bool {
         self.has(key, extent) && (!may_write || self.may_write(key))
+    }
+
+    /// The encoded spans of the keys that the lane has written without having them.
+    pub(super) fn blind_writes(&self, key: &EntityKey) -> Vec<u8> {
+        let mut spans = Vec::new();
+        for maps in self.version(key).map(|version| self.row(version).maps()).iter() {
+            for (field, _) in maps.trees() {
+                maps.blind_writes(field)
+                    .for_each(|key| SpanRequest::append_key(&mut spans, field, key));
+            }
+        }
+        spans
     }
 
     /// The encoded spans that its owner has yet to send.

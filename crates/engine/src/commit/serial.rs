@@ -91,6 +91,7 @@ impl Serial {
                     && self.rounds < policy::extra_rounds(&attempt.transaction, attempt.is_suspect);
             if attempt.must_finish || has_earned {
                 self.fetch(&attempt, missing.value.as_ref(), asked, cx);
+                missing.entries.inspect(|key| self.fetch_blind_writes(&attempt, key, cx));
                 self.queue.push(attempt);
                 break;
             }
@@ -150,6 +151,18 @@ impl Serial {
         attempt.status = Status::Finished(cx.runner.discard(run).expect("it ran to its end"));
         cx.stats.serial += 1;
         None
+    }
+
+    /// Requests all the keys that the lane has written blindly in an entity's maps. A transaction that
+    /// counts a map needs them all, but asks for only one, which would take a round for each.
+    fn fetch_blind_writes(&self, attempt: &Attempt, key: &EntityKey, cx: &mut Context) {
+        let spans = self.copies.blind_writes(key);
+        if !spans.is_empty() {
+            let (extent, spans) = (CopyExtent::Row, Spans(&spans));
+            let request = CopyRequest { key: key.as_ref(), extent, spans, may_write: false };
+            let sublane = cx.directives.sublanes.of(attempt.transaction.order);
+            cx.outbox.send(cx.state.owner(key.hash()), &Message::Fetch(sublane, request));
+        }
     }
 
     /// Requests the part of a footprint that the lane lacks. A value that was in the store is

@@ -191,7 +191,7 @@ impl Scope for Check<'_> {
     }
 
     fn count_entries(&mut self, field: FieldId) -> Result<usize, Stop> {
-        let len = self.copy.row.maps().len(field).expect("an owner has every entry");
+        let len = self.copy.row.maps().len(field);
         self.use_map(|_| Ok((len, limits::MAP_OPERATION_BYTES)))
     }
 

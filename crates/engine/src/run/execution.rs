@@ -459,20 +459,22 @@ impl Scope for Execution<'_, '_> {
         self.grow(limits::MAP_OPERATION_BYTES)?;
         let TouchedEntity { copy, accesses, map_reads, .. } = &mut self.run.touches[self.current];
         accesses.give_up();
-        match copy.as_ref().expect("a running entity").row.maps().len(field) {
-            Ok(len) => Ok(len),
-            Err(unread) => {
-                for (key, _) in unread.iter() {
-                    map_reads.note_gap(Span::of_key(field, &[key, &[0]].concat()));
-                }
-                Err(self.keep(Stop::Pending))
-            }
-        }
+        self.runner.guesses.note_count(field);
+        let maps = copy.as_ref().expect("a running entity").row.maps();
+        let len = maps.len(field);
+        // One key is enough. A run that writes another asks for that itself, now that the map is counted.
+        let Some(key) = maps.blind_writes(field).next() else { return Ok(len) };
+        map_reads.note_key(field, key);
+        map_reads.has_gap = true;
+        self.guess_entries().map(|()| len)
     }
 
     fn put_entry(&mut self, field: FieldId, key: &[u8], value: Option<&[u8]>) -> Result<(), Stop> {
         self.run.touches[self.current].accesses.give_up();
         let bytes = self.copy().put_entry(field, key, value).map_err(|abort| self.fail(abort))?;
+        if self.runner.guesses.is_counted(field) {
+            self.run.touches[self.current].map_reads.note_key(field, key);
+        }
         self.produce(bytes)
     }
 

@@ -3,6 +3,9 @@
 //! A run notes each span that it reads, so that a later run on another worker gets those entries. Where
 //! an excerpt lacks some, the run also notes the gap, and goes on with a guess. So a loop over many keys
 //! finds them all in one run, as a loop over many entities does.
+//!
+//! An excerpt cannot count a map after a write to a key that it lacks, since the key may not be new. So
+//! once some function has counted a map, runs also ask for the keys that they write.
 
 use super::entity::WorkingCopy;
 use super::limits;
@@ -103,6 +106,11 @@ impl MapReads {
             Some(gap) => self.note_gap(gap),
             None => self.answered += u32::from(is_excerpt),
         }
+    }
+
+    /// Asks for an entry that the run has not read.
+    pub(super) fn note_key(&mut self, field: FieldId, key: &[u8]) {
+        SpanRequest::append_key(&mut self.requests, field, key);
     }
 
     pub(super) fn note_gap(&mut self, span: Span) {

@@ -79,7 +79,7 @@ pub(crate) struct Hints(pub(super) Footprint);
 impl Hints {
     pub(crate) fn add(&mut self, footprint: &Footprint) {
         for copy_request in footprint.iter() {
-            if self.0.bytes() < TUNING.commit.max_hint_bytes {
+            if self.0.bytes() + copy_request.spans.0.len() < TUNING.commit.max_hint_bytes {
                 self.0.push(copy_request);
             }
         }

@@ -110,7 +110,8 @@ impl<K: Key, V: Value> SortedMap<K, V> {
 
     /// Whether it has no entries.
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        let field = self.field;
+        self.read(Span { field, low: &[], high: None, is_descending: false, limit: 1 }).is_empty()
     }
 
     /// The entry with the lowest key.

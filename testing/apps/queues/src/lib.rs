@@ -26,6 +26,8 @@ pub enum Operation {
     Claim(u64, u64, u64),
     /// Returns the number of entries, as a key.
     Count,
+    /// Aborts if there are so many entries already. Otherwise it sets the key, without reading it.
+    Admit(u64, usize),
 }
 
 #[entity]
@@ -65,6 +67,12 @@ impl Queue {
             Operation::Claim(low, high, key) => {
                 if !self.entries.range(low..high).ascending(1).is_empty() {
                     return abort("taken", "");
+                }
+                self.entries.insert(key, 0);
+            }
+            Operation::Admit(key, capacity) => {
+                if self.entries.len() >= capacity {
+                    return abort("full", "");
                 }
                 self.entries.insert(key, 0);
             }

@@ -29,9 +29,9 @@ use crate::tuning::TUNING;
 pub(super) struct Excerpt {
     known: Arc<Intervals>,
     /// How many of the owner's entries are outside those intervals.
-    unseen: usize,
+    pub(super) unseen: usize,
     /// The keys outside them that have been written here.
-    blind_writes: Tree,
+    pub(super) blind_writes: Tree,
 }
 
 /// One map on its way to another worker.
@@ -55,7 +55,9 @@ enum Form {
 
 impl PackedMap {
     pub(crate) fn bytes(&self) -> usize {
-        self.contents.len()
+        let Form::Excerpt(known, _) = &self.form else { return self.contents.len() };
+        let bounds = known.iter().map(|it| it.low.len() + it.high.as_ref().map_or(0, Vec::len));
+        self.contents.len() + bounds.sum::<usize>()
     }
 
     fn whole(field: FieldId, tree: Option<&Tree>) -> Self {
@@ -72,11 +74,6 @@ impl Excerpt {
 
     pub(super) fn note_blind_write(&mut self, key: &[u8]) {
         self.blind_writes.put(key, Some(&[]));
-    }
-
-    /// How many entries only the owner has. A blind write may have replaced one of them.
-    pub(super) fn unseen(&self) -> Result<usize, &Tree> {
-        if self.blind_writes.is_empty() { Ok(self.unseen) } else { Err(&self.blind_writes) }
     }
 
     /// Divides a span into the part that can be read here, and the part from the first gap on.
@@ -144,8 +141,9 @@ impl Maps {
             for Change { key, new, .. } in diff::changes(received.tree(field), tree) {
                 append(&mut contents, &(Bytes::new(key), new.map(Bytes::new)));
             }
-            let blind = new.iter().flat_map(|excerpt| excerpt.blind_writes.iter());
-            for (key, _) in blind.filter(|(key, _)| tree.and_then(|it| it.get(key)).is_none()) {
+            for key in
+                self.blind_writes(field).filter(|key| tree.and_then(|it| it.get(key)).is_none())
+            {
                 append(&mut contents, &(Bytes::new(key), None::<&Bytes>));
             }
             (!contents.is_empty()).then_some(PackedMap { field, form: Form::Writes, contents })

@@ -96,10 +96,16 @@ impl Maps {
         Scan { entries, missing: missing.filter(|_| limit > 0).map(|rest| Span { limit, ..rest }) }
     }
 
-    /// The number of entries. It fails, with the keys to read first, if an excerpt cannot tell.
-    pub(crate) fn len(&self, field: FieldId) -> Result<usize, &Tree> {
-        let Some(Map { tree, excerpt }) = self.get(field) else { return Ok(0) };
-        Ok(tree.len() + excerpt.as_ref().map_or(Ok(0), |it| it.unseen())?)
+    /// The number of entries. It is only a guess if there are [blind writes](Self::blind_writes).
+    pub(crate) fn len(&self, field: FieldId) -> usize {
+        self.get(field)
+            .map_or(0, |map| map.tree.len() + map.excerpt.as_ref().map_or(0, |it| it.unseen))
+    }
+
+    /// The keys that were written in an excerpt which cannot tell whether the owner has them.
+    pub(crate) fn blind_writes(&self, field: FieldId) -> impl Iterator<Item = &[u8]> {
+        let excerpt = self.get(field).and_then(|map| map.excerpt.as_deref());
+        excerpt.into_iter().flat_map(|excerpt| excerpt.blind_writes.iter()).map(|(key, _)| key)
     }
 
     /// Sets an entry or removes it. An excerpt need not have it.

@@ -49,6 +49,16 @@ pub(crate) struct SpanRequest<'a> {
     pub(crate) read_ahead: u32,
 }
 
+impl SpanRequest<'_> {
+    /// Adds the request for one key to some encoded [`Spans`].
+    pub(crate) fn append_key(spans: &mut Vec<u8>, field: FieldId, key: &[u8]) {
+        append(
+            spans,
+            &SpanRequest { span: Span::of_key(field, &[key, &[0]].concat()), read_ahead: 0 },
+        );
+    }
+}
+
 /// Encoded [`SpanRequest`]s for one entity. Two lists are joined by joining their bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Spans<'a>(#[serde(with = "serde_bytes")] pub(crate) &'a [u8]);

@@ -128,7 +128,10 @@ fn an_excerpt_answers_as_the_whole_map_does_and_returns_its_writes() {
                 [&mut received, &mut copy].into_iter().for_each(|maps| maps.fill_from(&more));
             }
             assert_eq!(copy.scan(span, usize::MAX).entries, whole.scan(span, usize::MAX).entries);
-            assert!(copy.len(FIELD).is_err() || copy.len(FIELD) == whole.len(FIELD), "seed {seed}");
+            assert!(
+                copy.blind_writes(FIELD).next().is_some() || copy.len(FIELD) == whole.len(FIELD),
+                "seed {seed}"
+            );
         }
         copy.pack_since(&received).iter().for_each(|packed| owner.unpack(packed));
         assert!(owner == whole, "seed {seed}");

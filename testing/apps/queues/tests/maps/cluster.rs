@@ -27,7 +27,7 @@ fn queue(rng: &mut SeededRng) -> String {
 fn operation(rng: &mut SeededRng, is_read: bool) -> Operation {
     let key = |rng: &mut SeededRng| rng.below(2 * KEYS) >> (6 * rng.below(2));
     let (at, count) = (key(rng), 1 + rng.below(20));
-    match rng.below(if is_read { 4 } else { 11 }) {
+    match rng.below(if is_read { 4 } else { 12 }) {
         0 => Get(vec![at, key(rng)]),
         1 => From(at, count as usize),
         2 => Before(at, count as usize),
@@ -38,6 +38,7 @@ fn operation(rng: &mut SeededRng, is_read: bool) -> Operation {
         7 => Add(at, count),
         8 => Push(count),
         9 => Pop(count),
+        10 => Admit(at, KEYS as usize),
         _ => Claim(at, at + count, at + rng.below(count)),
     }
 }

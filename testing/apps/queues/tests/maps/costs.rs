@@ -235,6 +235,19 @@ fn many_callers_take_from_one_queue_in_few_epochs() {
 }
 
 #[test]
+fn many_callers_count_and_insert_in_few_epochs() {
+    let mut rig = Rig::new(100_000);
+    for round in 0..2 {
+        // Every other key is there already, and the map fills up in the second round.
+        let keys = (0..1_000).map(|n| (n * 7_919 + round) % 200_000);
+        let admit = |(key, root): (u64, &String)| ask(root, Admit(key, 100_800));
+        let cost = rig.run(&Vec::from_iter(keys.zip(rig.others.iter().cycle()).map(admit)));
+        println!("{cost:?}");
+        assert!(cost.epochs <= 3, "{cost:?}");
+    }
+}
+
+#[test]
 fn the_memory_that_a_map_takes_is_accounted_for_and_given_back() {
     // What dropping the engines frees, and what they say that they hold.
     let measure = |rig: Rig| {

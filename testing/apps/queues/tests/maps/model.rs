@@ -107,6 +107,8 @@ impl Model {
                 Some(_) => return Err("taken".into()),
                 None => writes.push((key, Some(0))),
             },
+            Operation::Admit(_, capacity) if map.len() >= capacity => return Err("full".into()),
+            Operation::Admit(key, _) => writes.push((key, Some(0))),
             Operation::Count => result.push((map.len() as u64, 0)),
         }
         writes.into_iter().for_each(|(key, value)| self.set(queue, key, value));
